@@ -1,0 +1,1 @@
+//! Runs a workload against a real cluster, and checks every promise.

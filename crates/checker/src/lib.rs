@@ -1,0 +1,1 @@
+//! Holds what clients saw against the shards' logs, promise by promise.

@@ -1,0 +1,1 @@
+//! The cluster's map, and the plans that change it.

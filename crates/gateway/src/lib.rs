@@ -1,0 +1,1 @@
+//! A gateway's core: mirrors, live queries, frames and the routing of calls.

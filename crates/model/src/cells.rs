@@ -1,0 +1,253 @@
+//! Some columns with their values: a whole row, the part that an update changed, or a call's arguments.
+//!
+//! The packed form is a varint with a bit for each column present, and then those values in order.
+//! Rows are kept, logged and sent in this one form, so passing a row on is a copy and no more.
+
+use crate::codec::{Malformed, put_varint, take_varint};
+use crate::value::take_packed;
+use crate::{ColumnId, Place, Value};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::fmt;
+use std::ops::{BitAnd, BitOr, Not};
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ColumnSet(pub u64);
+
+impl ColumnSet {
+    pub const ALL: Self = Self(u64::MAX);
+    pub const NONE: Self = Self(0);
+
+    #[inline]
+    pub fn of(column: ColumnId) -> Self {
+        Self(1 << column.0)
+    }
+
+    #[inline]
+    pub fn contains(self, column: ColumnId) -> bool {
+        !(self & Self::of(column)).is_empty()
+    }
+
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    #[inline]
+    pub fn iter(mut self) -> impl Iterator<Item = ColumnId> {
+        std::iter::from_fn(move || {
+            let column = (!self.is_empty()).then(|| ColumnId(self.0.trailing_zeros() as u8))?;
+            self.0 &= self.0 - 1;
+            Some(column)
+        })
+    }
+}
+
+impl BitAnd for ColumnSet {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+}
+
+impl BitOr for ColumnSet {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl Not for ColumnSet {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        Self(!self.0)
+    }
+}
+
+/// Packed cells that are known to be well formed, borrowed.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct CellsRef<'a>(&'a [u8]);
+
+const CHECKED: &str = "cells are checked when they are made";
+
+impl<'a> CellsRef<'a> {
+    /// Checks and takes cells off the front of `bytes`.
+    #[inline]
+    pub fn take(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let start = *bytes;
+        for _ in ColumnSet(take_varint(bytes)?).iter() {
+            take_packed(bytes)?;
+        }
+        Ok(Self(&start[..start.len() - bytes.len()]))
+    }
+
+    #[inline]
+    pub fn bytes(self) -> &'a [u8] {
+        self.0
+    }
+
+    #[inline]
+    pub fn columns(self) -> ColumnSet {
+        ColumnSet(take_varint(&mut { self.0 }).expect(CHECKED))
+    }
+
+    /// Each column with its value, still packed.
+    #[inline]
+    pub fn packed(self) -> impl Iterator<Item = (ColumnId, &'a [u8])> {
+        let mut rest = self.0;
+        let columns = ColumnSet(take_varint(&mut rest).expect(CHECKED));
+        columns.iter().map(move |column| (column, take_packed(&mut rest).expect(CHECKED)))
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = (ColumnId, Value)> {
+        self.packed().map(|(column, mut packed)| (column, Value::unpack(&mut packed).expect(CHECKED)))
+    }
+
+    /// `None` if the column is absent. In a row, that stands for the column's default.
+    #[inline]
+    pub fn get(self, column: ColumnId) -> Option<Value> {
+        let (_, mut packed) = self.packed().find(|(other, _)| *other == column)?;
+        Some(Value::unpack(&mut packed).expect(CHECKED))
+    }
+
+    /// Where a row with these cells is.
+    #[inline]
+    pub fn place(self) -> Place {
+        match self.get(ColumnId::PLACE) {
+            Some(Value::Point(point)) => Place::At(point),
+            Some(Value::Row(owner)) => Place::With(owner),
+            _ => Place::Home,
+        }
+    }
+
+    /// Appends the packed form of just these columns.
+    #[inline]
+    pub fn pack_only(self, wanted: ColumnSet, out: &mut Vec<u8>) {
+        let columns = self.columns();
+        if columns & wanted == columns {
+            return out.extend_from_slice(self.0);
+        }
+        put_varint((columns & wanted).0, out);
+        let kept = self.packed().filter(|(column, _)| wanted.contains(*column));
+        kept.take((columns & wanted).0.count_ones() as usize)
+            .for_each(|(_, value)| out.extend_from_slice(value));
+    }
+
+    pub fn only(self, wanted: ColumnSet) -> Cells {
+        Cells::build(|out| self.pack_only(wanted, out))
+    }
+
+    /// These cells without the columns `removed`, and with `patch` laid over them.
+    pub fn replace(self, removed: ColumnSet, patch: CellsRef) -> Cells {
+        let patched = patch.columns();
+        let kept = self.columns() & !removed & !patched;
+        let mut old = self.packed().filter(|(column, _)| kept.contains(*column));
+        let mut new = patch.packed();
+        Cells::build(|out| {
+            put_varint((kept | patched).0, out);
+            for column in (kept | patched).iter() {
+                let next = if patched.contains(column) { new.next() } else { old.next() };
+                out.extend_from_slice(next.expect(CHECKED).1);
+            }
+        })
+    }
+
+    pub fn patch(self, patch: CellsRef) -> Cells {
+        self.replace(ColumnSet::NONE, patch)
+    }
+
+    /// The columns that only one of the two has, or that they have with different values.
+    pub fn differences(self, other: CellsRef) -> ColumnSet {
+        let both = self.columns() & other.columns();
+        let mine = self.packed().filter(|(column, _)| both.contains(*column));
+        let theirs = other.packed().filter(|(column, _)| both.contains(*column));
+        let unequal = mine.zip(theirs).filter(|(mine, theirs)| mine != theirs);
+        unequal.fold((self.columns() | other.columns()) & !both, |set, ((column, _), _)| {
+            set | ColumnSet::of(column)
+        })
+    }
+
+    pub fn to_cells(self) -> Cells {
+        Cells(self.0.into())
+    }
+}
+
+impl fmt::Debug for CellsRef<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_map().entries(self.iter().map(|(column, value)| (column.0, value))).finish()
+    }
+}
+
+/// Packed cells that are known to be well formed. A clone shares the bytes.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Cells(Arc<[u8]>);
+
+impl Cells {
+    /// The columns may come in any order, but each only once.
+    pub fn new(values: impl IntoIterator<Item = (ColumnId, Value)>) -> Self {
+        let mut values: smallvec::SmallVec<[_; 8]> = values.into_iter().collect();
+        values.sort_unstable_by_key(|(column, _)| *column);
+        let columns = values.iter().fold(ColumnSet::NONE, |set, (column, _)| set | ColumnSet::of(*column));
+        assert_eq!(columns.0.count_ones() as usize, values.len(), "a column was given twice");
+        Self::build(|out| {
+            put_varint(columns.0, out);
+            values.iter().for_each(|(_, value)| value.pack(out));
+        })
+    }
+
+    /// Arguments: the first value is column 0, and so on.
+    pub fn numbered(values: impl IntoIterator<Item = Value>) -> Self {
+        Self::new((0..).map(ColumnId).zip(values))
+    }
+
+    #[inline]
+    pub fn view(&self) -> CellsRef<'_> {
+        CellsRef(&self.0)
+    }
+
+    #[inline]
+    pub fn get(&self, column: ColumnId) -> Option<Value> {
+        self.view().get(column)
+    }
+
+    #[inline]
+    pub fn place(&self) -> Place {
+        self.view().place()
+    }
+
+    fn build(write: impl FnOnce(&mut Vec<u8>)) -> Self {
+        let mut bytes = Vec::with_capacity(128);
+        write(&mut bytes);
+        Self(bytes.into())
+    }
+}
+
+impl Default for Cells {
+    fn default() -> Self {
+        Self::new([])
+    }
+}
+
+impl fmt::Debug for Cells {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.view().fmt(f)
+    }
+}
+
+impl Serialize for Cells {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Cells {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut bytes = <&[u8]>::deserialize(deserializer)?;
+        let cells = CellsRef::take(&mut bytes).ok().filter(|_| bytes.is_empty());
+        cells.map(CellsRef::to_cells).ok_or_else(|| serde::de::Error::custom(Malformed))
+    }
+}

@@ -1,0 +1,101 @@
+//! A shard's committed transactions, from any of its replicas, for a gateway or an auditor.
+//!
+//! Any of these messages may be lost, repeated or late. Batches carry their positions, so the reader
+//! skips what it has and opens the feed again at a gap. `Renew` and `Sent` find a gap at the very end.
+
+use crate::log::{Batch, Transit};
+use crate::{Frontier, NodeId, Position, Row, Seq, ShardId, Stamp};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Readers renew their feeds this often.
+pub const RENEW_EVERY: Duration = Duration::from_millis(500);
+/// A node drops a feed that was not renewed for this long.
+pub const EXPIRES_AFTER: Duration = Duration::from_secs(10);
+/// History is kept and served for the retention and this much more, since tokens lag a little.
+pub const RETENTION_SLACK: Duration = Duration::from_secs(2);
+
+/// A reader numbers its openings upwards. It has one feed a shard from a node: a higher number
+/// replaces a lower one, and an `Open` with a number that is not higher is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FeedId {
+    pub shard: ShardId,
+    pub opening: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FeedRequest {
+    Open { feed: FeedId, start: Start, stories: bool },
+    Close(FeedId),
+    Renew(Vec<FeedId>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Start {
+    /// Batches from the one that holds the next position. A replica that is not that far yet waits.
+    After(Position),
+    /// A picture of now, with the past back to `Since` or as far as it is retained, and then batches.
+    Picture(Option<Since>),
+}
+
+/// Every transaction after this one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Since {
+    Position(Position),
+    Stamp(Stamp),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FeedEvent {
+    /// The parts of a picture are numbered from 0, and `Part::End` is the last.
+    Part {
+        feed: FeedId,
+        index: u32,
+        part: Part,
+    },
+    /// Without `books`, and without `stories` unless they were asked for.
+    Batch {
+        feed: FeedId,
+        batch: Batch,
+    },
+    /// Answers `Renew`: the last position sent on each feed, or `None` while its picture is being sent.
+    /// A feed that the node does not know is answered with `Ended` instead.
+    Sent(Vec<(FeedId, Option<Position>)>),
+    Ended {
+        feed: FeedId,
+        why: Ending,
+    },
+}
+
+/// About 256 KiB at most, so that neither end is busy with one for long.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Part {
+    Rows(Vec<Row>),
+    /// Consecutive batches, oldest first. The last of all ends at the picture's position.
+    Past(Vec<Batch>),
+    End(Outline),
+}
+
+/// All of a shard's visible state but its own rows, at a committed position.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outline {
+    pub position: Position,
+    pub stamp: Stamp,
+    pub transits: Vec<Transit>,
+    pub needs: Frontier,
+    /// The last envelope taken from each source.
+    pub received: Vec<(ShardId, Seq)>,
+    /// The stamp at the position just before the past that was sent, or any later one that is below
+    /// that past's first. With no past, it is `stamp`.
+    pub stamp_before_past: Stamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    /// This node has no replica that may serve, or does not know the feed. It names the writer if it can.
+    NotHere(Option<NodeId>),
+    /// The replica has sent all it has, and has heard of no writer for a while. Another may know more.
+    Leaderless,
+    /// The position asked for has been trimmed from the log.
+    Trimmed,
+}

@@ -1,0 +1,80 @@
+//! A position for each of some shards.
+
+use crate::{Position, ShardId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// Sorted by shard, with each shard at most once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Entries")]
+pub struct Frontier(Entries);
+
+type Entries = SmallVec<[(ShardId, Position); 4]>;
+
+impl Frontier {
+    #[inline]
+    pub fn get(&self, shard: ShardId) -> Option<Position> {
+        self.find(shard).ok().map(|index| self.0[index].1)
+    }
+
+    #[inline]
+    pub fn contains(&self, shard: ShardId) -> bool {
+        self.find(shard).is_ok()
+    }
+
+    #[inline]
+    pub fn set(&mut self, shard: ShardId, position: Position) {
+        match self.find(shard) {
+            Ok(index) => self.0[index].1 = position,
+            Err(index) => self.0.insert(index, (shard, position)),
+        }
+    }
+
+    /// Like `set`, but never backwards.
+    #[inline]
+    pub fn raise(&mut self, shard: ShardId, position: Position) {
+        self.set(shard, self.get(shard).map_or(position, |old| old.max(position)));
+    }
+
+    pub fn retain(&mut self, mut keep: impl FnMut(ShardId) -> bool) {
+        self.0.retain(|(shard, _)| keep(*shard));
+    }
+
+    #[inline]
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (ShardId, Position)> + Clone {
+        self.0.iter().copied()
+    }
+
+    #[inline]
+    pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + Clone {
+        self.iter().map(|(shard, _)| shard)
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    fn find(&self, shard: ShardId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&shard, |(other, _)| *other)
+    }
+}
+
+/// Where a shard is named twice, the higher position stands.
+impl From<Entries> for Frontier {
+    fn from(mut entries: Entries) -> Self {
+        entries.sort_unstable_by_key(|&(shard, position)| (shard, std::cmp::Reverse(position)));
+        entries.dedup_by_key(|(shard, _)| *shard);
+        Self(entries)
+    }
+}
+
+impl FromIterator<(ShardId, Position)> for Frontier {
+    fn from_iter<I: IntoIterator<Item = (ShardId, Position)>>(entries: I) -> Self {
+        entries.into_iter().collect::<Entries>().into()
+    }
+}

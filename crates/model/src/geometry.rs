@@ -1,0 +1,127 @@
+//! The world's plane, in whole millimetres, so that every machine agrees on what is in view.
+
+use crate::{Key, ShardId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Point {
+    pub x: i32,
+    pub y: i32,
+}
+
+impl Point {
+    /// No coordinate or radius is larger, so sums and squares of them cannot overflow.
+    pub const LIMIT_MM: i32 = 1_000_000_000;
+
+    /// The nearest millimetre, or `None` for NaN and for what is beyond any world.
+    pub fn millimetres(metres: f64) -> Option<i32> {
+        let mm = (metres * 1000.0).round();
+        (mm.abs() <= f64::from(Self::LIMIT_MM)).then_some(mm as i32)
+    }
+
+    pub fn from_metres(x: f64, y: f64) -> Option<Self> {
+        Some(Self { x: Self::millimetres(x)?, y: Self::millimetres(y)? })
+    }
+
+    pub fn metres(self) -> (f64, f64) {
+        (f64::from(self.x) / 1000.0, f64::from(self.y) / 1000.0)
+    }
+
+    #[inline]
+    pub fn distance_squared(self, other: Self) -> u64 {
+        u64::from(self.x.abs_diff(other.x)).pow(2) + u64::from(self.y.abs_diff(other.y)).pow(2)
+    }
+}
+
+/// Includes `min` and excludes `max`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rect {
+    pub min: Point,
+    pub max: Point,
+}
+
+impl Rect {
+    /// The smallest rectangle that holds every point within `radius` of `centre`.
+    pub fn around(centre: Point, radius: i32) -> Self {
+        Self {
+            min: Point { x: centre.x - radius, y: centre.y - radius },
+            max: Point { x: centre.x + radius + 1, y: centre.y + radius + 1 },
+        }
+    }
+
+    #[inline]
+    pub fn contains(&self, point: Point) -> bool {
+        (self.min.x..self.max.x).contains(&point.x) && (self.min.y..self.max.y).contains(&point.y)
+    }
+
+    /// The rectangle's point that is nearest to `point`. It must not be empty.
+    pub fn nearest(&self, point: Point) -> Point {
+        Point { x: point.x.clamp(self.min.x, self.max.x - 1), y: point.y.clamp(self.min.y, self.max.y - 1) }
+    }
+}
+
+/// How the world is cut into square zones. It is fixed when the cluster is founded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grid {
+    pub columns: u16,
+    pub rows: u16,
+    pub zone_mm: i32,
+}
+
+impl Grid {
+    pub fn zone_count(&self) -> usize {
+        usize::from(self.columns) * usize::from(self.rows)
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.zone_count() as u16).map(ShardId)
+    }
+
+    pub fn shard(&self, x: u16, y: u16) -> ShardId {
+        ShardId(y * self.columns + x)
+    }
+
+    /// A shard's column and row.
+    pub fn zone(&self, shard: ShardId) -> (u16, u16) {
+        (shard.0 % self.columns, shard.0 / self.columns)
+    }
+
+    pub fn world(&self) -> Rect {
+        let max = Point { x: i32::from(self.columns) * self.zone_mm, y: i32::from(self.rows) * self.zone_mm };
+        Rect { min: Point::default(), max }
+    }
+
+    pub fn area(&self, shard: ShardId) -> Rect {
+        let (x, y) = self.zone(shard);
+        let min = Point { x: i32::from(x) * self.zone_mm, y: i32::from(y) * self.zone_mm };
+        Rect { min, max: Point { x: min.x + self.zone_mm, y: min.y + self.zone_mm } }
+    }
+
+    /// `None` outside the world.
+    pub fn shard_at(&self, point: Point) -> Option<ShardId> {
+        let inside = self.world().contains(point);
+        inside.then(|| self.shard((point.x / self.zone_mm) as u16, (point.y / self.zone_mm) as u16))
+    }
+
+    /// The shards whose zones overlap `area`, in order.
+    pub fn shards_in(&self, area: Rect) -> impl Iterator<Item = ShardId> + use<> {
+        let grid = *self;
+        let span = |min: i32, max: i32, count: u16| {
+            let (min, max) = (min.max(0), max.min(i32::from(count) * grid.zone_mm));
+            if min < max { (min / grid.zone_mm) as u16..((max - 1) / grid.zone_mm) as u16 + 1 } else { 0..0 }
+        };
+        let columns = span(area.min.x, area.max.x, grid.columns);
+        span(area.min.y, area.max.y, grid.rows)
+            .flat_map(move |y| columns.clone().map(move |x| grid.shard(x, y)))
+    }
+
+    /// Where rows of this key are created, and which knows roughly where they are now.
+    pub fn home(&self, key: Key) -> ShardId {
+        let spread = if key.is_minted() {
+            key.0 % ShardId::LIMIT as u64
+        } else {
+            key.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32
+        };
+        ShardId((spread % self.zone_count() as u64) as u16)
+    }
+}

@@ -1,0 +1,137 @@
+//! Names and counters, each a type of its own.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+macro_rules! numbers {
+    ($($(#[$doc:meta])* $name:ident($int:ty);)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub $int);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    )*};
+}
+
+numbers! {
+    /// A zone's shard: `y * columns + x`.
+    ShardId(u16);
+    /// How many transactions a shard has made. The first is at 1, and there are no holes.
+    Position(u64);
+    /// A logical time. It rises with every transaction of a shard, and is above the stamp of every
+    /// transaction that one needs. It follows the wall clock when it can, but nothing relies on that.
+    Stamp(u64);
+    /// An envelope's number in the queue from one shard to another. The first is 1.
+    Seq(u64);
+    /// Stays the same for a table's name when the game is published again.
+    TableId(u8);
+    /// Stays the same for a column's name. Below 64. A row's place is always column 0.
+    ColumnId(u8);
+    /// A row's name within its table. Below 2^53, so that it is an ordinary number in JavaScript.
+    Key(u64);
+    /// A node's name for as long as it is a member, whatever becomes of its disk.
+    NodeId(u32);
+    /// A replica's name in its group. A replacement never takes an old one's.
+    ReplicaId(u64);
+    /// Drawn at random each time a gateway starts.
+    GatewayId(u64);
+    /// Drawn at random by a client, and kept across its reconnects. Below 2^53.
+    SessionId(u64);
+    /// Drawn at random when a cluster is founded. Positions of different histories are unrelated. Below 2^53.
+    HistoryId(u64);
+}
+
+impl ShardId {
+    /// The most zones a world can have: a minted key has room for this many.
+    pub const LIMIT: usize = 1 << 14;
+}
+
+impl Position {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn previous(self) -> Self {
+        Self(self.0 - 1)
+    }
+}
+
+impl ColumnId {
+    pub const PLACE: Self = Self(0);
+}
+
+impl Key {
+    /// Chosen keys are below this, and minted keys are not.
+    pub const FIRST_MINTED: u64 = 1 << 52;
+    pub const LIMIT: u64 = 1 << 53;
+
+    pub fn minted(shard: ShardId, count: u64) -> Self {
+        let key = Self::FIRST_MINTED + count * ShardId::LIMIT as u64 + u64::from(shard.0);
+        assert!(key < Self::LIMIT, "shard {shard} has minted all its keys");
+        Self(key)
+    }
+
+    pub fn is_minted(self) -> bool {
+        self.0 >= Self::FIRST_MINTED
+    }
+}
+
+/// A row's name in the whole world. Sorts by key, then by table.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(into = "u64", from = "u64")]
+pub struct RowId(u64);
+
+impl RowId {
+    /// Sorts after every other row.
+    pub const LAST: Self = Self((Key::LIMIT << 8) - 1);
+
+    pub fn new(table: TableId, key: Key) -> Self {
+        Self((key.0 % Key::LIMIT) << 8 | u64::from(table.0))
+    }
+
+    #[inline]
+    pub fn table(self) -> TableId {
+        TableId(self.0 as u8)
+    }
+
+    #[inline]
+    pub fn key(self) -> Key {
+        Key(self.0 >> 8)
+    }
+}
+
+/// On the wire the "minted" bit goes last, so that both kinds of key make short varints.
+impl From<RowId> for u64 {
+    #[inline]
+    fn from(id: RowId) -> u64 {
+        let key = id.key();
+        (key.0 % Key::FIRST_MINTED) << 9 | u64::from(key.is_minted()) << 8 | u64::from(id.table().0)
+    }
+}
+
+impl From<u64> for RowId {
+    #[inline]
+    fn from(wire: u64) -> Self {
+        let key = (wire >> 9) % Key::FIRST_MINTED + (wire >> 8 & 1) * Key::FIRST_MINTED;
+        Self::new(TableId(wire as u8), Key(key))
+    }
+}
+
+impl fmt::Debug for RowId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.table(), self.key())
+    }
+}
+
+/// A call's identity: the same in every attempt. A session numbers its calls upwards from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CallId {
+    pub caller: Key,
+    pub session: SessionId,
+    pub number: u64,
+}

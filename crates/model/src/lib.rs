@@ -1,0 +1,34 @@
+//! The words that every other crate speaks: rows, schemas, the log and the messages between servers.
+//!
+//! Only data lives here, with the few pure functions that everyone must compute alike.
+
+mod cells;
+pub mod codec;
+pub mod feed;
+mod frontier;
+mod geometry;
+mod ids;
+pub mod log;
+pub mod logic;
+pub mod map;
+mod message;
+pub mod operator;
+pub mod query;
+pub mod request;
+mod row;
+pub mod schema;
+mod time;
+mod value;
+
+pub use cells::{Cells, CellsRef, ColumnSet};
+pub use frontier::Frontier;
+pub use geometry::{Grid, Point, Rect};
+pub use ids::*;
+pub use message::{Message, Peer};
+pub use row::{Place, Row};
+pub use time::{Moment, Timestamp};
+pub use value::Value;
+
+/// A map whose order repeats from run to run, as the simulator needs.
+pub type FastMap<K, V> = rustc_hash::FxHashMap<K, V>;
+pub type FastSet<K> = rustc_hash::FxHashSet<K>;

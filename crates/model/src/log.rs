@@ -1,0 +1,178 @@
+//! What a shard's log holds: the effects of transactions, never the calls to run again.
+//!
+//! Every effect has its old value beside the new one, so the log can be read in both directions.
+//! That is how a deposed writer drops its tail, and how a gateway learns a zone's past from its present.
+
+use crate::codec::{self, Malformed};
+use crate::request::Outcome;
+use crate::{CallId, Cells, Position, Row, RowId, Seq, ShardId, Stamp, Timestamp};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// Consecutive transactions: one Raft entry. It has three sections, so that each reader is sent and
+/// decodes only what it needs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub first: Position,
+    /// At least 1.
+    pub count: u32,
+    /// The stamp of the last transaction.
+    pub stamp: Stamp,
+    /// A `Txn` for each transaction, for everyone.
+    pub txns: Bytes,
+    /// A `Story` for each transaction, for replicas and auditors.
+    pub stories: Bytes,
+    /// Whatever else a replica needs, in the shard's own format.
+    pub books: Bytes,
+}
+
+impl Batch {
+    pub fn last(&self) -> Position {
+        Position(self.first.0 + u64::from(self.count) - 1)
+    }
+
+    pub fn txns(&self) -> impl Iterator<Item = Result<Txn, Malformed>> {
+        codec::each(&self.txns)
+    }
+
+    pub fn stories(&self) -> impl Iterator<Item = Result<Story, Malformed>> {
+        codec::each(&self.stories)
+    }
+}
+
+/// What one transaction did to the state that queries see.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Txn {
+    pub stamp: Stamp,
+    /// At most one for each row, but for releases.
+    pub changes: SmallVec<[Change; 1]>,
+    /// The needs that this transaction raised.
+    pub needs: Vec<Need>,
+    /// The envelope that it took from another shard's queue. Each takes the next in its queue.
+    pub received: Option<Receipt>,
+}
+
+/// From this transaction on, a frontier that has both shards must have `shard` at `now` or later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Need {
+    pub shard: ShardId,
+    pub was: Position,
+    pub now: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Receipt {
+    pub from: ShardId,
+    pub seq: Seq,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    Insert(Row),
+    /// Just the columns that differ, so never empty. `old` lacks those that the row lacked.
+    Update {
+        id: RowId,
+        old: Cells,
+        new: Cells,
+    },
+    Delete(Row),
+    /// The row stops being this shard's, and is kept in transit with its new value. `old` is its
+    /// whole value before, or `None` if this transaction created it.
+    Depart {
+        transit: Transit,
+        old: Option<Cells>,
+    },
+    /// The row becomes this shard's, with exactly the value that it departed with, by the envelope in
+    /// `Txn::received`. A row that must go further departs again in a later transaction.
+    Arrive(Row),
+    /// The row has arrived, so its source forgets it.
+    Release(Transit),
+}
+
+/// A row on its way. All the rows of a bundle share one envelope.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transit {
+    pub row: Row,
+    pub to: ShardId,
+    pub seq: Seq,
+}
+
+/// Why a transaction ran, and what it sent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Story {
+    pub time: Timestamp,
+    pub cause: Cause,
+    /// The game's messages that it sent, sent on or sent back.
+    pub sent: Vec<Sent>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cause {
+    Call {
+        id: CallId,
+        row: RowId,
+        name: String,
+        args: Cells,
+        outcome: Outcome,
+    },
+    Message {
+        letter: Letter,
+        fate: Fate,
+    },
+    /// A bundle arrived. `origin` is the call that set it moving, directly or through messages.
+    Arrival {
+        origin: Option<CallId>,
+    },
+    Release,
+    Timer {
+        row: RowId,
+        handler: String,
+    },
+    Connect(RowId),
+    Disconnect(RowId),
+    Load,
+    /// Bookkeeping that changes no row.
+    Upkeep,
+}
+
+/// A game's message to a row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Letter {
+    pub id: LetterId,
+    pub from: RowId,
+    pub to: RowId,
+    pub handler: String,
+    pub args: Cells,
+    /// The call that led to it.
+    pub origin: Option<CallId>,
+    /// It could not take effect, and is on its way back to `from`.
+    pub returning: bool,
+}
+
+/// The transaction that first sent a letter, and which of its letters it was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LetterId {
+    pub shard: ShardId,
+    pub position: Position,
+    pub index: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sent {
+    pub letter: Letter,
+    /// The next shard on its way, which may be this one.
+    pub via: ShardId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fate {
+    /// Its handler ran: the `returned` one, if it was returning.
+    Handled,
+    /// Its row is elsewhere.
+    Forwarded,
+    /// Its row is gone or its handler said no, so it goes back to its sender.
+    Returned { reason: String },
+    /// Nobody will take it. It is kept as a dead letter.
+    Dead { reason: String },
+}

@@ -1,0 +1,60 @@
+//! The line between a shard and the runtime of a game's logic. Neither knows the other.
+
+use crate::schema::Game;
+use crate::{Cells, ColumnId, Key, Point, Row, RowId, TableId, Timestamp, Value};
+use std::time::Duration;
+
+/// A loaded game. One serves all the shards of a node, so it keeps nothing between runs.
+pub trait Logic {
+    /// On `Err` the shard undoes whatever the run did, and the text is the rejection.
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String>;
+}
+
+pub type LoadLogic = Box<dyn Fn(&Game) -> Result<Box<dyn Logic>, String>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entry<'a> {
+    Call(&'a str),
+    /// For a message or a timer.
+    Handler(&'a str),
+    /// On the sender's row, for a message that came back. `Err` if the handler has no such part.
+    Returned(&'a str),
+    Connect,
+    Disconnect,
+}
+
+/// One transaction's view of its shard, with its own writes. A row that it has placed in another
+/// zone stays in reach until it ends. Errors are sentences for the game's developer.
+pub trait Host {
+    /// The player whose call this is, or led to this.
+    fn caller(&self) -> Option<Key>;
+    /// The row that this call, message, timer or hook is addressed to.
+    fn row(&self) -> RowId;
+    /// For a message: the row of the transaction that sent it.
+    fn sender(&self) -> Option<RowId>;
+    fn now(&self) -> Timestamp;
+    fn random(&mut self) -> u64;
+
+    /// `None` if the row is not in this shard.
+    fn get(&self, id: RowId) -> Option<Cells>;
+    /// These three give this shard's rows in the order of their ids.
+    fn owned_by(&self, table: TableId, owner: RowId) -> Vec<Row>;
+    fn within(&self, table: TableId, centre: Point, radius_mm: i32) -> Vec<Row>;
+    /// Rows whose indexed `column` is from `min` to `max`, both included.
+    fn between(&self, table: TableId, column: ColumnId, min: &Value, max: &Value)
+    -> Result<Vec<Row>, String>;
+
+    /// The runtime has checked the types. `key` is `None` to mint one. A chosen key can be created only in its home.
+    fn insert(&mut self, table: TableId, key: Option<Key>, cells: Cells) -> Result<Key, String>;
+    fn update(&mut self, id: RowId, patch: &Cells) -> Result<(), String>;
+    /// The rows that it owns, and its timers, go too.
+    fn delete(&mut self, id: RowId) -> Result<(), String>;
+
+    /// Runs `handler` on `to`, once, wherever it is, in a later transaction.
+    fn send(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String>;
+    /// Runs `handler` on a row of this shard later, wherever it is by then. A row has one timer for
+    /// each handler: setting it again replaces it.
+    fn set_timer(&mut self, on: RowId, handler: &str, delay: Duration, args: Cells) -> Result<(), String>;
+    fn cancel_timer(&mut self, on: RowId, handler: &str);
+    fn log(&mut self, line: &str);
+}

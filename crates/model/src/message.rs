@@ -1,0 +1,51 @@
+//! Everything that servers say to each other. Any message may be lost or late.
+
+use crate::feed::{FeedEvent, FeedRequest};
+use crate::map::{GatewayReport, MapUpdate};
+use crate::operator::{Order, Response};
+use crate::request::{Reply, Request};
+use crate::{GatewayId, NodeId, ShardId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Peer {
+    Node(NodeId),
+    Gateway(GatewayId),
+    /// Drawn at random by each operator's tool.
+    Operator(u64),
+    /// Only a destination: the n-th address that this process was started with, for use before it has
+    /// a map. What comes back is from a `Node`.
+    Seed(u16),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    Request(Request),
+    Reply(Reply),
+    FeedRequest(FeedRequest),
+    FeedEvent(FeedEvent),
+    /// Between nodes, in the node crate's own format.
+    Replication(Bytes),
+    /// To a node, which answers `Pong`.
+    Ping,
+    Pong {
+        map_version: u64,
+    },
+    /// To a node, which answers `Map` if it has a later version. 0 means none.
+    MapWanted {
+        have: u64,
+    },
+    Map(MapUpdate),
+    /// A hint from a node to the gateways that ping it: it has just become the writer of these shards.
+    Writing(Vec<ShardId>),
+    GatewayReport(GatewayReport),
+    Order {
+        ticket: u64,
+        order: Order,
+    },
+    Response {
+        ticket: u64,
+        response: Response,
+    },
+}

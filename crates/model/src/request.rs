@@ -1,0 +1,113 @@
+//! What a shard's writer is asked to do, and how it answers.
+//!
+//! A writer queues nothing and forwards nothing for an asker: it runs a request now, or declines it
+//! and says why. The asker keeps the order and tries again.
+
+use crate::log::Receipt;
+use crate::{
+    CallId, Cells, GatewayId, Key, NodeId, Position, RowId, SessionId, ShardId, TableId, Timestamp, Value,
+};
+use serde::{Deserialize, Serialize};
+
+/// One attempt. The network may lose or delay it, but like TCP it never delivers it twice.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// Chosen by the asker, and echoed in the reply.
+    pub ticket: u64,
+    pub shard: ShardId,
+    /// From a `Decline::Elsewhere`: the envelope that carries the row to `shard`.
+    pub awaiting: Option<Receipt>,
+    pub ask: Ask,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ask {
+    Call(Call),
+    /// Answered like a call, by a transaction that changes nothing, from the shard that holds the row or,
+    /// if it does not exist, from its key's home. The outcome's value says whether it exists.
+    Locate(RowId),
+    Presence(Presence),
+    Load(Load),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    pub id: CallId,
+    pub row: RowId,
+    pub name: String,
+    pub args: Cells,
+    /// The number of this session's previous call to `row`, if that is still unanswered. This one runs
+    /// only once a call of that number or higher has.
+    pub after: Option<u64>,
+    /// The session will never ask again about calls below this number, so their outcomes can go.
+    pub settled_below: u64,
+    /// When the client first sent it: the same in every attempt. A row that has forgotten a session
+    /// remembers the latest `born` that it forgot, and answers `Unknown` to strangers not born later.
+    pub born: Timestamp,
+}
+
+/// A session's lease on its player. It lasts while `gateway` is on the cluster's map.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Presence {
+    pub row: RowId,
+    pub session: SessionId,
+    /// Counts the session's connections. News of an earlier one is ignored.
+    pub connection: u64,
+    pub gateway: GatewayId,
+    pub online: bool,
+}
+
+/// Many new rows in one transaction, without running the game. It may be sent again safely.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    /// Random. A shard takes each id once, and remembers the recent ones.
+    pub id: u64,
+    /// A row with a chosen key is sent to that key's home, with the rows it owns after it. Any other
+    /// is sent to the shard of its position.
+    pub rows: Vec<NewRow>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewRow {
+    pub table: TableId,
+    /// `None` mints one.
+    pub key: Option<Key>,
+    pub cells: Cells,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reply {
+    pub ticket: u64,
+    pub result: Result<Answer, Decline>,
+}
+
+/// Sent only once everything that it rests on has committed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// For a call that had run before, this is its first answer, wherever that was.
+    Done { shard: ShardId, position: Position, outcome: Outcome },
+    /// It may or may not have run, and will not run now.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed(Value),
+    Rejected(String),
+}
+
+/// This attempt did nothing, and never will. A writer that is deposed with an attempt in its
+/// uncommitted tail must not decline it: it says nothing, and the asker tries again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Decline {
+    /// This node is not the shard's writer, or cannot reach a majority. It names the writer if it knows it.
+    NotWriter(Option<NodeId>),
+    /// The row is not here. Try `shard`, passing `awaiting` on.
+    Elsewhere { shard: ShardId, awaiting: Option<Receipt> },
+    /// The awaited envelope has not come.
+    NotArrived,
+    /// The call named in `after` has not run.
+    Early,
+    /// A queue is full.
+    Overloaded,
+}

@@ -1,0 +1,25 @@
+//! A row, and what decides which shard holds it.
+
+use crate::{Cells, Point, RowId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    pub id: RowId,
+    pub cells: Cells,
+}
+
+impl Row {
+    /// The most that a row's packed cells, or a call's arguments, may take.
+    pub const LIMIT_BYTES: usize = 64 * 1024;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Place {
+    /// In the zone of this point.
+    At(Point),
+    /// Wherever this owner is. An owner is never itself owned.
+    With(RowId),
+    /// In its key's home. Such a row has no column 0.
+    Home,
+}

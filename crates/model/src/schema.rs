@@ -1,0 +1,152 @@
+//! What a game declares. It is plain data, so gateways and clients use it without running the script.
+
+use crate::query::QueryDef;
+use crate::{Cells, ColumnId, Key, Point, Row, TableId, Value};
+use serde::{Deserialize, Serialize};
+
+/// A published game.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Game {
+    pub schema: Schema,
+    /// Whatever the runtime needs to run it. Never sent to clients.
+    pub program: bytes::Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    /// A table's id is its index here. Publishing only ever appends.
+    pub tables: Vec<Table>,
+    /// What clients may call. Message and timer handlers are not listed.
+    pub calls: Vec<CallDef>,
+    pub queries: Vec<QueryDef>,
+    /// If the game has connect or disconnect hooks: the table whose row, of the caller's key, they run on.
+    pub presence: Option<TableId>,
+}
+
+impl Schema {
+    pub fn table(&self, id: TableId) -> Option<&Table> {
+        self.tables.get(usize::from(id.0))
+    }
+
+    pub fn table_named(&self, name: &str) -> Option<&Table> {
+        self.tables.iter().find(|table| table.name == name)
+    }
+
+    pub fn call_named(&self, name: &str) -> Option<&CallDef> {
+        self.calls.iter().find(|call| call.name == name)
+    }
+
+    pub fn query_named(&self, name: &str) -> Option<&QueryDef> {
+        self.queries.iter().find(|query| query.name == name)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub id: TableId,
+    pub name: String,
+    /// What the game calls the key, which is not one of the columns.
+    pub key_name: String,
+    /// Sorted by id. Column 0, if there is one, is of a `Type::Place`, and no other is.
+    pub columns: Vec<Field>,
+    /// Columns by which game logic can look up the rows of its own shard.
+    pub indexes: Vec<ColumnId>,
+}
+
+impl Table {
+    pub fn column(&self, id: ColumnId) -> Option<&Field> {
+        self.columns.iter().find(|column| column.id == id)
+    }
+
+    pub fn column_named(&self, name: &str) -> Option<&Field> {
+        self.columns.iter().find(|column| column.name == name)
+    }
+}
+
+/// A column or a parameter. Parameters are numbered from 0 in the order declared.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Field {
+    pub id: ColumnId,
+    pub name: String,
+    pub kind: Type,
+    /// Whether it may be null.
+    pub optional: bool,
+    /// What an absent cell stands for. Without one, an optional field's is null, and others must be present.
+    pub default: Option<Value>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Type {
+    Bool,
+    Int {
+        min: i64,
+        max: i64,
+    },
+    /// Finite.
+    Float,
+    Text,
+    Bytes,
+    Key,
+    Point,
+    /// A `Value::Point` if `position`, or a `Value::Row` of the table `owner`.
+    Place {
+        position: bool,
+        owner: Option<TableId>,
+    },
+    /// Of anything but lists and places.
+    List(Box<Type>),
+}
+
+impl Type {
+    pub fn admits(&self, value: &Value) -> bool {
+        let sane =
+            |point: &Point| point.x.unsigned_abs().max(point.y.unsigned_abs()) <= Point::LIMIT_MM as u32;
+        match (self, value) {
+            (Self::Bool, Value::Bool(_)) | (Self::Text, Value::Text(_)) | (Self::Bytes, Value::Bytes(_)) => {
+                true
+            }
+            (Self::Int { min, max }, Value::Int(int)) => (min..=max).contains(&int),
+            (Self::Float, Value::Float(float)) => float.is_finite(),
+            (Self::Key, Value::Int(key)) => (0..Key::LIMIT as i64).contains(key),
+            (Self::Point | Self::Place { position: true, .. }, Value::Point(point)) => sane(point),
+            (Self::Place { owner, .. }, Value::Row(id)) => *owner == Some(id.table()),
+            (Self::List(item), Value::List(items)) => items.iter().all(|value| item.admits(value)),
+            _ => false,
+        }
+    }
+}
+
+impl Field {
+    pub fn admits(&self, value: &Value) -> bool {
+        self.kind.admits(value) || (self.optional && *value == Value::Null)
+    }
+
+    /// This field's value in `cells`, or its default.
+    pub fn read(&self, cells: &Cells) -> Value {
+        cells.get(self.id).or_else(|| self.default.clone()).unwrap_or_default()
+    }
+}
+
+/// Checks a whole row or a whole set of arguments. The error is a sentence for the game's developer.
+pub fn check(fields: &[Field], cells: &Cells) -> Result<(), String> {
+    if cells.view().bytes().len() > Row::LIMIT_BYTES {
+        return Err(format!("it takes more than {} bytes", Row::LIMIT_BYTES));
+    }
+    if let Some(stray) = cells.view().columns().iter().find(|id| fields.iter().all(|field| field.id != *id)) {
+        return Err(format!("there is no field number {stray}"));
+    }
+    match fields.iter().find(|field| !field.admits(&field.read(cells))) {
+        Some(field) => Err(format!("`{}` is missing, or is not a valid {:?}", field.name, field.kind)),
+        None => Ok(()),
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CallDef {
+    pub name: String,
+    pub params: Vec<Field>,
+    /// The call runs in the shard that holds a row of this table, or in its key's home if there is none.
+    pub table: TableId,
+    /// The parameter that gives that row's key. `None` means the caller's.
+    pub key: Option<ColumnId>,
+}

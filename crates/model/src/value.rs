@@ -1,0 +1,159 @@
+//! One column's content, and its packed form: a tag byte and what the tag calls for.
+
+use crate::codec::{Malformed, put_varint, take_bytes, take_varint};
+use crate::{Point, RowId};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Value {
+    #[default]
+    Null,
+    Bool(bool),
+    /// Keys too.
+    Int(i64),
+    Float(f64),
+    Text(String),
+    Bytes(Vec<u8>),
+    Point(Point),
+    /// An owner.
+    Row(RowId),
+    /// Holds no lists, so that no input can nest deeply.
+    List(Vec<Value>),
+}
+
+const NULL: u8 = 0;
+const FALSE: u8 = 1;
+const TRUE: u8 = 2;
+const INT: u8 = 3;
+const FLOAT: u8 = 4;
+const TEXT: u8 = 5;
+const BYTES: u8 = 6;
+const POINT: u8 = 7;
+const ROW: u8 = 8;
+const LIST: u8 = 9;
+/// This tag and those above it are themselves the numbers 0 to 127.
+const SMALL: u8 = 0x80;
+
+impl Value {
+    pub fn as_int(&self) -> Option<i64> {
+        if let Self::Int(number) = self { Some(*number) } else { None }
+    }
+
+    pub fn as_number(&self) -> Option<f64> {
+        if let Self::Float(number) = self { Some(*number) } else { self.as_int().map(|int| int as f64) }
+    }
+
+    pub fn as_point(&self) -> Option<Point> {
+        if let Self::Point(point) = self { Some(*point) } else { None }
+    }
+
+    pub fn pack(&self, out: &mut Vec<u8>) {
+        let mut tagged = |tag: u8, number: u64, rest: &[u8]| {
+            out.push(tag);
+            put_varint(number, out);
+            out.extend_from_slice(rest);
+        };
+        match self {
+            Self::Null => out.push(NULL),
+            Self::Bool(flag) => out.push(if *flag { TRUE } else { FALSE }),
+            Self::Int(small @ 0..128) => out.push(SMALL | *small as u8),
+            Self::Int(int) => tagged(INT, (int << 1 ^ int >> 63) as u64, &[]),
+            Self::Text(text) => tagged(TEXT, text.len() as u64, text.as_bytes()),
+            Self::Bytes(bytes) => tagged(BYTES, bytes.len() as u64, bytes),
+            Self::Row(id) => tagged(ROW, (*id).into(), &[]),
+            Self::Float(float) => {
+                out.push(FLOAT);
+                out.extend_from_slice(&float.to_le_bytes());
+            }
+            Self::Point(point) => {
+                out.push(POINT);
+                out.extend_from_slice(&point.x.to_le_bytes());
+                out.extend_from_slice(&point.y.to_le_bytes());
+            }
+            Self::List(items) => {
+                tagged(LIST, items.len() as u64, &[]);
+                for item in items {
+                    assert!(!matches!(item, Self::List(_)), "lists do not nest");
+                    item.pack(out);
+                }
+            }
+        }
+    }
+
+    /// Reads a value off the front of `bytes`.
+    #[inline]
+    pub fn unpack(bytes: &mut &[u8]) -> Result<Self, Malformed> {
+        let tag = *bytes.split_off_first().ok_or(Malformed)?;
+        Ok(match tag {
+            SMALL.. => Self::Int(i64::from(tag - SMALL)),
+            NULL => Self::Null,
+            FALSE | TRUE => Self::Bool(tag == TRUE),
+            INT => {
+                take_varint(bytes).map(|zigzag| Self::Int((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)))?
+            }
+            FLOAT => Self::Float(f64::from_bits(take_word(bytes)?)),
+            TEXT => Self::Text(String::from_utf8_lossy(take_counted(bytes)?).into_owned()),
+            BYTES => Self::Bytes(take_counted(bytes)?.to_vec()),
+            POINT => take_word(bytes).map(|xy| Self::Point(Point { x: xy as i32, y: (xy >> 32) as i32 }))?,
+            ROW => Self::Row(take_varint(bytes)?.into()),
+            LIST => Self::List(Self::unpack_list(bytes)?),
+            _ => return Err(Malformed),
+        })
+    }
+
+    fn unpack_list(bytes: &mut &[u8]) -> Result<Vec<Self>, Malformed> {
+        (0..take_varint(bytes)?).map(|_| Self::unpack(&mut take_scalar(bytes)?)).collect()
+    }
+}
+
+/// Takes one packed value off the front of `bytes` without building it.
+#[inline]
+pub(crate) fn take_packed<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    let start = *bytes;
+    let Some((&LIST, rest)) = start.split_first() else { return take_scalar(bytes) };
+    *bytes = rest;
+    for _ in 0..take_varint(bytes)? {
+        take_scalar(bytes)?;
+    }
+    Ok(&start[..start.len() - bytes.len()])
+}
+
+#[inline]
+fn take_scalar<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    let start = *bytes;
+    match *bytes.split_off_first().ok_or(Malformed)? {
+        SMALL.. | NULL | FALSE | TRUE => {}
+        FLOAT | POINT => _ = take_word(bytes)?,
+        INT | ROW => _ = take_varint(bytes)?,
+        TEXT | BYTES => _ = take_counted(bytes)?,
+        _ => return Err(Malformed),
+    }
+    Ok(&start[..start.len() - bytes.len()])
+}
+
+#[inline]
+fn take_word(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+    let (word, rest) = bytes.split_first_chunk().ok_or(Malformed)?;
+    *bytes = rest;
+    Ok(u64::from_le_bytes(*word))
+}
+
+#[inline]
+fn take_counted<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    let count = take_varint(bytes)?;
+    take_bytes(bytes, count)
+}
+
+impl Serialize for Value {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut packed = Vec::new();
+        self.pack(&mut packed);
+        serializer.serialize_bytes(&packed)
+    }
+}
+
+impl<'de> Deserialize<'de> for Value {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::unpack(&mut <&[u8]>::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

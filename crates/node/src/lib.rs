@@ -1,0 +1,1 @@
+//! A node's core: many replicated shards on one log.

@@ -1,0 +1,7 @@
+//! What clients and gateways say to each other, in binary and in JSON. `docs/protocol.md` is the full text.
+
+mod messages;
+mod ops;
+
+pub use messages::*;
+pub use ops::{At, Op, Ops};

@@ -1,0 +1,216 @@
+//! The messages. In binary, each is one WebSocket message in `postcard`'s format.
+
+use crate::Ops;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+use zonedb_model::schema::Schema;
+use zonedb_model::{Cells, Frontier, Grid, HistoryId, Key, Position, SessionId, ShardId, Timestamp, Value};
+
+/// A gateway sends something at least this often, while the socket takes it.
+pub const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
+/// A client sends something at least this often.
+pub const PING_EVERY: Duration = Duration::from_secs(10);
+/// The largest message that a client may send.
+pub const CLIENT_MESSAGE_LIMIT_BYTES: usize = 128 * 1024;
+
+/// Chosen by the client, and not used again in its session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct SubscriptionId(pub u32);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClientMessage {
+    /// First, and once. A client need not wait for `Welcome` before it sends more.
+    Hello(Box<Hello>),
+    /// After a reconnect, unanswered calls are sent again in order, before any new one.
+    Call(Call),
+    /// Answered by a frame with a fresh section for it, or by `SubscriptionFailed`.
+    Subscribe(Subscription),
+    /// Answered by a frame that lists it as ended.
+    Unsubscribe(SubscriptionId),
+    Ping,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    /// A JWT, or what an earlier `Welcome` gave a guest. Empty asks for a new guest.
+    pub credential: String,
+    pub session: SessionId,
+    /// Counts this session's connections.
+    pub connection: u64,
+    /// The client came here by a `Redirect`, and is not sent on again at once.
+    pub redirected: bool,
+    /// From the last `Welcome`, if there was one.
+    pub known: Option<Known>,
+    /// The highest position seen of each shard outside the token's frontier: from `Frame::left`.
+    pub floors: Frontier,
+    /// The highest position at which each shard has answered a call. No snapshot will be older.
+    pub answered: Frontier,
+    pub token: Option<Token>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Known {
+    pub history: HistoryId,
+    pub game_version: u64,
+}
+
+/// All that it takes to go on from a frame, on any gateway.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Token {
+    /// Those that had begun and not ended as of that frame, by id.
+    pub subscriptions: Vec<Subscription>,
+    pub frontier: Frontier,
+    pub seal: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Subscription {
+    pub id: SubscriptionId,
+    pub query: String,
+    pub args: Cells,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    /// Rises with each call of the session, from 1.
+    pub number: u64,
+    pub name: String,
+    pub args: Cells,
+    /// The lowest number that the client may still send again: at most `number`.
+    pub settled_below: u64,
+    /// When it was first sent, by the gateway's clock as the client reckons it from `Welcome::time`.
+    /// It must be the same in every attempt.
+    pub born: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ServerMessage {
+    Frame(Frame),
+    Answer {
+        number: u64,
+        answer: Answer,
+    },
+    /// Nothing to say. A stream whose frontier has moved gets an empty frame instead.
+    Heartbeat,
+    Welcome(Box<Welcome>),
+    /// The game was published again.
+    Game {
+        version: u64,
+        schema: Arc<Schema>,
+    },
+    /// The subscription is over, or never began.
+    SubscriptionFailed {
+        id: SubscriptionId,
+        error: Error,
+    },
+    /// The shards that the stream is waiting for. Empty when it no longer is.
+    Stalled(Vec<ShardId>),
+    /// Resume at this address, without waiting. The gateway closes the connection.
+    Redirect {
+        url: String,
+    },
+    /// The gateway closes the connection.
+    Goodbye(Error),
+    /// A long message is cut into pieces, so that a slow link shows signs of life. Binary only.
+    Piece {
+        bytes: Bytes,
+        last: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Welcome {
+    pub caller: Key,
+    /// For a new guest: what to present from now on.
+    pub credential: Option<String>,
+    pub history: HistoryId,
+    pub grid: Grid,
+    pub time: Timestamp,
+    pub game_version: u64,
+    /// Left out if the client has this version.
+    pub schema: Option<Arc<Schema>>,
+}
+
+/// The step from one frontier to the next. A client applies it whole.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Frame {
+    /// The stream was cut: drop every result. Each subscription that goes on has a fresh section.
+    pub reset: Option<Reset>,
+    pub frontier: Frontier,
+    /// Where this frame ended in the shards that it read and that are not in `frontier`.
+    pub left: Frontier,
+    /// The queries' aim and a signature, for the token. Opaque.
+    pub seal: Bytes,
+    /// At most one for each subscription.
+    pub sections: Vec<Section>,
+    pub ended: Vec<SubscriptionId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Section {
+    pub subscription: SubscriptionId,
+    /// A snapshot: the result starts empty, and `ops` are all `Enter`.
+    pub fresh: bool,
+    pub ops: Ops,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reset {
+    /// The changes that the client lacks are older than the retention.
+    Expired,
+    /// The token is corrupt, forged, from another history, or for other or redefined queries.
+    BadToken,
+    /// The game has redefined one of its queries.
+    Redefined,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    Committed {
+        shard: ShardId,
+        position: Position,
+        value: Value,
+    },
+    Rejected {
+        shard: ShardId,
+        position: Position,
+        reason: String,
+    },
+    /// This attempt did nothing and never will. It says nothing of attempts on other connections.
+    Refused(Error),
+    /// It may have taken effect, or may yet.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub code: ErrorCode,
+    pub message: String,
+}
+
+impl Error {
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorCode {
+    /// The client broke the protocol. Trying again will not help.
+    Protocol,
+    Unauthorized,
+    /// No such call or query.
+    UnknownName,
+    BadArguments,
+    /// Too many subscriptions, calls, rows or zones.
+    Limit,
+    Overloaded,
+    /// The shard has no writer, or the gateway is cut off, behind or stopping. Try another gateway.
+    Unavailable,
+    /// The client was silent for too long.
+    Idle,
+}

@@ -1,0 +1,105 @@
+//! What a frame does to one result. These are most of all bytes sent, so they are packed by hand.
+//!
+//! Each op starts with a varint: its kind in the low three bits and, for a change, its shard above
+//! them. A change's position follows. Then come the row's id and, if it has any, its cells.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zonedb_model::codec::{Malformed, put_varint, take_varint};
+use zonedb_model::{CellsRef, ColumnSet, Position, RowId, ShardId};
+
+/// The transaction that made a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct At {
+    pub shard: ShardId,
+    pub position: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Op<'a> {
+    /// A change made the row match.
+    Insert {
+        at: At,
+        id: RowId,
+        cells: CellsRef<'a>,
+    },
+    /// It matched before and after. `cells` has just the columns that changed.
+    Update {
+        at: At,
+        id: RowId,
+        cells: CellsRef<'a>,
+    },
+    /// A change deleted the row, or made it stop matching.
+    Remove {
+        at: At,
+        id: RowId,
+    },
+    /// The query was aimed anew, and the row is now in it. These two come after all changes.
+    Enter {
+        id: RowId,
+        cells: CellsRef<'a>,
+    },
+    Leave {
+        id: RowId,
+    },
+}
+
+const INSERT: u64 = 0;
+const UPDATE: u64 = 1;
+const REMOVE: u64 = 2;
+const ENTER: u64 = 3;
+const LEAVE: u64 = 4;
+
+impl<'a> Op<'a> {
+    /// Appends the op, with only the given columns of its cells.
+    #[inline]
+    pub fn pack(&self, columns: ColumnSet, out: &mut Vec<u8>) {
+        let (kind, at, id, cells) = match *self {
+            Self::Insert { at, id, cells } => (INSERT, Some(at), id, Some(cells)),
+            Self::Update { at, id, cells } => (UPDATE, Some(at), id, Some(cells)),
+            Self::Remove { at, id } => (REMOVE, Some(at), id, None),
+            Self::Enter { id, cells } => (ENTER, None, id, Some(cells)),
+            Self::Leave { id } => (LEAVE, None, id, None),
+        };
+        put_varint(kind | at.map_or(0, |at| u64::from(at.shard.0) << 3), out);
+        if let Some(at) = at {
+            put_varint(at.position.0, out);
+        }
+        put_varint(id.into(), out);
+        if let Some(cells) = cells {
+            cells.pack_only(columns, out);
+        }
+    }
+
+    #[inline]
+    fn take(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let head = take_varint(bytes)?;
+        let shard = ShardId(u16::try_from(head >> 3).map_err(|_| Malformed)?);
+        let position = Position(if head & 7 < ENTER { take_varint(bytes)? } else { 0 });
+        let (at, id) = (At { shard, position }, take_varint(bytes)?.into());
+        Ok(match head & 7 {
+            INSERT => Self::Insert { at, id, cells: CellsRef::take(bytes)? },
+            UPDATE => Self::Update { at, id, cells: CellsRef::take(bytes)? },
+            REMOVE => Self::Remove { at, id },
+            ENTER => Self::Enter { id, cells: CellsRef::take(bytes)? },
+            LEAVE => Self::Leave { id },
+            _ => return Err(Malformed),
+        })
+    }
+}
+
+/// Packed ops, one after another.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Ops(pub Bytes);
+
+impl Ops {
+    /// Ends after the first error.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = Result<Op<'_>, Malformed>> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            (!rest.is_empty()).then(|| Op::take(&mut rest).inspect_err(|_| rest = &[]))
+        })
+    }
+}

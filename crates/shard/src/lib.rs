@@ -1,0 +1,1 @@
+//! One shard's state: its rows, transactions, moves and messages.

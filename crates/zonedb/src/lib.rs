@@ -1,0 +1,1 @@
+//! A sharded reactive database for persistent online worlds.
