@@ -14,6 +14,7 @@ pub mod map;
 mod message;
 pub mod operator;
 pub mod query;
+pub mod rare;
 pub mod request;
 mod row;
 pub mod schema;

@@ -1,0 +1,4 @@
+# Bugs found after they had landed
+
+| Bug | How it was found | Its test |
+|---|---|---|
