@@ -1,0 +1,134 @@
+//! What a node asks of its disk. Everything stored is opaque to the driver, which adds checksums.
+//!
+//! A node keeps its retained log in memory, so it reads the disk only once, as [`Recovered`].
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+use zonedb_model::ShardId;
+
+/// A Raft group: a shard, or the directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u16);
+
+impl GroupId {
+    pub const DIRECTORY: Self = Self(u16::MAX);
+
+    pub fn shard(self) -> Option<ShardId> {
+        (self != Self::DIRECTORY).then_some(ShardId(self.0))
+    }
+}
+
+impl From<ShardId> for GroupId {
+    fn from(shard: ShardId) -> Self {
+        Self(shard.0)
+    }
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.shard() {
+            Some(shard) => write!(f, "shard {shard}"),
+            None => f.write_str("the directory"),
+        }
+    }
+}
+
+/// Rises by one with each write. The first is 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WriteId(pub u64);
+
+/// Changes to the log that all groups share. Writes are carried out in order, and a crash leaves each
+/// whole or absent, and none after an absent one. Several may share a sync.
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub id: WriteId,
+    pub ops: Vec<DiskOp>,
+}
+
+#[derive(Clone, Debug)]
+pub enum DiskOp {
+    /// Replaces the group's records from index `first` on. `first` is at most one past the last record,
+    /// and not below the first, unless the group has none. `records` is not empty.
+    Append { group: GroupId, first: u64, records: Vec<Bytes> },
+    /// Drops the records below an index, which may be all of them.
+    Trim { group: GroupId, below: u64 },
+    /// Drops the group's records and its state, but not its checkpoint.
+    Clear(GroupId),
+    /// Replaces the group's one small value.
+    State(GroupId, Bytes),
+    /// Replaces the node's copy of the cluster's map.
+    Map(Bytes),
+}
+
+/// All that a disk held at start. The default is an empty disk.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    pub map: Option<Bytes>,
+    pub groups: BTreeMap<GroupId, RecoveredGroup>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct RecoveredGroup {
+    pub state: Option<Bytes>,
+    /// The index of `records[0]`.
+    pub first: u64,
+    pub records: Vec<Bytes>,
+    pub checkpoint: Option<Bytes>,
+    /// Some of it failed its checksum. The node clears the group, and mends it from the others.
+    pub corrupt: bool,
+}
+
+impl Recovered {
+    /// What an operation means, for a disk in memory.
+    pub fn apply(&mut self, op: DiskOp) {
+        match op {
+            DiskOp::Append { group, first, records } => {
+                let group = self.groups.entry(group).or_default();
+                if group.records.is_empty() {
+                    group.first = first;
+                }
+                let kept = first.checked_sub(group.first).expect("an append is not below the log") as usize;
+                assert!(kept <= group.records.len(), "an append leaves no hole");
+                group.records.truncate(kept);
+                group.records.extend(records);
+            }
+            DiskOp::Trim { group, below } => {
+                let group = self.groups.entry(group).or_default();
+                let dropped = below.saturating_sub(group.first).min(group.records.len() as u64);
+                group.records.drain(..dropped as usize);
+                group.first += dropped;
+            }
+            DiskOp::Clear(group) => {
+                let group = self.groups.entry(group).or_default();
+                (group.state, group.records, group.corrupt) = (None, Vec::new(), false);
+            }
+            DiskOp::State(group, state) => self.groups.entry(group).or_default().state = Some(state),
+            DiskOp::Map(map) => self.map = Some(map),
+        }
+    }
+}
+
+/// A checkpoint to encode and store away from the core's thread.
+pub struct CheckpointJob {
+    pub group: GroupId,
+    encode: Box<dyn FnOnce() -> Bytes + Send>,
+}
+
+impl CheckpointJob {
+    pub(crate) fn new(group: GroupId, encode: impl FnOnce() -> Bytes + Send + 'static) -> Self {
+        Self { group, encode: Box::new(encode) }
+    }
+
+    /// This is the slow part.
+    pub fn encode(self) -> Bytes {
+        (self.encode)()
+    }
+}
+
+impl fmt::Debug for CheckpointJob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a checkpoint of {}", self.group)
+    }
+}
