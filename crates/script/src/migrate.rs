@@ -1,0 +1,73 @@
+//! Whether one schema may follow another. Rows are never rewritten, so every row that was valid must
+//! stay valid and keep its meaning.
+
+use zonedb_model::schema::{Field, Schema, Table, Type};
+use zonedb_model::{ColumnId, Value};
+
+/// `Err` says what would be lost, and what to do instead.
+pub fn may_follow(old: &Schema, new: &Schema) -> Result<(), String> {
+    for table in &old.tables {
+        let name = &table.name;
+        match new.table_named(name) {
+            None => return Err(format!("table `{name}` is gone, and its rows would be lost: keep exporting it")),
+            Some(next) if next.id != table.id => return Err(stale(name)),
+            Some(next) => table_may_follow(table, next)?,
+        }
+    }
+    Ok(())
+}
+
+fn stale(name: &str) -> String {
+    format!("`{name}` was compiled against another version of the game than the one running: publish again")
+}
+
+fn table_may_follow(old: &Table, new: &Table) -> Result<(), String> {
+    for column in &old.columns {
+        let name = format!("{}.{}", old.name, column.name);
+        match new.column_named(&column.name) {
+            None => return Err(format!("column `{name}` is gone, and its values would be lost: keep it")),
+            Some(next) => column_may_follow(&name, column, next)?,
+        }
+    }
+    for column in new.columns.iter().filter(|column| old.column_named(&column.name).is_none()) {
+        let name = format!("{}.{}", new.name, column.name);
+        if column.id == ColumnId::PLACE {
+            return Err(format!("`{name}` would place rows that have no place: make a new table"));
+        }
+        if column.default.is_none() && !column.optional {
+            return Err(format!(
+                "the rows that exist have no value for the new column `{name}`: add .default(...) or .optional()"
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn column_may_follow(name: &str, old: &Field, new: &Field) -> Result<(), String> {
+    if !widens(&old.kind, &new.kind) || (old.optional && !new.optional) {
+        return Err(format!("the new type of `{name}` cannot hold all its old values: add a new column instead"));
+    }
+    if old.id != new.id {
+        return Err(stale(name));
+    }
+    // A row may lack the cell, and then the default is its value.
+    let absent = |field: &Field| field.default.clone().or(field.optional.then_some(Value::Null));
+    if absent(old).is_some() && absent(old) != absent(new) {
+        return Err(format!(
+            "a new default for `{name}` would change the rows that rely on the old one: \
+             keep it, and give the new value when inserting"
+        ));
+    }
+    Ok(())
+}
+
+fn widens(old: &Type, new: &Type) -> bool {
+    match (old, new) {
+        (Type::Int { min, max }, Type::Int { min: lower, max: higher }) => lower <= min && max <= higher,
+        (Type::List(old), Type::List(new)) => widens(old, new),
+        (Type::Place { position, owner }, Type::Place { position: new_position, owner: new_owner }) => {
+            position <= new_position && (owner.is_none() || owner == new_owner)
+        }
+        _ => old == new,
+    }
+}

@@ -1,0 +1,1 @@
+pub(crate) fn imports(_text: &str) -> Vec<String> { Vec::new() }
