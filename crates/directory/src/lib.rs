@@ -1,1 +1,16 @@
 //! The cluster's map, and the plans that change it.
+//!
+//! The directory is one more Raft group, whose state is the [`Map`](zonedb_model::map::Map) and whose log entries
+//! are its deltas. Every replica keeps a [`Directory`]. The writer also keeps a [`Planner`], which listens to
+//! reports and proposes the next delta. Nothing that a planner knows is replicated: a new one hears it all again
+//! within a second.
+//!
+//! This crate does no I/O, and knows nothing of Raft or of what a shard holds.
+
+mod founding;
+mod planner;
+mod state;
+
+pub use founding::{FoundingError, found};
+pub use planner::{Effect, Planner, Settings};
+pub use state::Directory;

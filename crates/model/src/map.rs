@@ -1,9 +1,14 @@
 //! The directory's picture of the cluster. Every server keeps a copy, and carries on with an old one.
 
+mod changes;
+
+pub use changes::{Atlas, Delta, Edit, MapUpdate};
+
 use crate::schema::Game;
-use crate::{GatewayId, Grid, HistoryId, NodeId, ReplicaId, ShardId};
+use crate::{GatewayId, Grid, HistoryId, NodeId, ReplicaId, SessionId, ShardId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +22,8 @@ pub struct Map {
     pub directory: Placement,
     /// By shard.
     pub placements: Vec<Placement>,
+    /// The gateways that serve the clients who stand in each zone. Any gateway may serve a zone not listed.
+    pub regions: BTreeMap<ShardId, Vec<Share>>,
     /// Rises with each publish. At 0 the game is empty.
     pub game_version: u64,
     pub game: Arc<Game>,
@@ -27,16 +34,47 @@ impl Map {
         &self.placements[usize::from(shard.0)]
     }
 
-    /// Returns whether the map changed. An update that does not fit is ignored.
-    pub fn update(map: &mut Option<Self>, update: MapUpdate) -> bool {
-        let MapUpdate::Whole(whole) = update;
-        let newer = map
-            .as_ref()
-            .is_none_or(|old| old.world.history == whole.world.history && old.version < whole.version);
-        if newer {
-            *map = Some(*whole);
+    /// `None` for a shard outside the world.
+    pub fn placement_of(&self, group: Group) -> Option<&Placement> {
+        match group {
+            Group::Directory => Some(&self.directory),
+            Group::Shard(shard) => self.placements.get(usize::from(shard.0)),
         }
-        newer
+    }
+
+    /// The directory, and then every shard.
+    pub fn groups(&self) -> impl Iterator<Item = (Group, &Placement)> {
+        let shards = self.world.grid.shards().map(Group::Shard).zip(&self.placements);
+        std::iter::once((Group::Directory, &self.directory)).chain(shards)
+    }
+
+    /// The member that listens at `address`. That is how a node whose disk is empty learns who it is.
+    pub fn node_at(&self, address: &str) -> Option<NodeId> {
+        self.nodes.iter().find(|(_, member)| member.address == address).map(|(id, _)| *id)
+    }
+
+    /// The gateway for a client that stands in `zone`, or `None` if any will do.
+    pub fn gateway_for(&self, zone: ShardId, session: SessionId) -> Option<GatewayId> {
+        self.gateway_among(zone, session, |_| true)
+    }
+
+    /// The same, among the gateways that are `usable`.
+    ///
+    /// It is weighted rendezvous hashing: when one gateway's weight changes, sessions move only to or from
+    /// that gateway, and no more of them than its share changes by.
+    pub fn gateway_among(
+        &self,
+        zone: ShardId,
+        session: SessionId,
+        usable: impl Fn(GatewayId) -> bool,
+    ) -> Option<GatewayId> {
+        let listed = |share: &&Share| self.gateways.contains_key(&share.gateway) && usable(share.gateway);
+        let shares = self.regions.get(&zone)?.iter().filter(listed);
+        shares.max_by(|a, b| a.bid(session).total_cmp(&b.bid(session))).map(|share| share.gateway)
+    }
+
+    pub fn serves(&self, gateway: GatewayId, zone: ShardId) -> bool {
+        self.regions.get(&zone).is_none_or(|shares| shares.iter().any(|share| share.gateway == gateway))
     }
 }
 
@@ -53,6 +91,34 @@ pub struct World {
 pub struct Member {
     pub address: String,
     pub machine: String,
+    pub holds: Holds,
+    /// An operator has asked for it to be emptied. It stays on the map, so that its id is never used again.
+    pub draining: bool,
+}
+
+impl Member {
+    pub fn new(address: impl Into<String>, machine: impl Into<String>, holds: Holds) -> Self {
+        Self { address: address.into(), machine: machine.into(), holds, draining: false }
+    }
+}
+
+/// What a node may be given.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Holds {
+    #[default]
+    Both,
+    Shards,
+    Directory,
+}
+
+impl Holds {
+    pub fn admits(self, group: Group) -> bool {
+        matches!(
+            (self, group),
+            (Self::Both, _) | (Self::Shards, Group::Shard(_)) | (Self::Directory, Group::Directory)
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,17 +127,65 @@ pub struct GatewayEntry {
     pub url: String,
 }
 
+/// A gateway's part of one zone's clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub gateway: GatewayId,
+    /// Above 0, and relative to the zone's other shares.
+    pub weight: u16,
+}
+
+impl Share {
+    fn bid(&self, session: SessionId) -> f64 {
+        let mix = |bits: u64| {
+            let bits = (bits ^ bits >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            (bits ^ bits >> 29).wrapping_mul(0xd6e8_feb8_6659_fd93)
+        };
+        let draw = mix(mix(session.0).wrapping_add(mix(!self.gateway.0))) >> 12;
+        f64::from(self.weight) / -((draw as f64 + 0.5) / (1u64 << 52) as f64).ln()
+    }
+}
+
+/// A Raft group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Group {
+    Directory,
+    Shard(ShardId),
+}
+
+impl fmt::Display for Group {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Directory => f.write_str("the directory"),
+            Self::Shard(shard) => write!(f, "shard {shard}"),
+        }
+    }
+}
+
 /// Where a group should be. Its writer brings that about, so the truth may lag.
+///
+/// A group's founders are replicas 1 to `World::replicas`. Each change of `replicas` brings in an id above all
+/// that the group has had, so a writer whose group has a member above `newest()` knows its map to be stale.
+/// No node appears twice in `replicas` and `leaving` together.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Placement {
     pub replicas: Vec<(ReplicaId, NodeId)>,
-    /// Who should write while it is well.
+    /// Replaced, but perhaps still members. They are listed until the writer reports that its committed members
+    /// are exactly `replicas`. A replica that is in neither list, and not above `newest()`, may be deleted.
+    pub leaving: Vec<(ReplicaId, NodeId)>,
+    /// Who should write while it is well. One of `replicas`.
     pub writer: NodeId,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum MapUpdate {
-    Whole(Box<Map>),
+impl Placement {
+    pub fn newest(&self) -> ReplicaId {
+        self.replicas.iter().map(|(replica, _)| *replica).max().unwrap_or_default()
+    }
+
+    /// Every node that may have a replica, those that are leaving last.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.replicas.iter().chain(&self.leaving).map(|(_, node)| *node)
+    }
 }
 
 /// A gateway sends this to any node once a second, which passes it to the directory. It puts the gateway

@@ -2,7 +2,7 @@
 
 use crate::feed::{FeedEvent, FeedRequest};
 use crate::map::{GatewayReport, MapUpdate};
-use crate::operator::{Order, Response};
+use crate::operator::{NodeReport, Order, Response};
 use crate::request::{Reply, Request};
 use crate::{GatewayId, NodeId, ShardId};
 use bytes::Bytes;
@@ -40,6 +40,8 @@ pub enum Message {
     /// A hint from a node to the gateways that ping it: it has just become the writer of these shards.
     Writing(Vec<ShardId>),
     GatewayReport(GatewayReport),
+    /// To the directory's writer, which answers `Pong`.
+    NodeReport(NodeReport),
     Order {
         ticket: u64,
         order: Order,

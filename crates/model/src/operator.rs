@@ -1,13 +1,122 @@
-//! What an operator asks of any node, and the answers.
+//! What an operator asks of a node, the answers, and what nodes say of themselves.
+//!
+//! Every order may be sent again safely.
 
+use crate::map::{Group, Member};
+use crate::schema::Game;
+use crate::{GatewayId, NodeId, Position, ReplicaId, ShardId};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Each node reports to the directory's writer this often.
+pub const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
+    /// Any node answers with its own `Report`, made afresh.
     Status,
+    /// The node's starting replicas stop waiting to hear from the voters on the nodes `without`. What only those
+    /// had synced is lost. Answered with `Overridden`.
+    Override { without: Vec<NodeId> },
+    /// For the directory's writer. Any other node answers `NotWriter`.
+    Directory(DirectoryOrder),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DirectoryOrder {
+    /// Answered with `Overview`.
+    Overview,
+    /// Answered with `Joined`. An address that is on the map already keeps its id.
+    Join(Member),
+    /// `replacing` is the `game_version` that this game was compiled against. Answered with `Published`.
+    Publish { game: Arc<Game>, replacing: u64 },
+    /// Starts to empty a node, or puts it back in use. Answered with `Done` once that is on the map.
+    Drain { node: NodeId, draining: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
+    /// A sentence for the operator. Asking again will not help.
     Failed(String),
+    /// It names the directory's writer if it knows it.
+    NotWriter(Option<NodeId>),
+    Report(NodeReport),
+    /// The groups that were waiting for those nodes.
+    Overridden(Vec<Group>),
+    Overview(Overview),
+    /// Maps from `map_version` on have this member.
+    Joined {
+        node: NodeId,
+        map_version: u64,
+    },
+    Published {
+        game_version: u64,
+    },
+    Done {
+        map_version: u64,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub id: NodeId,
+    pub map_version: u64,
+    /// The game that it runs now.
+    pub game_version: u64,
+    pub disk: Disk,
+    /// It has been told to stop, and is handing its writers over.
+    pub stopping: bool,
+    /// Every replica that it has.
+    pub replicas: Vec<ReplicaReport>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Disk {
+    #[default]
+    Well,
+    Slow,
+    /// Or failing: writes do not succeed.
+    Full,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub group: Group,
+    pub role: Role,
+    pub term: u64,
+    /// Committed and applied. A shard's load is how fast its writer's rises. For the directory, the map's version.
+    pub position: Position,
+    /// From a writer only, once no change of members is under way or uncommitted: the voters. Otherwise empty.
+    pub voters: Vec<ReplicaId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It has committed in its term, and takes calls.
+    Writer,
+    /// A voter that has caught up and knows its writer.
+    Follower,
+    /// A voter that knows no writer.
+    Electing,
+    /// A learner, or a voter that is below its floor or taking a snapshot.
+    CatchingUp,
+    /// It has restarted, and waits to hear from every other voter.
+    Starting,
+}
+
+/// What the directory's writer has heard, beyond the map.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Overview {
+    pub map_version: u64,
+    /// Transactions a second, for each shard that has any.
+    pub loads: Vec<(ShardId, u32)>,
+    pub gateways: Vec<GatewayLoad>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayLoad {
+    pub id: GatewayId,
+    pub clients: u32,
+    pub mirrors: u32,
 }
