@@ -19,12 +19,11 @@ pub enum FoundingError {
     TooFewMachines { what: &'static str, replicas: usize, machines: usize },
 }
 
-/// The map of version 1. Founders are numbered from 1, in the order given.
+/// The map of version 1.
 ///
 /// The directory goes to the nodes that hold nothing else, and then to the first that hold both.
-pub fn found(world: World, founders: Vec<Member>) -> Result<Map, FoundingError> {
-    check(&world, &founders)?;
-    let nodes: BTreeMap<_, _> = (1..).map(NodeId).zip(founders).collect();
+pub fn found(world: World, nodes: BTreeMap<NodeId, Member>) -> Result<Map, FoundingError> {
+    check(&world, &nodes)?;
     let replicas = usize::from(world.replicas);
 
     let mut keepers = holders(&nodes, Group::Directory, replicas)?;
@@ -49,7 +48,7 @@ pub fn found(world: World, founders: Vec<Member>) -> Result<Map, FoundingError> 
     })
 }
 
-fn check(world: &World, founders: &[Member]) -> Result<(), FoundingError> {
+fn check(world: &World, founders: &BTreeMap<NodeId, Member>) -> Result<(), FoundingError> {
     let grid = world.grid;
     let side_mm = i64::from(grid.columns.max(grid.rows)) * i64::from(grid.zone_mm);
     if !(1..=ShardId::LIMIT).contains(&grid.zone_count()) || !(1..=Point::LIMIT_MM.into()).contains(&side_mm)
@@ -60,7 +59,7 @@ fn check(world: &World, founders: &[Member]) -> Result<(), FoundingError> {
         return Err(FoundingError::NoReplicas);
     }
     let mut addresses = BTreeSet::new();
-    match founders.iter().find(|member| !addresses.insert(&member.address)) {
+    match founders.values().find(|member| !addresses.insert(&member.address)) {
         Some(twin) => Err(FoundingError::SameAddress(twin.address.clone())),
         None => Ok(()),
     }

@@ -48,7 +48,6 @@ impl Map {
         std::iter::once((Group::Directory, &self.directory)).chain(shards)
     }
 
-    /// The member that listens at `address`. That is how a node whose disk is empty learns who it is.
     pub fn node_at(&self, address: &str) -> Option<NodeId> {
         self.nodes.iter().find(|(_, member)| member.address == address).map(|(id, _)| *id)
     }
@@ -151,6 +150,12 @@ impl Share {
 pub enum Group {
     Directory,
     Shard(ShardId),
+}
+
+impl From<ShardId> for Group {
+    fn from(shard: ShardId) -> Self {
+        Self::Shard(shard)
+    }
 }
 
 impl fmt::Display for Group {

@@ -2,7 +2,7 @@
 //!
 //! Every order may be sent again safely.
 
-use crate::map::{Group, Member};
+use crate::map::{Group, Map, Member};
 use crate::schema::Game;
 use crate::{GatewayId, NodeId, Position, ReplicaId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,9 @@ pub const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
+    /// Gives a node that has no map the cluster's first. Answered with `Done` if that node's map is, or follows,
+    /// this one, and with `Failed` if it is of another history.
+    Found(Box<Map>),
     /// Any node answers with its own `Report`, made afresh.
     Status,
     /// The node's starting replicas stop waiting to hear from the voters on the nodes `without`. What only those
@@ -27,8 +30,8 @@ pub enum Order {
 pub enum DirectoryOrder {
     /// Answered with `Overview`.
     Overview,
-    /// Answered with `Joined`. An address that is on the map already keeps its id.
-    Join(Member),
+    /// Answered with `Done`. A member that has moved to another address or machine joins again.
+    Join(NodeId, Member),
     /// `replacing` is the `game_version` that this game was compiled against. Answered with `Published`.
     Publish { game: Arc<Game>, replacing: u64 },
     /// Starts to empty a node, or puts it back in use. Answered with `Done` once that is on the map.
@@ -45,11 +48,6 @@ pub enum Response {
     /// The groups that were waiting for those nodes.
     Overridden(Vec<Group>),
     Overview(Overview),
-    /// Maps from `map_version` on have this member.
-    Joined {
-        node: NodeId,
-        map_version: u64,
-    },
     Published {
         game_version: u64,
     },
