@@ -1,0 +1,114 @@
+//! All that is kept of a run, so that it can be checked now or later.
+
+use crate::Transcript;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+use zonedb_model::feed::Outline;
+use zonedb_model::log::Batch;
+use zonedb_model::schema::Schema;
+use zonedb_model::{Grid, Moment, Row, ShardId, Timestamp, codec};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub setting: Setting,
+    /// Each must reach at least as far as any client saw. Whatever rests on a shard that is not here
+    /// is counted as skipped.
+    pub logs: Vec<ShardLog>,
+    pub clients: Vec<Transcript>,
+}
+
+impl Record {
+    pub fn save(&self, path: &Path) -> io::Result<()> {
+        std::fs::write(path, codec::encode(self))
+    }
+
+    pub fn load(path: &Path) -> io::Result<Self> {
+        codec::decode(&std::fs::read(path)?).map_err(io::Error::other)
+    }
+}
+
+/// What the checker cannot learn from logs and transcripts. All of a record's `Moment`s are on one clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setting {
+    pub grid: Grid,
+    /// The game as first published. Transcripts tell of later ones.
+    pub schema: Schema,
+    pub rules: Rules,
+    pub retention: Duration,
+    /// The wall clock at `Moment(0)`.
+    pub epoch: Timestamp,
+    /// How far any server's wall clock may be from that.
+    pub clock_error: Duration,
+    /// For L1. What was committed before this moment must have landed by the end of the logs, and have
+    /// reached every client that is not away by the end of its transcript. `None` if faults never ended.
+    pub due: Option<Moment>,
+    /// For C8 and L3.
+    pub outages: Vec<Outage>,
+    /// For L2 and L3. The longest that a well client may wait for an answer or a change that touches no
+    /// outage. `None` if other faults, or the load, could excuse any wait.
+    pub patience: Option<Duration>,
+    /// For L2. The highest peak of any server, and what it may be.
+    pub memory_peak_and_limit_bytes: Option<(u64, u64)>,
+    /// For a run that is checked in parts: the shards whose logs this part audits. Each shard must be
+    /// audited by exactly one part. `None` is all that are here.
+    pub audited: Option<Vec<ShardId>>,
+}
+
+impl Setting {
+    /// With no outages, nothing due, and clocks that agree within 100 ms.
+    pub fn new(grid: Grid, schema: Schema, rules: Rules, retention: Duration, epoch: Timestamp) -> Self {
+        Self {
+            grid,
+            schema,
+            rules,
+            retention,
+            epoch,
+            clock_error: Duration::from_millis(100),
+            due: None,
+            outages: Vec::new(),
+            patience: None,
+            memory_peak_and_limit_bytes: None,
+            audited: None,
+        }
+    }
+
+    pub(crate) fn wall(&self, moment: Moment) -> Timestamp {
+        Timestamp(self.epoch.0 + moment.0)
+    }
+}
+
+/// The game that the logs are held against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rules {
+    Driftmere,
+    /// Only what holds for every game is checked.
+    Any,
+}
+
+/// A time in which a shard, or with `None` the directory, certainly had no majority that could sync.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Outage {
+    pub shard: Option<ShardId>,
+    pub from: Moment,
+    pub until: Moment,
+}
+
+/// One shard's committed transactions, with their stories.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ShardLog {
+    pub shard: ShardId,
+    /// The default is the empty shard at position 0. Take it while no letters are under way.
+    pub start: Picture,
+    /// Without gaps. A position may come again, from another replica or after a restart, and must then be the same.
+    pub batches: Vec<Batch>,
+    /// Pictures that replicas gave later. Each must be what the batches lead to.
+    pub later: Vec<Picture>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Picture {
+    pub rows: Vec<Row>,
+    pub outline: Outline,
+}
