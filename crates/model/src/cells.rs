@@ -238,6 +238,64 @@ impl fmt::Debug for Cells {
     }
 }
 
+/// Packed cells that can be changed in place. Those of a small row need no allocation.
+#[derive(Clone, PartialEq, Eq)]
+pub struct CellsBuf(smallvec::SmallVec<[u8; 48]>);
+
+impl CellsBuf {
+    #[inline]
+    pub fn view(&self) -> CellsRef<'_> {
+        CellsRef(&self.0)
+    }
+
+    /// Lays `patch` over these cells.
+    #[inline]
+    pub fn patch(&mut self, patch: CellsRef) {
+        if self.overwrite(patch).is_none() {
+            *self = self.view().patch(patch).view().into();
+        }
+    }
+
+    /// Gives up at the first value that is new or of another size. Those before it stay written.
+    #[inline]
+    fn overwrite(&mut self, patch: CellsRef) -> Option<()> {
+        let (bytes, mut new) = (&mut self.0[..], patch.0);
+        let mut wanted = take_varint(&mut new).ok()?;
+        let mut old = &*bytes;
+        let mut held = take_varint(&mut old).ok().filter(|held| wanted & !held == 0)?;
+        let mut start = bytes.len() - old.len();
+        while wanted != 0 {
+            let size = take_packed(&mut &bytes[start..]).ok()?.len();
+            let column = held & held.wrapping_neg();
+            held ^= column;
+            if wanted & column != 0 {
+                wanted ^= column;
+                let value = if wanted == 0 { new } else { take_packed(&mut new).ok()? };
+                match (&mut bytes[start..start + size], value) {
+                    ([old], [new]) => *old = *new,
+                    (old, new) if old.len() == new.len() => old.copy_from_slice(new),
+                    _ => return None,
+                }
+            }
+            start += size;
+        }
+        Some(())
+    }
+}
+
+impl From<CellsRef<'_>> for CellsBuf {
+    #[inline]
+    fn from(cells: CellsRef) -> Self {
+        Self(smallvec::SmallVec::from_slice(cells.0))
+    }
+}
+
+impl fmt::Debug for CellsBuf {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.view().fmt(f)
+    }
+}
+
 impl Serialize for Cells {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_bytes(&self.0)

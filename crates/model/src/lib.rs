@@ -21,7 +21,7 @@ pub mod schema;
 mod time;
 mod value;
 
-pub use cells::{Cells, CellsRef, ColumnSet};
+pub use cells::{Cells, CellsBuf, CellsRef, ColumnSet};
 pub use frontier::Frontier;
 pub use geometry::{Grid, Point, Rect};
 pub use ids::*;

@@ -1,7 +1,9 @@
 //! What clients and gateways say to each other, in binary and in JSON. `docs/protocol.md` is the full text.
 
+pub mod binary;
 mod messages;
 mod ops;
+pub mod websocket;
 
 pub use messages::*;
 pub use ops::{At, Op, Ops};

@@ -1,0 +1,218 @@
+//! The subscriptions that are wanted, and the token and results that the last frame left.
+//!
+//! The two differ while a request is on its way. The token names exactly the subscriptions that have a
+//! result, and only a frame changes which those are, so that a token always fits its seal.
+
+use super::rows::{Order, Rows};
+use super::{Event, Observer, Violation};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use zonedb_model::{Cells, Frontier};
+use zonedb_protocol::{ClientMessage, Frame, Subscription, SubscriptionId, Token};
+
+#[derive(Default)]
+pub(super) struct Stream {
+    /// By id.
+    entries: Vec<Entry>,
+    last_id: u32,
+    frontier: Frontier,
+    floors: Frontier,
+    seal: Vec<u8>,
+}
+
+#[derive(Clone, Debug)]
+struct Entry {
+    subscription: Subscription,
+    intent: Intent,
+    rows: Option<Rows>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Intent {
+    Wanted,
+    /// It lasts until a frame ends it.
+    Unwanted,
+    /// The gateway has dropped it, and the next seal will not cover it.
+    Failed,
+}
+
+/// A token, with the results that it stands for.
+#[derive(Clone, Debug)]
+pub struct Saved {
+    entries: Vec<Entry>,
+    frontier: Frontier,
+    floors: Frontier,
+    seal: Vec<u8>,
+}
+
+impl Saved {
+    pub fn frontier(&self) -> &Frontier {
+        &self.frontier
+    }
+}
+
+impl Stream {
+    pub fn frontier(&self) -> &Frontier {
+        &self.frontier
+    }
+
+    pub fn floors(&self) -> &Frontier {
+        &self.floors
+    }
+
+    pub fn results(&self) -> impl Iterator<Item = (&Subscription, &Rows)> {
+        self.entries.iter().filter_map(|entry| Some((&entry.subscription, entry.rows.as_ref()?)))
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.entries.iter().all(|entry| entry.intent != Intent::Wanted || entry.rows.is_some())
+    }
+
+    pub fn token(&self) -> Option<Token> {
+        let subscriptions: Vec<_> = self.results().map(|(subscription, _)| subscription.clone()).collect();
+        (!subscriptions.is_empty()).then(|| Token {
+            subscriptions,
+            frontier: self.frontier.clone(),
+            seal: Bytes::copy_from_slice(&self.seal),
+        })
+    }
+
+    pub fn subscribe(&mut self, query: String, args: Cells) -> Subscription {
+        self.last_id += 1;
+        let subscription = Subscription { id: SubscriptionId(self.last_id), query, args };
+        self.entries.push(Entry { subscription: subscription.clone(), intent: Intent::Wanted, rows: None });
+        subscription
+    }
+
+    /// Returns whether it was wanted.
+    pub fn unsubscribe(&mut self, id: SubscriptionId) -> bool {
+        let wanted = self.entry(id).filter(|entry| entry.intent == Intent::Wanted);
+        wanted.map(|entry| entry.intent = Intent::Unwanted).is_some()
+    }
+
+    /// Returns whether it was wanted.
+    pub fn on_failed(&mut self, id: SubscriptionId) -> bool {
+        let before = self.entry(id).map(|entry| std::mem::replace(&mut entry.intent, Intent::Failed));
+        self.entries.retain(|entry| entry.intent != Intent::Failed || entry.rows.is_some());
+        before == Some(Intent::Wanted)
+    }
+
+    /// For a new connection: what leads from the token's subscriptions to those that are wanted.
+    pub fn reconcile(&mut self) -> Vec<ClientMessage> {
+        self.entries.retain(|entry| entry.intent == Intent::Wanted || entry.rows.is_some());
+        if self.results().next().is_none() {
+            self.discard();
+        }
+        let mut changes = Vec::new();
+        for entry in self.entries.iter_mut().filter(|entry| entry.intent != Intent::Wanted) {
+            entry.intent = Intent::Unwanted;
+            changes.push(ClientMessage::Unsubscribe(entry.subscription.id));
+        }
+        let lacking = self.entries.iter().filter(|entry| entry.rows.is_none());
+        changes.extend(lacking.map(|entry| ClientMessage::Subscribe(entry.subscription.clone())));
+        changes
+    }
+
+    /// The positions that were seen stay, as floors.
+    pub fn discard(&mut self) {
+        self.entries.iter_mut().for_each(|entry| entry.rows = None);
+        self.advance(&Frame::default());
+    }
+
+    /// The results stay until the reset that is sure to come.
+    pub fn forget_positions(&mut self) {
+        (self.frontier, self.floors) = Default::default();
+    }
+
+    pub fn save(&self) -> Saved {
+        Saved {
+            entries: self.entries.iter().filter(|entry| entry.rows.is_some()).cloned().collect(),
+            frontier: self.frontier.clone(),
+            floors: self.floors.clone(),
+            seal: self.seal.clone(),
+        }
+    }
+
+    pub fn restore(&mut self, saved: Saved) {
+        self.discard();
+        (self.frontier, self.floors, self.seal) = (saved.frontier, saved.floors, saved.seal);
+        for old in saved.entries {
+            self.last_id = self.last_id.max(old.subscription.id.0);
+            match self.entry(old.subscription.id) {
+                Some(entry) => entry.rows = old.rows,
+                None => self.entries.push(Entry { intent: Intent::Unwanted, ..old }),
+            }
+        }
+        self.entries.sort_by_key(|entry| entry.subscription.id);
+    }
+
+    /// After an error the results are half changed, and must be discarded.
+    pub fn apply(
+        &mut self,
+        frame: &Frame,
+        observer: &mut impl Observer,
+        events: &mut VecDeque<Event>,
+    ) -> Result<(), Violation> {
+        self.check_end(frame)?;
+        if frame.reset.is_some() {
+            self.entries.iter_mut().for_each(|entry| _ = entry.drop_rows(observer));
+        }
+        let order = Order::new(&self.frontier, frame);
+        for section in &frame.sections {
+            let id = section.subscription;
+            let entry = self.entry(id).filter(|entry| entry.rows.is_none() == section.fresh);
+            let entry = entry.ok_or(Violation::BadSection(id))?;
+            entry.rows.get_or_insert_default().apply(section, order.clone(), observer)?;
+            if section.fresh && entry.intent == Intent::Wanted {
+                events.push_back(Event::Ready(id));
+            }
+        }
+        self.entries.retain_mut(|entry| {
+            let ended = entry.intent == Intent::Failed || frame.ended.contains(&entry.subscription.id);
+            if ended && entry.drop_rows(observer) {
+                events.push_back(Event::Ended(entry.subscription.id));
+            }
+            // One that is still wanted waits to be told why it failed.
+            !ended || entry.intent == Intent::Wanted
+        });
+        self.advance(frame);
+        Ok(())
+    }
+
+    fn check_end(&self, frame: &Frame) -> Result<(), Violation> {
+        for (shard, to) in frame.frontier.iter().chain(frame.left.iter()) {
+            let from = self.frontier.get(shard).or_else(|| self.floors.get(shard)).unwrap_or_default();
+            if to < from {
+                return Err(Violation::WentBack { shard, from, to });
+            }
+        }
+        let dropped = |shard: &_| !frame.frontier.contains(*shard) && !frame.left.contains(*shard);
+        match self.frontier.shards().find(dropped) {
+            Some(shard) if frame.reset.is_none() => Err(Violation::ShardDropped(shard)),
+            _ => Ok(()),
+        }
+    }
+
+    fn advance(&mut self, frame: &Frame) {
+        if !frame.left.is_empty() || !self.frontier.shards().eq(frame.frontier.shards()) {
+            for (shard, position) in self.frontier.iter().chain(frame.left.iter()) {
+                self.floors.raise(shard, position);
+            }
+            self.floors.retain(|shard| !frame.frontier.contains(shard));
+        }
+        self.frontier.clone_from(&frame.frontier);
+        self.seal.clear();
+        self.seal.extend_from_slice(&frame.seal);
+    }
+
+    fn entry(&mut self, id: SubscriptionId) -> Option<&mut Entry> {
+        self.entries.iter_mut().find(|entry| entry.subscription.id == id)
+    }
+}
+
+impl Entry {
+    /// Returns whether it had a result.
+    fn drop_rows(&mut self, observer: &mut impl Observer) -> bool {
+        self.rows.take().map(|rows| rows.report_dropped(self.subscription.id, observer)).is_some()
+    }
+}

@@ -1,0 +1,148 @@
+//! What goes into the core and what comes out of it.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+use zonedb_model::{CellsRef, Position, RowId, ShardId};
+use zonedb_protocol::{Answer, At, ClientMessage, Error, Frame, Op, Reset, SubscriptionId};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Such as `ws://127.0.0.1:7400`. At least one.
+    pub gateways: Arc<[String]>,
+    /// A JWT, or a guest's credential. Empty asks for a new guest.
+    pub credential: String,
+    /// Decides the session's id and all jitter. No two sessions of one caller may have the same.
+    pub seed: u64,
+    /// The wait before an attempt to reconnect is drawn from this.
+    pub backoff: RangeInclusive<Duration>,
+    /// The end of that range doubles with each failure in a row, up to this. Zero keeps the range fixed.
+    pub backoff_limit: Duration,
+    /// Whether unanswered calls are sent again after a reconnect. If not, they end as unknown.
+    pub resend: bool,
+    /// A gateway that has sent nothing for this long is given up.
+    pub silence_limit: Duration,
+    /// The same, until its first bytes.
+    pub connect_limit: Duration,
+    /// How long a call may go unanswered. It then ends as unknown, or as refused if it was never sent.
+    pub call_limit: Duration,
+    /// How many calls may be unanswered or waiting for a connection.
+    pub unanswered_limit: usize,
+}
+
+impl Config {
+    pub fn new(gateways: impl Into<Arc<[String]>>, seed: u64) -> Self {
+        Self {
+            gateways: gateways.into(),
+            credential: String::new(),
+            seed,
+            backoff: Duration::ZERO..=Duration::from_millis(100),
+            backoff_limit: Duration::from_secs(3),
+            resend: true,
+            silence_limit: Duration::from_millis(1500),
+            connect_limit: Duration::from_secs(2),
+            call_limit: Duration::from_secs(60),
+            unanswered_limit: 4096,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Effect {
+    /// Open a connection to this URL, and report `on_open` or `on_closed`.
+    Connect(String),
+    Send(ClientMessage),
+    /// Close the connection, or stop trying to open it. One follows each `Connect` before the next.
+    Close,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// A gateway has welcomed the client.
+    Connected,
+    /// A connection, or an attempt at one, has ended.
+    Disconnected(Disconnect),
+    /// Trying again would not help, so the client has gone offline.
+    Stopped(Error),
+    /// The stream goes on from the token, with nothing missed.
+    Resumed,
+    /// The stream was cut and every result replaced. Each is `Ready` again.
+    Reset(Reset),
+    /// The subscription has a whole result.
+    Ready(SubscriptionId),
+    /// A frame has ended the subscription, and its result is gone.
+    Ended(SubscriptionId),
+    SubscriptionFailed {
+        id: SubscriptionId,
+        error: Error,
+    },
+    /// `Answer::Refused` here speaks for every attempt.
+    Answer {
+        number: u64,
+        answer: Answer,
+    },
+    /// The shards that the stream is waiting for. Empty when it no longer is.
+    Stalled(Vec<ShardId>),
+    /// There is a new schema.
+    GameChanged,
+    /// The gateway broke a promise. The client drops its results and connects again.
+    Violation(Violation),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Disconnect {
+    Asked,
+    Closed,
+    Silent,
+    Redirected,
+    Goodbye(Error),
+    Violation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("a message is malformed")]
+    Malformed,
+    #[error("S1: shard {shard} went back from {from} to {to}")]
+    WentBack { shard: ShardId, from: Position, to: Position },
+    #[error("S2: the frame does not say where it ended in shard {0}")]
+    ShardDropped(ShardId),
+    #[error("S1: the change of {row:?} at {at:?} is out of order, or outside its frame")]
+    OutOfOrder { at: At, row: RowId },
+    #[error("S3: {0:?} came again while the client held it")]
+    RowHeld(RowId),
+    #[error("S3: {0:?} changed or left while the client lacked it")]
+    RowLacked(RowId),
+    #[error("S6: {0:?} got a snapshot without a reset, or changes without a snapshot")]
+    BadSection(SubscriptionId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("too many calls are unanswered")]
+pub struct TooManyCalls;
+
+/// Sees frames as they are applied. What it leaves out costs nothing, and `()` leaves out everything.
+///
+/// It is called in mid-frame. What it is told holds only if no `Event::Violation` follows.
+pub trait Observer {
+    /// Set this to have `row` called.
+    const ROWS: bool = false;
+
+    /// Each frame, before it is checked or applied.
+    fn frame(&mut self, _frame: &Frame) {}
+
+    /// Each op once it is applied, with its row's cells as they now are, or last were if it has gone.
+    fn op(&mut self, _subscription: SubscriptionId, _op: Op, _cells: CellsRef) {}
+
+    /// Each change of a result, also by a reset or by its end.
+    fn row(
+        &mut self,
+        _subscription: SubscriptionId,
+        _id: RowId,
+        _old: Option<CellsRef>,
+        _new: Option<CellsRef>,
+    ) {
+    }
+}
+
+impl Observer for () {}
