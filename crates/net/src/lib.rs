@@ -1,1 +1,36 @@
-//! Connections between servers.
+//! Connections between servers, and from operators' tools to nodes.
+//!
+//! A [`Net`] belongs to one task, which names peers and never sees a connection. It promises little:
+//! a message may be lost or late, but it is never delivered twice, never altered, and comes from a
+//! peer that has proved who it is. Within one connection, messages keep their order.
+//!
+//! ```no_run
+//! # async fn serve(mut net: zonedb_net::Net) {
+//! use {zonedb_model::Message, zonedb_net::Event};
+//! let mut events = Vec::new();
+//! loop {
+//!     net.receive(&mut events).await;
+//!     for event in events.drain(..) {
+//!         if let Event::Message(peer, Message::Ping) = event {
+//!             net.send(peer, &Message::Pong { map_version: 0 });
+//!         }
+//!     }
+//! }
+//! # }
+//! ```
+
+mod config;
+mod faults;
+mod frame;
+mod handshake;
+mod link;
+mod net;
+mod tls;
+mod wakeups;
+
+pub use config::{Config, Encryption, Secret, random, random_secret};
+pub use faults::Fault;
+pub use frame::MESSAGE_BYTES_MAX;
+pub use handshake::Refusal;
+pub use link::QUEUE_BYTES_MAX;
+pub use net::{Event, Net, Traffic};

@@ -1,1 +1,56 @@
-//! A sharded reactive database for persistent online worlds.
+//! The `zonedb` command: one module for each verb, and the plumbing that they share.
+//!
+//! Sockets, files, threads and clocks live here. Every decision about data is made by a core.
+
+pub mod access;
+pub mod clock;
+mod config;
+mod logging;
+pub mod monitor;
+pub mod signals;
+pub mod switches;
+
+use clap::{Parser, Subcommand};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(Parser)]
+#[command(name = "zonedb", version, about)]
+struct Cli {
+    /// A TOML file whose keys are the names of flags. Flags and the environment override it.
+    #[arg(long, global = true, env = "ZONEDB_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    logging: logging::Args,
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(Subcommand)]
+enum Verb {}
+
+impl Verb {
+    async fn run(self) -> anyhow::Result<()> {
+        match self {}
+    }
+}
+
+pub fn main() -> ExitCode {
+    match run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run() -> anyhow::Result<()> {
+    let cli: Cli = config::parse(std::env::args_os().collect())?;
+    logging::start(&cli.logging)?;
+    // One thread for a core and its sockets: a process is meant to have one processor.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(tokio::task::LocalSet::new().run_until(cli.verb.run()));
+    runtime.shutdown_background();
+    result
+}

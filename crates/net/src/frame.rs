@@ -1,0 +1,123 @@
+//! Messages as bytes on a connection.
+//!
+//! A frame is its payload's length and CRC-32, four little-endian bytes each, and then the payload:
+//! any number of `postcard` messages. An empty frame says only that the sender is listening.
+
+use zonedb_model::Message;
+use zonedb_model::codec::{self, Malformed};
+
+/// A larger message is dropped by its sender.
+pub const MESSAGE_BYTES_MAX: usize = 32 << 20;
+/// A frame takes no more messages once it is this long, so that its reader can begin.
+const FRAME_BYTES_FULL: usize = 64 << 10;
+const PAYLOAD_BYTES_MAX: usize = MESSAGE_BYTES_MAX + FRAME_BYTES_FULL;
+const HEADER_BYTES: usize = 8;
+/// A buffer that has grown beyond this is given back once it is empty.
+const SPARE_BYTES_MAX: usize = 1 << 20;
+
+/// Frames on their way to a socket.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    bytes: Vec<u8>,
+    written: usize,
+    /// Where the frame that is still taking messages begins.
+    open: Option<usize>,
+}
+
+impl Outbox {
+    pub fn len(&self) -> usize {
+        self.bytes.len() - self.written
+    }
+
+    /// Adds what `encode` appends. Returns false, and adds nothing, if that is too large.
+    pub fn push(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> bool {
+        let frame = *self.open.get_or_insert_with(|| {
+            self.bytes.extend([0; HEADER_BYTES]);
+            self.bytes.len() - HEADER_BYTES
+        });
+        let start = self.bytes.len();
+        encode(&mut self.bytes);
+        let fits = self.bytes.len() - start <= MESSAGE_BYTES_MAX;
+        if !fits {
+            self.bytes.truncate(start);
+        }
+        if self.bytes.len() - frame >= FRAME_BYTES_FULL {
+            self.seal();
+        }
+        fits
+    }
+
+    pub fn unwritten(&mut self) -> &[u8] {
+        self.seal();
+        &self.bytes[self.written..]
+    }
+
+    /// The socket has taken this much of what `unwritten` just gave.
+    pub fn advance(&mut self, count: usize) {
+        self.written += count;
+        // Moving no more than was written keeps the cost linear.
+        if self.written >= self.len() {
+            discard(&mut self.bytes, std::mem::take(&mut self.written));
+        }
+    }
+
+    fn seal(&mut self) {
+        let Some(frame) = self.open.take() else { return };
+        let (header, payload) = self.bytes[frame..].split_at_mut(HEADER_BYTES);
+        header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
+        header[4..].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+    }
+}
+
+/// Holds only a frame that has partly come. Whole ones are decoded where they were read.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    partial: Vec<u8>,
+}
+
+impl Inbox {
+    /// After an error the connection is of no more use.
+    pub fn take(&mut self, bytes: &[u8], deliver: impl FnMut(Message)) -> Result<(), Malformed> {
+        if self.partial.is_empty() {
+            let used = decode_frames(bytes, deliver)?;
+            self.partial.extend_from_slice(&bytes[used..]);
+        } else {
+            self.partial.extend_from_slice(bytes);
+            let used = decode_frames(&self.partial, deliver)?;
+            discard(&mut self.partial, used);
+        }
+        Ok(())
+    }
+
+    pub fn is_mid_frame(&self) -> bool {
+        !self.partial.is_empty()
+    }
+}
+
+/// Returns the length of the whole frames at the front of `bytes`.
+fn decode_frames(bytes: &[u8], mut deliver: impl FnMut(Message)) -> Result<usize, Malformed> {
+    let mut rest = bytes;
+    while let Some((header, body)) = rest.split_first_chunk::<HEADER_BYTES>() {
+        let header = u64::from_le_bytes(*header);
+        let (length, checksum) = (header as u32 as usize, (header >> 32) as u32);
+        if length > PAYLOAD_BYTES_MAX {
+            return Err(Malformed);
+        }
+        let Some((payload, after)) = body.split_at_checked(length) else { break };
+        if crc32fast::hash(payload) != checksum {
+            return Err(Malformed);
+        }
+        for message in codec::each(payload) {
+            deliver(message?);
+        }
+        rest = after;
+    }
+    Ok(bytes.len() - rest.len())
+}
+
+fn discard(buffer: &mut Vec<u8>, count: usize) {
+    buffer.drain(..count);
+    if count > 0 && buffer.len() < SPARE_BYTES_MAX {
+        buffer.shrink_to(SPARE_BYTES_MAX);
+    }
+}

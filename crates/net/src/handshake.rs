@@ -1,0 +1,222 @@
+//! How two ends of a new connection prove who they are.
+//!
+//! ```text
+//! dialler ── Hello ──────────────▶ node
+//!         ◀─ Hello ───────────────
+//!         ── proof ──────────────▶
+//!         ◀─ proof, or a refusal ─
+//! ```
+//!
+//! A proof is an HMAC of both hellos, its sender's side and the TLS session, so it cannot be replayed,
+//! reflected or relayed. Its key is the admin token if the dialler is an operator, and otherwise the
+//! cluster's secret. The dialler goes first, so that a stranger is given nothing to guess against.
+
+use crate::link::Stream;
+use crate::tls::{self, Binding};
+use crate::{Config, Secret, random};
+use ring::hmac;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use zonedb_model::{HistoryId, NodeId, Peer, codec};
+
+/// Rises whenever servers of two releases could no longer understand each other.
+const VERSION: u16 = 1;
+const CONNECT_WITHIN: Duration = Duration::from_secs(2);
+const GREET_WITHIN: Duration = Duration::from_secs(5);
+/// Not `tls::FIRST_BYTE`.
+const NOTE_MARK: u8 = b'z';
+
+/// Trying again will not help until somebody changes something.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the two ends are releases of zonedb that cannot work together: upgrade the older")]
+    Version,
+    #[error("the cluster's secret is wrong or missing: give the same --secret to every node and gateway")]
+    Secret,
+    #[error("the admin token is wrong or missing: give the cluster's with --admin-token")]
+    AdminToken,
+    #[error("the two ends are of different clusters: check --join, and that --data is this cluster's folder")]
+    OtherCluster,
+    #[error("the node takes only encrypted connections: use --encrypt always")]
+    Unencrypted,
+    #[error("node {0} is at that address now: check --id and --advertise")]
+    OtherNode(NodeId),
+    #[error("both ends have the same id: give each node its own --id")]
+    SameId,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// A node is often among its own seeds.
+    #[error("the address is this node's own")]
+    Myself,
+}
+
+pub(crate) struct Greeted {
+    pub stream: Stream,
+    pub peer: Peer,
+    pub history: Option<HistoryId>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Identity {
+    pub config: Arc<Config>,
+    /// Known once there is a map.
+    pub history: Option<HistoryId>,
+    /// Drawn at random at each start.
+    pub process: u64,
+}
+
+/// Its layout must never change, or releases could not tell each other that they differ.
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    version: u16,
+    peer: Peer,
+    history: Option<HistoryId>,
+    process: u64,
+    nonce: [u64; 2],
+}
+
+#[derive(Clone, Copy, Serialize)]
+enum Side {
+    Dialler,
+    Node,
+}
+
+struct Transcript<'a> {
+    dialler: &'a Hello,
+    node: &'a Hello,
+    binding: Binding,
+    config: &'a Config,
+}
+
+impl Transcript<'_> {
+    fn secret(&self) -> (&Secret, Refusal) {
+        match self.dialler.peer {
+            Peer::Operator(_) => (&self.config.admin_token, Refusal::AdminToken),
+            _ => (&self.config.cluster_secret, Refusal::Secret),
+        }
+    }
+
+    fn text(&self, side: Side) -> Vec<u8> {
+        codec::encode(&("zonedb handshake", side, self.dialler, self.node, self.binding))
+    }
+
+    fn prove(&self, side: Side) -> Vec<u8> {
+        hmac::sign(&self.secret().0.0, &self.text(side)).as_ref().to_vec()
+    }
+
+    /// Both ends judge alike, and the proof first.
+    fn judge(&self, side: Side, proof: &[u8]) -> Result<(), Refusal> {
+        let (secret, wrong) = self.secret();
+        hmac::verify(&secret.0, &self.text(side), proof).map_err(|_| wrong)?;
+        let (dialler, node) = (self.dialler, self.node);
+        if dialler.version != node.version {
+            Err(Refusal::Version)
+        } else if dialler.history.zip(node.history).is_some_and(|(one, other)| one != other) {
+            Err(Refusal::OtherCluster)
+        } else if dialler.peer == node.peer {
+            Err(Refusal::SameId)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Identity {
+    /// `wanted` is the node that should answer, or a seed if any may.
+    pub async fn dial(self, address: String, wanted: Peer) -> Result<Greeted, Failure> {
+        let socket =
+            timeout(CONNECT_WITHIN, TcpStream::connect(address)).await.map_err(io::Error::from)??;
+        timeout(GREET_WITHIN, self.introduce(socket, wanted)).await.map_err(io::Error::from)?
+    }
+
+    pub async fn accept(self, socket: TcpStream) -> Result<Greeted, Failure> {
+        timeout(GREET_WITHIN, self.admit(socket)).await.map_err(io::Error::from)?
+    }
+
+    async fn introduce(&self, socket: TcpStream, wanted: Peer) -> Result<Greeted, Failure> {
+        socket.set_nodelay(true)?;
+        let encrypt = self.config.encryption.covers(socket.peer_addr()?.ip());
+        let (mut stream, binding) = if encrypt { tls::connect(socket).await? } else { plain(socket) };
+        let dialler = self.hello();
+        write_note(&mut stream, &dialler).await?;
+        let node: Hello = read_note(&mut stream).await?;
+        let Peer::Node(id) = node.peer else { return Err(nonsense().into()) };
+        if node.process == self.process {
+            return Err(Failure::Myself);
+        }
+        if matches!(wanted, Peer::Node(wanted) if wanted != id) {
+            return Err(Refusal::OtherNode(id).into());
+        }
+        let transcript = Transcript { dialler: &dialler, node: &node, binding, config: &self.config };
+        write_note(&mut stream, &transcript.prove(Side::Dialler)).await?;
+        let proof = read_note::<Result<Vec<u8>, Refusal>>(&mut stream).await??;
+        transcript.judge(Side::Node, &proof)?;
+        Ok(Greeted { stream, peer: node.peer, history: node.history })
+    }
+
+    async fn admit(&self, socket: TcpStream) -> Result<Greeted, Failure> {
+        socket.set_nodelay(true)?;
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        let encrypted = first == [tls::FIRST_BYTE];
+        let too_plain = !encrypted && self.config.encryption.covers(socket.peer_addr()?.ip());
+        let (mut stream, binding) = if encrypted { tls::accept(socket).await? } else { plain(socket) };
+        let dialler: Hello = read_note(&mut stream).await?;
+        if matches!(dialler.peer, Peer::Seed(_)) {
+            return Err(nonsense().into());
+        }
+        let node = self.hello();
+        write_note(&mut stream, &node).await?;
+        let transcript = Transcript { dialler: &dialler, node: &node, binding, config: &self.config };
+        let proof: Vec<u8> = read_note(&mut stream).await?;
+        let verdict =
+            if too_plain { Err(Refusal::Unencrypted) } else { transcript.judge(Side::Dialler, &proof) };
+        write_note(&mut stream, &verdict.map(|()| transcript.prove(Side::Node))).await?;
+        verdict?;
+        Ok(Greeted { stream, peer: dialler.peer, history: dialler.history })
+    }
+
+    fn hello(&self) -> Hello {
+        let Self { history, process, .. } = *self;
+        Hello { version: VERSION, peer: self.config.me, history, process, nonce: [random(), random()] }
+    }
+}
+
+fn plain(socket: TcpStream) -> (Stream, Binding) {
+    (Box::pin(socket), Binding::default())
+}
+
+/// A note is a mark, one byte of length, and `postcard`: so a stranger cannot make us hold much.
+async fn write_note(stream: &mut Stream, note: &impl Serialize) -> io::Result<()> {
+    let mut bytes = vec![NOTE_MARK, 0];
+    codec::append(note, &mut bytes);
+    bytes[1] = u8::try_from(bytes.len() - 2).expect("a note is short");
+    stream.write_all(&bytes).await?;
+    stream.flush().await
+}
+
+async fn read_note<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
+    let [NOTE_MARK, length] = stream.read_u16().await?.to_be_bytes() else { return Err(nonsense()) };
+    let mut bytes = vec![0; length.into()];
+    stream.read_exact(&mut bytes).await?;
+    codec::decode(&bytes).map_err(|_| nonsense())
+}
+
+fn nonsense() -> io::Error {
+    io::Error::new(
+        io::ErrorKind::InvalidData,
+        "the other end does not speak zonedb's protocol between servers",
+    )
+}

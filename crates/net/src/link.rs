@@ -1,0 +1,153 @@
+//! One connection, from its first queued message to its end.
+//!
+//! A link notices a dead peer without a clock and without heartbeats. Whoever receives and has nothing to
+//! say answers with an empty frame within two sweeps, so a link that has spoken and then heard nothing for
+//! many sweeps is dead. Counting sweeps means that a process which was itself paused blames nobody.
+
+use crate::frame::{Inbox, Outbox};
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use zonedb_model::{HistoryId, Message, Peer};
+
+/// Messages to a peer that is this far behind are dropped.
+pub const QUEUE_BYTES_MAX: usize = 64 << 20;
+pub(crate) const SWEEP_EVERY: Duration = Duration::from_millis(250);
+const SILENT_SWEEPS_MAX: u32 = 12;
+const IDLE_SWEEPS_MAX: u32 = 240;
+/// One peer's share of a turn.
+const READ_BYTES_MAX: usize = 1 << 20;
+
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Sync {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync> Socket for T {}
+pub(crate) type Stream = Pin<Box<dyn Socket>>;
+
+pub(crate) struct Link {
+    /// Who is at the other end or, while dialling, who is wanted.
+    pub peer: Peer,
+    /// The cluster that the peer said it is of.
+    pub history: Option<HistoryId>,
+    /// `None` while dialling.
+    pub stream: Option<Stream>,
+    pub outbox: Outbox,
+    /// It is on the list for the next flush.
+    pub listed: bool,
+    inbox: Inbox,
+    waker: Waker,
+    owes_answer: bool,
+    /// Since the first message that nothing has been heard after.
+    silent_sweeps: Option<u32>,
+    /// Since the last message either way.
+    idle_sweeps: u32,
+}
+
+pub(crate) enum Health {
+    Well,
+    Silent,
+    Idle,
+}
+
+impl Link {
+    pub fn new(peer: Peer, waker: Waker) -> Self {
+        Self {
+            peer,
+            history: None,
+            stream: None,
+            outbox: Outbox::default(),
+            listed: false,
+            inbox: Inbox::default(),
+            waker,
+            owes_answer: false,
+            silent_sweeps: None,
+            idle_sweeps: 0,
+        }
+    }
+
+    /// Returns false if the message was dropped.
+    pub fn queue(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> bool {
+        (self.owes_answer, self.idle_sweeps) = (false, 0);
+        self.silent_sweeps.get_or_insert(0);
+        self.outbox.len() < QUEUE_BYTES_MAX && self.outbox.push(encode)
+    }
+
+    /// Writes what the socket takes, and returns how much that was. The link is woken for the rest.
+    pub fn write(&mut self) -> io::Result<usize> {
+        let Self { stream: Some(stream), outbox, waker, .. } = self else { return Ok(0) };
+        let before = outbox.len();
+        attempt(waker, |cx| {
+            while outbox.len() > 0 {
+                match ready!(stream.as_mut().poll_write(cx, outbox.unwritten()))? {
+                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                    count => outbox.advance(count),
+                }
+            }
+            stream.as_mut().poll_flush(cx)
+        })?;
+        Ok(before - outbox.len())
+    }
+
+    /// Returns how much it read, and whether it stopped with more to read. If not, it is woken for more.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        mut deliver: impl FnMut(Message),
+    ) -> io::Result<(usize, bool)> {
+        let Self { stream: Some(stream), inbox, waker, .. } = self else { return Ok((0, false)) };
+        let (mut total, mut spoken_to) = (0, false);
+        let more = attempt(waker, |cx| {
+            while total < READ_BYTES_MAX {
+                let mut buffer = ReadBuf::new(scratch);
+                ready!(stream.as_mut().poll_read(cx, &mut buffer))?;
+                if buffer.filled().is_empty() {
+                    return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+                }
+                total += buffer.filled().len();
+                let taken = inbox.take(buffer.filled(), |message| {
+                    spoken_to = true;
+                    deliver(message);
+                });
+                taken.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+            }
+            Poll::Ready(Ok(()))
+        })?;
+        if total > 0 {
+            self.silent_sweeps = None;
+            if spoken_to || self.inbox.is_mid_frame() {
+                (self.owes_answer, self.idle_sweeps) = (true, 0);
+            }
+        }
+        Ok((total, more))
+    }
+
+    /// It may leave an empty frame to be written.
+    pub fn sweep(&mut self) -> Health {
+        if self.stream.is_none() {
+            return Health::Well;
+        }
+        if std::mem::take(&mut self.owes_answer) && self.outbox.len() == 0 {
+            self.outbox.push(|_| {});
+        }
+        self.idle_sweeps += 1;
+        self.silent_sweeps = self.silent_sweeps.map(|sweeps| sweeps + 1);
+        match (self.silent_sweeps, self.idle_sweeps) {
+            (Some(SILENT_SWEEPS_MAX..), _) => Health::Silent,
+            (_, IDLE_SWEEPS_MAX..) => Health::Idle,
+            _ => Health::Well,
+        }
+    }
+
+    /// If the other end closes a link that is not in use, that is likely for being idle, and no news.
+    pub fn is_in_use(&self) -> bool {
+        self.idle_sweeps < IDLE_SWEEPS_MAX / 2
+    }
+}
+
+/// Polls once, and returns whether that finished. It is outside tokio's budget of 128 operations a
+/// turn, which would leave the rest of a thousand links for later.
+fn attempt(waker: &Waker, poll: impl FnMut(&mut Context<'_>) -> Poll<io::Result<()>>) -> io::Result<bool> {
+    let polled = pin!(tokio::task::unconstrained(poll_fn(poll))).poll(&mut Context::from_waker(waker))?;
+    Ok(polled.is_ready())
+}

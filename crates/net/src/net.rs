@@ -1,0 +1,340 @@
+//! The links of one process, and which of them leads to each peer.
+//!
+//! The owner's task does all reading and writing: a message is encoded straight into its link's buffer,
+//! and decoded straight from the buffer that was read. Only handshakes are tasks of their own.
+//!
+//! Bytes that a socket has taken are never sent again, which is why no message comes twice. The newest
+//! connection from a peer becomes the way to it, since the peer may have given up on any older one.
+
+use crate::faults::Faults;
+use crate::handshake::{Failure, Greeted, Identity};
+use crate::link::{Health, Link, SWEEP_EVERY};
+use crate::wakeups::{LinkId, Wakeups};
+use crate::{Config, Fault, Refusal, random};
+use std::future::poll_fn;
+use std::io;
+use std::net::SocketAddr;
+use std::task::{Context, Poll};
+use std::time::Duration;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio::time::{Interval, MissedTickBehavior};
+use zonedb_model::map::Map;
+use zonedb_model::{FastMap, Message, NodeId, Peer, codec};
+
+const REDIAL_AFTER: Duration = Duration::from_millis(50);
+const REDIAL_REFUSED_AFTER: Duration = Duration::from_secs(1);
+/// More connections than this that have yet to prove themselves are closed at once.
+const STRANGERS_MAX: usize = 2048;
+const SCRATCH_BYTES: usize = 256 << 10;
+
+#[derive(Debug, PartialEq)]
+pub enum Event {
+    Message(Peer, Message),
+    /// A hint: the way to this peer broke or could not be made, and messages may have been lost.
+    Broken(Peer),
+    /// This peer was dialled and would not have us, or we it. The messages for it are lost.
+    Refused(Peer, Refusal),
+}
+
+/// Totals since the start, and the links now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub links: usize,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    /// For a full queue, or for being too large.
+    pub dropped_messages: u64,
+    pub refused_connections: u64,
+}
+
+pub struct Net {
+    identity: Identity,
+    addresses: FastMap<NodeId, String>,
+    links: FastMap<LinkId, Link>,
+    last_link: LinkId,
+    routes: FastMap<Peer, LinkId>,
+    /// How long to wait before dialling a peer whose last dial failed.
+    pauses: FastMap<Peer, Duration>,
+    listener: Option<TcpListener>,
+    dials: JoinSet<(LinkId, Result<Greeted, Failure>)>,
+    strangers: JoinSet<(SocketAddr, Result<Greeted, Failure>)>,
+    wakeups: Wakeups,
+    to_read: Vec<LinkId>,
+    to_write: Vec<LinkId>,
+    /// What happened outside `receive`.
+    news: Vec<Event>,
+    scratch: Box<[u8]>,
+    sweeps: Interval,
+    faults: Faults,
+    traffic: Traffic,
+}
+
+impl Net {
+    /// It must be called, like all that follows, within a tokio runtime.
+    pub fn new(config: Config) -> Self {
+        let mut sweeps = tokio::time::interval(SWEEP_EVERY);
+        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self {
+            identity: Identity { config: config.into(), history: None, process: random() },
+            addresses: FastMap::default(),
+            links: FastMap::default(),
+            last_link: 0,
+            routes: FastMap::default(),
+            pauses: FastMap::default(),
+            listener: None,
+            dials: JoinSet::new(),
+            strangers: JoinSet::new(),
+            wakeups: Wakeups::default(),
+            to_read: Vec::new(),
+            to_write: Vec::new(),
+            news: Vec::new(),
+            scratch: vec![0; SCRATCH_BYTES].into(),
+            sweeps,
+            faults: Faults::default(),
+            traffic: Traffic::default(),
+        }
+    }
+
+    /// Only nodes listen. Anyone else is answered on the connection that they made.
+    pub fn listen(&mut self, listener: TcpListener) {
+        self.listener = Some(listener);
+    }
+
+    /// Learns the nodes' addresses, and which cluster this is. Call it when the map's version changes.
+    pub fn set_map(&mut self, map: &Map) {
+        for (&node, member) in &map.nodes {
+            self.set_address(node, &member.address);
+        }
+        let history = map.world.history;
+        if self.identity.history.replace(history) != Some(history) {
+            let foreign =
+                self.links.iter().filter(|(_, link)| link.history.is_some_and(|its| its != history));
+            for id in foreign.map(|(&id, _)| id).collect::<Vec<_>>() {
+                self.close(id, &Refusal::OtherCluster.into());
+            }
+        }
+    }
+
+    pub fn set_address(&mut self, node: NodeId, address: &str) {
+        address.clone_into(self.addresses.entry(node).or_default());
+    }
+
+    /// Queues a message until the next `flush` or `receive`, and dials if it must.
+    pub fn send(&mut self, to: Peer, message: &Message) {
+        if !self.faults.intercept(to, message) {
+            self.queue(to, |out| codec::append(message, out));
+        }
+    }
+
+    /// One write for each peer that has messages queued. It never waits.
+    pub fn flush(&mut self) {
+        while let Some(id) = self.to_write.pop() {
+            let Some(link) = self.links.get_mut(&id) else { continue };
+            link.listed = false;
+            match link.write() {
+                Ok(count) => self.traffic.sent_bytes += count as u64,
+                Err(error) => self.close(id, &error.into()),
+            }
+        }
+    }
+
+    /// Flushes, and waits until it has added all the events that there are, at least one. Cancel safe.
+    /// Links are looked after only in here: those of an owner that stays away for seconds are broken.
+    pub async fn receive(&mut self, events: &mut Vec<Event>) {
+        self.flush();
+        if !self.to_read.is_empty() {
+            // A peer that never stops talking must not keep the runtime from noticing the others.
+            tokio::task::yield_now().await;
+        }
+        let before = events.len();
+        poll_fn(|cx| {
+            self.turn(cx, events);
+            if events.len() > before { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+    }
+
+    /// For tests only.
+    pub fn inject(&mut self, fault: Fault) {
+        self.faults.inject(fault);
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        Traffic { links: self.links.len(), ..self.traffic }
+    }
+
+    fn turn(&mut self, cx: &mut Context<'_>, events: &mut Vec<Event>) {
+        while let Some((to, bytes)) = self.faults.release(cx) {
+            self.queue(to, |out| out.extend_from_slice(&bytes));
+        }
+        self.accept(cx);
+        while let Poll::Ready(Some(joined)) = self.dials.poll_join_next(cx) {
+            let (id, result) = joined.expect("a handshake does not panic");
+            self.on_dialled(id, result);
+        }
+        while let Poll::Ready(Some(joined)) = self.strangers.poll_join_next(cx) {
+            let (address, result) = joined.expect("a handshake does not panic");
+            self.on_accepted(address, result);
+        }
+        events.append(&mut self.news);
+        self.wakeups.take(cx.waker(), &mut self.to_read);
+        let mut to_read = std::mem::take(&mut self.to_read);
+        to_read.sort_unstable();
+        to_read.dedup();
+        to_read.retain(|&id| self.read(id, events));
+        self.to_read = to_read;
+        if !self.to_read.is_empty() {
+            cx.waker().wake_by_ref();
+        }
+        while self.sweeps.poll_tick(cx).is_ready() {
+            self.sweep();
+        }
+        self.flush();
+        events.append(&mut self.news);
+    }
+
+    /// Returns whether the link has more to read.
+    fn read(&mut self, id: LinkId, events: &mut Vec<Event>) -> bool {
+        let Some(link) = self.links.get_mut(&id) else { return false };
+        // It may as well have been woken for having room to write.
+        list(&mut self.to_write, id, link);
+        let (peer, deaf) = (link.peer, self.faults.is_deaf_to(link.peer));
+        let deliver = |message| events.extend((!deaf).then(|| Event::Message(peer, message)));
+        match link.read(&mut self.scratch, deliver) {
+            Ok((count, more)) => {
+                self.traffic.received_bytes += count as u64;
+                // Both ends may have dialled, and the other link have gone.
+                self.routes.entry(peer).or_insert(id);
+                more
+            }
+            Err(error) => {
+                self.close(id, &error.into());
+                false
+            }
+        }
+    }
+
+    fn queue(&mut self, to: Peer, encode: impl FnOnce(&mut Vec<u8>)) {
+        let Some(id) = self.routes.get(&to).copied().or_else(|| self.dial(to)) else { return };
+        let link = self.links.get_mut(&id).expect("a route leads to a link");
+        self.traffic.dropped_messages += u64::from(!link.queue(encode));
+        list(&mut self.to_write, id, link);
+    }
+
+    fn dial(&mut self, to: Peer) -> Option<LinkId> {
+        let address = match to {
+            Peer::Node(node) => self.addresses.get(&node)?.clone(),
+            Peer::Seed(seed) => self.identity.config.seeds.get(usize::from(seed))?.clone(),
+            Peer::Gateway(_) | Peer::Operator(_) => return None,
+        };
+        let (id, identity, pause) = (self.add_link(to), self.identity.clone(), self.pauses.get(&to).copied());
+        self.routes.insert(to, id);
+        self.dials.spawn(async move {
+            if let Some(pause) = pause {
+                tokio::time::sleep(pause).await;
+            }
+            (id, identity.dial(address, to).await)
+        });
+        Some(id)
+    }
+
+    fn on_dialled(&mut self, id: LinkId, result: Result<Greeted, Failure>) {
+        let wanted = self.links[&id].peer;
+        match result.and_then(|greeted| self.check_history(greeted)) {
+            Ok(greeted) => {
+                self.pauses.remove(&wanted);
+                self.routes.entry(greeted.peer).or_insert(id);
+                self.open(id, greeted);
+            }
+            Err(failure) => {
+                let pause =
+                    if matches!(failure, Failure::Io(_)) { REDIAL_AFTER } else { REDIAL_REFUSED_AFTER };
+                self.pauses.insert(wanted, pause);
+                self.close(id, &failure);
+            }
+        }
+    }
+
+    fn accept(&mut self, cx: &mut Context<'_>) {
+        let Some(listener) = &self.listener else { return };
+        // After an error, such as having no file to spare, the next sweep brings us back.
+        while let Poll::Ready(Ok((socket, address))) = listener.poll_accept(cx) {
+            if self.strangers.len() < STRANGERS_MAX {
+                let identity = self.identity.clone();
+                self.strangers.spawn(async move { (address, identity.accept(socket).await) });
+            }
+        }
+    }
+
+    fn on_accepted(&mut self, address: SocketAddr, result: Result<Greeted, Failure>) {
+        match result.and_then(|greeted| self.check_history(greeted)) {
+            Ok(greeted) => {
+                let id = self.add_link(greeted.peer);
+                // What waits for our own dial need wait no longer.
+                let old = self.routes.insert(greeted.peer, id).and_then(|old| self.links.get_mut(&old));
+                let waiting =
+                    old.filter(|old| old.stream.is_none()).map(|old| std::mem::take(&mut old.outbox));
+                self.open(id, greeted).outbox = waiting.unwrap_or_default();
+            }
+            Err(Failure::Refused(refusal)) => {
+                self.traffic.refused_connections += 1;
+                tracing::warn!(%address, "refused a connection: {refusal}");
+            }
+            Err(failure) => tracing::debug!(%address, "a handshake failed: {failure}"),
+        }
+    }
+
+    /// We may have learnt our cluster since the handshake began.
+    fn check_history(&self, greeted: Greeted) -> Result<Greeted, Failure> {
+        match greeted.history.zip(self.identity.history) {
+            Some((theirs, ours)) if theirs != ours => Err(Refusal::OtherCluster.into()),
+            _ => Ok(greeted),
+        }
+    }
+
+    fn add_link(&mut self, peer: Peer) -> LinkId {
+        self.last_link += 1;
+        self.links.insert(self.last_link, Link::new(peer, self.wakeups.waker(self.last_link)));
+        self.last_link
+    }
+
+    fn open(&mut self, id: LinkId, greeted: Greeted) -> &mut Link {
+        self.to_read.push(id);
+        let link = self.links.get_mut(&id).expect("a link outlasts its handshake");
+        (link.peer, link.history, link.stream) = (greeted.peer, greeted.history, Some(greeted.stream));
+        link
+    }
+
+    fn close(&mut self, id: LinkId, why: &Failure) {
+        let Some(link) = self.links.remove(&id) else { return };
+        tracing::debug!(peer = ?link.peer, "a link ended: {why}");
+        for (peer, _) in self.routes.extract_if(|_, route| *route == id) {
+            match why {
+                Failure::Refused(refusal) => self.news.push(Event::Refused(peer, *refusal)),
+                Failure::Io(_) if link.is_in_use() => self.news.push(Event::Broken(peer)),
+                Failure::Io(_) | Failure::Myself => {}
+            }
+        }
+    }
+
+    fn sweep(&mut self) {
+        let mut ended = Vec::new();
+        for (&id, link) in &mut self.links {
+            match link.sweep() {
+                Health::Well => list(&mut self.to_write, id, link),
+                Health::Silent => ended.push((id, "the peer has gone silent")),
+                Health::Idle => ended.push((id, "it was idle")),
+            }
+        }
+        for (id, why) in ended {
+            self.close(id, &io::Error::other(why).into());
+        }
+    }
+}
+
+fn list(to_write: &mut Vec<LinkId>, id: LinkId, link: &mut Link) {
+    if !std::mem::replace(&mut link.listed, true) {
+        to_write.push(id);
+    }
+}

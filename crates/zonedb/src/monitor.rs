@@ -1,0 +1,85 @@
+//! `/metrics` for Prometheus, `/health` and `/ready`, for nodes and gateways alike.
+//!
+//! They are answered on the core's own thread, so a process whose core is stuck is not healthy.
+
+use axum::Router;
+use axum::http::StatusCode;
+use axum::routing::get;
+use prometheus::core::Collector;
+use prometheus::{Gauge, Histogram, HistogramOpts, IntCounter, Registry, TextEncoder};
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+/// Clones share their figures.
+#[derive(Clone, Default)]
+pub struct Monitor {
+    registry: Registry,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// `None` until it is first said.
+    readiness: Option<Result<(), &'static str>>,
+    counters: HashMap<&'static str, IntCounter>,
+    gauges: HashMap<&'static str, Gauge>,
+}
+
+impl Monitor {
+    /// `Err` says why the process should not be given work, or its neighbour restarted.
+    pub fn set_ready(&self, readiness: Result<(), &'static str>) {
+        self.state().readiness = Some(readiness);
+    }
+
+    /// Publishes a total that a core keeps. `zonedb_` is put before every name.
+    pub fn counter(&self, name: &'static str, help: &str, total: u64) {
+        let mut state = self.state();
+        let new = || self.register(IntCounter::new(format!("zonedb_{name}"), help));
+        let counter = state.counters.entry(name).or_insert_with(new);
+        counter.inc_by(total.saturating_sub(counter.get()));
+    }
+
+    pub fn gauge(&self, name: &'static str, help: &str, value: f64) {
+        let new = || self.register(Gauge::new(format!("zonedb_{name}"), help));
+        self.state().gauges.entry(name).or_insert_with(new).set(value);
+    }
+
+    /// Makes a histogram of seconds, from 0.1 ms to 13 s. Call it once for a name, and keep the result.
+    pub fn latency(&self, name: &str, help: &str) -> Histogram {
+        let buckets = (0..18).map(|power| 0.0001 * f64::from(1 << power)).collect();
+        self.register(Histogram::with_opts(
+            HistogramOpts::new(format!("zonedb_{name}"), help).buckets(buckets),
+        ))
+    }
+
+    pub fn routes(&self) -> Router {
+        let (metrics, ready) = (self.clone(), self.clone());
+        Router::new()
+            .route("/health", get(async || "alive\n"))
+            .route("/ready", get(async move || ready.readiness()))
+            .route("/metrics", get(async move || metrics.text()))
+    }
+
+    pub fn readiness(&self) -> (StatusCode, String) {
+        match self.state().readiness.unwrap_or(Err("starting")) {
+            Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+            Err(why) => (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n")),
+        }
+    }
+
+    pub fn text(&self) -> String {
+        TextEncoder::new()
+            .encode_to_string(&self.registry.gather())
+            .expect("metrics can be written to memory")
+    }
+
+    fn register<C: Collector + Clone + 'static>(&self, metric: prometheus::Result<C>) -> C {
+        let metric = metric.expect("a metric has a valid name");
+        self.registry.register(Box::new(metric.clone())).expect("a metric is registered once");
+        metric
+    }
+
+    fn state(&self) -> std::sync::MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of this lock panics")
+    }
+}

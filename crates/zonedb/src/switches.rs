@@ -1,0 +1,84 @@
+//! Faults on demand, for tests: lines on the standard input of a process started with `--testing`.
+//!
+//! No socket leads here, so a process that was not started for testing cannot be made to fail.
+
+use std::io::Write;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use zonedb_net::Fault;
+
+const SWITCHES_MAX: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Switch {
+    /// For `Net::inject`.
+    Net(Fault),
+    SlowDisk(Duration),
+    DiskFull(bool),
+    /// Drop what is not synced, and then call [`freeze`].
+    PowerLoss,
+}
+
+impl Switch {
+    fn parse(line: &str) -> Option<Self> {
+        let span = |ms: &str| Duration::try_from_secs_f64(ms.parse::<f64>().ok()? / 1000.0).ok();
+        let isolate = |inbound, outbound| Self::Net(Fault::Isolate { inbound, outbound });
+        Some(match line.split_whitespace().collect::<Vec<_>>()[..] {
+            ["isolate", "both"] => isolate(true, true),
+            ["isolate", "in"] => isolate(true, false),
+            ["isolate", "out"] => isolate(false, true),
+            ["isolate", "off"] => isolate(false, false),
+            ["slow_net", ms] => Self::Net(Fault::Delay(span(ms)?)),
+            ["slow_disk", ms] => Self::SlowDisk(span(ms)?),
+            ["disk_full", "on"] => Self::DiskFull(true),
+            ["disk_full", "off"] => Self::DiskFull(false),
+            ["power_loss"] => Self::PowerLoss,
+            _ => return None,
+        })
+    }
+}
+
+pub struct Switches(Option<mpsc::Receiver<Switch>>);
+
+impl Switches {
+    /// With `testing`, the process ends when its standard input does, so that it never outlives its test.
+    pub fn new(testing: bool) -> Self {
+        Self(testing.then(|| {
+            let (sender, receiver) = mpsc::channel(SWITCHES_MAX);
+            std::thread::spawn(move || {
+                for line in std::io::stdin().lines().map_while(Result::ok) {
+                    match Switch::parse(&line) {
+                        Some(switch) => drop(sender.try_send(switch)),
+                        None => tracing::error!(line, "no such switch"),
+                    }
+                }
+                exit_now(0)
+            });
+            receiver
+        }))
+    }
+
+    /// Cancel safe. Without `--testing` it waits for ever.
+    pub async fn next(&mut self) -> Switch {
+        if let Some(receiver) = &mut self.0
+            && let Some(switch) = receiver.recv().await
+        {
+            return switch;
+        }
+        std::future::pending().await
+    }
+}
+
+/// Falls silent with every socket open, as a machine without power does, until the process is killed.
+pub fn freeze() -> ! {
+    let _ = writeln!(std::io::stdout(), "powerless");
+    loop {
+        std::thread::park();
+    }
+}
+
+/// Ends the process without the exit handlers, which are not safe to run beside busy threads.
+pub fn exit_now(code: i32) -> ! {
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(code) }
+}
