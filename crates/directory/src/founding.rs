@@ -1,5 +1,6 @@
 //! A cluster's first map. It is a pure function of its arguments, so every founder can work it out alone.
 
+use crate::{curve, placement};
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_model::map::{Group, Holds, Map, Member, Placement, World};
 use zonedb_model::{NodeId, Point, ReplicaId, ShardId};
@@ -30,12 +31,10 @@ pub fn found(world: World, nodes: BTreeMap<NodeId, Member>) -> Result<Map, Found
     keepers.sort_by_key(|node| nodes[node].holds != Holds::Directory);
     let directory = placement(apart(&nodes, keepers.into_iter(), replicas));
 
-    let ring = holders(&nodes, Group::Shard(ShardId(0)), replicas)?;
-    let from = |start: usize| ring.iter().copied().cycle().skip(start % ring.len()).take(ring.len());
-    let placements =
-        (0..world.grid.zone_count()).map(|at| placement(apart(&nodes, from(at), replicas))).collect();
+    let ring = interleave(&nodes, holders(&nodes, Group::Shard(ShardId(0)), replicas)?);
+    let placements = around(&ring, &nodes, &world);
 
-    Ok(Map {
+    let mut map = Map {
         version: 1,
         world,
         nodes,
@@ -45,7 +44,39 @@ pub fn found(world: World, nodes: BTreeMap<NodeId, Member>) -> Result<Map, Found
         regions: BTreeMap::new(),
         game_version: 0,
         game: Default::default(),
-    })
+    };
+    placement::settle(&mut map);
+    Ok(map)
+}
+
+/// Orders the nodes so that those of one machine are far apart.
+fn interleave(nodes: &BTreeMap<NodeId, Member>, holders: Vec<NodeId>) -> Vec<NodeId> {
+    let mut machines = BTreeMap::<_, Vec<_>>::new();
+    holders.into_iter().for_each(|node| machines.entry(&nodes[&node].machine).or_default().push(node));
+    let mut spaced = Vec::new();
+    for (machine, its_nodes) in &machines {
+        let turn = |index: usize| (index * nodes.len() * nodes.len()) / its_nodes.len();
+        spaced.extend(its_nodes.iter().enumerate().map(|(index, node)| (turn(index), machine, *node)));
+    }
+    spaced.sort_unstable();
+    spaced.into_iter().map(|(.., node)| node).collect()
+}
+
+/// Each node writes one patch of the world, so that most crossings stay within it and a gateway needs few nodes.
+/// Its followers are near it on the ring, on either side: it has six peers, who share its writers if it fails.
+fn around(ring: &[NodeId], nodes: &BTreeMap<NodeId, Member>, world: &World) -> Vec<Placement> {
+    let zones = curve::zones(&world.grid);
+    let mut placements = BTreeMap::new();
+    for (rank, zone) in zones.iter().enumerate() {
+        let at = rank * ring.len() / zones.len();
+        let nth = rank - (at * zones.len()).div_ceil(ring.len());
+        let (backwards, skipped) = (nth % 2 == 1, nth / 2 % 2);
+        let stride = if backwards { ring.len() - 1 } else { 1 };
+        let steps = std::iter::once(0).chain((1 + skipped..).take(ring.len()));
+        let candidates = steps.map(|step| ring[(at + step * stride) % ring.len()]);
+        placements.insert(zone, placement(apart(nodes, candidates, world.replicas.into())));
+    }
+    placements.into_values().collect()
 }
 
 fn check(world: &World, founders: &BTreeMap<NodeId, Member>) -> Result<(), FoundingError> {

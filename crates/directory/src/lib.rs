@@ -7,8 +7,13 @@
 //!
 //! This crate does no I/O, and knows nothing of Raft or of what a shard holds.
 
+mod curve;
 mod founding;
+mod news;
+mod orders;
+mod placement;
 mod planner;
+mod regions;
 mod state;
 
 pub use founding::{FoundingError, found};

@@ -1,9 +1,21 @@
 //! Decides the map's next change.
+//!
+//! One proposal is under way at a time, and each is planned on the map that it will follow.
 
+use crate::news::{News, SILENT_AFTER};
+use crate::orders::{self, Verdict};
+use crate::placement::Placer;
+use crate::regions::Surveyor;
 use std::time::Duration;
-use zonedb_model::map::{GatewayReport, Map};
-use zonedb_model::operator::{DirectoryOrder, NodeReport, Response};
-use zonedb_model::{Moment, Peer};
+use zonedb_model::map::{Delta, Edit, GatewayEntry, GatewayReport, LEASE, Map};
+use zonedb_model::operator::{DirectoryOrder, GatewayLoad, NodeReport, Overview, Response};
+use zonedb_model::{Moment, Peer, codec, rare};
+
+const ROUND_EVERY: Duration = Duration::from_millis(500);
+/// A proposal that has not been applied by then is planned again.
+const PROPOSAL_LOST_AFTER: Duration = Duration::from_secs(2);
+/// Further orders are dropped, and their senders ask again.
+const ORDERS_MAX: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Settings {
@@ -30,27 +42,127 @@ pub enum Effect {
 
 /// Make one on becoming the directory's writer, and drop it on ceasing to be.
 pub struct Planner {
+    settings: Settings,
+    news: News,
+    placer: Placer,
+    surveyor: Surveyor,
+    orders: Vec<(Peer, u64, DirectoryOrder)>,
+    /// The version that was last proposed, and when to give up on it.
+    proposed: (u64, Moment),
+    next_round: Moment,
+    last_poll: Moment,
     effects: Vec<Effect>,
 }
 
 impl Planner {
-    pub fn new(_settings: Settings, _now: Moment) -> Self {
-        Self { effects: Vec::new() }
+    pub fn new(settings: Settings, now: Moment) -> Self {
+        Self {
+            settings,
+            news: News::new(now),
+            placer: Placer::default(),
+            surveyor: Surveyor::default(),
+            orders: Vec::new(),
+            proposed: (0, now),
+            next_round: now,
+            last_poll: now,
+            effects: Vec::new(),
+        }
     }
 
-    pub fn on_node_report(&mut self, _now: Moment, _report: NodeReport) {}
+    pub fn on_node_report(&mut self, now: Moment, report: NodeReport) {
+        self.news.on_node_report(now, report);
+    }
 
-    pub fn on_gateway_report(&mut self, _now: Moment, _report: GatewayReport) {}
+    pub fn on_gateway_report(&mut self, now: Moment, report: GatewayReport) {
+        self.news.on_gateway_report(now, report);
+    }
 
-    pub fn on_order(&mut self, _from: Peer, _ticket: u64, _order: DirectoryOrder) {}
+    pub fn on_order(&mut self, from: Peer, ticket: u64, order: DirectoryOrder) {
+        self.orders.retain(|(asker, earlier, _)| (*asker, *earlier) != (from, ticket));
+        if self.orders.len() < ORDERS_MAX {
+            self.orders.push((from, ticket, order));
+        }
+    }
 
     /// Call it after any input, after the map has changed, and by the moment that it returns. `map` is the
     /// directory's own. It is cheap when there is nothing to do.
-    pub fn poll(&mut self, now: Moment, _map: &Map) -> Moment {
-        now + Duration::from_secs(1)
+    pub fn poll(&mut self, now: Moment, map: &Map) -> Moment {
+        if now - std::mem::replace(&mut self.last_poll, now) > SILENT_AFTER / 2 {
+            // This process was paused, so the silence that it heard was its own.
+            rare!("planner paused");
+            self.news = News::new(now);
+        }
+        let (version, lost_at) = self.proposed;
+        if map.version < version && now < lost_at {
+            return lost_at.min(now + ROUND_EVERY);
+        }
+        let mut edits = self.obey(now, map);
+        if now >= self.next_round {
+            self.next_round = now + ROUND_EVERY;
+            edits.extend(self.leases(now, map));
+            edits.extend(self.surveyor.plan(now, map, &self.news));
+            edits.extend(self.placer.plan(now, map, &self.news, self.settings.repair_after));
+        }
+        if !edits.is_empty() {
+            let delta = Delta { history: map.world.history, version: map.version + 1, edits };
+            self.proposed = (delta.version, now + PROPOSAL_LOST_AFTER);
+            self.effects.push(Effect::Propose(codec::encode(&delta)));
+        }
+        self.next_round
     }
 
     pub fn effects(&mut self) -> impl Iterator<Item = Effect> {
         self.effects.drain(..)
+    }
+
+    /// Answers the orders that can be answered, and returns the edits that the others need.
+    fn obey(&mut self, now: Moment, map: &Map) -> Vec<Edit> {
+        let mut edits = Vec::new();
+        for (to, ticket, order) in std::mem::take(&mut self.orders) {
+            let verdict = match &order {
+                DirectoryOrder::Overview => Verdict::Answer(Response::Overview(self.overview(now, map))),
+                DirectoryOrder::Join(node, member) => orders::join(map, *node, member),
+                DirectoryOrder::Publish { game, replacing } => orders::publish(map, game, *replacing),
+                DirectoryOrder::Drain { node, draining } => orders::drain(map, *node, *draining),
+            };
+            match verdict {
+                Verdict::Answer(response) => self.effects.push(Effect::Respond { to, ticket, response }),
+                Verdict::Needs(edit) => {
+                    // Two publishes, or two drains, may each be right alone and wrong together.
+                    let is_newcomer = matches!(&edit, Edit::Node(node, _) if !map.nodes.contains_key(node));
+                    if edits.is_empty() || is_newcomer {
+                        edits.push(edit);
+                    }
+                    self.orders.push((to, ticket, order));
+                }
+            }
+        }
+        edits
+    }
+
+    /// Puts gateways on the map as they report, and takes off those whose lease has run out.
+    fn leases(&mut self, now: Moment, map: &Map) -> Vec<Edit> {
+        let expired = map.gateways.keys().filter(|id| self.news.gateway_silence(now, **id) > LEASE);
+        let mut edits: Vec<_> = expired.map(|id| Edit::Gateway(*id, None)).collect();
+        self.news.forget_gateways(now, LEASE);
+        for GatewayReport { id, url, .. } in self.news.gateways() {
+            if !url.is_empty() && map.gateways.get(id).is_none_or(|entry| entry.url != *url) {
+                edits.push(Edit::Gateway(*id, Some(GatewayEntry { url: url.clone() })));
+            }
+        }
+        edits
+    }
+
+    fn overview(&self, now: Moment, map: &Map) -> Overview {
+        let load = |shard| Some((shard, self.news.group(now, From::from(shard))?.load.round() as u32));
+        let heard =
+            self.news.gateways().filter(|report| self.news.gateway_silence(now, report.id) <= SILENT_AFTER);
+        Overview {
+            map_version: map.version,
+            loads: map.world.grid.shards().filter_map(load).filter(|(_, load)| *load > 0).collect(),
+            gateways: heard
+                .map(|it| GatewayLoad { id: it.id, clients: it.clients, mirrors: it.mirrors })
+                .collect(),
+        }
     }
 }

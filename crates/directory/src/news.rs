@@ -1,0 +1,149 @@
+//! What a planner has heard from nodes and gateways.
+//!
+//! Silence counts only from when the planner began to listen, so a new one blames nobody for the time before.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_model::map::{GatewayReport, Group};
+use zonedb_model::operator::{Disk, NodeReport, ReplicaReport, Role};
+use zonedb_model::{FastMap, GatewayId, Moment, NodeId, Position, ReplicaId};
+
+/// Reports come once a second, so this forgives one that is lost.
+pub const SILENT_AFTER: Duration = Duration::from_millis(2500);
+/// A node is given work only once it has been back for this long,
+const STEADY_AFTER: Duration = Duration::from_secs(3);
+/// and once its disk has been well for this long.
+const RECOVERED_AFTER: Duration = Duration::from_secs(10);
+/// A shard's load is an average over about this long, so that a burst moves nothing.
+const LOAD_WINDOW: Duration = Duration::from_secs(5);
+/// Reports that name more nodes or gateways than this are ignored.
+const REPORTERS_MAX: usize = 1 << 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    /// It may be given more.
+    Well,
+    /// Silent, stopping or just back. It keeps what it has: most absences are restarts.
+    Unsure,
+    /// Its disk is slow or full. It keeps its replicas, but not its writers.
+    Sick,
+    /// Silent, or unable to write, for so long that its replicas are rebuilt elsewhere.
+    Lost,
+}
+
+struct NodeNews {
+    heard: Moment,
+    /// When it last reported a disk that could be written to.
+    useful: Moment,
+    well_from: Moment,
+    disk: Disk,
+}
+
+/// What a group's writer last said.
+pub struct GroupNews {
+    pub writer: NodeId,
+    pub voters: Vec<ReplicaId>,
+    /// Transactions a second.
+    pub load: f64,
+    term: u64,
+    position: Position,
+    heard: Moment,
+}
+
+pub struct News {
+    listening_since: Moment,
+    nodes: FastMap<NodeId, NodeNews>,
+    groups: FastMap<Group, GroupNews>,
+    gateways: BTreeMap<GatewayId, (Moment, GatewayReport)>,
+}
+
+impl News {
+    pub fn new(now: Moment) -> Self {
+        Self {
+            listening_since: now,
+            nodes: FastMap::default(),
+            groups: FastMap::default(),
+            gateways: BTreeMap::new(),
+        }
+    }
+
+    pub fn on_node_report(&mut self, now: Moment, report: NodeReport) {
+        if self.nodes.len() >= REPORTERS_MAX {
+            return;
+        }
+        let first = NodeNews {
+            heard: now,
+            useful: self.listening_since,
+            well_from: now + STEADY_AFTER,
+            disk: report.disk,
+        };
+        let node = self.nodes.entry(report.id).or_insert(first);
+        if report.stopping || now - node.heard > SILENT_AFTER {
+            node.well_from = node.well_from.max(now + STEADY_AFTER);
+        }
+        if report.disk != Disk::Well {
+            node.well_from = now + RECOVERED_AFTER;
+        }
+        if report.disk != Disk::Full {
+            node.useful = now;
+        }
+        (node.heard, node.disk) = (now, report.disk);
+        for replica in report.replicas.into_iter().filter(|replica| replica.role == Role::Writer) {
+            self.on_writer(now, report.id, replica);
+        }
+    }
+
+    fn on_writer(&mut self, now: Moment, writer: NodeId, report: ReplicaReport) {
+        let ReplicaReport { group, term, position, voters, .. } = report;
+        let load = match self.groups.get(&group) {
+            // A deposed writer, unless the later one has long been silent: an override may take a term back.
+            Some(old) if old.term > term && now - old.heard <= SILENT_AFTER => return,
+            Some(old) => {
+                let (span, window) = ((now - old.heard).as_secs_f64(), LOAD_WINDOW.as_secs_f64());
+                (old.load * window + position.0.saturating_sub(old.position.0) as f64) / (window + span)
+            }
+            None => 0.0,
+        };
+        self.groups.insert(group, GroupNews { writer, voters, load, term, position, heard: now });
+    }
+
+    pub fn on_gateway_report(&mut self, now: Moment, report: GatewayReport) {
+        if self.gateways.len() < REPORTERS_MAX {
+            self.gateways.insert(report.id, (now, report));
+        }
+    }
+
+    pub fn health(&self, now: Moment, node: NodeId, repair_after: Duration) -> Health {
+        let news = self.nodes.get(&node);
+        if now - news.map_or(self.listening_since, |news| news.useful) > repair_after.max(SILENT_AFTER) {
+            return Health::Lost;
+        }
+        match news {
+            Some(news) if news.disk != Disk::Well => Health::Sick,
+            Some(news) if now - news.heard <= SILENT_AFTER && now >= news.well_from => Health::Well,
+            _ => Health::Unsure,
+        }
+    }
+
+    /// `None` unless a writer has spoken lately.
+    pub fn group(&self, now: Moment, group: Group) -> Option<&GroupNews> {
+        self.groups.get(&group).filter(|news| now - news.heard <= SILENT_AFTER)
+    }
+
+    /// Each gateway's last report.
+    pub fn gateways(&self) -> impl Iterator<Item = &GatewayReport> + Clone {
+        self.gateways.values().map(|(_, report)| report)
+    }
+
+    pub fn has_heard(&self, gateway: GatewayId) -> bool {
+        self.gateways.contains_key(&gateway)
+    }
+
+    pub fn gateway_silence(&self, now: Moment, gateway: GatewayId) -> Duration {
+        now - self.gateways.get(&gateway).map_or(self.listening_since, |(heard, _)| *heard)
+    }
+
+    pub fn forget_gateways(&mut self, now: Moment, silent_for: Duration) {
+        self.gateways.retain(|_, (heard, _)| now - *heard <= silent_for);
+    }
+}

@@ -1,0 +1,154 @@
+//! Which nodes hold each group, and which of them writes.
+//!
+//! A round builds a [`Layout`] from the map and the news, improves it a little, and proposes what differs.
+//! - No two of a group's replicas are ever put on one machine.
+//! - A group is changed only while it has a writer, who alone can carry the change out.
+//! - A node shares groups with few others, since it exchanges heartbeats with each.
+
+mod replicas;
+mod writers;
+
+use crate::news::{Health, News};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use zonedb_model::map::{Edit, Group, Map, Member, Placement};
+use zonedb_model::{FastMap, Moment, NodeId, ReplicaId};
+
+/// A writer that was moved to spread the load stays for this long, whatever the load does.
+const WRITER_RESTS_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Placer {
+    resting_until: FastMap<Group, Moment>,
+}
+
+impl Placer {
+    pub fn plan(&mut self, now: Moment, map: &Map, news: &News, repair_after: Duration) -> Vec<Edit> {
+        self.resting_until.retain(|_, until| *until > now);
+        let health = |node| news.health(now, node, repair_after);
+        let mut layout = Layout::new(map, health, |group, placement| {
+            let news = news.group(now, group)?;
+            let arrived = |(replica, _): &(ReplicaId, NodeId)| news.voters.contains(replica);
+            Some(Activity {
+                writer: news.writer,
+                load: news.load,
+                settled: news.voters.len() == placement.replicas.len()
+                    && placement.replicas.iter().all(arrived),
+                resting: self.resting_until.contains_key(&group),
+            })
+        });
+        layout.repair();
+        layout.spread_replicas();
+        layout.evacuate_writers();
+        for group in layout.spread_writers() {
+            self.resting_until.insert(group, now + WRITER_RESTS_FOR);
+        }
+        let changed =
+            layout.slots.into_iter().filter(|slot| map.placement_of(slot.group) != Some(&slot.placement));
+        changed.map(|slot| Edit::Placement(slot.group, slot.placement)).collect()
+    }
+}
+
+/// Evens out a map that nobody has acted on yet, so that a new cluster has nothing to move.
+pub fn settle(map: &mut Map) {
+    loop {
+        let idle = |_, placement: &Placement| {
+            Some(Activity { writer: placement.writer, load: 0.0, settled: true, resting: false })
+        };
+        let mut layout = Layout::new(map, |_| Health::Well, idle);
+        if layout.spread_replicas() == 0 && layout.spread_writers().is_empty() {
+            return;
+        }
+        for Slot { group, mut placement, .. } in layout.slots {
+            placement.leaving.clear();
+            placement.replicas.iter_mut().zip(1..).for_each(|((replica, _), id)| *replica = ReplicaId(id));
+            map.edit(Edit::Placement(group, placement));
+        }
+    }
+}
+
+struct Layout<'a> {
+    sites: BTreeMap<NodeId, Site<'a>>,
+    slots: Vec<Slot>,
+}
+
+/// A node, and what it has been given. The directory's replicas are too light to count.
+struct Site<'a> {
+    member: &'a Member,
+    health: Health,
+    replicas: usize,
+    /// The replicas that it is being sent, or is sending as their writer.
+    copying: usize,
+    /// How many shards it shares with each other node.
+    peers: FastMap<NodeId, usize>,
+}
+
+struct Slot {
+    group: Group,
+    placement: Placement,
+    /// `None` without a writer.
+    activity: Option<Activity>,
+}
+
+#[derive(Clone, Copy)]
+struct Activity {
+    writer: NodeId,
+    load: f64,
+    /// Its voters are those of its placement.
+    settled: bool,
+    resting: bool,
+}
+
+impl Site<'_> {
+    fn takes(&self, group: Group) -> bool {
+        self.health == Health::Well && !self.member.draining && self.member.holds.admits(group)
+    }
+}
+
+impl<'a> Layout<'a> {
+    fn new(
+        map: &'a Map,
+        health: impl Fn(NodeId) -> Health,
+        activity: impl Fn(Group, &Placement) -> Option<Activity>,
+    ) -> Self {
+        let site = |(id, member): (&NodeId, &'a Member)| {
+            (*id, Site { member, health: health(*id), replicas: 0, copying: 0, peers: FastMap::default() })
+        };
+        let mut layout = Self { sites: map.nodes.iter().map(site).collect(), slots: Vec::new() };
+        for (group, placement) in map.groups() {
+            let mut slot = Slot { group, placement: placement.clone(), activity: activity(group, placement) };
+            if slot.activity.is_some_and(|activity| activity.settled) {
+                slot.placement.leaving.clear();
+            }
+            layout.slots.push(slot);
+            layout.count(layout.slots.len() - 1, 1);
+        }
+        layout
+    }
+
+    /// Adds a slot to its nodes' counts, or with -1 takes it off them.
+    fn count(&mut self, index: usize, sign: isize) {
+        let Slot { group, placement, activity } = &self.slots[index];
+        let add = |count: &mut usize| *count = count.wrapping_add_signed(sign);
+        // A copy to a node that has gone silent costs nothing, and must not hold up the others.
+        if let Some(activity) = activity
+            && !placement.leaving.is_empty()
+            && let Some((_, newcomer)) = placement.replicas.iter().max()
+            && self.sites[newcomer].health == Health::Well
+        {
+            for node in BTreeSet::from([*newcomer, activity.writer]) {
+                self.sites.entry(node).and_modify(|site| add(&mut site.copying));
+            }
+        }
+        for (_, node) in placement.replicas.iter().filter(|_| *group != Group::Directory) {
+            let site = self.sites.get_mut(node).expect("a placement names only members");
+            add(&mut site.replicas);
+            for (_, peer) in placement.replicas.iter().filter(|(_, peer)| peer != node) {
+                add(site.peers.entry(*peer).or_default());
+                if site.peers[peer] == 0 {
+                    site.peers.remove(peer);
+                }
+            }
+        }
+    }
+}

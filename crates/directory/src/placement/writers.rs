@@ -1,0 +1,129 @@
+//! Choosing each group's writer among its replicas. That copies nothing, so it is how load is spread.
+//!
+//! A node's burden is the load of the shards that it should write, with a little more for each. A writer moves
+//! only if that narrows the gap between two burdens, so under a steady load the moves come to an end.
+
+use super::{Layout, Slot};
+use crate::news::Health;
+use std::collections::BTreeMap;
+use zonedb_model::map::Group;
+use zonedb_model::{NodeId, rare};
+
+/// What an idle shard counts for, in transactions a second. It makes idle writers spread evenly.
+const IDLE_BURDEN: f64 = 100.0;
+/// A gap must be wider than the shard that would close it by this part of the busier node's load.
+const MARGIN: f64 = 0.1;
+/// A node gives or takes this many writers in a round, so that its callers are not all sent on at once.
+const MOVES_A_ROUND_MAX: usize = 8;
+
+#[derive(Clone, Copy, Default)]
+struct Burden {
+    load: f64,
+    writers: f64,
+    moves: usize,
+}
+
+impl Burden {
+    fn total(&self) -> f64 {
+        self.load + self.writers * IDLE_BURDEN
+    }
+}
+
+impl Slot {
+    fn load(&self) -> f64 {
+        self.activity.map_or(0.0, |activity| activity.load)
+    }
+}
+
+struct Burdens(BTreeMap<NodeId, Burden>);
+
+impl Burdens {
+    fn add(&mut self, slot: &Slot, sign: f64) -> &mut Burden {
+        let burden = self.0.entry(slot.placement.writer).or_default();
+        if slot.group != Group::Directory {
+            burden.load += sign * slot.load();
+            burden.writers += sign;
+        }
+        burden
+    }
+
+    fn of(&self, node: NodeId) -> Burden {
+        self.0.get(&node).copied().unwrap_or_default()
+    }
+
+    fn hand_over(&mut self, slot: &mut Slot, to: NodeId) {
+        self.add(slot, -1.0).moves += 1;
+        slot.placement.writer = to;
+        self.add(slot, 1.0).moves += 1;
+    }
+}
+
+impl Layout<'_> {
+    /// Takes every writer off the nodes that should have none.
+    pub fn evacuate_writers(&mut self) {
+        let mut burdens = self.burdens();
+        for index in 0..self.slots.len() {
+            let slot = &self.slots[index];
+            let site = &self.sites[&slot.placement.writer];
+            if !site.member.draining && matches!(site.health, Health::Well | Health::Unsure) {
+                continue;
+            }
+            let actual = slot.activity.map(|activity| activity.writer);
+            let in_office = self.heirs(slot).find(|node| Some(*node) == actual);
+            if let Some(heir) = in_office.or_else(|| self.lightest_heir(slot, &burdens)) {
+                rare!("writer taken off an unfit node");
+                burdens.hand_over(&mut self.slots[index], heir);
+            }
+        }
+    }
+
+    /// Returns the groups whose writers it moved.
+    pub fn spread_writers(&mut self) -> Vec<Group> {
+        let mut burdens = self.burdens();
+        let mut wishes: Vec<_> = (0..self.slots.len())
+            .filter_map(|index| Some((self.better_writer(&self.slots[index], &burdens)?.1, index)))
+            .collect();
+        wishes.sort_by(|(a, _), (b, _)| b.total_cmp(a));
+        let mut moved = Vec::new();
+        for (_, index) in wishes {
+            if let Some((heir, _)) = self.better_writer(&self.slots[index], &burdens) {
+                rare!("writer moved to a less busy node");
+                burdens.hand_over(&mut self.slots[index], heir);
+                moved.push(self.slots[index].group);
+            }
+        }
+        moved
+    }
+
+    /// With how much the move would even things out.
+    fn better_writer(&self, slot: &Slot, burdens: &Burdens) -> Option<(NodeId, f64)> {
+        let free = slot.activity.is_some_and(|activity| activity.settled && !activity.resting);
+        if !free
+            || slot.group == Group::Directory
+            || self.sites[&slot.placement.writer].health != Health::Well
+        {
+            return None;
+        }
+        let heir = self.lightest_heir(slot, burdens)?;
+        let (from, to) = (burdens.of(slot.placement.writer), burdens.of(heir));
+        let weight = slot.load() + IDLE_BURDEN;
+        let left_over = from.total() - to.total() - weight;
+        let worth_it = left_over > (MARGIN * from.load).max(IDLE_BURDEN / 2.0);
+        (worth_it && from.moves.max(to.moves) < MOVES_A_ROUND_MAX).then_some((heir, weight * left_over))
+    }
+
+    fn heirs(&self, slot: &Slot) -> impl Iterator<Item = NodeId> {
+        let nodes = slot.placement.replicas.iter().map(|(_, node)| *node);
+        nodes.filter(|node| *node != slot.placement.writer && self.sites[node].takes(slot.group))
+    }
+
+    fn lightest_heir(&self, slot: &Slot, burdens: &Burdens) -> Option<NodeId> {
+        self.heirs(slot).min_by(|a, b| burdens.of(*a).total().total_cmp(&burdens.of(*b).total()))
+    }
+
+    fn burdens(&self) -> Burdens {
+        let mut burdens = Burdens(BTreeMap::new());
+        self.slots.iter().for_each(|slot| _ = burdens.add(slot, 1.0));
+        burdens
+    }
+}

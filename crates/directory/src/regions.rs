@@ -1,0 +1,98 @@
+//! Which gateways serve the clients of each zone.
+//!
+//! A gateway mirrors its zones and those around them, so its region should be compact. Every change hands clients
+//! over, so changes should be few and local. Regions are first cut from a curve, and from then on mended: borders
+//! shift, and the world is cut afresh only when mending would move much of it anyway.
+
+mod territory;
+
+use crate::news::{News, SILENT_AFTER};
+use std::time::Duration;
+use territory::Territory;
+use zonedb_model::map::{Edit, GatewayReport, Map};
+use zonedb_model::{Moment, rare};
+
+/// Regions are mended when a gateway has this much more than the mean, or less than half of it,
+const TOO_BUSY: f64 = 1.10;
+/// by more than this many clients: a handful are not worth moving,
+const SLACK_CLIENTS: f64 = 32.0;
+/// for this long. While clients are handed over, two gateways may both count them.
+const UNEVEN_FOR: Duration = Duration::from_millis(1400);
+/// A new plan must take this part of the mean off the busiest gateway, or add it to the idlest.
+const WORTH_IT: f64 = 0.03;
+/// The world is cut afresh if more than this part of all clients must move.
+const CUT_AFRESH_ABOVE: f64 = 0.3;
+
+#[derive(Default)]
+pub struct Surveyor {
+    uneven_since: Option<Moment>,
+}
+
+impl Surveyor {
+    pub fn plan(&mut self, now: Moment, map: &Map, news: &News) -> Vec<Edit> {
+        let awaited = |id| !news.has_heard(id) && news.gateway_silence(now, id) <= SILENT_AFTER;
+        let open = |report: &&GatewayReport| {
+            !report.url.is_empty() && news.gateway_silence(now, report.id) <= SILENT_AFTER
+        };
+        let serving: Vec<_> = news.gateways().filter(open).map(|report| report.id).collect();
+        if serving.is_empty() || map.gateways.keys().copied().any(awaited) {
+            return Vec::new();
+        }
+        let mut territory = Territory::new(map, &serving, &crowds(map, news, open));
+        let few_clients = territory.mean() <= SLACK_CLIENTS;
+        if map.regions.is_empty() || few_clients && territory.has_idle_gateway() {
+            territory.cut();
+        } else if territory.has_orphans() {
+            rare!("a gone gateway's zones spread");
+            territory.adopt_orphans();
+        } else if !is_uneven(&territory) {
+            self.uneven_since = None;
+            return Vec::new();
+        } else if now - *self.uneven_since.get_or_insert(now) < UNEVEN_FOR {
+            return Vec::new();
+        } else if !even_out(&mut territory) {
+            self.uneven_since = None;
+            return Vec::new();
+        }
+        self.uneven_since = None;
+        territory.edits(map)
+    }
+}
+
+/// The clients in each zone. Those of a gateway that has just gone are on their way to the others.
+fn crowds(map: &Map, news: &News, open: impl Fn(&&GatewayReport) -> bool) -> Vec<u32> {
+    let mut counts = vec![(0u32, 0u32); map.world.grid.zone_count()];
+    for report in news.gateways() {
+        let is_open = open(&report);
+        for (zone, clients) in &report.crowds {
+            match counts.get_mut(usize::from(zone.0)) {
+                Some((present, _)) if is_open => *present = present.saturating_add(*clients),
+                Some((_, coming)) if map.serves(report.id, *zone) => {
+                    *coming = coming.saturating_add(*clients)
+                }
+                _ => {}
+            }
+        }
+    }
+    counts.into_iter().map(|(present, coming)| present.max(coming)).collect()
+}
+
+fn is_uneven(territory: &Territory) -> bool {
+    let (least, most) = territory.extremes();
+    most > territory.mean() * TOO_BUSY + SLACK_CLIENTS || least < territory.mean() / 2.0 - SLACK_CLIENTS / 2.0
+}
+
+/// Returns whether the result is worth its hand-overs.
+fn even_out(territory: &mut Territory) -> bool {
+    let (least, most) = territory.extremes();
+    if territory.part_in_excess() > CUT_AFRESH_ABOVE {
+        rare!("regions cut afresh");
+        territory.cut();
+    } else {
+        rare!("region borders shifted");
+        territory.shift_borders();
+    }
+    let (new_least, new_most) = territory.extremes();
+    let gain = WORTH_IT * territory.mean();
+    new_most < most - gain || new_least > least + gain && new_most < most + gain
+}

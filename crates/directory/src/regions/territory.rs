@@ -1,0 +1,249 @@
+//! A working copy of the regions, and the ways to redraw them. Loads are in clients.
+
+use crate::curve;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use zonedb_model::map::{Edit, Map, Share};
+use zonedb_model::{GatewayId, Grid, ShardId};
+
+/// What an empty zone counts for, so that an empty world is cut by area.
+const EMPTY_ZONE_LOAD: f64 = 0.01;
+/// A zone may be split between gateways if it has more than this part of the mean load.
+const CROWDED: f64 = 0.1;
+/// No gateway is given a sliver of a zone, smaller than this part of the mean load, to mirror it for.
+const SLIVER: f64 = 0.03;
+/// Borders stop shifting when every gateway is within this part of the mean.
+const EVEN_ENOUGH: f64 = 0.04;
+/// What a zone's weights add up to.
+const WHOLE: f64 = 1000.0;
+
+/// The part of each zone, up to 1, that one gateway serves.
+type Region = BTreeMap<ShardId, f64>;
+
+pub struct Territory {
+    grid: Grid,
+    zone_loads: Vec<f64>,
+    mean: f64,
+    regions: BTreeMap<GatewayId, Region>,
+    /// The regions of gateways that serve no more.
+    orphans: Vec<Region>,
+}
+
+impl Territory {
+    pub fn new(map: &Map, serving: &[GatewayId], crowds: &[u32]) -> Self {
+        let mut regions: BTreeMap<_, _> = serving.iter().map(|id| (*id, Region::new())).collect();
+        for (zone, shares) in &map.regions {
+            let whole: f64 = shares.iter().map(|share| f64::from(share.weight)).sum();
+            for share in shares {
+                regions.entry(share.gateway).or_default().insert(*zone, f64::from(share.weight) / whole);
+            }
+        }
+        let orphans =
+            regions.extract_if(.., |id, _| !serving.contains(id)).map(|(_, region)| region).collect();
+        let zone_loads: Vec<_> = crowds.iter().map(|crowd| f64::from(*crowd) + EMPTY_ZONE_LOAD).collect();
+        let mean = zone_loads.iter().sum::<f64>() / serving.len() as f64;
+        Self { grid: map.world.grid, zone_loads, mean, regions, orphans }
+    }
+
+    pub fn mean(&self) -> f64 {
+        self.mean
+    }
+
+    pub fn has_orphans(&self) -> bool {
+        !self.orphans.is_empty()
+    }
+
+    pub fn has_idle_gateway(&self) -> bool {
+        self.regions.values().any(Region::is_empty)
+    }
+
+    /// The lightest load and the heaviest.
+    pub fn extremes(&self) -> (f64, f64) {
+        self.loads().values().fold((f64::MAX, 0.0), |(least, most), load| (load.min(least), load.max(most)))
+    }
+
+    /// The part of all clients that must move, at the least, for the loads to be even.
+    pub fn part_in_excess(&self) -> f64 {
+        let excess: f64 = self.loads().values().map(|load| (load - self.mean).max(0.0)).sum();
+        excess / (self.mean * self.regions.len() as f64)
+    }
+
+    /// Cuts the curve into equal loads. Gateways keep their order along it, and so much of what they had.
+    pub fn cut(&mut self) {
+        let curve = curve::zones(&self.grid);
+        let ranks: BTreeMap<_, _> = curve.iter().zip(0..).collect();
+        let mut order: Vec<_> = self.regions.keys().copied().collect();
+        order.sort_by_cached_key(|id| {
+            let region = &self.regions[id];
+            region.keys().map(|zone| ranks[zone]).sum::<usize>().checked_div(region.len())
+        });
+
+        self.orphans.clear();
+        let mut rest: Region = curve.iter().map(|zone| (*zone, 1.0)).collect();
+        for (index, id) in order.iter().enumerate() {
+            let waiting = order.len() - index;
+            let wanted = if waiting == 1 { f64::MAX } else { self.load(&rest) / waiting as f64 };
+            let region = self.take(&mut rest, curve.iter().copied(), wanted);
+            self.regions.insert(*id, region);
+        }
+    }
+
+    /// Shares each orphaned region among the gateways around it, so that they end up equally loaded.
+    pub fn adopt_orphans(&mut self) {
+        while let Some(mut orphan) = self.orphans.pop() {
+            let loads = self.loads();
+            let mut heirs = self.neighbours(&orphan, &self.servers());
+            if heirs.is_empty() {
+                heirs.extend(self.regions.keys());
+            }
+            // The busiest choose first, since they take the least, and the idlest gets whatever is left.
+            heirs.sort_by(|a, b| loads[b].total_cmp(&loads[a]));
+            for (index, heir) in heirs.iter().enumerate() {
+                let waiting = &heirs[index..];
+                let level = (self.load(&orphan) + waiting.iter().map(|id| loads[id]).sum::<f64>())
+                    / waiting.len() as f64;
+                self.give(
+                    &mut orphan,
+                    *heir,
+                    if waiting.len() == 1 { f64::MAX } else { level - loads[heir] },
+                );
+            }
+        }
+    }
+
+    /// Passes load from the busiest gateways, border by border, to the nearest that have room.
+    pub fn shift_borders(&mut self) {
+        let mut tried = BTreeSet::new();
+        for _ in 0..2 * self.regions.len() {
+            let loads = self.loads();
+            let lopsided = loads.values().any(|load| *load < self.mean * (1.0 - 4.0 * EVEN_ENOUGH));
+            let too_much = if lopsided { self.mean } else { self.mean * (1.0 + EVEN_ENOUGH) };
+            let untried = loads.iter().filter(|(id, load)| !tried.contains(*id) && **load > too_much);
+            let Some((&busiest, &load)) = untried.max_by(|(_, a), (_, b)| a.total_cmp(b)) else { return };
+            let path = self.path_to_room(busiest, &loads);
+            let amount = (load - self.mean).min(self.mean - loads[&path[path.len() - 1]]);
+            for hop in path.windows(2) {
+                let mut giver = std::mem::take(self.regions.get_mut(&hop[0]).expect("it is on the path"));
+                // Whole zones rarely add up to the amount, so each passes on just what it was given.
+                let surplus = if hop[0] == busiest { amount } else { self.load(&giver) - loads[&hop[0]] };
+                self.give(&mut giver, hop[1], surplus);
+                self.regions.insert(hop[0], giver);
+            }
+            if self.load(&self.regions[&busiest]) >= load {
+                tried.insert(busiest);
+            }
+        }
+    }
+
+    /// The shortest chain of neighbours that ends at a gateway with room, or just `from`.
+    fn path_to_room(&self, from: GatewayId, loads: &BTreeMap<GatewayId, f64>) -> Vec<GatewayId> {
+        let servers = self.servers();
+        let mut seen = BTreeSet::from([from]);
+        let mut paths = VecDeque::from([vec![from]]);
+        while let Some(path) = paths.pop_front() {
+            let last = path[path.len() - 1];
+            if loads[&last] < self.mean * (1.0 - EVEN_ENOUGH / 2.0) {
+                return path;
+            }
+            let mut next = self.neighbours(&self.regions[&last], &servers);
+            next.sort_by(|a, b| loads[a].total_cmp(&loads[b]));
+            paths
+                .extend(next.into_iter().filter(|id| seen.insert(*id)).map(|id| [&path[..], &[id]].concat()));
+        }
+        vec![from]
+    }
+
+    /// Moves about `amount` of load to `heir`, from the side of `giver` that is nearest to it.
+    fn give(&mut self, giver: &mut Region, heir: GatewayId, amount: f64) {
+        let Some(first) = giver.keys().next().map(|zone| self.point(*zone)) else { return };
+        let region = &self.regions[&heir];
+        let (towards, away) = (self.centre(region).unwrap_or(first), self.centre(giver).unwrap_or(first));
+        let remoteness = |zone: &ShardId| {
+            let (x, y) = self.point(*zone);
+            let distance = |(to_x, to_y): (f64, f64)| ((x - to_x).powi(2) + (y - to_y).powi(2)).sqrt();
+            if region.contains_key(zone) { f64::MIN } else { distance(towards) - 0.5 * distance(away) }
+        };
+        let mut order: Vec<_> = giver.keys().copied().collect();
+        order.sort_by(|a, b| remoteness(a).total_cmp(&remoteness(b)));
+        for (zone, part) in self.take(giver, order.into_iter(), amount) {
+            *self.regions.entry(heir).or_default().entry(zone).or_default() += part;
+        }
+    }
+
+    /// Takes zones out of `from`, in the order given, until they make about `wanted`. Only a crowded one is split.
+    fn take(&self, from: &mut Region, order: impl Iterator<Item = ShardId>, mut wanted: f64) -> Region {
+        let mut taken = Region::new();
+        let sliver = SLIVER * self.mean;
+        for zone in order {
+            let Some(&part) = from.get(&zone) else { continue };
+            let zone_load = self.zone_loads[usize::from(zone.0)];
+            let load = part * zone_load;
+            if zone_load > CROWDED * self.mean && wanted > sliver && load > wanted + sliver {
+                taken.insert(zone, wanted / zone_load);
+                from.insert(zone, part - wanted / zone_load);
+                break;
+            }
+            if load > 2.0 * wanted {
+                break;
+            }
+            from.remove(&zone);
+            taken.insert(zone, part);
+            wanted -= load;
+        }
+        taken
+    }
+
+    /// The gateways that serve in `region` or beside it, and those that serve nowhere yet.
+    fn neighbours(&self, region: &Region, servers: &[Vec<GatewayId>]) -> Vec<GatewayId> {
+        let mut found: BTreeSet<_> =
+            self.regions.iter().filter(|(_, it)| it.is_empty()).map(|(id, _)| *id).collect();
+        for zone in region.keys() {
+            let (x, y) = self.grid.zone(*zone);
+            for (x, y) in [(x, y), (x + 1, y), (x, y + 1), (x.wrapping_sub(1), y), (x, y.wrapping_sub(1))] {
+                if x < self.grid.columns && y < self.grid.rows {
+                    found.extend(&servers[usize::from(self.grid.shard(x, y).0)]);
+                }
+            }
+        }
+        found.into_iter().collect()
+    }
+
+    /// By zone.
+    fn servers(&self) -> Vec<Vec<GatewayId>> {
+        let mut servers = vec![Vec::new(); self.zone_loads.len()];
+        for (id, region) in &self.regions {
+            region.keys().for_each(|zone| servers[usize::from(zone.0)].push(*id));
+        }
+        servers
+    }
+
+    fn load(&self, region: &Region) -> f64 {
+        region.iter().map(|(zone, part)| part * self.zone_loads[usize::from(zone.0)]).sum()
+    }
+
+    fn loads(&self) -> BTreeMap<GatewayId, f64> {
+        self.regions.iter().map(|(id, region)| (*id, self.load(region))).collect()
+    }
+
+    fn point(&self, zone: ShardId) -> (f64, f64) {
+        let (x, y) = self.grid.zone(zone);
+        (x.into(), y.into())
+    }
+
+    fn centre(&self, region: &Region) -> Option<(f64, f64)> {
+        let (x, y) = region.keys().map(|zone| self.point(*zone)).reduce(|a, b| (a.0 + b.0, a.1 + b.1))?;
+        Some((x / region.len() as f64, y / region.len() as f64))
+    }
+
+    /// The zones that are served otherwise than on `map`.
+    pub fn edits(&self, map: &Map) -> Vec<Edit> {
+        let edit = |(zone, servers): (ShardId, Vec<GatewayId>)| {
+            let share = |gateway| Share {
+                gateway,
+                weight: (self.regions[&gateway][&zone] * WHOLE).round().max(1.0) as u16,
+            };
+            let shares: Vec<_> = servers.into_iter().map(share).collect();
+            (map.regions.get(&zone) != Some(&shares)).then_some(Edit::Region(zone, shares))
+        };
+        self.grid.shards().zip(self.servers()).filter_map(edit).collect()
+    }
+}
