@@ -39,7 +39,7 @@ export const teleport = call(player, { to: t.point() }, (ctx, { to }) => {
 
 export const say = call(player, { payload: t.bytes(), ttl: t.float().default(10) }, (ctx, { payload, ttl }) => {
   const line = ctx.insert(chat, { at: me(ctx).at, from: ctx.caller, payload });
-  ctx.setTimer(chat, line, fade, ttl);
+  ctx.setTimer(chat, line, fade, ttl * 1000);
 });
 
 export const fade = handler({}, (ctx) => ctx.delete(chat, ctx.key));

@@ -9,7 +9,9 @@ pub fn may_follow(old: &Schema, new: &Schema) -> Result<(), String> {
     for table in &old.tables {
         let name = &table.name;
         match new.table_named(name) {
-            None => return Err(format!("table `{name}` is gone, and its rows would be lost: keep exporting it")),
+            None => {
+                return Err(format!("table `{name}` is gone, and its rows would be lost: keep exporting it"));
+            }
             Some(next) if next.id != table.id => return Err(stale(name)),
             Some(next) => table_may_follow(table, next)?,
         }
@@ -45,7 +47,9 @@ fn table_may_follow(old: &Table, new: &Table) -> Result<(), String> {
 
 fn column_may_follow(name: &str, old: &Field, new: &Field) -> Result<(), String> {
     if !widens(&old.kind, &new.kind) || (old.optional && !new.optional) {
-        return Err(format!("the new type of `{name}` cannot hold all its old values: add a new column instead"));
+        return Err(format!(
+            "the new type of `{name}` cannot hold all its old values: add a new column instead"
+        ));
     }
     if old.id != new.id {
         return Err(stale(name));

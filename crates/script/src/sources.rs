@@ -39,7 +39,8 @@ impl Sources {
             for import in imports {
                 let mut found = candidates(&name, &import)
                     .filter_map(|name| Some((std::fs::read_to_string(folder.join(&name)).ok()?, name)));
-                if let Some((text, name)) = found.next().filter(|(_, name)| !sources.files.contains_key(name)) {
+                if let Some((text, name)) = found.next().filter(|(_, name)| !sources.files.contains_key(name))
+                {
                     unread.push((name, text));
                 }
             }

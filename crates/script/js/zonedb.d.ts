@@ -1,0 +1,164 @@
+/** What a game's logic imports. Distances are in metres, exact to a millimetre, and times in milliseconds. */
+declare module "zonedb" {
+  /** A row's name within its table, in the whole world. */
+  export type Key = number;
+  export type Point = { x: number; y: number };
+  /** The place of a row that travels with another. */
+  export type Owned = { owner: Key };
+
+  /** The type of a column or a parameter. `Omittable` says whether it may be left out. */
+  export interface Type<T, Omittable extends boolean = false> {
+    readonly __value: T;
+    readonly __omittable: Omittable;
+    /** It may be null, and is if left out. */
+    optional(): Type<T | null, true>;
+    /** Its value if left out, and in the rows that are older than the column. */
+    default(value: T extends Uint8Array ? Uint8Array | number[] : T): Type<T, true>;
+    /** Lets `ctx.find` and `ctx.between` look rows up by this column. */
+    indexed(): Type<T, Omittable>;
+  }
+
+  export const t: {
+    /** A table's first field, or a reference to any row. */
+    key(): Type<Key>;
+    bool(): Type<boolean>;
+    /** An integer from `min` to `max`, both included. */
+    int(min?: number, max?: number): Type<number>;
+    u8(): Type<number>;
+    u16(): Type<number>;
+    u32(): Type<number>;
+    i32(): Type<number>;
+    /** Any finite number. */
+    float(): Type<number>;
+    string(): Type<string>;
+    bytes(): Type<Uint8Array>;
+    /** A point that is only a value, and places nothing. */
+    point(): Type<Point>;
+    list<T>(item: Type<T>): Type<T[]>;
+    /** The row lives in the zone of this point. Setting it is all that it takes to cross a border. */
+    position(): Type<Point>;
+    /** The row lives with a row of `table`, and goes wherever that goes. */
+    owner(table: AnyTable): Type<Owned>;
+    positionOrOwner(table: AnyTable): Type<Point | Owned>;
+  };
+
+  export type Fields = Record<string, { readonly __value: unknown; readonly __omittable: boolean }>;
+  export type Values<F extends Fields> = { [K in keyof F]: F[K]["__value"] };
+  type Needed<F extends Fields> = { [K in keyof F]: F[K]["__omittable"] extends true ? never : K }[keyof F];
+  export type Given<F extends Fields> = Partial<Values<F>> & Pick<Values<F>, Needed<F>>;
+
+  /** A table, or some of its columns. */
+  export interface Source {
+    readonly __source: true;
+  }
+  export interface AnyTable extends Source {
+    readonly __fields: Fields;
+  }
+  export interface Table<F extends Fields> extends AnyTable {
+    readonly __fields: F;
+    /** For a query: hides these columns from clients. */
+    without(...columns: (keyof F)[]): Source;
+    /** For a query: shows clients the key and only these columns. */
+    with(...columns: (keyof F)[]): Source;
+  }
+  export type Row<T extends AnyTable> = Values<T["__fields"]>;
+
+  /** One transaction, in one zone. It reaches that zone's rows, and any other by a message. */
+  export interface Context {
+    /** The player whose call this is, or led to this. It is null if there is none, as in a timer. */
+    readonly caller: Key;
+    /** The key of the row that this call, message, timer or hook is addressed to. */
+    readonly key: Key;
+    /** For a message, the key of the row whose transaction sent it. */
+    readonly sender: Key | null;
+    /** Milliseconds since 1970, the same throughout the transaction. `Date.now()` gives it too. */
+    readonly now: number;
+    /** From 0 up to 1. `Math.random()` gives it too. */
+    random(): number;
+
+    /** A copy of the row, if it is in this zone. */
+    get<T extends AnyTable>(table: T, key: Key): Row<T> | undefined;
+    /** This zone's rows at most `radius` from `centre`. */
+    within<T extends AnyTable>(table: T, centre: Point, radius: number): Row<T>[];
+    ownedBy<T extends AnyTable>(table: T, owner: Key): Row<T>[];
+    /** This zone's rows with that value in an `.indexed()` column. */
+    find<T extends AnyTable, C extends keyof Row<T>>(table: T, column: C, value: Row<T>[C]): Row<T>[];
+    between<T extends AnyTable, C extends keyof Row<T>>(table: T, column: C, min: Row<T>[C], max: Row<T>[C]): Row<T>[];
+
+    /** Leave the key out to have a new one made. Give one only in a call or message addressed to that key. */
+    insert<T extends AnyTable>(table: T, row: Partial<Row<T>> & Omit<Given<T["__fields"]>, "id">): Key;
+    /** Changes the columns given, and leaves the others. */
+    update<T extends AnyTable>(table: T, key: Key, changes: Partial<Row<T>>): void;
+    /** The rows that it owns, and its timers, go too. */
+    delete(table: AnyTable, key: Key): void;
+
+    /** Runs `handler` on that row, once, wherever it is, in a later transaction. */
+    send<F extends Fields>(table: AnyTable, key: Key, handler: Handler<F>, args?: Given<F>): void;
+    /** Runs `handler` on a row of this zone later, wherever it is by then. Setting it again replaces it. */
+    setTimer<F extends Fields>(table: AnyTable, key: Key, handler: Handler<F>, delayMs: number, args?: Given<F>): void;
+    cancelTimer<F extends Fields>(table: AnyTable, key: Key, handler: Handler<F>): void;
+
+    /** Ends the transaction, undoes it, and tells the caller why. It cannot be caught. */
+    reject(reason: string): never;
+    /** Writes to the node's log, as `console.log` does. */
+    log(...words: unknown[]): void;
+  }
+
+  type Plain = boolean | number | string | Uint8Array | Point | null;
+
+  export interface Call<F extends Fields> {
+    /** Runs the call where the row with this argument's key is, rather than the caller's. */
+    addressedTo(param: keyof F): Call<F>;
+  }
+  export interface Handler<F extends Fields> {
+    /** Runs on the sender's row if the message is rejected, or its row does not exist. */
+    returned(undo: (ctx: Context, args: Values<F>) => void): Handler<F>;
+  }
+
+  /** The first field is the key. At most one is a position or an owner. Export it: that gives it its name. */
+  export function table<F extends Fields>(fields: F): Table<F>;
+  /** What clients may do. It runs as one transaction, in the zone that holds the caller's row of `table`. */
+  export function call<F extends Fields>(table: AnyTable, params: F, run: (ctx: Context, args: Values<F>) => Plain | Plain[] | void): Call<F>;
+  /** What messages and timers run. No client can. */
+  export function handler<F extends Fields>(params: F, run: (ctx: Context, args: Values<F>) => void): Handler<F>;
+  /** Runs on the caller's row of `table` when a player comes online, and not when it merely reconnects. */
+  export function onConnect(table: AnyTable, run: (ctx: Context) => void): unknown;
+  export function onDisconnect(table: AnyTable, run: (ctx: Context) => void): unknown;
+
+  /** Stands for a value that is known only when a client subscribes. */
+  export interface Argument<T> {
+    readonly __argument: T;
+  }
+  type Operand<T> = T | Argument<T>;
+
+  export interface Select {
+    /** Narrows the tables to those named, unless the argument is null. */
+    only(tables: Operand<string[] | null>): this;
+    /** Holds for every row if the argument is null, and otherwise for none that lacks the column. */
+    where(column: string, test: "==" | "!=" | "<" | "<=" | ">" | ">=", value: Operand<Plain>): this;
+  }
+  export interface Unscoped extends Select {
+    within(radius: Operand<number>): { of(table: AnyTable, key: Operand<Key>): Around; of(point: Operand<Point>): Around };
+    /** From `min` up to, and not including, `max`. */
+    inside(min: Operand<Point>, max: Operand<Point>): Scoped;
+    keys(keys: Operand<Key> | Operand<Key[]>): Scoped;
+    ownedBy(table: AnyTable, key: Operand<Key>): Scoped;
+  }
+  export interface Scoped extends Select {
+    readonly __scoped: true;
+  }
+  export interface Around extends Scoped {
+    /** Only that many, of those that pass the filters. */
+    nearest(count: Operand<number | null>): Scoped;
+  }
+  export interface QueryBuilder {
+    readonly caller: Argument<Key>;
+    from(...tables: Source[]): Unscoped;
+  }
+
+  /** What clients may watch. `build` runs once, when the game is published. A list of selects is their union. */
+  export function query<F extends Fields>(
+    params: F,
+    build: (q: QueryBuilder, args: { [K in keyof F]: Argument<F[K]["__value"]> }) => Scoped | Scoped[],
+  ): unknown;
+}

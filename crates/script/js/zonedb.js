@@ -1,0 +1,186 @@
+// The module that games import. It only records what a game declares: `declare.rs` judges it, and
+// `zonedb.d.ts` explains it.
+
+let declared = 0;
+
+function need(condition, message) {
+  if (!condition) throw new TypeError(message);
+}
+
+class Type {
+  constructor(spec) {
+    this.spec = spec;
+  }
+  optional() {
+    return new Type({ ...this.spec, optional: true });
+  }
+  default(value) {
+    return new Type({ ...this.spec, default: value instanceof Uint8Array ? [...value] : value });
+  }
+  indexed() {
+    return new Type({ ...this.spec, indexed: true });
+  }
+}
+
+const plain = (kind) => () => new Type({ kind });
+
+function int(min = Number.MIN_SAFE_INTEGER, max = Number.MAX_SAFE_INTEGER) {
+  need(Number.isSafeInteger(min) && Number.isSafeInteger(max) && min <= max, "t.int takes a least and a greatest integer");
+  return new Type({ kind: { int: [min, max] } });
+}
+
+const place = (position, owner) => new Type({ kind: { place: { position, owner } } });
+
+export const t = {
+  bool: plain("bool"),
+  float: plain("float"),
+  string: plain("string"),
+  bytes: plain("bytes"),
+  key: plain("key"),
+  point: plain("point"),
+  int,
+  u8: () => int(0, 0xff),
+  u16: () => int(0, 0xffff),
+  u32: () => int(0, 0xffffffff),
+  i32: () => int(-0x80000000, 0x7fffffff),
+  position: () => place(true, null),
+  owner: (owner) => place(false, numberOf(owner)),
+  positionOrOwner: (owner) => place(true, numberOf(owner)),
+  list(item) {
+    need(item instanceof Type && !item.spec.kind.list && !item.spec.kind.place, "a list holds plain values, as in t.list(t.key())");
+    return new Type({ kind: { list: item.spec.kind } });
+  },
+};
+
+function fieldsOf(types) {
+  need(types?.constructor === Object, "expected an object of types, such as { name: t.string() }");
+  return Object.entries(types).map(([name, type]) => {
+    need(type instanceof Type, `\`${name}\` needs a type, such as t.string()`);
+    return { name, ...type.spec };
+  });
+}
+
+/** Something that counts once it is exported, and takes the export's name. */
+class Declaration {
+  constructor(spec, run) {
+    this.number = declared++;
+    this.spec = spec;
+    this.run = run;
+  }
+}
+
+function runnable(run) {
+  need(typeof run === "function", "expected a function, such as (ctx, args) => { ... }");
+  return run;
+}
+
+class Source {
+  constructor(table, shown, names) {
+    Object.assign(this, { table: table.number, shown, names });
+  }
+}
+
+class Table extends Declaration {
+  without(...names) {
+    return new Source(this, false, names);
+  }
+  with(...names) {
+    return new Source(this, true, names);
+  }
+}
+
+function numberOf(table) {
+  need(table instanceof Table, "expected a table here");
+  return table.number;
+}
+
+class Call extends Declaration {
+  addressedTo(key) {
+    return new Call({ call: { ...this.spec.call, key } }, this.run);
+  }
+}
+
+class Handler extends Declaration {
+  returned(undo) {
+    return Object.assign(new Handler(this.spec, this.run), { undo: runnable(undo) });
+  }
+}
+
+export const table = (columns) => new Table({ table: fieldsOf(columns) });
+export const call = (on, params, run) => new Call({ call: { table: numberOf(on), params: fieldsOf(params) } }, runnable(run));
+export const handler = (params, run) => new Handler({ handler: fieldsOf(params) }, runnable(run));
+export const onConnect = (on, run) => new Declaration({ connect: numberOf(on) }, runnable(run));
+export const onDisconnect = (on, run) => new Declaration({ disconnect: numberOf(on) }, runnable(run));
+
+class Operand {
+  constructor(spec) {
+    this.spec = spec;
+  }
+  [Symbol.toPrimitive]() {
+    need(false, "a query is declared once, before its arguments are known: pass them on, and compute nothing from them");
+  }
+}
+
+const operand = (value) => (value instanceof Operand ? value.spec : { constant: value ?? null });
+
+class Select {
+  constructor(spec) {
+    this.spec = spec;
+  }
+  only(tables) {
+    return new Select({ ...this.spec, only: operand(tables) });
+  }
+  where(column, test, value) {
+    need(["==", "!=", "<", "<=", ">", ">="].includes(test), "a filter's test is one of == != < <= > >=");
+    return new Select({ ...this.spec, filters: [...this.spec.filters, { column, test, value: operand(value) }] });
+  }
+  within(radius) {
+    const around = (centre) => scoped(this, { within: { centre, radius: operand(radius) } });
+    return {
+      of: (on, key) => around(on instanceof Table ? { row: [on.number, operand(key)] } : { point: operand(on) }),
+    };
+  }
+  nearest(count) {
+    need(this.spec.scope?.within, ".nearest() follows .within(radius).of(...)");
+    return new Select({ ...this.spec, scope: { within: { ...this.spec.scope.within, nearest: operand(count) } } });
+  }
+  inside(min, max) {
+    return scoped(this, { inside: [operand(min), operand(max)] });
+  }
+  keys(keys) {
+    return scoped(this, { keys: operand(keys) });
+  }
+  ownedBy(owner, key) {
+    return scoped(this, { owned: [numberOf(owner), operand(key)] });
+  }
+}
+
+function scoped(select, scope) {
+  need(!select.spec.scope, "a select takes only one of .within(), .inside(), .keys() and .ownedBy()");
+  return new Select({ ...select.spec, scope });
+}
+
+const builder = {
+  caller: new Operand("caller"),
+  from(...tables) {
+    const sources = tables.map((on) => (on instanceof Source ? on : { table: numberOf(on), shown: false, names: [] }));
+    return new Select({ sources, filters: [] });
+  },
+};
+
+export function query(types, build) {
+  const params = fieldsOf(types);
+  const args = Object.fromEntries(params.map(({ name }, param) => [name, new Operand({ param })]));
+  const selects = [runnable(build)(builder, args)].flat().map((select) => {
+    need(select?.spec?.scope, "a query returns q.from(...) with .within(...).of(...), .inside(), .keys() or .ownedBy()");
+    return select.spec;
+  });
+  return new Declaration({ query: { params, selects } });
+}
+
+/** For the runtime: what a game exports, in the order declared. */
+export function __describe(exports) {
+  const found = Object.entries(exports).filter(([, value]) => value instanceof Declaration);
+  found.sort(([, a], [, b]) => a.number - b.number);
+  return JSON.stringify(found.map(([name, { number, spec }]) => ({ name, number, spec })));
+}

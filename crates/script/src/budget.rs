@@ -1,0 +1,129 @@
+//! Bounds a run's work and memory by counting, so that a busy or paused machine rejects nothing.
+//!
+//! A *step* is a function call or a turn of a loop. QuickJS reports them ten thousand at a time, and its
+//! count runs on between calls, so the limit is exact to that many. Large allocations, host functions and
+//! built-ins that loop in C are charged as the steps they are worth.
+
+use rquickjs::allocator::{Allocator, RustAllocator};
+use std::cell::Cell;
+use std::ptr::null_mut;
+use std::rc::Rc;
+
+/// Some tens of milliseconds, during which the node's other shards wait.
+pub(crate) const RUN_STEPS: i64 = 1_000_000;
+pub(crate) const LOAD_STEPS: i64 = 50 * RUN_STEPS;
+pub(crate) const STACK_BYTES: usize = 384 * 1024;
+const HEAP_BYTES: usize = 64 << 20;
+/// Allowed beyond the limits, for the error that says where they were passed.
+const RESERVE_BYTES: usize = 1 << 20;
+const STEPS_PER_INTERRUPT: i64 = 10_000;
+const BYTES_PER_STEP: usize = 32;
+/// QuickJS takes and returns blocks this small for reasons of its own.
+const UNCHARGED_BYTES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Spent {
+    Steps,
+    Memory,
+}
+
+impl Spent {
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::Steps => "this takes too many steps for one transaction: is there an endless loop?",
+            Self::Memory => "this takes too much memory for one transaction",
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Budget {
+    steps_left: Cell<i64>,
+    heap_bytes: Cell<usize>,
+    /// Stays set even if the game catches the error.
+    spent: Cell<Option<Spent>>,
+}
+
+impl Budget {
+    pub fn refill(&self, steps: i64) {
+        self.steps_left.set(steps);
+        self.spent.set(None);
+    }
+
+    pub fn spent(&self) -> Option<Spent> {
+        self.spent.get()
+    }
+
+    /// Whether the run may go on.
+    pub fn charge(&self, steps: i64) -> bool {
+        self.steps_left.set(self.steps_left.get().saturating_sub(steps));
+        if self.steps_left.get() < 0 && self.spent().is_none() {
+            self.spent.set(Some(Spent::Steps));
+        }
+        self.spent().is_none()
+    }
+
+    pub fn should_interrupt(&self) -> bool {
+        !self.charge(STEPS_PER_INTERRUPT)
+    }
+
+    fn may_allocate(&self, bytes: usize) -> bool {
+        let heap_bytes = self.heap_bytes.get().saturating_add(bytes);
+        if self.spent().is_some() {
+            return bytes <= 4 * UNCHARGED_BYTES && heap_bytes <= HEAP_BYTES + RESERVE_BYTES;
+        }
+        let steps = (bytes.saturating_sub(UNCHARGED_BYTES) / BYTES_PER_STEP) as i64;
+        if heap_bytes > HEAP_BYTES || steps > self.steps_left.get() {
+            self.spent.set(Some(Spent::Memory));
+        }
+        self.charge(steps)
+    }
+}
+
+/// Rust's allocator, under a budget.
+pub(crate) struct Heap(pub Rc<Budget>);
+
+impl Heap {
+    /// Makes a block of `bytes` that takes the place of one of `replaced_bytes`.
+    fn take(&self, bytes: usize, replaced_bytes: usize, make: impl FnOnce() -> *mut u8) -> *mut u8 {
+        let block =
+            if self.0.may_allocate(bytes.saturating_sub(replaced_bytes)) { make() } else { null_mut() };
+        if !block.is_null() {
+            // SAFETY: `RustAllocator` has just made this block.
+            self.0.heap_bytes.update(|heap| heap + unsafe { Self::usable_size(block) } - replaced_bytes);
+        }
+        block
+    }
+}
+
+// SAFETY: every block is `RustAllocator`'s, and a refusal is a null pointer, as the trait allows.
+unsafe impl Allocator for Heap {
+    fn alloc(&mut self, size: usize) -> *mut u8 {
+        self.take(size, 0, || RustAllocator.alloc(size))
+    }
+
+    fn calloc(&mut self, count: usize, size: usize) -> *mut u8 {
+        self.take(count.saturating_mul(size), 0, || RustAllocator.calloc(count, size))
+    }
+
+    unsafe fn dealloc(&mut self, block: *mut u8) {
+        // SAFETY: the caller promises that the block is ours.
+        unsafe {
+            self.0.heap_bytes.update(|heap| heap - Self::usable_size(block));
+            RustAllocator.dealloc(block);
+        }
+    }
+
+    unsafe fn realloc(&mut self, block: *mut u8, size: usize) -> *mut u8 {
+        if block.is_null() {
+            return self.alloc(size);
+        }
+        // SAFETY: the caller promises that the block is ours.
+        unsafe { self.take(size, Self::usable_size(block), || RustAllocator.realloc(block, size)) }
+    }
+
+    unsafe fn usable_size(block: *mut u8) -> usize {
+        // SAFETY: the caller promises that the block is ours.
+        unsafe { RustAllocator::usable_size(block) }
+    }
+}

@@ -1,0 +1,325 @@
+//! The functions by which a game reaches its transaction: those of `ctx`, and the sandbox's few.
+//!
+//! Reading an argument can run the game's own code, by a getter, so the host is borrowed only once all
+//! arguments have been read.
+
+use crate::budget::Budget;
+use crate::convert::{Converter, Values};
+use crate::declare::owner_of;
+use crate::engine::{Cx, Js, JsObject, JsResult, shortened};
+use crate::runtime::{Bindings, BoundTable, Routine};
+use rquickjs::function::{IntoJsFunc, ParamRequirement, Params};
+use rquickjs::{Exception, Function, Object, qjs};
+use std::cell::{Cell, RefCell, RefMut};
+use std::rc::Rc;
+use std::time::Duration;
+use zonedb_model::logic::Host;
+use zonedb_model::{Cells, Key, Point, Row, RowId, Value};
+
+/// What reading or writing a row is worth, besides a step for every few of its bytes.
+const ROW_STEPS: i64 = 50;
+const ROW_BYTES_PER_STEP: usize = 4;
+const LOG_STEPS: i64 = 1000;
+const DELAY_LIMIT_MS: f64 = 100.0 * 365.0 * 86_400_000.0;
+
+thread_local! {
+    static CURRENT: Cell<*const ()> = const { Cell::new(std::ptr::null()) };
+}
+
+pub(crate) struct Run<'a> {
+    game: &'a Bindings,
+    convert: &'a Converter,
+    host: RefCell<&'a mut dyn Host>,
+    pub rejection: Cell<Option<String>>,
+    /// The stack at the last `throw` of something that is not an `Error`.
+    pub thrown_at: Cell<Option<String>>,
+}
+
+struct Args<'a>(Params<'a, 'static>);
+
+impl Args<'_> {
+    fn at(&self, index: usize) -> Js {
+        self.0.arg(index).unwrap_or_else(|| Js::new_undefined(self.0.ctx().clone()))
+    }
+}
+
+/// A function of the current run.
+struct Native(fn(&Run, &Args) -> JsResult);
+
+impl IntoJsFunc<'static, ()> for Native {
+    fn param_requirements() -> ParamRequirement {
+        ParamRequirement::any()
+    }
+
+    fn call<'a>(&self, params: Params<'a, 'static>) -> JsResult {
+        let outside = "time, chance, logs and rows exist only inside a call or a handler";
+        with_run(|run| {
+            self.0(run.ok_or_else(|| Exception::throw_message(params.ctx(), outside))?, &Args(params))
+        })
+    }
+}
+
+fn with_run<T>(act: impl FnOnce(Option<&Run>) -> T) -> T {
+    // SAFETY: the pointer is set only while `Run::current` borrows that run, further up this stack.
+    act(unsafe { CURRENT.get().cast::<Run>().as_ref() })
+}
+
+fn object_of(cx: &Cx, functions: impl IntoIterator<Item = (&'static str, Native)>) -> JsResult<JsObject> {
+    let object = Object::new(cx.clone())?;
+    for (name, function) in functions {
+        object.set(name, Function::new(cx.clone(), function)?)?;
+    }
+    Ok(object)
+}
+
+pub(crate) fn for_game(cx: &Cx) -> JsResult<JsObject> {
+    let methods = [
+        ("get", Native(get)),
+        ("insert", Native(insert)),
+        ("update", Native(update)),
+        ("delete", Native(delete)),
+        ("ownedBy", Native(owned_by)),
+        ("within", Native(within)),
+        ("find", Native(|run, args| between(run, args, 2))),
+        ("between", Native(|run, args| between(run, args, 3))),
+        ("send", Native(send)),
+        ("setTimer", Native(set_timer)),
+        ("cancelTimer", Native(cancel_timer)),
+        ("random", Native(random)),
+        ("reject", Native(reject)),
+        ("log", Native(log)),
+    ];
+    let getters = [
+        ("caller", Native(|run, _| run.key(run.host().caller()))),
+        ("key", Native(|run, _| run.key(Some(run.host().row().key())))),
+        ("sender", Native(|run, _| run.key(run.host().sender().map(RowId::key)))),
+        ("now", Native(now)),
+    ];
+    let assemble: Function = cx.eval(include_str!("../js/context.js"))?;
+    assemble.call((object_of(cx, methods)?, object_of(cx, getters)?))
+}
+
+pub(crate) fn for_sandbox(cx: &Cx, budget: Rc<Budget>) -> JsResult<JsObject> {
+    let natives = object_of(cx, [("now", Native(now)), ("random", Native(random)), ("log", Native(log))])?;
+    let charge = move |cx: Cx, steps: f64| pay(&cx, &budget, steps.max(0.0) as i64);
+    let thrown = |cx: Cx, value: Js| {
+        if !value.is_error() {
+            let stack = Exception::from_message(cx, "")?.stack();
+            with_run(|run| run.map(|run| run.thrown_at.set(stack)));
+        }
+        JsResult::Ok(value)
+    };
+    natives.set("charge", Function::new(cx.clone(), charge)?)?;
+    natives.set("thrown", Function::new(cx.clone(), thrown)?)?;
+    Ok(natives)
+}
+
+/// An error that no `catch` or `finally` of the game's sees.
+pub(crate) fn uncatchable(cx: &Cx, message: &str) -> JsResult {
+    let error = Exception::from_message(cx.clone(), message)?.into_value();
+    // SAFETY: the value is a live error of this context.
+    unsafe { qjs::JS_SetUncatchableError(cx.as_raw().as_ptr(), error.as_raw()) };
+    Ok(error)
+}
+
+fn pay(cx: &Cx, budget: &Budget, steps: i64) -> JsResult<()> {
+    if budget.charge(steps) { Ok(()) } else { Err(cx.throw(uncatchable(cx, "over budget")?)) }
+}
+
+impl<'a> Run<'a> {
+    pub fn new(game: &'a Bindings, host: &'a mut dyn Host) -> Self {
+        let (rejection, thrown_at) = Default::default();
+        Self { game, convert: &game.convert, host: RefCell::new(host), rejection, thrown_at }
+    }
+
+    /// Makes this the run that the game's `ctx` means, while `act` lasts.
+    pub fn current<T>(&self, act: impl FnOnce() -> T) -> T {
+        struct Restore(*const ());
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                CURRENT.set(self.0);
+            }
+        }
+        let _restore = Restore(CURRENT.replace(std::ptr::from_ref(self).cast()));
+        act()
+    }
+
+    fn host(&self) -> RefMut<'_, &'a mut dyn Host> {
+        self.host.borrow_mut()
+    }
+
+    fn pay(&self, steps: i64) -> JsResult<()> {
+        pay(&self.convert.cx, &self.game.budget, steps)
+    }
+
+    fn pay_for(&self, cells: &Cells) -> JsResult<()> {
+        self.pay(ROW_STEPS + (cells.view().bytes().len() / ROW_BYTES_PER_STEP) as i64)
+    }
+
+    fn key(&self, key: Option<Key>) -> JsResult {
+        self.convert.to_js(key.map_or(Value::Null, |key| Value::Int(key.0 as i64)))
+    }
+
+    fn done(&self, result: Result<(), String>) -> JsResult {
+        result
+            .map(|()| Js::new_undefined(self.convert.cx.clone()))
+            .or_else(|reason| self.convert.fail(&reason))
+    }
+
+    fn table(&self, args: &Args) -> JsResult<&'a BoundTable> {
+        let given = args.at(0);
+        let table = self.game.tables.iter().find(|table| table.export == given);
+        table
+            .map_or_else(|| self.convert.fail("the first argument must be a table that the game exports"), Ok)
+    }
+
+    /// The row that the first two arguments name.
+    fn row(&self, args: &Args) -> JsResult<(&'a BoundTable, RowId)> {
+        let table = self.table(args)?;
+        Ok((table, RowId::new(table.table.id, self.convert.key(&args.at(1))?)))
+    }
+
+    fn handler(&self, args: &Args) -> JsResult<&'a Routine> {
+        let given = args.at(2);
+        let handler = self.game.handlers.iter().find(|handler| handler.export == given);
+        handler.map_or_else(
+            || self.convert.fail("the third argument must be a handler that the game exports"),
+            Ok,
+        )
+    }
+
+    fn arguments_for(&self, handler: &Routine, given: &Js) -> JsResult<Cells> {
+        let values =
+            if given.is_undefined() { Values::new() } else { self.convert.read(&handler.params, given)?.1 };
+        let cells = self.convert.complete(&handler.params, values)?;
+        self.pay_for(&cells)?;
+        Ok(cells)
+    }
+
+    fn rows(&self, table: &BoundTable, rows: &[Row]) -> JsResult {
+        self.pay(ROW_STEPS)?;
+        self.convert.array(rows.iter().map(|row| {
+            self.pay_for(&row.cells)?;
+            self.convert.row(&table.shape, row.id.key(), &row.cells)
+        }))
+    }
+}
+
+fn get(run: &Run, args: &Args) -> JsResult {
+    let (table, id) = run.row(args)?;
+    let Some(cells) = run.host().get(id) else { return run.done(Ok(())) };
+    run.pay_for(&cells)?;
+    run.convert.row(&table.shape, id.key(), &cells)
+}
+
+fn insert(run: &Run, args: &Args) -> JsResult {
+    let table = run.table(args)?;
+    let (key, values) = run.convert.read(&table.shape, &args.at(1))?;
+    let cells = run.convert.complete(&table.shape, values)?;
+    run.pay_for(&cells)?;
+    let inserted = run.host().insert(table.table.id, key, cells);
+    run.key(Some(inserted.or_else(|reason| run.convert.fail(&reason))?))
+}
+
+fn update(run: &Run, args: &Args) -> JsResult {
+    let (table, id) = run.row(args)?;
+    let (key, values) = run.convert.read(&table.shape, &args.at(2))?;
+    if key.is_some_and(|key| key != id.key()) {
+        return run.convert.fail("a row's key cannot change");
+    }
+    let patch = run.convert.pack(&table.shape, values)?;
+    run.pay_for(&patch)?;
+    let updated = run.host().update(id, &patch);
+    run.done(updated)
+}
+
+fn delete(run: &Run, args: &Args) -> JsResult {
+    let (_, id) = run.row(args)?;
+    run.pay(ROW_STEPS)?;
+    let deleted = run.host().delete(id);
+    run.done(deleted)
+}
+
+fn owned_by(run: &Run, args: &Args) -> JsResult {
+    let (table, id) = run.row(args)?;
+    let Some(owner) = owner_of(&table.table) else {
+        return run.convert.fail(&format!("a `{}` never has an owner", table.table.name));
+    };
+    let rows = run.host().owned_by(id.table(), RowId::new(owner, id.key()));
+    run.rows(table, &rows)
+}
+
+fn within(run: &Run, args: &Args) -> JsResult {
+    let table = run.table(args)?;
+    let radius = args.at(2).as_number().and_then(Point::millimetres).filter(|radius| *radius >= 0);
+    let Some((centre, radius)) = run.convert.point(&args.at(1))?.zip(radius) else {
+        return run.convert.fail("ctx.within takes a table, a point and a radius in metres");
+    };
+    let rows = run.host().within(table.table.id, centre, radius);
+    run.rows(table, &rows)
+}
+
+/// The least value is the third argument, and the greatest is at `last`.
+fn between(run: &Run, args: &Args, last: usize) -> JsResult {
+    let (table, name) = (run.table(args)?, args.at(1).get::<String>()?);
+    let Some(column) =
+        table.table.column_named(&name).filter(|column| table.table.indexes.contains(&column.id))
+    else {
+        return run
+            .convert
+            .fail(&format!("`{}` has no column `{name}` that is .indexed()", table.table.name));
+    };
+    let bound = |index| run.convert.field(&table.shape, column, &args.at(index));
+    let (min, max) = (bound(2)?, bound(last)?);
+    let rows = run.host().between(table.table.id, column.id, &min, &max);
+    run.rows(table, &rows.or_else(|reason| run.convert.fail(&reason))?)
+}
+
+fn send(run: &Run, args: &Args) -> JsResult {
+    let ((_, to), handler) = (run.row(args)?, run.handler(args)?);
+    let cells = run.arguments_for(handler, &args.at(3))?;
+    let sent = run.host().send(to, &handler.params.title, cells);
+    run.done(sent)
+}
+
+fn set_timer(run: &Run, args: &Args) -> JsResult {
+    let ((_, on), handler) = (run.row(args)?, run.handler(args)?);
+    let Some(ms) = args.at(3).as_number().filter(|ms| (0.0..=DELAY_LIMIT_MS).contains(ms)) else {
+        return run.convert.fail("a timer's delay is in milliseconds, from none to a hundred years");
+    };
+    let (delay, cells) =
+        (Duration::from_micros((ms * 1000.0).round() as u64), run.arguments_for(handler, &args.at(4))?);
+    let set = run.host().set_timer(on, &handler.params.title, delay, cells);
+    run.done(set)
+}
+
+fn cancel_timer(run: &Run, args: &Args) -> JsResult {
+    let ((_, on), handler) = (run.row(args)?, run.handler(args)?);
+    run.pay(ROW_STEPS)?;
+    run.host().cancel_timer(on, &handler.params.title);
+    run.done(Ok(()))
+}
+
+fn now(run: &Run, _: &Args) -> JsResult {
+    Ok(run.convert.number((run.host().now().0 / 1000) as f64))
+}
+
+fn random(run: &Run, _: &Args) -> JsResult {
+    Ok(run.convert.number((run.host().random() >> 11) as f64 / (1u64 << 53) as f64))
+}
+
+fn text(run: &Run, value: &Js) -> String {
+    value.as_string().and_then(|text| text.to_string().ok()).unwrap_or_else(|| run.convert.show(value))
+}
+
+fn reject(run: &Run, args: &Args) -> JsResult {
+    run.rejection.set(Some(shortened(text(run, &args.at(0)))));
+    Err(run.convert.cx.throw(run.game.stop.clone()))
+}
+
+fn log(run: &Run, args: &Args) -> JsResult {
+    run.pay(LOG_STEPS)?;
+    let words: Vec<_> = (0..args.0.len()).map(|index| shortened(text(run, &args.at(index)))).collect();
+    run.host().log(&shortened(words.join(" ")));
+    run.done(Ok(()))
+}

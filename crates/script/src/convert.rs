@@ -1,0 +1,292 @@
+//! Cells to JavaScript objects and back, checking types on the way. A game sees metres, and never a
+//! column's number.
+
+use crate::engine::{Cx, Js, JsObject, JsResult};
+use rquickjs::{Array, Atom, Exception, IntoJs, Object, TypedArray};
+use smallvec::SmallVec;
+use zonedb_model::schema::{Field, Type};
+use zonedb_model::{Cells, ColumnId, ColumnSet, Key, Point, Row, RowId, Value};
+
+pub(crate) type Name = Atom<'static>;
+pub(crate) type Values = SmallVec<[(ColumnId, Value); 4]>;
+
+const INTEGER_LIMIT: f64 = Key::LIMIT as f64;
+
+/// A table's columns or a function's parameters, with their names interned once.
+pub(crate) struct Shape {
+    /// What errors call it.
+    pub title: String,
+    pub key: Option<Name>,
+    fields: Vec<(Name, Field)>,
+    all: ColumnSet,
+}
+
+impl Shape {
+    pub fn new(cx: &Cx, title: &str, key: Option<&str>, fields: &[Field]) -> JsResult<Self> {
+        let name = |name: &str| Atom::from_str(cx.clone(), name);
+        Ok(Self {
+            title: title.into(),
+            key: key.map(name).transpose()?,
+            fields: fields
+                .iter()
+                .map(|field| Ok((name(&field.name)?, field.clone())))
+                .collect::<JsResult<_>>()?,
+            all: fields.iter().fold(ColumnSet::NONE, |set, field| set | ColumnSet::of(field.id)),
+        })
+    }
+
+    /// Every field with its value. `cells` may have columns that this version of the game does not know.
+    fn values<'a>(&'a self, cells: &'a Cells) -> impl Iterator<Item = (&'a Name, &'a Field, Value)> {
+        let mut present = cells.view().iter().filter(|(id, _)| self.all.contains(*id)).peekable();
+        self.fields.iter().map(move |(name, field)| {
+            let value = present.next_if(|(id, _)| *id == field.id).map(|(_, value)| value);
+            (name, field, value.or_else(|| field.default.clone()).unwrap_or_default())
+        })
+    }
+
+    fn mistyped(&self, field: &Field, found: &str) -> String {
+        format!("`{}` of `{}` must be {}, not {found}", field.name, self.title, expected(&field.kind))
+    }
+}
+
+pub(crate) struct Converter {
+    pub cx: Cx,
+    x: Name,
+    y: Name,
+    owner: Name,
+}
+
+impl Converter {
+    pub fn new(cx: &Cx) -> JsResult<Self> {
+        let name = |name| Atom::from_str(cx.clone(), name);
+        Ok(Self { cx: cx.clone(), x: name("x")?, y: name("y")?, owner: name("owner")? })
+    }
+
+    pub fn fail<T>(&self, message: &str) -> JsResult<T> {
+        Err(Exception::throw_message(&self.cx, message))
+    }
+
+    pub fn number(&self, number: f64) -> Js {
+        Js::new_number(self.cx.clone(), number)
+    }
+
+    pub fn to_js(&self, value: Value) -> JsResult {
+        let cx = self.cx.clone();
+        match value {
+            Value::Null => Ok(Js::new_null(cx)),
+            Value::Bool(flag) => Ok(Js::new_bool(cx, flag)),
+            Value::Int(int) => Ok(self.number(int as f64)),
+            Value::Float(float) => Ok(self.number(float)),
+            Value::Text(text) => text.into_js(&cx),
+            Value::Bytes(bytes) => Ok(TypedArray::<u8>::new_copy(cx, bytes)?.into_value()),
+            Value::Point(point) => {
+                let (object, (x, y)) = (Object::new(cx)?, point.metres());
+                object.set(self.x.clone(), x)?;
+                object.set(self.y.clone(), y)?;
+                Ok(object.into_value())
+            }
+            Value::Row(owner) => {
+                let object = Object::new(cx)?;
+                object.set(self.owner.clone(), self.number(owner.key().0 as f64))?;
+                Ok(object.into_value())
+            }
+            Value::List(items) => self.array(items.into_iter().map(|item| self.to_js(item))),
+        }
+    }
+
+    pub fn array(&self, items: impl Iterator<Item = JsResult>) -> JsResult {
+        let array = Array::new(self.cx.clone())?;
+        items.enumerate().try_for_each(|(index, item)| array.set(index, item?))?;
+        Ok(array.into_value())
+    }
+
+    pub fn row(&self, shape: &Shape, key: Key, cells: &Cells) -> JsResult {
+        let object = Object::new(self.cx.clone())?;
+        if let Some(name) = &shape.key {
+            object.set(name.clone(), self.number(key.0 as f64))?;
+        }
+        for (name, _, value) in shape.values(cells) {
+            object.set(name.clone(), self.to_js(value)?)?;
+        }
+        Ok(object.into_value())
+    }
+
+    /// Arguments come from outside, and may have been meant for another version of the game.
+    pub fn arguments(&self, shape: &Shape, cells: &Cells) -> JsResult {
+        if cells.view().bytes().len() > Row::LIMIT_BYTES {
+            return self.fail(&oversized(shape));
+        }
+        if !(cells.view().columns() & !shape.all).is_empty() {
+            return self.fail(&format!("`{}` was given more arguments than it takes", shape.title));
+        }
+        let object = Object::new(self.cx.clone())?;
+        for (name, field, value) in shape.values(cells) {
+            let admitted = field.admits(&value);
+            let value = self.to_js(value)?;
+            if !admitted {
+                return self.fail(&shape.mistyped(field, &self.show(&value)));
+            }
+            object.set(name.clone(), value)?;
+        }
+        Ok(object.into_value())
+    }
+
+    /// The fields that an object gives, and its key if it has one.
+    pub fn read(&self, shape: &Shape, given: &Js) -> JsResult<(Option<Key>, Values)> {
+        let (mut key, mut values) = (None, Values::new());
+        let Some(object) = given.as_object() else {
+            return self.fail(&format!("`{}` needs an object here, not {}", shape.title, self.show(given)));
+        };
+        for name in object.keys::<Name>() {
+            let name = name?;
+            let value: Js = object.get(name.clone())?;
+            match shape.fields.iter().find(|(known, _)| *known == name) {
+                _ if value.is_undefined() => {}
+                Some((_, field)) => values.push((field.id, self.field(shape, field, &value)?)),
+                None if shape.key.as_ref() == Some(&name) => key = Some(self.key(&value)?),
+                None => return self.fail(&format!("`{}` has no `{}`", shape.title, name.to_string()?)),
+            }
+        }
+        Ok((key, values))
+    }
+
+    /// Adds the defaults, and insists on everything else.
+    pub fn complete(&self, shape: &Shape, mut values: Values) -> JsResult<Cells> {
+        for (_, field) in &shape.fields {
+            match &field.default {
+                _ if values.iter().any(|(id, _)| *id == field.id) => {}
+                Some(default) => values.push((field.id, default.clone())),
+                None if field.optional => {}
+                None => return self.fail(&shape.mistyped(field, "missing")),
+            }
+        }
+        self.pack(shape, values)
+    }
+
+    pub fn pack(&self, shape: &Shape, values: Values) -> JsResult<Cells> {
+        let cells = Cells::new(values);
+        if cells.view().bytes().len() > Row::LIMIT_BYTES { self.fail(&oversized(shape)) } else { Ok(cells) }
+    }
+
+    pub fn field(&self, shape: &Shape, field: &Field, value: &Js) -> JsResult<Value> {
+        let read = if value.is_null() { Some(Value::Null) } else { self.typed(&field.kind, value)? };
+        match read.filter(|read| field.admits(read)) {
+            Some(read) => Ok(read),
+            None => self.fail(&shape.mistyped(field, &self.show(value))),
+        }
+    }
+
+    pub fn key(&self, value: &Js) -> JsResult<Key> {
+        match integer(value).and_then(|key| u64::try_from(key).ok()) {
+            Some(key) => Ok(Key(key)),
+            None => self.fail(&format!("expected a key, not {}", self.show(value))),
+        }
+    }
+
+    /// `None` if the value has another form. Ranges are left to `Type::admits`.
+    fn typed(&self, kind: &Type, value: &Js) -> JsResult<Option<Value>> {
+        Ok(match (kind, value.as_object()) {
+            (Type::Bool, _) => value.as_bool().map(Value::Bool),
+            (Type::Int { .. } | Type::Key, _) => integer(value).map(Value::Int),
+            (Type::Float, _) => value.as_number().map(Value::Float),
+            (Type::Text, _) => value.as_string().and_then(|text| text.to_string().ok()).map(Value::Text),
+            (_, None) => None,
+            (Type::Bytes, Some(object)) => bytes(object),
+            (Type::Place { owner: Some(table), .. }, Some(object))
+                if object.contains_key(self.owner.clone())? =>
+            {
+                Some(Value::Row(RowId::new(*table, self.key(&object.get(self.owner.clone())?)?)))
+            }
+            (Type::Point | Type::Place { .. }, _) => self.point(value)?.map(Value::Point),
+            (Type::List(item), _) => list(value, |value| self.typed(item, value))?,
+        })
+    }
+
+    pub fn point(&self, value: &Js) -> JsResult<Option<Point>> {
+        let Some(object) = value.as_object() else { return Ok(None) };
+        let (x, y): (Js, Js) = (object.get(self.x.clone())?, object.get(self.y.clone())?);
+        Ok(x.as_number().zip(y.as_number()).and_then(|(x, y)| Point::from_metres(x, y)))
+    }
+
+    /// What a call returned, which has no declared type.
+    pub fn outcome(&self, value: &Js) -> JsResult<Value> {
+        if value.is_undefined() {
+            return Ok(Value::Null);
+        }
+        let read =
+            if value.is_array() { list(value, |item| self.untyped(item))? } else { self.untyped(value)? };
+        let small = |read: &Value| Cells::numbered([read.clone()]).view().bytes().len() <= Row::LIMIT_BYTES;
+        read.filter(small).map_or_else(
+            || self.fail("a call may return a boolean, number, string, Uint8Array or point, or a list of them, up to 64 KiB"),
+            Ok,
+        )
+    }
+
+    fn untyped(&self, value: &Js) -> JsResult<Option<Value>> {
+        for kind in [
+            Type::Bool,
+            Type::Int { min: i64::MIN, max: i64::MAX },
+            Type::Float,
+            Type::Text,
+            Type::Bytes,
+            Type::Point,
+        ] {
+            if let Some(read) = self.typed(&kind, value)?.filter(|read| kind.admits(read)) {
+                return Ok(Some(read));
+            }
+        }
+        Ok(value.is_null().then_some(Value::Null))
+    }
+
+    pub fn show(&self, value: &Js) -> String {
+        let text = match value.as_number() {
+            Some(number) => Some(number.to_string()),
+            None => self.cx.json_stringify(value).ok().flatten().and_then(|json| json.to_string().ok()),
+        };
+        text.unwrap_or_else(|| value.type_name().into()).chars().take(200).collect()
+    }
+}
+
+fn integer(value: &Js) -> Option<i64> {
+    let number = value.as_number()?;
+    (number.abs() < INTEGER_LIMIT && number as i64 as f64 == number).then_some(number as i64)
+}
+
+fn bytes(object: &JsObject) -> Option<Value> {
+    // SAFETY: no JavaScript runs before the bytes have been copied.
+    Some(Value::Bytes(unsafe { object.as_typed_array::<u8>()?.as_bytes() }?.to_vec()))
+}
+
+/// Stops at what could never fit a row, however often an array repeats one large string.
+fn list(value: &Js, read: impl Fn(&Js) -> JsResult<Option<Value>>) -> JsResult<Option<Value>> {
+    let Some(array) = value.as_array() else { return Ok(None) };
+    let (mut items, mut packed) = (Vec::new(), Vec::new());
+    for index in 0..array.as_object().get::<_, f64>("length")? as usize {
+        let Some(item) = read(&array.get(index)?)? else { return Ok(None) };
+        item.pack(&mut packed);
+        items.push(item);
+        if packed.len() > Row::LIMIT_BYTES {
+            break;
+        }
+    }
+    Ok(Some(Value::List(items)))
+}
+
+fn oversized(shape: &Shape) -> String {
+    format!("the values of `{}` may take at most {} bytes", shape.title, Row::LIMIT_BYTES)
+}
+
+pub(crate) fn expected(kind: &Type) -> String {
+    match kind {
+        Type::Bool => "true or false".into(),
+        Type::Int { min, max } => format!("an integer from {min} to {max}"),
+        Type::Float => "a finite number".into(),
+        Type::Text => "a string".into(),
+        Type::Bytes => "a Uint8Array".into(),
+        Type::Key => "a key".into(),
+        Type::Point | Type::Place { owner: None, .. } => "a point { x, y } of finite metres".into(),
+        Type::Place { position: false, .. } => "{ owner: key }".into(),
+        Type::Place { .. } => "a point { x, y } or { owner: key }".into(),
+        Type::List(item) => format!("a list, each {}", expected(item)),
+    }
+}

@@ -1,0 +1,246 @@
+//! From what a game exports, as `js/zonedb.js` describes it, to a schema.
+
+use crate::queries;
+use serde::Deserialize;
+use serde_json::Value as Json;
+use zonedb_model::schema::{CallDef, Field, Schema, Table, Type};
+use zonedb_model::{ColumnId, FastMap, Point, TableId, Value};
+
+const TABLES_LIMIT: usize = 256;
+const FIELDS_LIMIT: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Declared {
+    pub schema: Schema,
+    pub handlers: Vec<(String, Vec<Field>)>,
+    /// The names under which the hooks are exported.
+    pub connect: Option<String>,
+    pub disconnect: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Export {
+    name: String,
+    number: Number,
+    spec: Spec,
+}
+
+/// How declarations refer to one another, since they have no names until they are exported.
+pub(crate) type Number = u32;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Spec {
+    Table(Vec<FieldSpec>),
+    Call { table: Number, params: Vec<FieldSpec>, key: Option<String> },
+    Handler(Vec<FieldSpec>),
+    Query { params: Vec<FieldSpec>, selects: Vec<queries::SelectSpec> },
+    Connect(Number),
+    Disconnect(Number),
+}
+
+#[derive(Deserialize)]
+struct FieldSpec {
+    name: String,
+    kind: Kind,
+    #[serde(default)]
+    optional: bool,
+    #[serde(default)]
+    indexed: bool,
+    default: Option<Json>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Kind {
+    Bool,
+    Int(i64, i64),
+    Float,
+    String,
+    Bytes,
+    Key,
+    Point,
+    Place { position: bool, owner: Option<Number> },
+    List(Box<Kind>),
+}
+
+#[derive(Default)]
+pub(crate) struct TableIds(FastMap<Number, TableId>);
+
+impl TableIds {
+    /// Tables of `previous` keep their ids, and new ones follow in the order declared.
+    fn assign(exports: &[Export], previous: &Schema) -> Result<Self, String> {
+        let (mut ids, mut next) = (Self::default(), previous.tables.len()..TABLES_LIMIT);
+        for export in exports.iter().filter(|export| matches!(export.spec, Spec::Table(_))) {
+            let known = previous.table_named(&export.name).map(|table| table.id);
+            let id = known.or_else(|| next.next().map(|id| TableId(id as u8)));
+            if ids.0.insert(export.number, id.ok_or("a game may have 256 tables")?).is_some() {
+                return Err(format!("table `{}` is also exported under another name", export.name));
+            }
+        }
+        Ok(ids)
+    }
+
+    pub fn get(&self, number: Number) -> Result<TableId, String> {
+        self.0.get(&number).copied().ok_or_else(|| "it uses a table that the game does not export".into())
+    }
+}
+
+pub(crate) fn read(description: &str, previous: Option<&Schema>) -> Result<Declared, String> {
+    let mut exports: Vec<Export> =
+        serde_json::from_str(description).map_err(|error| format!("a declaration is malformed: {error}"))?;
+    let none = Schema::default();
+    let previous = previous.unwrap_or(&none);
+    let ids = TableIds::assign(&exports, previous)?;
+    if ids.0.is_empty() {
+        return Err("the game exports no table: write `export const player = table({ id: t.key() })`".into());
+    }
+    exports.sort_by_key(|export| !matches!(export.spec, Spec::Table(_)));
+    let mut declared = Declared::default();
+    for export in &exports {
+        declared.add(export, &ids, previous).map_err(|reason| format!("`{}`: {reason}", export.name))?;
+    }
+    Ok(declared)
+}
+
+impl Declared {
+    fn add(&mut self, export: &Export, ids: &TableIds, previous: &Schema) -> Result<(), String> {
+        let (name, schema) = (export.name.clone(), &mut self.schema);
+        match &export.spec {
+            Spec::Table(specs) => {
+                let table = table(ids.get(export.number)?, &name, specs, ids, previous.table_named(&name))?;
+                if owner_of(&table).and_then(|owner| find(schema, owner)).and_then(owner_of).is_some() {
+                    return Err("its owner may itself be owned, and owners do not nest".into());
+                }
+                schema.tables.push(table);
+                schema.tables.sort_by_key(|table| table.id);
+            }
+            Spec::Call { table, params: specs, key } => {
+                let params = params(specs, ids)?;
+                let key = key.as_deref().map(|key| address(&params, key)).transpose()?;
+                schema.calls.push(CallDef { name, params, table: ids.get(*table)?, key });
+            }
+            Spec::Handler(specs) => self.handlers.push((name, params(specs, ids)?)),
+            Spec::Query { params: specs, selects } => {
+                let query = queries::read(name, params(specs, ids)?, selects, schema, ids)?;
+                schema.queries.push(query);
+            }
+            Spec::Connect(table) | Spec::Disconnect(table) => {
+                let table = ids.get(*table)?;
+                let hook =
+                    if let Spec::Connect(_) = export.spec { &mut self.connect } else { &mut self.disconnect };
+                if hook.replace(name).is_some() || *schema.presence.get_or_insert(table) != table {
+                    return Err(
+                        "a game has at most one onConnect and one onDisconnect, on the same table".into()
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Unlike `Schema::table`, this allows for a table that is missing, which is refused later with its name.
+pub(crate) fn find(schema: &Schema, id: TableId) -> Option<&Table> {
+    schema.tables.iter().find(|table| table.id == id)
+}
+
+pub(crate) fn owner_of(table: &Table) -> Option<TableId> {
+    if let Type::Place { owner, .. } = table.column(ColumnId::PLACE)?.kind { owner } else { None }
+}
+
+fn address(params: &[Field], key: &str) -> Result<ColumnId, String> {
+    let required = |param: &&Field| param.kind == Type::Key && !param.optional && param.default.is_none();
+    let param = params.iter().filter(required).find(|param| param.name == key);
+    param
+        .map(|param| param.id)
+        .ok_or_else(|| format!("it is addressed to `{key}`, which must be a required t.key()"))
+}
+
+fn table(
+    id: TableId,
+    name: &str,
+    specs: &[FieldSpec],
+    ids: &TableIds,
+    old: Option<&Table>,
+) -> Result<Table, String> {
+    let [FieldSpec { name: key_name, kind: Kind::Key, .. }, specs @ ..] = specs else {
+        return Err("a table's first field is its key, as in { id: t.key(), ... }".into());
+    };
+    let mut table =
+        Table { id, name: name.into(), key_name: key_name.clone(), columns: vec![], indexes: vec![] };
+    let last = old.and_then(|old| old.columns.last()).map_or(0, |column| column.id.0);
+    let mut unused = (last + 1..FIELDS_LIMIT as u8).map(ColumnId);
+    for spec in specs {
+        let known = old.and_then(|old| old.column_named(&spec.name)).map(|column| column.id);
+        let id = match spec.kind {
+            Kind::Place { .. }
+                if spec.optional || spec.default.is_some() || table.column(ColumnId::PLACE).is_some() =>
+            {
+                return Err(format!("`{}`: a row has one place, neither optional nor by default", spec.name));
+            }
+            Kind::Place { .. } => ColumnId::PLACE,
+            _ => known.or_else(|| unused.next()).ok_or("a table may have 63 columns and a place")?,
+        };
+        if spec.indexed && matches!(spec.kind, Kind::Place { .. } | Kind::Point | Kind::List(_)) {
+            return Err(format!(
+                "`{}` cannot be indexed: places always are, and points and lists never",
+                spec.name
+            ));
+        }
+        table.indexes.extend(spec.indexed.then_some(id));
+        table.columns.push(field(id, spec, ids)?);
+    }
+    table.columns.sort_by_key(|column| column.id);
+    Ok(table)
+}
+
+fn params(specs: &[FieldSpec], ids: &TableIds) -> Result<Vec<Field>, String> {
+    if specs.len() > FIELDS_LIMIT {
+        return Err(format!("it has more than {FIELDS_LIMIT} parameters"));
+    }
+    if let Some(place) = specs.iter().find(|spec| matches!(spec.kind, Kind::Place { .. })) {
+        return Err(format!("only tables have places: make `{}` a t.point() or a t.key()", place.name));
+    }
+    (0..).map(ColumnId).zip(specs).map(|(id, spec)| field(id, spec, ids)).collect()
+}
+
+fn field(id: ColumnId, spec: &FieldSpec, ids: &TableIds) -> Result<Field, String> {
+    let kind = kind(&spec.kind, ids)?;
+    let wrong = || format!("the default of `{}` must be {}", spec.name, crate::convert::expected(&kind));
+    let default = spec.default.as_ref().map(|json| constant(json, &kind).ok_or_else(wrong)).transpose()?;
+    Ok(Field { id, name: spec.name.clone(), kind, optional: spec.optional, default })
+}
+
+fn kind(spec: &Kind, ids: &TableIds) -> Result<Type, String> {
+    Ok(match *spec {
+        Kind::Bool => Type::Bool,
+        Kind::Int(min, max) => Type::Int { min, max },
+        Kind::Float => Type::Float,
+        Kind::String => Type::Text,
+        Kind::Bytes => Type::Bytes,
+        Kind::Key => Type::Key,
+        Kind::Point => Type::Point,
+        Kind::Place { position, owner } => {
+            Type::Place { position, owner: owner.map(|owner| ids.get(owner)).transpose()? }
+        }
+        Kind::List(ref item) => Type::List(Box::new(kind(item, ids)?)),
+    })
+}
+
+pub(crate) fn constant(json: &Json, kind: &Type) -> Option<Value> {
+    let value = match kind {
+        Type::Bool => Value::Bool(json.as_bool()?),
+        Type::Int { .. } | Type::Key => Value::Int(json.as_i64()?),
+        Type::Float => Value::Float(json.as_f64()?),
+        Type::Text => Value::Text(json.as_str()?.into()),
+        Type::Bytes => Value::Bytes(Vec::deserialize(json).ok()?),
+        Type::Point | Type::Place { .. } => {
+            Value::Point(Point::from_metres(json["x"].as_f64()?, json["y"].as_f64()?)?)
+        }
+        Type::List(item) => {
+            Value::List(json.as_array()?.iter().map(|json| constant(json, item)).collect::<Option<_>>()?)
+        }
+    };
+    kind.admits(&value).then_some(value)
+}

@@ -1,0 +1,80 @@
+//! A game's JavaScript, as it is stored in the directory, with the way back to its TypeScript's lines.
+
+use crate::sources::{Sources, candidates};
+use crate::{stateless, strip};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A game travels in the cluster's map, to every server.
+const SOURCE_LIMIT_BYTES: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Program {
+    pub entry: String,
+    pub modules: BTreeMap<String, Module>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Module {
+    pub code: String,
+    /// In order.
+    pub marks: Vec<Mark>,
+}
+
+/// From this line and column of the JavaScript on, the code came from `source_line`. All count from 1.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub at: (u32, u32),
+    pub source_line: u32,
+}
+
+impl Program {
+    pub fn build(sources: &Sources) -> Result<Self, String> {
+        if sources.files.values().map(String::len).sum::<usize>() > SOURCE_LIMIT_BYTES {
+            return Err(format!("a game's source may take {SOURCE_LIMIT_BYTES} bytes: keep data in tables"));
+        }
+        let mut modules = BTreeMap::new();
+        for (name, text) in &sources.files {
+            modules.insert(name.clone(), stateless::enforce(name, strip::strip(name, text)?)?);
+        }
+        Ok(Self { entry: sources.entry.clone(), modules })
+    }
+
+    pub fn resolve(&self, from: &str, import: &str) -> Option<String> {
+        candidates(from, import).find(|name| self.modules.contains_key(name))
+    }
+
+    /// The innermost frame of a QuickJS stack trace that is the game's own, as `file.ts:line`.
+    pub fn blame(&self, stack: &str) -> Option<String> {
+        stack.lines().find_map(|frame| {
+            let frame = frame.trim().trim_start_matches("at ").trim_end_matches(')');
+            let mut parts = frame.rsplit('(').next()?.rsplitn(3, ':');
+            let (column, line, name) =
+                (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?, parts.next()?);
+            Some(format!("{name}:{}", self.modules.get(name)?.source_line((line, column))))
+        })
+    }
+}
+
+impl Module {
+    pub fn source_line(&self, at: (u32, u32)) -> u32 {
+        // A place in a line's indentation belongs to the statement that follows it.
+        let next = self.marks.partition_point(|mark| mark.at <= at);
+        let indented = |mark: &&Mark| {
+            let line = self.code.lines().nth((at.0 as usize).saturating_sub(1)).unwrap_or_default();
+            mark.at.0 == at.0 && line.chars().take(mark.at.1 as usize - 1).all(char::is_whitespace)
+        };
+        let mark = self.marks.get(next).filter(indented).or(self.marks.get(next.saturating_sub(1)));
+        mark.map_or(1, |mark| mark.source_line)
+    }
+
+    /// Inserts text that has no line breaks.
+    pub fn insert(&mut self, offset: u32, text: &str) {
+        let at = strip::locate(&self.code, offset);
+        let first = self.marks.partition_point(|mark| mark.at < at);
+        for mark in self.marks[first..].iter_mut().take_while(|mark| mark.at.0 == at.0) {
+            mark.at.1 += text.len() as u32;
+        }
+        self.code.insert_str(offset as usize, text);
+    }
+}

@@ -1,0 +1,200 @@
+//! Checks a game's queries against its tables, so that a gateway is never handed one that makes no sense.
+
+use crate::convert::expected;
+use crate::declare::{self, Number, TableIds};
+use serde::Deserialize;
+use zonedb_model::query::{Centre, Filter, Operand, QueryDef, Scope, Select, Source, Test};
+use zonedb_model::schema::{Field, Schema, Table, Type};
+use zonedb_model::{ColumnId, ColumnSet, FastSet, TableId};
+
+#[derive(Deserialize)]
+pub(crate) struct SelectSpec {
+    sources: Vec<SourceSpec>,
+    only: Option<OperandSpec>,
+    scope: ScopeSpec,
+    filters: Vec<FilterSpec>,
+}
+
+#[derive(Deserialize)]
+struct SourceSpec {
+    table: Number,
+    /// Whether `names` are the columns shown, or those hidden.
+    shown: bool,
+    names: Vec<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum ScopeSpec {
+    Within { centre: CentreSpec, radius: OperandSpec, nearest: Option<OperandSpec> },
+    Inside(OperandSpec, OperandSpec),
+    Keys(OperandSpec),
+    Owned(Number, OperandSpec),
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum CentreSpec {
+    Point(OperandSpec),
+    Row(Number, OperandSpec),
+}
+
+#[derive(Deserialize)]
+struct FilterSpec {
+    column: String,
+    test: String,
+    value: OperandSpec,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum OperandSpec {
+    Constant(serde_json::Value),
+    Param(u8),
+    Caller,
+}
+
+pub(crate) fn read(
+    name: String,
+    params: Vec<Field>,
+    specs: &[SelectSpec],
+    schema: &Schema,
+    ids: &TableIds,
+) -> Result<QueryDef, String> {
+    let reader = Reader { params: &params, schema, ids };
+    let selects: Vec<_> = specs.iter().map(|spec| reader.select(spec)).collect::<Result<_, _>>()?;
+    let mut seen = FastSet::default();
+    if !selects.iter().flat_map(|select| &select.sources).all(|source| seen.insert(source.table))
+        || seen.is_empty()
+    {
+        return Err("a query reads one table or more, and each only once".into());
+    }
+    Ok(QueryDef { name, params, selects })
+}
+
+struct Reader<'a> {
+    params: &'a [Field],
+    schema: &'a Schema,
+    ids: &'a TableIds,
+}
+
+impl Reader<'_> {
+    fn table(&self, number: Number) -> Result<&Table, String> {
+        Ok(declare::find(self.schema, self.ids.get(number)?).expect("tables are read first"))
+    }
+
+    fn select(&self, spec: &SelectSpec) -> Result<Select, String> {
+        let tables: Vec<_> =
+            spec.sources.iter().map(|source| self.table(source.table)).collect::<Result<_, _>>()?;
+        let names = Type::List(Box::new(Type::Text));
+        Ok(Select {
+            sources: spec
+                .sources
+                .iter()
+                .zip(&tables)
+                .map(|(spec, table)| source(spec, table))
+                .collect::<Result<_, _>>()?,
+            only: spec.only.as_ref().map(|only| self.operand(".only()", only, &names)).transpose()?,
+            scope: self.scope(&spec.scope, &tables)?,
+            filters: spec
+                .filters
+                .iter()
+                .map(|filter| self.filter(filter, &tables))
+                .collect::<Result<_, _>>()?,
+        })
+    }
+
+    fn scope(&self, spec: &ScopeSpec, tables: &[&Table]) -> Result<Scope, String> {
+        if let ScopeSpec::Within { .. } | ScopeSpec::Inside(..) = spec {
+            tables.iter().try_for_each(|table| positioned(table).map(drop))?;
+        }
+        Ok(match spec {
+            ScopeSpec::Within { centre, radius, nearest } => {
+                let count = Type::Int { min: 0, max: i64::MAX };
+                let centre = match centre {
+                    CentreSpec::Point(point) => Centre::Point(self.required(".of()", point, &Type::Point)?),
+                    CentreSpec::Row(table, key) => Centre::Row {
+                        table: positioned(self.table(*table)?)?,
+                        key: self.required(".of()", key, &Type::Key)?,
+                    },
+                };
+                let nearest = nearest.as_ref().map(|k| self.operand(".nearest()", k, &count)).transpose()?;
+                Scope::Within { centre, radius: self.required(".within()", radius, &Type::Float)?, nearest }
+            }
+            ScopeSpec::Inside(min, max) => Scope::Rect {
+                min: self.required(".inside()", min, &Type::Point)?,
+                max: self.required(".inside()", max, &Type::Point)?,
+            },
+            ScopeSpec::Keys(keys) => {
+                let list = self.required(".keys()", keys, &Type::List(Box::new(Type::Key)));
+                Scope::Keys(list.or_else(|_| self.required(".keys()", keys, &Type::Key))?)
+            }
+            ScopeSpec::Owned(owner, key) => {
+                let owner = self.table(*owner)?;
+                if let Some(other) = tables.iter().find(|table| declare::owner_of(table) != Some(owner.id)) {
+                    return Err(format!("a `{}` is never owned by a `{}`", other.name, owner.name));
+                }
+                Scope::OwnedBy { table: owner.id, key: self.required(".ownedBy()", key, &Type::Key)? }
+            }
+        })
+    }
+
+    fn filter(&self, spec: &FilterSpec, tables: &[&Table]) -> Result<Filter, String> {
+        let column = tables.iter().find_map(|table| table.column_named(&spec.column));
+        let column = column.ok_or_else(|| format!("none of its tables has a column `{}`", spec.column))?;
+        let kind = if let Type::Int { .. } = column.kind { &Type::Float } else { &column.kind };
+        let test = match spec.test.as_str() {
+            "==" => Test::Equal,
+            "!=" => Test::NotEqual,
+            "<" => Test::Less,
+            "<=" => Test::AtMost,
+            ">" => Test::Greater,
+            _ => Test::AtLeast,
+        };
+        Ok(Filter { column: spec.column.clone(), test, value: self.operand(".where()", &spec.value, kind)? })
+    }
+
+    fn required(&self, user: &str, spec: &OperandSpec, kind: &Type) -> Result<Operand, String> {
+        match self.operand(user, spec, kind)? {
+            Operand::Param(id) if self.params[usize::from(id.0)].optional => {
+                Err(format!("{user} cannot take an optional argument: give it a default"))
+            }
+            operand => Ok(operand),
+        }
+    }
+
+    fn operand(&self, user: &str, spec: &OperandSpec, kind: &Type) -> Result<Operand, String> {
+        let fits = |given: &Type| {
+            given == kind || matches!((given, kind), (Type::Int { .. }, Type::Int { .. } | Type::Float))
+        };
+        let operand = match spec {
+            OperandSpec::Constant(json) => declare::constant(json, kind).map(Operand::Constant),
+            OperandSpec::Param(id) => self
+                .params
+                .get(usize::from(*id))
+                .filter(|param| fits(&param.kind))
+                .map(|param| Operand::Param(param.id)),
+            OperandSpec::Caller => fits(&Type::Key).then_some(Operand::Caller),
+        };
+        operand.ok_or_else(|| format!("{user} needs {}", expected(kind)))
+    }
+}
+
+fn positioned(table: &Table) -> Result<TableId, String> {
+    match table.column(ColumnId::PLACE).map(|column| &column.kind) {
+        Some(Type::Place { position: true, .. }) => Ok(table.id),
+        _ => Err(format!("`{}` has no t.position(), so it is in no area", table.name)),
+    }
+}
+
+/// Only columns that exist are listed, so a column added later redefines the query.
+fn source(spec: &SourceSpec, table: &Table) -> Result<Source, String> {
+    if let Some(name) = spec.names.iter().find(|name| table.column_named(name).is_none()) {
+        return Err(format!("`{}` has no column `{name}`", table.name));
+    }
+    let shown = table.columns.iter().filter(|column| spec.names.contains(&column.name) == spec.shown);
+    Ok(Source {
+        table: table.id,
+        columns: shown.fold(ColumnSet::NONE, |set, column| set | ColumnSet::of(column.id)),
+    })
+}

@@ -1,0 +1,145 @@
+//! A loaded game, as a shard runs it.
+
+use crate::budget::{Budget, RUN_STEPS};
+use crate::context::{self, Run};
+use crate::convert::{Converter, Shape};
+use crate::declare::Declared;
+use crate::engine::{Engine, Js, JsObject, JsResult};
+use rquickjs::{Error, Function};
+use std::rc::Rc;
+use zonedb_model::logic::{Entry, Host, Logic};
+use zonedb_model::schema::{Field, Table};
+use zonedb_model::{Cells, FastMap, Value};
+
+pub(crate) struct Runtime {
+    bindings: Bindings,
+    /// The one `ctx`, frozen, that every run is given.
+    ctx: JsObject,
+    /// Last, so that it is dropped last.
+    engine: Engine,
+}
+
+/// The game's exports, each with what Rust knows of it.
+pub(crate) struct Bindings {
+    pub convert: Converter,
+    pub budget: Rc<Budget>,
+    /// By their ids.
+    pub tables: Vec<BoundTable>,
+    pub handlers: Vec<Routine>,
+    calls: FastMap<String, Routine>,
+    connect: Option<Routine>,
+    disconnect: Option<Routine>,
+    /// Thrown to end a run that has been rejected. Made once, since a new error records the stack.
+    pub stop: Js,
+}
+
+pub(crate) struct BoundTable {
+    pub export: Js,
+    pub table: Table,
+    pub shape: Shape,
+}
+
+pub(crate) struct Routine {
+    pub export: Js,
+    pub params: Shape,
+    run: Function<'static>,
+    undo: Option<Function<'static>>,
+}
+
+impl Runtime {
+    pub fn new(engine: Engine, declared: &Declared) -> JsResult<Self> {
+        let bind = || Ok::<_, Error>((Bindings::new(&engine, declared)?, context::for_game(&engine.cx)?));
+        let (bindings, ctx) = engine.context.with(|_| bind())?;
+        Ok(Self { bindings, ctx, engine })
+    }
+
+    fn invoke(
+        &self,
+        entry: Entry,
+        function: &Function<'static>,
+        params: &Shape,
+        args: &Cells,
+    ) -> JsResult<Value> {
+        let convert = &self.bindings.convert;
+        let returned: Js = function.call((self.ctx.clone(), convert.arguments(params, args)?))?;
+        if let Entry::Call(_) = entry { convert.outcome(&returned) } else { Ok(Value::Null) }
+    }
+}
+
+impl Logic for Runtime {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+        let Some(routine) = self.bindings.routine(entry)? else { return Ok(Value::Null) };
+        let function = match entry {
+            Entry::Returned(name) => {
+                routine.undo.as_ref().ok_or_else(|| format!("`{name}` has no .returned()"))?
+            }
+            _ => &routine.run,
+        };
+        self.engine.budget.refill(RUN_STEPS);
+        let run = Run::new(&self.bindings, host);
+        self.engine.context.with(|_| {
+            let result = run.current(|| self.invoke(entry, function, &routine.params, args));
+            match (run.rejection.take(), result, self.engine.budget.spent()) {
+                (Some(reason), _, _) => {
+                    drop(self.engine.cx.catch());
+                    Err(reason)
+                }
+                (None, Err(error), _) => Err(self.engine.explain(&error, run.thrown_at.take())),
+                (None, Ok(_), Some(spent)) => Err(format!("`{}`: {}", routine.params.title, spent.reason())),
+                (None, Ok(value), None) => Ok(value),
+            }
+        })
+    }
+}
+
+impl Bindings {
+    fn new(engine: &Engine, declared: &Declared) -> JsResult<Self> {
+        let (cx, schema) = (&engine.cx, &declared.schema);
+        let routine = |name: &str, params: &[Field]| {
+            let export: JsObject = engine.exports.get(name)?;
+            let (run, undo) = (export.get("run")?, export.get("undo")?);
+            Ok(Routine {
+                export: export.into_value(),
+                params: Shape::new(cx, name, None, params)?,
+                run,
+                undo,
+            })
+        };
+        let table = |table: &Table| {
+            let shape = Shape::new(cx, &table.name, Some(&table.key_name), &table.columns)?;
+            Ok(BoundTable { export: engine.exports.get(&table.name)?, table: table.clone(), shape })
+        };
+        let hook = |name: &Option<String>| name.as_ref().map(|name| routine(name, &[])).transpose();
+        let calls =
+            schema.calls.iter().map(|call| Ok((call.name.clone(), routine(&call.name, &call.params)?)));
+        Ok(Self {
+            convert: Converter::new(cx)?,
+            budget: engine.budget.clone(),
+            tables: schema.tables.iter().map(table).collect::<JsResult<_>>()?,
+            handlers: declared
+                .handlers
+                .iter()
+                .map(|(name, params)| routine(name, params))
+                .collect::<JsResult<_>>()?,
+            calls: calls.collect::<JsResult<_>>()?,
+            connect: hook(&declared.connect)?,
+            disconnect: hook(&declared.disconnect)?,
+            stop: context::uncatchable(cx, "rejected")?,
+        })
+    }
+
+    /// `None` for a hook that the game does without.
+    fn routine(&self, entry: Entry) -> Result<Option<&Routine>, String> {
+        match entry {
+            Entry::Call(name) => {
+                self.calls.get(name).map(Some).ok_or_else(|| format!("the game has no call `{name}`"))
+            }
+            Entry::Handler(name) | Entry::Returned(name) => {
+                let handler = self.handlers.iter().find(|handler| handler.params.title == name);
+                handler.map(Some).ok_or_else(|| format!("the game has no handler `{name}`"))
+            }
+            Entry::Connect => Ok(self.connect.as_ref()),
+            Entry::Disconnect => Ok(self.disconnect.as_ref()),
+        }
+    }
+}
