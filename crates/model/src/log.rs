@@ -120,7 +120,7 @@ pub enum Cause {
         letter: Letter,
         fate: Fate,
     },
-    /// A bundle arrived. `origin` is the call that set it moving, directly or through messages.
+    /// A bundle arrived, or rows of one go on after their owner. `origin` is the call that set it moving, directly or through messages.
     Arrival {
         origin: Option<CallId>,
     },

@@ -1,0 +1,104 @@
+//! What a writer does unasked: errands, timers, and forgetting what nobody will ask about again.
+
+use crate::draft::Scene;
+use crate::leases::check_leases;
+use crate::limits::{CHORES_PER_TICK, SWEEP_ROWS};
+use crate::mail::Errand;
+use crate::shard::{Context, Writer};
+use crate::state::{Note, State};
+use crate::transaction::Transaction;
+use zonedb_model::log::Cause;
+use zonedb_model::logic::Entry;
+use zonedb_model::{GatewayId, RowId, Timestamp, rare};
+
+pub fn next_deadline(state: &State, writer: &Writer) -> Option<Timestamp> {
+    let errand = state.books.errands.front().map(|_| Timestamp(0));
+    let timer = writer.agenda.first().map(|(due, _)| *due);
+    let leases = (!state.books.leases.is_empty()).then_some(writer.lease_watch.next_check);
+    [errand, timer, leases].into_iter().flatten().min()
+}
+
+pub fn tick(
+    state: &mut State,
+    writer: &mut Writer,
+    context: &mut Context,
+    on_map: &dyn Fn(GatewayId) -> bool,
+) {
+    for _ in 0..CHORES_PER_TICK {
+        let Some(errand) = state.books.errands.front().cloned() else { break };
+        Transaction::new(state, writer, context.wall).run_errand(context, &errand);
+    }
+    for _ in 0..CHORES_PER_TICK {
+        let Some(&(_, row)) = writer.agenda.first().filter(|(due, _)| *due <= context.wall) else { break };
+        Transaction::new(state, writer, context.wall).fire_timer(context, row);
+    }
+    check_leases(state, writer, context, on_map);
+}
+
+impl Transaction<'_> {
+    fn run_errand(mut self, context: &mut Context, errand: &Errand) {
+        self.note(Note::ErrandDone);
+        let cause = match errand {
+            Errand::Letter(letter) => self.deliver(context, letter),
+            Errand::Chase { rows, origin } => {
+                self.carry_out(self.plan_chase(rows, *origin), context.schema);
+                if self.txn.changes.is_empty() { Cause::Upkeep } else { Cause::Arrival { origin: *origin } }
+            }
+        };
+        self.finish(cause);
+    }
+
+    /// A timer fires once, even if its handler fails.
+    fn fire_timer(mut self, context: &mut Context, row: RowId) {
+        let mut timers = self.state.books.timers[&row].clone();
+        let timer = timers.remove(0);
+        self.set_timers(row, timers);
+        self.run_unasked(
+            context,
+            Entry::Handler(&timer.handler),
+            &timer.args,
+            Scene { row, ..Scene::default() },
+        );
+        self.finish(Cause::Timer { row, handler: timer.handler });
+    }
+
+    /// Sweeping rides on other transactions, so an idle shard logs nothing.
+    pub fn sweep_if_due(&mut self) {
+        let last = self.writer.last_sweep;
+        if (self.wall - last).max(last - self.wall) >= self.writer.limits.pointer_life / 4 {
+            self.writer.last_sweep = self.wall;
+            self.sweep_pointers();
+            self.sweep_calls();
+        }
+    }
+
+    fn sweep_pointers(&mut self) {
+        let state = &*self.state;
+        let expired = state.books.pointers.iter().filter(|(row, pointer)| {
+            let in_transit =
+                || pointer.seq.and_then(|seq| state.books.outbox.get(&pointer.to)?.get(seq)).is_some();
+            self.wall - pointer.since >= self.writer.limits.pointer_life
+                && !state.is_home_of(**row)
+                && !in_transit()
+        });
+        for row in expired.map(|(&row, _)| row).take(SWEEP_ROWS).collect::<Vec<_>>() {
+            rare!("shard: pointer expired");
+            self.note(Note::Pointer(row, None));
+        }
+    }
+
+    /// Anyone can call keys that have no row, so their records must not stay for ever.
+    fn sweep_calls(&mut self) {
+        let state = &*self.state;
+        let absent = state.books.calls.iter().filter(|(row, _)| !state.rows.contains_key(row));
+        let births = absent.map(|(&row, calls)| (row, calls.latest_birth()));
+        let old = births.filter(|&(_, born)| self.wall - born >= self.writer.limits.session_life);
+        for (row, born) in old.take(SWEEP_ROWS).collect::<Vec<_>>() {
+            rare!("shard: calls to an absent row forgotten");
+            self.note(Note::Calls(row, None));
+            if born > self.state.books.forgotten {
+                self.note(Note::Forgotten(born));
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! What comes from other shards: bundles, letters, news for a key's home, and acknowledgements.
+//!
+//! Every envelope is taken by one transaction, whatever becomes of its content, so no queue is ever stuck.
+
+use crate::draft::Scene;
+use crate::mail::{Ack, Content, DeadLetter, Envelope, Errand};
+use crate::papers::{Papers, Pointer};
+use crate::shard::{Context, Writer};
+use crate::state::{Note, State};
+use crate::transaction::Transaction;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use zonedb_model::log::{Cause, Change, Fate, Letter};
+use zonedb_model::logic::Entry;
+use zonedb_model::{CallId, Cells, Row, RowId, ShardId, Timestamp, rare};
+
+impl Transaction<'_> {
+    pub fn open(mut self, context: &mut Context, envelope: &Envelope) {
+        self.take(envelope);
+        let cause = match &*envelope.content {
+            Content::Bundle { rows, origin } => self.arrive(envelope.from, rows, *origin),
+            Content::Letter(letter) => {
+                self.need(envelope.from, envelope.position);
+                self.need(letter.id.shard, letter.id.position);
+                self.deliver(context, letter)
+            }
+            Content::Notices(rows) => {
+                rows.iter().for_each(|&(row, hops)| self.take_notice(row, envelope.from, hops));
+                Cause::Upkeep
+            }
+            Content::Obituaries(papers) => {
+                papers.iter().for_each(|papers| self.take_over(papers));
+                Cause::Upkeep
+            }
+        };
+        self.finish(cause);
+    }
+
+    fn arrive(&mut self, source: ShardId, rows: &[(Cells, Papers)], origin: Option<CallId>) -> Cause {
+        let mut notices = BTreeMap::<_, Vec<_>>::new();
+        for (cells, papers) in rows {
+            let id = papers.id;
+            let old = self.put_row(id, Some(cells.clone()));
+            assert!(old.is_none(), "row {id:?} arrived in shard {}, which has it already", self.state.id);
+            self.txn.changes.push(Change::Arrive(Row { id, cells: cells.clone() }));
+            self.take_over(papers);
+            let home = self.state.grid.home(id.key());
+            if home != self.state.id && home != source {
+                notices.entry(home).or_default().push((id, papers.trail.hops));
+            }
+        }
+        for (home, rows) in notices {
+            self.post(home, Content::Notices(rows));
+        }
+        let ids = rows.iter().map(|(_, papers)| papers.id);
+        let strays: Vec<_> = ids.filter(|&id| self.owner_elsewhere(id).is_some()).collect();
+        if !strays.is_empty() {
+            rare!("shard: row arrived for an owner who is elsewhere");
+            self.note(Note::ErrandAdded(Arc::new(Errand::Chase { rows: strays, origin })));
+        }
+        Cause::Arrival { origin }
+    }
+
+    /// Notices come by different queues, so in any order, and even after the row is home again or dead.
+    /// They therefore only ever move a pointer forward, and never make one.
+    fn take_notice(&mut self, row: RowId, holder: ShardId, hops: u64) {
+        if self.state.books.pointers.get(&row).is_some_and(|pointer| pointer.hops < hops) {
+            self.note(Note::Pointer(row, Some(Pointer { to: holder, seq: None, hops, since: self.wall })));
+        } else {
+            rare!("shard: notice overtaken by later news");
+        }
+    }
+
+    pub fn deliver(&mut self, context: &mut Context, letter: &Letter) -> Cause {
+        let addressee = if letter.returning { letter.from } else { letter.to };
+        let fate = if let Some(via) = self.state.route(addressee) {
+            rare!("shard: letter forwarded");
+            self.send(letter.clone(), via);
+            Fate::Forwarded
+        } else {
+            match self.handle(context, letter, addressee) {
+                Ok(()) => Fate::Handled,
+                Err(reason) if letter.returning => self.bury(letter, reason),
+                Err(reason) => {
+                    rare!("shard: letter returned");
+                    let via = self.state.first_hop(letter.from, self.wall);
+                    self.send(Letter { returning: true, ..letter.clone() }, via);
+                    Fate::Returned { reason }
+                }
+            }
+        };
+        Cause::Message { letter: letter.clone(), fate }
+    }
+
+    fn handle(&mut self, context: &mut Context, letter: &Letter, row: RowId) -> Result<(), String> {
+        if !self.state.rows.contains_key(&row) {
+            return Err(format!("there is no row with the key {}", row.key()));
+        }
+        let (entry, sender) = match letter.returning {
+            false => (Entry::Handler(&letter.handler), letter.from),
+            true => (Entry::Returned(&letter.handler), letter.to),
+        };
+        let origin = letter.origin;
+        let scene = Scene { row, caller: origin.map(|call| call.caller), sender: Some(sender), origin };
+        let (_, plan) = self.run(context, entry, &letter.args, scene)?;
+        self.carry_out(plan, context.schema);
+        Ok(())
+    }
+
+    fn bury(&mut self, letter: &Letter, reason: String) -> Fate {
+        rare!("shard: dead letter");
+        self.writer.log(format!("a `{}` message became a dead letter: {reason}", letter.handler));
+        let dead = DeadLetter { letter: letter.clone(), reason: reason.clone(), position: self.position() };
+        self.note(Note::Dead(Arc::new(dead)));
+        Fate::Dead { reason }
+    }
+}
+
+/// Drops the envelopes that `ack` covers. Only a bundle takes a transaction, its release: to drop any other is
+/// a note that waits for the next batch, and if that never comes, the next writer sends the envelope again.
+pub fn acknowledge(state: &mut State, writer: &mut Writer, wall: Timestamp, ack: Ack) {
+    while let Some(envelope) = state.books.outbox.get(&ack.from).and_then(|queue| queue.front())
+        && envelope.seq <= ack.seq
+    {
+        let releases: Vec<_> = envelope.transits().map(Change::Release).collect();
+        writer.tail.note(state, Note::Delivered(ack.from));
+        if !releases.is_empty() {
+            let mut release = Transaction::new(state, writer, wall);
+            release.follow(ack.stamp);
+            release.need(ack.from, ack.position);
+            release.txn.changes = releases.into();
+            release.finish(Cause::Release);
+        }
+    }
+}

@@ -1,0 +1,336 @@
+//! What the game's logic sees of its shard: the state, with the transaction's own writes laid over it.
+//!
+//! Logic never touches the state itself. So a run that fails leaves nothing to undo, and a row that is
+//! written many times makes one change.
+
+use crate::index::{SortKey, owner_of};
+use crate::limits::{
+    BYTES_PER_TRANSACTION, HANDLER_NAME_BYTES, LETTERS_PER_TRANSACTION, LINES_WAITING, RUNAWAY_QUEUE_FACTOR,
+    TIMERS_PER_ROW, WRITES_PER_TRANSACTION, shorten,
+};
+use crate::papers::Timer;
+use crate::shard::Writer;
+use crate::state::State;
+use rand::RngCore;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_model::log::{Letter, LetterId};
+use zonedb_model::logic::Host;
+use zonedb_model::schema::{Schema, Table, Type};
+use zonedb_model::{
+    CallId, Cells, ColumnId, ColumnSet, Key, Place, Point, Rect, Row, RowId, TableId, Timestamp, Value,
+};
+
+/// For whom and on what a transaction runs.
+#[derive(Clone, Copy, Default)]
+pub struct Scene {
+    pub row: RowId,
+    pub caller: Option<Key>,
+    pub sender: Option<RowId>,
+    pub origin: Option<CallId>,
+}
+
+/// All that a run has asked for.
+#[derive(Default)]
+pub struct Effects {
+    /// `None` deletes.
+    pub writes: BTreeMap<RowId, Option<Cells>>,
+    /// All the timers of each row whose timers were touched.
+    pub timers: BTreeMap<RowId, Vec<Timer>>,
+    pub letters: Vec<Letter>,
+    pub minted: u64,
+}
+
+pub struct Draft<'a> {
+    state: &'a State,
+    writer: &'a mut Writer,
+    schema: &'a Schema,
+    wall: Timestamp,
+    scene: Scene,
+    bytes: usize,
+    pub effects: Effects,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(
+        state: &'a State,
+        writer: &'a mut Writer,
+        schema: &'a Schema,
+        wall: Timestamp,
+        scene: Scene,
+    ) -> Self {
+        Self { state, writer, schema, wall, scene, bytes: 0, effects: Effects::default() }
+    }
+
+    pub fn table(&self, id: TableId) -> Result<&'a Table, String> {
+        self.schema.table(id).ok_or_else(|| format!("there is no table number {id}"))
+    }
+
+    fn cells(&self, id: RowId) -> Option<&Cells> {
+        self.effects.writes.get(&id).map_or_else(|| self.state.rows.get(&id), Option::as_ref)
+    }
+
+    fn existing(&self, id: RowId) -> Result<&Cells, String> {
+        self.cells(id).ok_or_else(|| format!("{} is not in this shard", self.name(id)))
+    }
+
+    fn name(&self, id: RowId) -> String {
+        format!("{} {}", self.schema.table(id.table()).map_or("row", |table| &table.name), id.key())
+    }
+
+    /// The rows that pass `test`, of those that an index has named and those that have been written.
+    fn select(
+        &self,
+        named: impl IntoIterator<Item = RowId>,
+        test: impl Fn(RowId, &Cells) -> bool,
+    ) -> Vec<Row> {
+        let unwritten = named.into_iter().filter(|id| !self.effects.writes.contains_key(id));
+        let unwritten = unwritten.map(|id| (id, &self.state.rows[&id]));
+        let written = self.effects.writes.iter().filter_map(|(id, cells)| Some((*id, cells.as_ref()?)));
+        let passing = unwritten.chain(written).filter(|(id, cells)| test(*id, cells));
+        let mut rows: Vec<_> = passing.map(|(id, cells)| Row { id, cells: cells.clone() }).collect();
+        rows.sort_unstable_by_key(|row| row.id);
+        rows
+    }
+
+    fn write(&mut self, id: RowId, cells: Cells) -> Result<(), String> {
+        self.check_place(cells.place())?;
+        self.spend(&cells, "a row")?;
+        if self.effects.writes.len() >= WRITES_PER_TRANSACTION {
+            return Err(format!("a transaction may write at most {WRITES_PER_TRANSACTION} rows"));
+        }
+        self.effects.writes.insert(id, Some(cells));
+        Ok(())
+    }
+
+    fn check_place(&self, place: Place) -> Result<(), String> {
+        match place {
+            Place::At(point) if !self.state.grid.world().contains(point) => {
+                let ((x, y), (width, height)) = (point.metres(), self.state.grid.world().max.metres());
+                Err(format!("({x}, {y}) is outside the world, which is {width} by {height} metres"))
+            }
+            Place::With(owner) if owner_table(self.table(owner.table())?).is_some() => {
+                Err(format!("{} cannot own rows, because it can be owned itself", self.name(owner)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn spend(&mut self, cells: &Cells, what: &str) -> Result<(), String> {
+        let bytes = cells.view().bytes().len();
+        if bytes > Row::LIMIT_BYTES {
+            return Err(format!("{what} may take at most {} bytes, not {bytes}", Row::LIMIT_BYTES));
+        }
+        if self.bytes + bytes > BYTES_PER_TRANSACTION {
+            return Err(format!("a transaction may write at most {BYTES_PER_TRANSACTION} bytes"));
+        }
+        self.bytes += bytes;
+        Ok(())
+    }
+
+    fn spend_on_handler(&mut self, handler: &str, args: &Cells) -> Result<(), String> {
+        if handler.len() > HANDLER_NAME_BYTES {
+            return Err(format!("a handler's name may take at most {HANDLER_NAME_BYTES} bytes"));
+        }
+        self.spend(args, "a handler's arguments")
+    }
+
+    fn check_chosen(&self, id: RowId) -> Result<(), String> {
+        if !self.state.is_home_of(id) {
+            return Err(format!("{} can be created only by a call that is addressed to it", self.name(id)));
+        }
+        if self.cells(id).is_some() || self.state.books.pointers.contains_key(&id) {
+            return Err(format!("{} exists already", self.name(id)));
+        }
+        Ok(())
+    }
+
+    fn timers(&mut self, on: RowId) -> &mut Vec<Timer> {
+        let before = || self.state.books.timers.get(&on).cloned().unwrap_or_default();
+        self.effects.timers.entry(on).or_insert_with(before)
+    }
+
+    fn erase(&mut self, id: RowId) {
+        self.effects.writes.insert(id, None);
+        self.effects.timers.insert(id, Vec::new());
+    }
+}
+
+/// The table whose rows can own those of `table`.
+fn owner_table(table: &Table) -> Option<TableId> {
+    if let Type::Place { owner, .. } = table.column(ColumnId::PLACE)?.kind { owner } else { None }
+}
+
+impl Host for Draft<'_> {
+    fn caller(&self) -> Option<Key> {
+        self.scene.caller
+    }
+
+    fn row(&self) -> RowId {
+        self.scene.row
+    }
+
+    fn sender(&self) -> Option<RowId> {
+        self.scene.sender
+    }
+
+    fn now(&self) -> Timestamp {
+        self.wall
+    }
+
+    fn random(&mut self) -> u64 {
+        self.writer.random.next_u64()
+    }
+
+    fn get(&self, id: RowId) -> Option<Cells> {
+        self.cells(id).cloned()
+    }
+
+    fn owned_by(&self, table: TableId, owner: RowId) -> Vec<Row> {
+        let named = self.writer.indexes.owned_by(self.state, owner);
+        self.select(named, |id, cells| id.table() == table && owner_of(cells) == Some(owner))
+    }
+
+    fn within(&self, table: TableId, centre: Point, radius_mm: i32) -> Vec<Row> {
+        let Ok(radius) = u64::try_from(radius_mm) else { return Vec::new() };
+        let corner = |by: i32| Point { x: centre.x.saturating_add(by), y: centre.y.saturating_add(by) };
+        let area = Rect { min: corner(-radius_mm), max: corner(radius_mm) };
+        self.select(self.writer.indexes.around(self.state, table, area), |id, cells| {
+            id.table() == table
+                && matches!(cells.place(), Place::At(point) if point.distance_squared(centre) <= radius * radius)
+        })
+    }
+
+    fn between(
+        &self,
+        table: TableId,
+        column: ColumnId,
+        min: &Value,
+        max: &Value,
+    ) -> Result<Vec<Row>, String> {
+        let declared = self.table(table)?;
+        let field = declared.column(column).filter(|_| declared.indexes.contains(&column));
+        let field = field.ok_or_else(|| format!("{} has no index on that column", declared.name))?;
+        let range = SortKey::of(min)..=SortKey::of(max);
+        let named =
+            self.writer.indexes.between(self.state, table, field, range.start().clone(), range.end().clone());
+        Ok(self.select(named, |id, cells| {
+            id.table() == table && range.contains(&SortKey::of(&field.read(cells)))
+        }))
+    }
+
+    fn insert(&mut self, table: TableId, key: Option<Key>, mut cells: Cells) -> Result<Key, String> {
+        let declared = self.table(table)?;
+        let Some(key) = key else {
+            let key = Key::minted(self.state.id, self.state.books.minted + self.effects.minted);
+            self.write(RowId::new(table, key), cells)?;
+            self.effects.minted += 1;
+            return Ok(key);
+        };
+        if key.is_minted() {
+            return Err(format!("a chosen key must be below {}", Key::FIRST_MINTED));
+        }
+        let id = RowId::new(table, key);
+        self.check_chosen(id)?;
+        if let Some(deleted) = self.state.rows.get(&id) {
+            // The net change is an update, and an update never takes a column away.
+            let lacking = deleted.view().columns() & !cells.view().columns();
+            let lacking = declared.columns.iter().filter(|field| lacking.contains(field.id));
+            cells =
+                cells.view().patch(Cells::new(lacking.map(|field| (field.id, field.read(&cells)))).view());
+        }
+        self.write(id, cells).map(|()| key)
+    }
+
+    fn update(&mut self, id: RowId, patch: &Cells) -> Result<(), String> {
+        let old = self.existing(id)?;
+        let added = patch.view().columns() & !old.view().columns();
+        let mut wanted = patch.view().columns();
+        if !added.is_empty() {
+            // An absent cell stands for its default, so to write the default there changes nothing.
+            let fields = self.table(id.table())?.columns.iter().filter(|field| added.contains(field.id));
+            for field in fields.filter(|field| field.read(old) == field.read(patch)) {
+                wanted = wanted & !ColumnSet::of(field.id);
+            }
+        }
+        let new = if wanted == patch.view().columns() {
+            old.view().patch(patch.view())
+        } else {
+            old.view().patch(patch.view().only(wanted).view())
+        };
+        self.write(id, new)
+    }
+
+    fn delete(&mut self, id: RowId) -> Result<(), String> {
+        self.existing(id)?;
+        if self.effects.writes.len() >= WRITES_PER_TRANSACTION {
+            return Err(format!("a transaction may write at most {WRITES_PER_TRANSACTION} rows"));
+        }
+        let schema = self.schema;
+        for table in schema.tables.iter().filter(|table| owner_table(table) == Some(id.table())) {
+            self.owned_by(table.id, id).into_iter().for_each(|owned| self.erase(owned.id));
+        }
+        self.erase(id);
+        Ok(())
+    }
+
+    fn send(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String> {
+        let index = self.effects.letters.len();
+        if index >= LETTERS_PER_TRANSACTION {
+            return Err(format!("a transaction may send at most {LETTERS_PER_TRANSACTION} messages"));
+        }
+        let queued = self.state.queued_bytes(self.state.first_hop(to, self.wall));
+        let runaway = self.writer.limits.queue_bytes.max(1 << 20).saturating_mul(RUNAWAY_QUEUE_FACTOR);
+        if queued >= runaway {
+            return Err(format!(
+                "{queued} bytes of messages are waiting already on the way to {}",
+                self.name(to)
+            ));
+        }
+        self.spend_on_handler(handler, &args)?;
+        self.effects.letters.push(Letter {
+            id: LetterId { shard: self.state.id, position: self.state.position.next(), index: index as u16 },
+            from: self.scene.row,
+            to,
+            handler: handler.to_owned(),
+            args,
+            origin: self.scene.origin,
+            returning: false,
+        });
+        Ok(())
+    }
+
+    fn set_timer(&mut self, on: RowId, handler: &str, delay: Duration, args: Cells) -> Result<(), String> {
+        const LONGEST: Duration = Duration::from_micros(u64::MAX);
+        self.existing(on)?;
+        self.spend_on_handler(handler, &args)?;
+        // A timer that sets itself again must let the clock move, or it would never give way.
+        let due = self.wall + delay.clamp(Duration::from_millis(1), LONGEST);
+        let timers = self.timers(on);
+        timers.retain(|timer| timer.handler != handler);
+        if timers.len() >= TIMERS_PER_ROW {
+            return Err(format!("a row may have at most {TIMERS_PER_ROW} timers"));
+        }
+        let index = timers.partition_point(|timer| timer.due <= due);
+        timers.insert(index, Timer { handler: handler.to_owned(), due, args });
+        Ok(())
+    }
+
+    fn cancel_timer(&mut self, on: RowId, handler: &str) {
+        if self.cells(on).is_some() {
+            self.timers(on).retain(|timer| timer.handler != handler);
+        }
+    }
+
+    fn log(&mut self, line: &str) {
+        self.writer.log(line.to_owned());
+    }
+}
+
+impl Writer {
+    pub fn log(&mut self, line: String) {
+        if self.lines.len() < LINES_WAITING {
+            self.lines.push(shorten(line));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! A shard's state, frozen at a committed position, for checkpoints, snapshots and the pictures of feeds.
+//!
+//! Taking one copies the maps but not the rows. The slow part, encoding, can then run on another thread.
+
+use crate::mail::DeadLetter;
+use crate::state::State;
+use std::collections::hash_map::IntoIter;
+use zonedb_model::feed::Outline;
+use zonedb_model::{Cells, Position, Row, RowId, Seq, Stamp, codec};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Image(pub(crate) State);
+
+impl Image {
+    pub fn position(&self) -> Position {
+        self.0.position
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.0.stamp
+    }
+
+    /// A checkpoint, for `Shard::restore`.
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&self.0)
+    }
+
+    /// With `stamp_before_past` set to `stamp`.
+    pub fn outline(&self) -> Outline {
+        let state = &self.0;
+        let envelopes = state.books.outbox.values().flat_map(|queue| queue.after(Seq(0)));
+        let mut transits: Vec<_> = envelopes.flat_map(|envelope| envelope.transits()).collect();
+        transits.sort_by_key(|transit| (transit.to, transit.seq));
+        let mut received: Vec<_> = state.inbox.values().map(|ack| (ack.to, ack.seq)).collect();
+        received.sort_unstable();
+        Outline {
+            position: state.position,
+            stamp: state.stamp,
+            transits,
+            needs: state.needs.clone(),
+            received,
+            stamp_before_past: state.stamp,
+        }
+    }
+
+    /// In no particular order.
+    pub fn rows(&self) -> impl Iterator<Item = Row> {
+        self.0.rows.iter().map(|(&id, cells)| Row { id, cells: cells.clone() })
+    }
+
+    /// The same rows, for a picture that is sent a part at a time.
+    pub fn into_rows(self) -> Rows {
+        Rows(self.0.rows.into_iter())
+    }
+
+    pub fn dead_letters(&self) -> impl Iterator<Item = &DeadLetter> {
+        self.0.books.dead_letters.iter().map(|letter| &**letter)
+    }
+}
+
+pub struct Rows(IntoIter<RowId, Cells>);
+
+impl Iterator for Rows {
+    type Item = Row;
+
+    fn next(&mut self) -> Option<Row> {
+        self.0.next().map(|(id, cells)| Row { id, cells })
+    }
+}

@@ -1,0 +1,135 @@
+//! A writer's ways to find rows: by owner, by position, and by a column.
+//!
+//! Each index is built when it is first asked, and kept up from then on. They are no part of the state, so
+//! followers, and games that never ask, pay nothing.
+
+use crate::state::State;
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeSet;
+use zonedb_model::schema::Field;
+use zonedb_model::{Cells, ColumnId, FastMap, Place, Point, Rect, RowId, TableId, Value};
+
+/// A zone's side is cut into this many squares.
+const SQUARES_PER_SIDE: i32 = 64;
+
+type Lazy<K, V> = RefCell<FastMap<K, V>>;
+
+#[derive(Default)]
+pub struct Indexes {
+    by_owner: OnceCell<Index<RowId>>,
+    /// By the row and then the column of a square.
+    by_square: Lazy<TableId, Index<(i32, i32)>>,
+    by_column: Lazy<(TableId, ColumnId), (Field, Index<SortKey>)>,
+}
+
+impl Indexes {
+    pub fn owned_by(&self, state: &State, owner: RowId) -> impl Iterator<Item = RowId> {
+        self.by_owner.get_or_init(|| Index::build(state, None, owner_of)).range(owner, owner)
+    }
+
+    /// The rows in `area`, and some near it.
+    pub fn around(&self, state: &State, table: TableId, area: Rect) -> Vec<RowId> {
+        let mut indexes = self.by_square.borrow_mut();
+        let build = || Index::build(state, Some(table), |cells| square_of(state, cells));
+        let index = indexes.entry(table).or_insert_with(build);
+        let zone = state.grid.area(state.id);
+        let (min, max) = (square(state, zone.nearest(area.min)), square(state, zone.nearest(area.max)));
+        (min.0..=max.0).flat_map(|y| index.range((y, min.1), (y, max.1))).collect()
+    }
+
+    pub fn between(
+        &self,
+        state: &State,
+        table: TableId,
+        field: &Field,
+        min: SortKey,
+        max: SortKey,
+    ) -> Vec<RowId> {
+        let mut indexes = self.by_column.borrow_mut();
+        // A newly published game may have given the column another default.
+        if indexes.get(&(table, field.id)).is_none_or(|(built_for, _)| built_for != field) {
+            let index = Index::build(state, Some(table), |cells| Some(SortKey::of(&field.read(cells))));
+            indexes.insert((table, field.id), (field.clone(), index));
+        }
+        indexes[&(table, field.id)].1.range(min, max).collect()
+    }
+
+    pub fn update(&mut self, state: &State, id: RowId, old: Option<&Cells>, new: Option<&Cells>) {
+        if let Some(index) = self.by_owner.get_mut() {
+            index.update(id, old.and_then(owner_of), new.and_then(owner_of));
+        }
+        if let Some(index) = self.by_square.get_mut().get_mut(&id.table()) {
+            let key = |cells| square_of(state, cells);
+            index.update(id, old.and_then(key), new.and_then(key));
+        }
+        for ((table, _), (field, index)) in self.by_column.get_mut() {
+            if *table == id.table() {
+                let key = |cells| SortKey::of(&field.read(cells));
+                index.update(id, old.map(key), new.map(key));
+            }
+        }
+    }
+}
+
+pub fn owner_of(cells: &Cells) -> Option<RowId> {
+    if let Place::With(owner) = cells.place() { Some(owner) } else { None }
+}
+
+fn square_of(state: &State, cells: &Cells) -> Option<(i32, i32)> {
+    if let Place::At(point) = cells.place() { Some(square(state, point)) } else { None }
+}
+
+fn square(state: &State, point: Point) -> (i32, i32) {
+    let side = (state.grid.zone_mm / SQUARES_PER_SIDE).max(1);
+    (point.y / side, point.x / side)
+}
+
+struct Index<K>(BTreeSet<(K, RowId)>);
+
+impl<K: Ord> Index<K> {
+    fn build(state: &State, table: Option<TableId>, key: impl Fn(&Cells) -> Option<K>) -> Self {
+        let rows = state.rows.iter().filter(|(id, _)| table.is_none_or(|table| id.table() == table));
+        Self(rows.filter_map(|(&id, cells)| Some((key(cells)?, id))).collect())
+    }
+
+    fn range(&self, min: K, max: K) -> impl Iterator<Item = RowId> {
+        self.0.range((min, RowId::default())..).take_while(move |(key, _)| *key <= max).map(|(_, id)| *id)
+    }
+
+    fn update(&mut self, id: RowId, old: Option<K>, new: Option<K>) {
+        if old != new {
+            old.map(|key| self.0.remove(&(key, id)));
+            self.0.extend(new.map(|key| (key, id)));
+        }
+    }
+}
+
+/// Orders numbers by value, and text and bytes by their bytes. Other values are only equal or not.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SortKey {
+    Null,
+    Bool(bool),
+    Number(i64),
+    Bytes(Box<[u8]>),
+}
+
+impl SortKey {
+    pub fn of(value: &Value) -> Self {
+        if let Some(number) = value.as_number() {
+            // Adding zero makes the two zeros one. Negative floats sort backwards unless their bits are flipped.
+            let bits = (number + 0.0).to_bits() as i64;
+            return Self::Number(if bits < 0 { bits ^ i64::MAX } else { bits });
+        }
+        match value {
+            Value::Null => Self::Null,
+            Value::Bool(flag) => Self::Bool(*flag),
+            Value::Text(text) => Self::Bytes(text.as_bytes().into()),
+            Value::Bytes(bytes) => Self::Bytes(bytes[..].into()),
+            other => {
+                let mut packed = Vec::new();
+                other.pack(&mut packed);
+                Self::Bytes(packed.into())
+            }
+        }
+    }
+}

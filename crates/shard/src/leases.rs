@@ -1,0 +1,135 @@
+//! Who is online, and the game's connect and disconnect hooks.
+//!
+//! A row is online while any session has a lease on it. A lease lasts while its gateway is on the cluster's
+//! map, so keeping thousands up costs no transaction. It lingers after its connection closes, so a resume or a
+//! hand-over fires no hook. The hooks strictly alternate.
+
+use crate::draft::Scene;
+use crate::limits::{CHORES_PER_TICK, LEASES_PER_ROW};
+use crate::shard::{Context, Held, Writer};
+use crate::state::{Note, State};
+use crate::transaction::Transaction;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use zonedb_model::log::Cause;
+use zonedb_model::logic::Entry;
+use zonedb_model::map::LEASE;
+use zonedb_model::request::{Answer, Outcome, Presence};
+use zonedb_model::{Cells, FastMap, GatewayId, RowId, SessionId, Timestamp, Value, rare};
+
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// A gateway that is not on the map may only be newer than this node's copy of it.
+const MAP_LAG: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Leases {
+    /// The last hook was the connect hook.
+    online: bool,
+    /// Never empty. The latest news is last.
+    held: Vec<Lease>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Lease {
+    session: SessionId,
+    connection: u64,
+    gateway: GatewayId,
+    closed: Option<Timestamp>,
+}
+
+/// What a writer remembers between its looks at the leases.
+#[derive(Default)]
+pub struct LeaseWatch {
+    pub next_check: Timestamp,
+    /// The gateways that hold leases and are not on the map, and when that was first seen.
+    missing: FastMap<GatewayId, Timestamp>,
+}
+
+impl Transaction<'_> {
+    pub fn presence(mut self, context: &mut Context, news: &Presence) -> Held {
+        let done = Outcome::Committed(Value::Null);
+        let mut leases = self.state.books.leases.get(&news.row).cloned().unwrap_or_default();
+        let known = |lease: &Lease| {
+            lease.session == news.session
+                && (lease.connection, lease.closed.is_some()) >= (news.connection, !news.online)
+        };
+        if leases.held.iter().any(known) {
+            let (shard, position) = (self.state.id, self.state.position);
+            return self.reply(Ok(Answer::Done { shard, position, outcome: done }));
+        }
+        leases.held.retain(|lease| lease.session != news.session);
+        if leases.held.len() >= LEASES_PER_ROW {
+            leases.held.remove(leases.held.iter().position(|lease| lease.closed.is_some()).unwrap_or(0));
+        }
+        let Presence { row, session, connection, gateway, online } = *news;
+        leases.held.push(Lease { session, connection, gateway, closed: (!online).then_some(self.wall) });
+        let connects = online && !leases.online;
+        leases.online |= online;
+        self.note(Note::Leases(row, Some(leases)));
+        if connects {
+            self.hook(context, Entry::Connect, row);
+        }
+        self.answer(if connects { Cause::Connect(row) } else { Cause::Upkeep }, done)
+    }
+
+    fn hook(&mut self, context: &mut Context, entry: Entry, row: RowId) {
+        if context.schema.presence == Some(row.table()) {
+            let scene = Scene { row, caller: Some(row.key()), ..Scene::default() };
+            self.run_unasked(context, entry, &Cells::default(), scene);
+        }
+    }
+
+    fn expire(mut self, context: &mut Context, row: RowId) {
+        // An earlier hook may have moved the row.
+        let Some(mut leases) = self.state.books.leases.get(&row).cloned() else { return };
+        leases.held.retain(|lease| !self.writer.lease_watch.is_over(lease, self.wall));
+        let disconnects = leases.online && leases.held.is_empty();
+        self.note(Note::Leases(row, Some(leases).filter(|leases| !leases.held.is_empty())));
+        if disconnects {
+            rare!("shard: last lease expired");
+            self.hook(context, Entry::Disconnect, row);
+        }
+        self.finish(if disconnects { Cause::Disconnect(row) } else { Cause::Upkeep });
+    }
+}
+
+impl LeaseWatch {
+    fn is_over(&self, lease: &Lease, wall: Timestamp) -> bool {
+        match lease.closed {
+            Some(closed) => wall - closed >= LEASE,
+            None => self.missing.get(&lease.gateway).is_some_and(|&since| wall - since >= MAP_LAG),
+        }
+    }
+}
+
+pub fn check_leases(
+    state: &mut State,
+    writer: &mut Writer,
+    context: &mut Context,
+    on_map: &dyn Fn(GatewayId) -> bool,
+) {
+    let (wall, watch) = (context.wall, &mut writer.lease_watch);
+    // The second test is for a clock that has been set back.
+    if wall < watch.next_check && watch.next_check - wall <= CHECK_EVERY {
+        return;
+    }
+    watch.missing.retain(|&gateway, _| !on_map(gateway));
+    let mut still_missing = FastMap::default();
+    for lease in state.books.leases.values().flat_map(|leases| &leases.held) {
+        if lease.closed.is_none() && !on_map(lease.gateway) {
+            still_missing.insert(lease.gateway, watch.missing.get(&lease.gateway).copied().unwrap_or(wall));
+        }
+    }
+    watch.missing = still_missing;
+
+    let ending = state
+        .books
+        .leases
+        .iter()
+        .filter(|(_, leases)| leases.held.iter().any(|lease| watch.is_over(lease, wall)));
+    let ending: Vec<_> = ending.map(|(&row, _)| row).take(CHORES_PER_TICK).collect();
+    watch.next_check = if ending.len() == CHORES_PER_TICK { wall } else { wall + CHECK_EVERY };
+    for row in ending {
+        Transaction::new(state, writer, wall).expire(context, row);
+    }
+}

@@ -1,0 +1,64 @@
+//! Every bound of a shard, and what happens at it.
+
+use std::time::Duration;
+
+/// The bounds that a simulation makes small. Only writers read them, so replicas may differ.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Limits {
+    /// A call or load that would add to a queue this long is declined. Forwards, timers and handlers still
+    /// get in, or two full queues would deadlock.
+    pub queue_bytes: usize,
+    /// When a row has this many sessions, it forgets the older half.
+    pub sessions_per_row: usize,
+    /// A session's oldest outcomes go beyond this many, and those calls are then answered `Unknown`.
+    pub outcomes_per_session: usize,
+    /// How long a row remembers a silent session, unless it is one of its last few.
+    pub session_life: Duration,
+    /// How long a shard that is not a row's home remembers where the row went.
+    pub pointer_life: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            queue_bytes: 4 << 20,
+            sessions_per_row: 4096,
+            outcomes_per_session: 1024,
+            session_life: Duration::from_secs(600),
+            pointer_life: Duration::from_secs(60),
+        }
+    }
+}
+
+/// At this many times `queue_bytes`, sending fails in handlers too: they are feeding on each other.
+pub const RUNAWAY_QUEUE_FACTOR: usize = 64;
+
+/// A transaction that goes beyond one of these is rejected.
+pub const WRITES_PER_TRANSACTION: usize = 50_000;
+pub const BYTES_PER_TRANSACTION: usize = 8 << 20;
+pub const LETTERS_PER_TRANSACTION: usize = 4096;
+pub const TIMERS_PER_ROW: usize = 64;
+pub const HANDLER_NAME_BYTES: usize = 128;
+pub const RESULT_BYTES: usize = 16 << 10;
+
+/// A rejection's text, or a line of the game's log, is cut here.
+pub const TEXT_BYTES: usize = 2048;
+/// Further lines of the game's log are dropped until these have been taken.
+pub const LINES_WAITING: usize = 256;
+/// Like `outcomes_per_session`, for large outcomes.
+pub const OUTCOME_BYTES_PER_SESSION: usize = 256 << 10;
+/// A further session's lease takes the place of the oldest.
+pub const LEASES_PER_ROW: usize = 16;
+/// A load that is sent again after this many others runs again.
+pub const LOADS_REMEMBERED: usize = 1024;
+/// A batch is sealed at the first transaction that takes it past this.
+pub const BATCH_BYTES: usize = 128 << 10;
+/// One tick runs this many chores of each kind, so that calls get their turn.
+pub const CHORES_PER_TICK: usize = 128;
+/// One sweep drops this many pointers, and as many call records.
+pub const SWEEP_ROWS: usize = 16_384;
+
+pub fn shorten(mut text: String) -> String {
+    text.truncate(text.floor_char_boundary(TEXT_BYTES));
+    text
+}

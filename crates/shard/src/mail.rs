@@ -1,0 +1,188 @@
+//! The numbered, durable queues between shards, and a shard's queue to itself.
+//!
+//! An envelope stays in its sender's state until the receiver has committed taking it. The receiver takes
+//! only the next number from each sender. So each envelope takes effect once and in order, however often
+//! it is sent, and by whichever writer.
+
+use crate::papers::Papers;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use zonedb_model::log::{Letter, Transit};
+use zonedb_model::{CallId, Cells, Position, Row, RowId, Seq, ShardId, Stamp};
+
+/// One item of the numbered queue from one shard to another. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub from: ShardId,
+    pub to: ShardId,
+    pub seq: Seq,
+    /// Of the transaction that sent it.
+    pub position: Position,
+    pub stamp: Stamp,
+    pub(crate) bytes: u32,
+    pub(crate) content: Arc<Content>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Content {
+    /// Rows on the move. `origin` is the call that set them moving.
+    Bundle {
+        rows: Vec<(Cells, Papers)>,
+        origin: Option<CallId>,
+    },
+    Letter(Letter),
+    /// To their home: these rows arrived at the sender, after so many hops.
+    Notices(Vec<(RowId, u64)>),
+    /// To their home: these rows were deleted at the sender.
+    Obituaries(Vec<Papers>),
+}
+
+impl Envelope {
+    /// About what it takes on the wire.
+    pub fn bytes(&self) -> usize {
+        self.bytes as usize
+    }
+
+    /// The rows that it carries.
+    pub fn transits(&self) -> impl Iterator<Item = Transit> {
+        let rows = if let Content::Bundle { rows, .. } = &*self.content { &rows[..] } else { &[] };
+        rows.iter().map(|(cells, papers)| Transit {
+            row: Row { id: papers.id, cells: cells.clone() },
+            to: self.to,
+            seq: self.seq,
+        })
+    }
+}
+
+impl Content {
+    pub fn envelope_bytes(&self) -> u32 {
+        const HEADER_BYTES: u32 = 32;
+        let size = postcard::experimental::serialized_size(self).expect("our own types can be measured");
+        u32::try_from(size).unwrap_or(u32::MAX).saturating_add(HEADER_BYTES)
+    }
+}
+
+/// Shard `from` has committed the taking of every envelope from `to` up to `seq`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ack {
+    pub from: ShardId,
+    pub to: ShardId,
+    pub seq: Seq,
+    /// Of the transaction that took envelope `seq`.
+    pub position: Position,
+    pub stamp: Stamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reception {
+    /// `commit` will yield its acknowledgement.
+    Taken,
+    /// It was taken before. Answer with `Shard::ack`.
+    Repeat,
+    /// An earlier one is missing, so it was dropped.
+    Gap,
+}
+
+/// A letter that neither its addressee nor its sender would take. It is kept for good, like a row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeadLetter {
+    pub letter: Letter,
+    pub reason: String,
+    pub position: Position,
+}
+
+/// Work that a transaction leaves for a later one in the same shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Errand {
+    Letter(Letter),
+    /// These rows came for an owner who had gone.
+    Chase {
+        rows: Vec<RowId>,
+        origin: Option<CallId>,
+    },
+}
+
+pub trait Weighed {
+    fn weight(&self) -> usize;
+}
+
+impl Weighed for Envelope {
+    fn weight(&self) -> usize {
+        self.bytes()
+    }
+}
+
+impl Weighed for Arc<Errand> {
+    fn weight(&self) -> usize {
+        size_of::<Errand>()
+            + match &**self {
+                Errand::Letter(letter) => letter.handler.len() + letter.args.view().bytes().len(),
+                Errand::Chase { rows, .. } => size_of_val(&rows[..]),
+            }
+    }
+}
+
+/// A queue that numbers its items from 1, and knows their size.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Queue<T> {
+    items: VecDeque<T>,
+    /// How many have left the front.
+    done: u64,
+    bytes: usize,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        Self { items: VecDeque::new(), done: 0, bytes: 0 }
+    }
+}
+
+impl<T: Weighed> Queue<T> {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn front(&self) -> Option<&T> {
+        self.items.front()
+    }
+
+    pub fn next_seq(&self) -> Seq {
+        Seq(self.done + self.items.len() as u64 + 1)
+    }
+
+    pub fn get(&self, seq: Seq) -> Option<&T> {
+        self.items.get(usize::try_from(seq.0.checked_sub(self.done + 1)?).ok()?)
+    }
+
+    pub fn after(&self, seq: Seq) -> impl Iterator<Item = &T> {
+        let skipped = seq.0.saturating_sub(self.done).min(self.items.len() as u64);
+        self.items.range(skipped as usize..)
+    }
+
+    pub fn push(&mut self, item: T) {
+        self.bytes += item.weight();
+        self.items.push_back(item);
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        let item = self.items.pop_front()?;
+        self.bytes -= item.weight();
+        self.done += 1;
+        if self.items.is_empty() {
+            // A shard may have a queue to each of thousands, nearly all of them empty.
+            self.items = VecDeque::new();
+        }
+        Some(item)
+    }
+
+    pub fn undo_push(&mut self) {
+        self.bytes -= self.items.pop_back().expect("an item was pushed").weight();
+    }
+
+    pub fn undo_pop(&mut self, item: T) {
+        self.bytes += item.weight();
+        self.done -= 1;
+        self.items.push_front(item);
+    }
+}

@@ -1,0 +1,224 @@
+//! From what the logic wrote to what the log says: which rows stay, which depart, and whose papers go home.
+//!
+//! A departure is final, and the destination cannot say no. All the rows that one transaction sends to one
+//! shard go in one envelope, so an owner is never seen without what it owns. A shard that a key's papers have
+//! left keeps a pointer, and whatever it forwards joins the same queue behind them.
+
+use crate::calls::Calls;
+use crate::draft::Effects;
+use crate::limits::BYTES_PER_TRANSACTION;
+use crate::mail::Content;
+use crate::papers::{Papers, Pointer};
+use crate::state::{Note, State};
+use crate::transaction::Transaction;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_model::log::{Change, Transit};
+use zonedb_model::schema::Schema;
+use zonedb_model::{CallId, Cells, Place, Row, RowId, ShardId, Timestamp, rare};
+
+/// An older pointer may be the start of a long walk, so the key's home is the better first guess.
+const POINTER_FRESH_FOR: Duration = Duration::from_secs(5);
+
+pub struct Plan {
+    /// Without the writes of rows that depart.
+    effects: Effects,
+    departures: BTreeMap<ShardId, Vec<Row>>,
+    origin: Option<CallId>,
+}
+
+impl Plan {
+    pub fn within_limits(self) -> Result<Self, String> {
+        let rows = self.departures.values().flatten();
+        if rows.map(|row| row.cells.view().bytes().len()).sum::<usize>() > BYTES_PER_TRANSACTION {
+            return Err(format!(
+                "the rows that move, with all they own, may take at most {BYTES_PER_TRANSACTION} bytes"
+            ));
+        }
+        Ok(self)
+    }
+}
+
+impl State {
+    /// Where something for `row` should go from the shard that it starts in. It may be this one.
+    pub fn first_hop(&self, row: RowId, wall: Timestamp) -> ShardId {
+        let stale = |pointer: &Pointer| wall - pointer.since > POINTER_FRESH_FOR;
+        if !self.is_home_of(row) && self.books.pointers.get(&row).is_some_and(stale) {
+            return self.grid.home(row.key());
+        }
+        self.route(row).unwrap_or(self.id)
+    }
+}
+
+impl Transaction<'_> {
+    pub fn plan(&self, mut effects: Effects, origin: Option<CallId>) -> Plan {
+        let mut departures = BTreeMap::<_, Vec<_>>::new();
+        for (&id, cells) in &effects.writes {
+            let Some(cells) = cells else { continue };
+            let to = self.destination(&effects, id, cells);
+            if to != self.state.id {
+                let unwritten = |owned: &RowId| !effects.writes.contains_key(owned);
+                let owned = self.writer.indexes.owned_by(self.state, id).filter(unwritten);
+                let bundle = departures.entry(to).or_default();
+                bundle.push(Row { id, cells: cells.clone() });
+                bundle.extend(owned.map(|id| Row { id, cells: self.state.rows[&id].clone() }));
+            }
+        }
+        for row in departures.values().flatten() {
+            effects.writes.remove(&row.id);
+        }
+        Plan { effects, departures, origin }
+    }
+
+    /// Plans to send rows on after their owners, by the pointers however old, or they could go in circles.
+    pub fn plan_chase(&self, rows: &[RowId], origin: Option<CallId>) -> Plan {
+        let mut departures = BTreeMap::<_, Vec<_>>::new();
+        for &id in rows {
+            if let Some(to) = self.owner_elsewhere(id) {
+                departures.entry(to).or_default().push(Row { id, cells: self.state.rows[&id].clone() });
+            }
+        }
+        Plan { effects: Effects::default(), departures, origin }
+    }
+
+    /// If this row is here and its owner is not: where to look for the owner. A row whose owner does not
+    /// exist waits at that key's home.
+    pub fn owner_elsewhere(&self, id: RowId) -> Option<ShardId> {
+        let Place::With(owner) = self.state.rows.get(&id)?.place() else { return None };
+        self.state.route(owner)
+    }
+
+    fn destination(&self, effects: &Effects, id: RowId, cells: &Cells) -> ShardId {
+        let grid = self.state.grid;
+        match cells.place() {
+            Place::At(point) => grid.shard_at(point).expect("the draft checked the point"),
+            Place::Home => grid.home(id.key()),
+            Place::With(owner) => match effects.writes.get(&owner) {
+                Some(Some(cells)) => self.destination(effects, owner, cells),
+                Some(None) => grid.home(owner.key()),
+                None => self.state.first_hop(owner, self.wall),
+            },
+        }
+    }
+
+    /// Whether the plan would add rows or letters to a queue that is full.
+    pub fn overloads(&self, plan: &Plan) -> bool {
+        let letters = plan.effects.letters.iter().map(|letter| self.state.first_hop(letter.to, self.wall));
+        let mut destinations = plan.departures.keys().copied().chain(letters);
+        destinations.any(|to| self.state.queued_bytes(to) >= self.writer.limits.queue_bytes)
+    }
+
+    pub fn carry_out(&mut self, plan: Plan, schema: &Schema) {
+        let Effects { writes, timers, letters, minted } = plan.effects;
+        if minted > 0 {
+            self.note(Note::Minted(self.state.books.minted + minted));
+        }
+        for (row, timers) in timers {
+            self.set_timers(row, timers);
+        }
+        let mut obituaries = BTreeMap::<_, Vec<_>>::new();
+        for (id, cells) in writes {
+            match cells {
+                Some(cells) => self.write(id, cells),
+                None => self.delete(id, schema, &mut obituaries),
+            }
+        }
+        for (home, papers) in obituaries {
+            self.post(home, Content::Obituaries(papers));
+        }
+        for (to, rows) in plan.departures {
+            let rows = rows.into_iter().map(|row| self.depart(row, to, schema)).collect();
+            self.post(to, Content::Bundle { rows, origin: plan.origin });
+        }
+        for letter in letters {
+            let via = self.state.first_hop(letter.to, self.wall);
+            self.send(letter, via);
+        }
+    }
+
+    fn write(&mut self, id: RowId, new: Cells) {
+        let Some(old) = self.put_row(id, Some(new.clone())) else {
+            return self.txn.changes.push(Change::Insert(Row { id, cells: new }));
+        };
+        let columns = old.view().differences(new.view());
+        if !columns.is_empty() {
+            self.txn.changes.push(Change::Update {
+                id,
+                old: old.view().only(columns),
+                new: new.view().only(columns),
+            });
+        }
+    }
+
+    fn delete(&mut self, id: RowId, schema: &Schema, obituaries: &mut BTreeMap<ShardId, Vec<Papers>>) {
+        let Some(cells) = self.put_row(id, None) else { return };
+        self.txn.changes.push(Change::Delete(Row { id, cells }));
+        let home = self.state.grid.home(id.key());
+        if home != self.state.id {
+            rare!("shard: row deleted away from home");
+            obituaries.entry(home).or_default().push(self.hand_over(id, home, schema));
+        } else if id.key().is_minted() && self.state.books.trails.contains_key(&id) {
+            // Only a chosen key can have another row, which takes up the trail.
+            self.note(Note::Trail(id, None));
+        }
+    }
+
+    fn depart(&mut self, row: Row, to: ShardId, schema: &Schema) -> (Cells, Papers) {
+        let (id, cells) = (row.id, row.cells.clone());
+        let old = self.put_row(id, None);
+        self.txn.changes.push(Change::Depart { transit: Transit { row, to, seq: self.next_seq(to) }, old });
+        (cells, self.hand_over(id, to, schema))
+    }
+
+    /// Takes a key's papers out of the books for the next envelope to `to`, and leaves a pointer.
+    fn hand_over(&mut self, id: RowId, to: ShardId, schema: &Schema) -> Papers {
+        let books = &self.state.books;
+        let mut papers = Papers {
+            id,
+            trail: books.trails.get(&id).cloned().unwrap_or_default(),
+            timers: books.timers.get(&id).cloned().unwrap_or_default(),
+            calls: books.calls.get(&id).cloned(),
+            leases: books.leases.get(&id).cloned(),
+        };
+        if papers.trail.hops > 0 {
+            self.note(Note::Trail(id, None));
+        }
+        self.set_timers(id, Vec::new());
+        if papers.leases.is_some() {
+            self.note(Note::Leases(id, None));
+        }
+        let forgotten = self.state.books.forgotten;
+        if papers.calls.is_some() {
+            self.note(Note::Calls(id, None));
+        } else if forgotten > Timestamp(0) && schema.calls.iter().any(|call| call.table == id.table()) {
+            // Its record may be one that this shard swept away while the key had no row.
+            papers.calls = Some(Calls::new(forgotten));
+        }
+        papers.trail.departures.set(self.state.id, self.position());
+        papers.trail.hops += 1;
+        let pointer = Pointer { to, seq: Some(self.next_seq(to)), hops: papers.trail.hops, since: self.wall };
+        self.note(Note::Pointer(id, Some(pointer)));
+        papers
+    }
+
+    /// Puts a key's papers in the books. From here on this shard needs every shard that the key has left.
+    pub fn take_over(&mut self, papers: &Papers) {
+        let id = papers.id;
+        for (shard, position) in papers.trail.departures.iter() {
+            self.need(shard, position);
+        }
+        if self.state.books.pointers.contains_key(&id) {
+            self.note(Note::Pointer(id, None));
+        }
+        if self.state.rows.contains_key(&id) || !id.key().is_minted() {
+            self.note(Note::Trail(id, Some(papers.trail.clone())));
+        }
+        self.set_timers(id, papers.timers.clone());
+        if let Some(calls) = &papers.calls {
+            self.note(Note::Calls(id, Some(Box::new(calls.clone()))));
+        }
+        if let Some(leases) = &papers.leases {
+            self.note(Note::Leases(id, Some(leases.clone())));
+        }
+    }
+}

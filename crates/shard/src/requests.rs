@@ -1,0 +1,150 @@
+//! What gateways and operators ask of a writer.
+//!
+//! A request runs now or is declined. Every answer is a transaction's, rejections too, so a writer that has
+//! been deposed without knowing it answers nothing new.
+
+use crate::calls::{Called, Calls, Ran};
+use crate::draft::{Draft, Scene};
+use crate::limits::{LOADS_REMEMBERED, shorten};
+use crate::moves::Plan;
+use crate::shard::{Context, Held};
+use crate::state::{Loaded, Note};
+use crate::transaction::Transaction;
+use zonedb_model::log::{Cause, Receipt};
+use zonedb_model::logic::{Entry, Host};
+use zonedb_model::request::{Answer, Ask, Call, Decline, Load, Outcome, Request};
+use zonedb_model::schema::{self, Schema};
+use zonedb_model::{Position, RowId, Value, rare};
+
+impl Transaction<'_> {
+    pub fn serve(self, context: &mut Context, request: &Request) -> Held {
+        let row = match &request.ask {
+            Ask::Load(load) => return self.load(context.schema, load),
+            Ask::Call(call) => call.row,
+            Ask::Locate(row) => *row,
+            Ask::Presence(presence) => presence.row,
+        };
+        if let Some(decline) = self.redirect(row, request.awaiting) {
+            return decline;
+        }
+        match &request.ask {
+            Ask::Call(call) => self.call(context, call),
+            Ask::Presence(presence) => self.presence(context, presence),
+            Ask::Locate(_) | Ask::Load(_) => {
+                let exists = self.state.rows.contains_key(&row);
+                self.answer(Cause::Upkeep, Outcome::Committed(Value::Bool(exists)))
+            }
+        }
+    }
+
+    pub fn answer(self, cause: Cause, outcome: Outcome) -> Held {
+        let shard = self.state.id;
+        let position = self.finish(cause);
+        Held { until: position, result: Ok(Answer::Done { shard, position, outcome }) }
+    }
+
+    /// A reply that makes no transaction. An answer may rest on any that has been made.
+    pub fn reply(self, result: Result<Answer, Decline>) -> Held {
+        Held { until: if result.is_ok() { self.state.position } else { Position(0) }, result }
+    }
+
+    /// The decline, if this shard does not speak for the row.
+    fn redirect(&self, row: RowId, awaiting: Option<Receipt>) -> Option<Held> {
+        let (state, books) = (&*self.state, &self.state.books);
+        let shard = state.route(row)?;
+        if awaiting.is_some_and(|receipt| state.received(receipt.from) < receipt.seq) {
+            rare!("shard: request ahead of its row");
+            return Some(Held { until: Position(0), result: Err(Decline::NotArrived) });
+        }
+        let seq = books.pointers.get(&row).and_then(|pointer| pointer.seq);
+        let envelope = seq.and_then(|seq| books.outbox.get(&shard)?.get(seq));
+        let awaiting = envelope.map(|envelope| Receipt { from: state.id, seq: envelope.seq });
+        // Until the departure commits, that envelope might never be sent, and its number go to another.
+        let until = envelope.map_or(Position(0), |envelope| envelope.position);
+        Some(Held { until, result: Err(Decline::Elsewhere { shard, awaiting }) })
+    }
+
+    fn call(mut self, context: &mut Context, call: &Call) -> Held {
+        let (limits, books) = (&self.writer.limits, &self.state.books);
+        let none = Calls::new(books.forgotten);
+        let calls = books.calls.get(&call.row).unwrap_or(&none);
+        if let Some(result) = calls.screen(call, self.wall, limits) {
+            return self.reply(result);
+        }
+        let (keep_from, thinned) =
+            (calls.keep_from(call, limits), calls.with_room_for(call.id, self.wall, limits));
+
+        let (outcome, plan) = match self.run_call(context, call) {
+            Ok((_, plan)) if self.overloads(&plan) => {
+                rare!("shard: call declined for a full queue");
+                return self.reply(Err(Decline::Overloaded));
+            }
+            Ok((value, plan)) => (Outcome::Committed(value), Some(plan)),
+            Err(reason) => (Outcome::Rejected(shorten(reason)), None),
+        };
+
+        // The record is written first, so that it goes along if the call moves or deletes its row.
+        if let Some(calls) = thinned {
+            self.note(Note::Calls(call.row, Some(Box::new(calls))));
+        }
+        let id = call.id;
+        let ran = Ran {
+            number: id.number,
+            shard: self.state.id,
+            position: self.position(),
+            outcome: outcome.clone(),
+        };
+        self.note(Note::Called(
+            call.row,
+            Called { caller: id.caller, session: id.session, born: call.born, keep_from, ran },
+        ));
+        if let Some(plan) = plan {
+            self.carry_out(plan, context.schema);
+        }
+        let (name, args) = (call.name.clone(), call.args.clone());
+        self.answer(Cause::Call { id, row: call.row, name, args, outcome: outcome.clone() }, outcome)
+    }
+
+    fn run_call(&mut self, context: &mut Context, call: &Call) -> Result<(Value, Plan), String> {
+        if context.schema.call_named(&call.name).is_none_or(|declared| declared.table != call.row.table()) {
+            return Err(format!("the game has no call named `{}`", call.name));
+        }
+        let scene =
+            Scene { row: call.row, caller: Some(call.id.caller), sender: None, origin: Some(call.id) };
+        self.run(context, Entry::Call(&call.name), &call.args, scene)
+    }
+
+    fn load(mut self, schema: &Schema, load: &Load) -> Held {
+        if let Some(loaded) = self.state.books.loads.iter().find(|loaded| loaded.id == load.id) {
+            rare!("shard: load sent again");
+            let (position, outcome) = (loaded.position, loaded.outcome.clone());
+            let shard = self.state.id;
+            return self.reply(Ok(Answer::Done { shard, position, outcome }));
+        }
+        let outcome = match self.plan_load(schema, load) {
+            Ok(plan) if self.overloads(&plan) => return self.reply(Err(Decline::Overloaded)),
+            Ok(plan) => {
+                self.carry_out(plan, schema);
+                Outcome::Committed(Value::Int(load.rows.len() as i64))
+            }
+            Err(reason) => Outcome::Rejected(shorten(reason)),
+        };
+        if self.state.books.loads.len() >= LOADS_REMEMBERED {
+            self.note(Note::LoadForgotten);
+        }
+        self.note(Note::Loaded(Loaded { id: load.id, position: self.position(), outcome: outcome.clone() }));
+        self.answer(Cause::Load, outcome)
+    }
+
+    fn plan_load(&mut self, schema: &Schema, load: &Load) -> Result<Plan, String> {
+        let mut draft = Draft::new(self.state, self.writer, schema, self.wall, Scene::default());
+        for row in &load.rows {
+            let table = draft.table(row.table)?;
+            schema::check(&table.columns, &row.cells)
+                .map_err(|error| format!("a row of {}: {error}", table.name))?;
+            draft.insert(row.table, row.key, row.cells.clone())?;
+        }
+        let effects = draft.effects;
+        self.plan(effects, None).within_limits()
+    }
+}

@@ -1,0 +1,213 @@
+//! A shard as its node sees it. The writer's methods panic on a follower, and `apply` on a writer.
+
+use crate::index::Indexes;
+use crate::leases::LeaseWatch;
+use crate::state::State;
+use crate::tail::Tail;
+use crate::transaction::Transaction;
+use crate::{Ack, Envelope, Image, Limits, Reception, chores, deliveries};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use std::collections::BTreeSet;
+use zonedb_model::codec::{self, Malformed};
+use zonedb_model::log::Batch;
+use zonedb_model::logic::Logic;
+use zonedb_model::request::{Answer, Decline, Request};
+use zonedb_model::schema::Schema;
+use zonedb_model::{GatewayId, Grid, Position, RowId, Seq, ShardId, Timestamp, rare};
+
+/// What a writer is lent for each input. `schema` and `logic` must be of one published game.
+pub struct Context<'a> {
+    pub wall: Timestamp,
+    pub schema: &'a Schema,
+    pub logic: &'a mut dyn Logic,
+}
+
+/// A reply, to be sent once the shard has committed `until`, and dropped if the writer is deposed first.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Held {
+    pub until: Position,
+    pub result: Result<Answer, Decline>,
+}
+
+/// What a commit has made ready to send.
+#[derive(Debug, Default, PartialEq)]
+pub struct News {
+    /// The destinations that have new `envelopes`.
+    pub posted: Vec<ShardId>,
+    /// At most one for each source.
+    pub acks: Vec<Ack>,
+}
+
+pub struct Shard {
+    state: State,
+    writer: Option<Box<Writer>>,
+}
+
+/// What only a writer has. None of it is needed by the next.
+pub struct Writer {
+    pub limits: Limits,
+    pub tail: Tail,
+    pub indexes: Indexes,
+    /// Each row that has timers, by the first that is due.
+    pub agenda: BTreeSet<(Timestamp, RowId)>,
+    pub lease_watch: LeaseWatch,
+    pub last_sweep: Timestamp,
+    pub random: SmallRng,
+    pub lines: Vec<String>,
+}
+
+impl Shard {
+    /// An empty follower at position 0.
+    pub fn new(id: ShardId, grid: Grid) -> Self {
+        Self { state: State::new(id, grid), writer: None }
+    }
+
+    /// A follower, from `Image::encode`. The caller checks the checksum.
+    pub fn restore(id: ShardId, grid: Grid, checkpoint: &[u8]) -> Result<Self, Malformed> {
+        let state: State = codec::decode(checkpoint)?;
+        if state.id == id && state.grid == grid { Ok(Self { state, writer: None }) } else { Err(Malformed) }
+    }
+
+    pub fn id(&self) -> ShardId {
+        self.state.id
+    }
+
+    /// The last transaction made or applied, committed or not.
+    pub fn position(&self) -> Position {
+        self.state.position
+    }
+
+    pub fn committed(&self) -> Position {
+        self.writer.as_ref().map_or(self.state.position, |writer| writer.tail.committed())
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.state.rows.len()
+    }
+
+    pub fn is_writer(&self) -> bool {
+        self.writer.is_some()
+    }
+
+    /// The state at `committed()`, also on a writer with an uncommitted tail.
+    pub fn image(&self) -> Image {
+        let mut state = self.state.clone();
+        if let Some(writer) = &self.writer {
+            writer.tail.rewind(&mut state);
+        }
+        Image(state)
+    }
+
+    /// Follower: takes the next committed batch. After an error the shard must be thrown away.
+    pub fn apply(&mut self, batch: &Batch) -> Result<(), Malformed> {
+        assert!(!self.is_writer(), "a writer applies only its own transactions");
+        self.state.apply(batch)
+    }
+
+    /// Becomes the writer, once every batch of earlier writers has been applied.
+    pub fn lead(&mut self, limits: Limits, seed: u64) {
+        assert!(!self.is_writer(), "shard {} is the writer already", self.id());
+        let timers = self.state.books.timers.iter();
+        self.writer = Some(Box::new(Writer {
+            limits,
+            tail: Tail::new(&self.state),
+            indexes: Indexes::default(),
+            agenda: timers.filter_map(|(&row, timers)| Some((timers.first()?.due, row))).collect(),
+            lease_watch: LeaseWatch::default(),
+            last_sweep: Timestamp(0),
+            random: SmallRng::seed_from_u64(seed),
+            lines: Vec::new(),
+        }));
+    }
+
+    /// Undoes everything after `committed()`, and becomes a follower. What does commit later goes to `apply`.
+    pub fn step_down(&mut self) {
+        let Some(writer) = self.writer.take() else { return };
+        if self.state.position > writer.tail.committed() {
+            rare!("shard: uncommitted tail undone");
+        }
+        writer.tail.rewind(&mut self.state);
+    }
+
+    pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {
+        let (state, writer) = self.writing();
+        Transaction::new(state, writer, context.wall).serve(context, request)
+    }
+
+    pub fn receive(&mut self, context: &mut Context, envelope: &Envelope) -> Reception {
+        let (state, writer) = self.writing();
+        let received = state.received(envelope.from);
+        if envelope.to != state.id || envelope.seq.0 > received.0 + 1 {
+            rare!("shard: envelope after a gap");
+            return Reception::Gap;
+        }
+        if envelope.seq <= received {
+            rare!("shard: envelope repeated");
+            return Reception::Repeat;
+        }
+        Transaction::new(state, writer, context.wall).open(context, envelope);
+        Reception::Taken
+    }
+
+    /// Releases what the acknowledgement covers. Old and repeated ones do nothing.
+    pub fn acknowledge(&mut self, wall: Timestamp, ack: Ack) {
+        let (state, writer) = self.writing();
+        if ack.to == state.id {
+            deliveries::acknowledge(state, writer, wall, ack);
+        }
+    }
+
+    /// Runs a bounded number of due timers, local messages and lease expiries.
+    pub fn tick(&mut self, context: &mut Context, on_map: &dyn Fn(GatewayId) -> bool) {
+        let (state, writer) = self.writing();
+        chores::tick(state, writer, context, on_map);
+    }
+
+    /// When `tick` next has work, by the wall clock. It may be in the past, and any input may change it. Cheap.
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        chores::next_deadline(&self.state, self.writer.as_ref()?)
+    }
+
+    /// The next batch to replicate. Call it until it gives `None`: a batch is cut at about 128 KiB.
+    pub fn seal(&mut self) -> Option<Batch> {
+        self.writer.as_mut()?.tail.seal(&self.state)
+    }
+
+    /// Writer: its own batches have committed up to `position`, the last of one of them.
+    pub fn commit(&mut self, position: Position) -> News {
+        self.writing().1.tail.commit(position)
+    }
+
+    /// The size of all batches after `committed()`, sealed or not.
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.writer.as_ref().map_or(0, |writer| writer.tail.bytes())
+    }
+
+    /// The lines that the game has logged since they were last taken. Bounded.
+    pub fn take_lines(&mut self) -> Vec<String> {
+        self.writer.as_mut().map(|writer| std::mem::take(&mut writer.lines)).unwrap_or_default()
+    }
+
+    /// The shards for which there are unacknowledged envelopes. A new writer starts its couriers from this.
+    pub fn destinations(&self) -> Vec<ShardId> {
+        let waiting = self.state.books.outbox.iter().filter(|(_, queue)| queue.front().is_some());
+        waiting.map(|(&to, _)| to).collect()
+    }
+
+    /// The committed, unacknowledged envelopes for `to` that are numbered above `after`, in order.
+    pub fn envelopes(&self, to: ShardId, after: Seq) -> impl Iterator<Item = &Envelope> {
+        let committed = self.committed();
+        let queued = self.state.books.outbox.get(&to).into_iter().flat_map(move |queue| queue.after(after));
+        queued.take_while(move |envelope| envelope.position <= committed)
+    }
+
+    /// The acknowledgement for `source`, unless it has yet to commit, in which case `commit` yields it.
+    pub fn ack(&self, source: ShardId) -> Option<Ack> {
+        self.state.inbox.get(&source).copied().filter(|ack| ack.position <= self.committed())
+    }
+
+    fn writing(&mut self) -> (&mut State, &mut Writer) {
+        (&mut self.state, self.writer.as_mut().expect("only a writer takes inputs"))
+    }
+}

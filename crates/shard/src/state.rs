@@ -1,0 +1,284 @@
+//! All that a shard's replicas agree on, and the only ways to change it.
+//!
+//! A `Txn` changes what queries see, and a `Note` changes the rest. Neither reads what the other writes, so
+//! a follower takes a batch's transactions and then its notes, in whatever order the writer mixed them.
+
+use crate::calls::{Called, Calls, Session};
+use crate::leases::Leases;
+use crate::mail::{Ack, DeadLetter, Envelope, Errand, Queue};
+use crate::papers::{Pointer, Timer, Trail};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
+use std::mem::replace;
+use std::sync::Arc;
+use zonedb_model::codec::{self, Malformed};
+use zonedb_model::log::{Batch, Change, Receipt, Txn};
+use zonedb_model::request::Outcome;
+use zonedb_model::{
+    Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Stamp, Timestamp,
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    pub id: ShardId,
+    pub grid: Grid,
+    pub position: Position,
+    pub stamp: Stamp,
+    pub rows: FastMap<RowId, Cells>,
+    pub needs: Frontier,
+    /// By source: the last envelope taken.
+    pub inbox: FastMap<ShardId, Ack>,
+    pub books: Books,
+}
+
+/// What only replicas know. A row that has never moved, been called or had a timer takes no room here.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Books {
+    /// By destination. The rows in transit are those in these envelopes.
+    pub outbox: FastMap<ShardId, Queue<Envelope>>,
+    pub errands: Queue<Arc<Errand>>,
+    pub trails: FastMap<RowId, Trail>,
+    pub pointers: FastMap<RowId, Pointer>,
+    pub timers: FastMap<RowId, Vec<Timer>>,
+    pub leases: FastMap<RowId, Leases>,
+    pub calls: FastMap<RowId, Calls>,
+    /// Stands in for `Calls::forgotten` of every row that has no record.
+    pub forgotten: Timestamp,
+    pub minted: u64,
+    pub loads: VecDeque<Loaded>,
+    pub dead_letters: Vec<Arc<DeadLetter>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loaded {
+    pub id: u64,
+    pub position: Position,
+    pub outcome: Outcome,
+}
+
+/// One change to the books. `Batch::books` is a sequence of these.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Note {
+    Called(RowId, Called),
+    Calls(RowId, Option<Box<Calls>>),
+    Trail(RowId, Option<Trail>),
+    Pointer(RowId, Option<Pointer>),
+    Timers(RowId, Option<Vec<Timer>>),
+    Leases(RowId, Option<Leases>),
+    Forgotten(Timestamp),
+    Minted(u64),
+    Posted(Envelope),
+    /// The first envelope for this shard has been acknowledged.
+    Delivered(ShardId),
+    ErrandAdded(Arc<Errand>),
+    ErrandDone,
+    Loaded(Loaded),
+    LoadForgotten,
+    Dead(Arc<DeadLetter>),
+}
+
+/// How to take back one step. They are applied last first.
+#[derive(Clone, Debug)]
+pub enum Undo {
+    Row(RowId, Option<Cells>),
+    Need(ShardId, Position),
+    Inbox(ShardId, Option<Ack>),
+    /// A note that replaces a value is undone by another.
+    Note(Note),
+    Session {
+        row: RowId,
+        caller: Key,
+        id: SessionId,
+        was: Option<Session>,
+    },
+    Posted(ShardId),
+    Delivered(Envelope),
+    ErrandAdded,
+    ErrandDone(Arc<Errand>),
+    Loaded,
+    LoadForgotten(Loaded),
+    Dead,
+}
+
+impl State {
+    pub fn new(id: ShardId, grid: Grid) -> Self {
+        Self {
+            id,
+            grid,
+            position: Position(0),
+            stamp: Stamp(0),
+            rows: FastMap::default(),
+            needs: Frontier::default(),
+            inbox: FastMap::default(),
+            books: Books::default(),
+        }
+    }
+
+    pub fn received(&self, source: ShardId) -> Seq {
+        self.inbox.get(&source).map_or(Seq(0), |ack| ack.seq)
+    }
+
+    pub fn is_home_of(&self, row: RowId) -> bool {
+        self.grid.home(row.key()) == self.id
+    }
+
+    /// Where to ask next for a row. `None` if this shard speaks for it: it is here, or it does not exist
+    /// and this is its home.
+    pub fn route(&self, row: RowId) -> Option<ShardId> {
+        if self.rows.contains_key(&row) {
+            return None;
+        }
+        let next = self.books.pointers.get(&row).map_or(self.grid.home(row.key()), |pointer| pointer.to);
+        (next != self.id).then_some(next)
+    }
+
+    /// The bytes waiting for `to`, which may be this shard.
+    pub fn queued_bytes(&self, to: ShardId) -> usize {
+        if to == self.id {
+            self.books.errands.bytes()
+        } else {
+            self.books.outbox.get(&to).map_or(0, Queue::bytes)
+        }
+    }
+
+    pub fn apply(&mut self, batch: &Batch) -> Result<(), Malformed> {
+        let start = self.position;
+        if batch.first != start.next() {
+            return Err(Malformed);
+        }
+        for txn in batch.txns() {
+            self.apply_txn(txn?)?;
+        }
+        for note in codec::each(&batch.books) {
+            self.books.take(note?)?;
+        }
+        let whole = self.position.0 - start.0 == u64::from(batch.count) && self.stamp == batch.stamp;
+        if whole { Ok(()) } else { Err(Malformed) }
+    }
+
+    fn apply_txn(&mut self, txn: Txn) -> Result<(), Malformed> {
+        self.position = self.position.next();
+        self.stamp = txn.stamp;
+        for need in txn.needs {
+            self.needs.set(need.shard, need.now);
+        }
+        if let Some(receipt) = txn.received {
+            self.take_receipt(receipt);
+        }
+        for change in txn.changes {
+            let fitted = match change {
+                Change::Update { id, old, new } => {
+                    let cells = self.rows.get_mut(&id).ok_or(Malformed)?;
+                    *cells = cells.view().replace(old.view().columns(), new.view());
+                    true
+                }
+                Change::Insert(row) | Change::Arrive(row) => self.rows.insert(row.id, row.cells).is_none(),
+                Change::Delete(row) => self.rows.remove(&row.id).is_some(),
+                Change::Depart { transit, old } => self.rows.remove(&transit.row.id) == old,
+                Change::Release(_) => true,
+            };
+            if !fitted {
+                return Err(Malformed);
+            }
+        }
+        Ok(())
+    }
+
+    /// Records that the transaction at the current position took an envelope.
+    pub fn take_receipt(&mut self, Receipt { from, seq }: Receipt) -> Undo {
+        let ack = Ack { from: self.id, to: from, seq, position: self.position, stamp: self.stamp };
+        Undo::Inbox(from, self.inbox.insert(from, ack))
+    }
+
+    pub fn undo(&mut self, undo: Undo) {
+        let books = &mut self.books;
+        match undo {
+            Undo::Row(id, cells) => _ = put(&mut self.rows, id, cells),
+            Undo::Need(shard, Position(0)) => self.needs.retain(|other| other != shard),
+            Undo::Need(shard, was) => self.needs.set(shard, was),
+            Undo::Inbox(source, ack) => _ = put(&mut self.inbox, source, ack),
+            Undo::Note(note) => _ = books.take(note).expect("replacing a value cannot fail"),
+            Undo::Session { row, caller, id, was } => {
+                books.calls.get_mut(&row).expect("the call was recorded").revert(caller, id, was);
+            }
+            Undo::Posted(to) => {
+                let queue = books.outbox.get_mut(&to).expect("an envelope was posted");
+                queue.undo_push();
+                if queue.next_seq() == Seq(1) {
+                    books.outbox.remove(&to);
+                }
+            }
+            Undo::Delivered(envelope) => books.outbox.entry(envelope.to).or_default().undo_pop(envelope),
+            Undo::ErrandAdded => books.errands.undo_push(),
+            Undo::ErrandDone(errand) => books.errands.undo_pop(errand),
+            Undo::Loaded => _ = books.loads.pop_back(),
+            Undo::LoadForgotten(loaded) => books.loads.push_front(loaded),
+            Undo::Dead => _ = books.dead_letters.pop(),
+        }
+    }
+}
+
+impl Books {
+    pub fn take(&mut self, note: Note) -> Result<Undo, Malformed> {
+        Ok(match note {
+            Note::Called(row, called) => self.take_call(row, called),
+            Note::Calls(row, calls) => {
+                let was = put(&mut self.calls, row, calls.map(|calls| *calls));
+                Undo::Note(Note::Calls(row, was.map(Box::new)))
+            }
+            Note::Trail(row, trail) => Undo::Note(Note::Trail(row, put(&mut self.trails, row, trail))),
+            Note::Pointer(row, to) => Undo::Note(Note::Pointer(row, put(&mut self.pointers, row, to))),
+            Note::Timers(row, timers) => Undo::Note(Note::Timers(row, put(&mut self.timers, row, timers))),
+            Note::Leases(row, leases) => Undo::Note(Note::Leases(row, put(&mut self.leases, row, leases))),
+            Note::Forgotten(born) => Undo::Note(Note::Forgotten(replace(&mut self.forgotten, born))),
+            Note::Minted(count) => Undo::Note(Note::Minted(replace(&mut self.minted, count))),
+            Note::Posted(envelope) => {
+                let to = envelope.to;
+                self.outbox.entry(to).or_default().push(envelope);
+                Undo::Posted(to)
+            }
+            Note::Delivered(to) => {
+                Undo::Delivered(self.outbox.get_mut(&to).and_then(Queue::pop).ok_or(Malformed)?)
+            }
+            Note::ErrandAdded(errand) => {
+                self.errands.push(errand);
+                Undo::ErrandAdded
+            }
+            Note::ErrandDone => Undo::ErrandDone(self.errands.pop().ok_or(Malformed)?),
+            Note::Loaded(loaded) => {
+                self.loads.push_back(loaded);
+                Undo::Loaded
+            }
+            Note::LoadForgotten => Undo::LoadForgotten(self.loads.pop_front().ok_or(Malformed)?),
+            Note::Dead(letter) => {
+                self.dead_letters.push(letter);
+                Undo::Dead
+            }
+        })
+    }
+
+    fn take_call(&mut self, row: RowId, called: Called) -> Undo {
+        match self.calls.entry(row) {
+            Entry::Occupied(entry) => {
+                let (calls, caller, id) = (entry.into_mut(), called.caller, called.session);
+                let was = calls.session(caller, id).cloned();
+                calls.record(called);
+                Undo::Session { row, caller, id, was }
+            }
+            Entry::Vacant(entry) => {
+                entry.insert(Calls::new(self.forgotten)).record(called);
+                Undo::Note(Note::Calls(row, None))
+            }
+        }
+    }
+}
+
+/// Sets or removes a value, and returns the one before.
+pub fn put<K: Hash + Eq, V>(map: &mut FastMap<K, V>, key: K, value: Option<V>) -> Option<V> {
+    match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
+    }
+}

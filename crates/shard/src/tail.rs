@@ -1,0 +1,155 @@
+//! A writer's uncommitted work: the batch being filled, those not yet handed out, and how to undo it all.
+
+use crate::News;
+use crate::limits::BATCH_BYTES;
+use crate::mail::Ack;
+use crate::state::{Note, State, Undo};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::mem::take;
+use zonedb_model::log::{Batch, Story, Txn};
+use zonedb_model::{Position, ShardId, Stamp, codec};
+
+pub struct Tail {
+    committed: (Position, Stamp),
+    /// Oldest first.
+    undos: VecDeque<Undo>,
+    open: Open,
+    ready: VecDeque<Batch>,
+    sealed: VecDeque<Sealed>,
+    sealed_bytes: usize,
+}
+
+/// It may have notes and no transaction yet. Those wait for one, and may be lost.
+#[derive(Default)]
+struct Open {
+    count: u32,
+    txns: Vec<u8>,
+    stories: Vec<u8>,
+    books: Vec<u8>,
+    undos: usize,
+    news: News,
+}
+
+/// What is left to do when a batch commits.
+struct Sealed {
+    last: (Position, Stamp),
+    bytes: usize,
+    undos: usize,
+    news: News,
+}
+
+impl Open {
+    fn bytes(&self) -> usize {
+        self.txns.len() + self.stories.len() + self.books.len()
+    }
+}
+
+impl Tail {
+    pub fn new(state: &State) -> Self {
+        Self {
+            committed: (state.position, state.stamp),
+            undos: VecDeque::new(),
+            open: Open::default(),
+            ready: VecDeque::new(),
+            sealed: VecDeque::new(),
+            sealed_bytes: 0,
+        }
+    }
+
+    pub fn committed(&self) -> Position {
+        self.committed.0
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.sealed_bytes + if self.open.count > 0 { self.open.bytes() } else { 0 }
+    }
+
+    pub fn keep(&mut self, undo: Undo) {
+        self.undos.push_back(undo);
+        self.open.undos += 1;
+    }
+
+    /// Logs a note, and takes it just as a follower will.
+    pub fn note(&mut self, state: &mut State, note: Note) {
+        codec::append(&note, &mut self.open.books);
+        self.keep(state.books.take(note).expect("a writer's notes fit its books"));
+    }
+
+    pub fn announce_envelope(&mut self, to: ShardId) {
+        self.open.news.posted.push(to);
+    }
+
+    pub fn announce_ack(&mut self, ack: Ack) {
+        self.open.news.acks.push(ack);
+    }
+
+    /// Logs the transaction that has brought `state` to its position.
+    pub fn append(&mut self, state: &State, txn: &Txn, story: &Story) {
+        codec::append(txn, &mut self.open.txns);
+        codec::append(story, &mut self.open.stories);
+        self.open.count += 1;
+        if self.open.bytes() >= BATCH_BYTES {
+            self.close(state);
+        }
+    }
+
+    pub fn seal(&mut self, state: &State) -> Option<Batch> {
+        if self.ready.is_empty() && self.open.count > 0 {
+            self.close(state);
+        }
+        self.ready.pop_front()
+    }
+
+    fn close(&mut self, state: &State) {
+        let open = &mut self.open;
+        let bytes = open.bytes();
+        let all = Bytes::from([&open.txns[..], &open.stories, &open.books].concat());
+        let (stories_start, books_start) = (open.txns.len(), bytes - open.books.len());
+        self.ready.push_back(Batch {
+            first: Position(state.position.0 + 1 - u64::from(open.count)),
+            count: take(&mut open.count),
+            stamp: state.stamp,
+            txns: all.slice(..stories_start),
+            stories: all.slice(stories_start..books_start),
+            books: all.slice(books_start..),
+        });
+        for buffer in [&mut open.txns, &mut open.stories, &mut open.books] {
+            buffer.clear();
+            buffer.shrink_to(BATCH_BYTES / 8);
+        }
+        let last = (state.position, state.stamp);
+        self.sealed.push_back(Sealed {
+            last,
+            bytes,
+            undos: take(&mut open.undos),
+            news: take(&mut open.news),
+        });
+        self.sealed_bytes += bytes;
+    }
+
+    pub fn commit(&mut self, position: Position) -> News {
+        let mut news = News::default();
+        while let Some(mut batch) = self.sealed.pop_front_if(|batch| batch.last.0 <= position) {
+            self.committed = batch.last;
+            self.sealed_bytes -= batch.bytes;
+            self.undos.drain(..batch.undos);
+            news.posted.append(&mut batch.news.posted);
+            news.acks.append(&mut batch.news.acks);
+        }
+        assert!(self.committed() >= position, "position {position} does not end a sealed batch");
+        // Otherwise each of a node's shards would keep the room that its part of a bulk load took.
+        self.undos.shrink_to(4 * self.undos.len() + 512);
+        news.posted.sort_unstable();
+        news.posted.dedup();
+        news.acks.sort_unstable_by_key(|ack| (ack.to, std::cmp::Reverse(ack.seq)));
+        news.acks.dedup_by_key(|ack| ack.to);
+        news
+    }
+
+    /// Takes the writer's state, or a copy of it, back to the committed position.
+    pub fn rewind(&self, state: &mut State) {
+        self.undos.iter().rev().for_each(|undo| state.undo(undo.clone()));
+        (state.position, state.stamp) = self.committed;
+    }
+}

@@ -1,0 +1,145 @@
+//! One transaction being made: the steps that every kind is put together from.
+//!
+//! Each step changes the state at once, and leaves in the tail its record and its undoing. So once a step
+//! has been taken the transaction must be finished. `run` takes none, and may be walked away from.
+
+use crate::calls::value_bytes;
+use crate::draft::{Draft, Effects, Scene};
+use crate::limits::{RESULT_BYTES, shorten};
+use crate::mail::{Content, Envelope, Errand};
+use crate::moves::Plan;
+use crate::papers::Timer;
+use crate::shard::{Context, Writer};
+use crate::state::{Note, State, Undo, put};
+use std::sync::Arc;
+use zonedb_model::log::{Cause, Letter, Need, Receipt, Sent, Story, Txn};
+use zonedb_model::logic::Entry;
+use zonedb_model::{Cells, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value};
+
+pub struct Transaction<'a> {
+    pub state: &'a mut State,
+    pub writer: &'a mut Writer,
+    pub wall: Timestamp,
+    pub txn: Txn,
+    sent: Vec<Sent>,
+}
+
+impl<'a> Transaction<'a> {
+    pub fn new(state: &'a mut State, writer: &'a mut Writer, wall: Timestamp) -> Self {
+        let txn = Txn { stamp: Stamp(wall.0.max(state.stamp.0 + 1)), ..Txn::default() };
+        Self { state, writer, wall, txn, sent: Vec::new() }
+    }
+
+    pub fn position(&self) -> Position {
+        self.state.position.next()
+    }
+
+    /// Puts this transaction after one of another shard. It must come before any envelope is posted.
+    pub fn follow(&mut self, stamp: Stamp) {
+        self.txn.stamp = self.txn.stamp.max(Stamp(stamp.0 + 1));
+    }
+
+    /// Runs the game's logic, and plans what it asked for. Nothing has happened until `carry_out`.
+    pub fn run(
+        &mut self,
+        context: &mut Context,
+        entry: Entry,
+        args: &Cells,
+        scene: Scene,
+    ) -> Result<(Value, Plan), String> {
+        let mut draft = Draft::new(self.state, self.writer, context.schema, self.wall, scene);
+        let value = context.logic.run(entry, args, &mut draft).map_err(shorten)?;
+        if value_bytes(&value) > RESULT_BYTES {
+            return Err(format!("a result may take at most {RESULT_BYTES} bytes"));
+        }
+        let effects: Effects = draft.effects;
+        Ok((value, self.plan(effects, scene.origin).within_limits()?))
+    }
+
+    /// Runs logic that nobody waits for, and puts its failure in the game's log.
+    pub fn run_unasked(&mut self, context: &mut Context, entry: Entry, args: &Cells, scene: Scene) {
+        match self.run(context, entry, args, scene) {
+            Ok((_, plan)) => self.carry_out(plan, context.schema),
+            Err(reason) => self.writer.log(format!("{entry:?} failed on key {}: {reason}", scene.row.key())),
+        }
+    }
+
+    pub fn note(&mut self, note: Note) {
+        self.writer.tail.note(self.state, note);
+    }
+
+    /// Sets or removes a row, and returns its old value. The caller adds the `Change`.
+    pub fn put_row(&mut self, id: RowId, new: Option<Cells>) -> Option<Cells> {
+        let old = put(&mut self.state.rows, id, new.clone());
+        self.writer.indexes.update(self.state, id, old.as_ref(), new.as_ref());
+        self.writer.tail.keep(Undo::Row(id, old.clone()));
+        old
+    }
+
+    /// `timers` are in the order that they are due.
+    pub fn set_timers(&mut self, row: RowId, timers: Vec<Timer>) {
+        let old = self.state.books.timers.get(&row).map_or(&[][..], Vec::as_slice);
+        if old != timers {
+            old.first().map(|timer| self.writer.agenda.remove(&(timer.due, row)));
+            self.writer.agenda.extend(timers.first().map(|timer| (timer.due, row)));
+            self.note(Note::Timers(row, Some(timers).filter(|timers| !timers.is_empty())));
+        }
+    }
+
+    pub fn need(&mut self, shard: ShardId, now: Position) {
+        let was = self.state.needs.get(shard).unwrap_or_default();
+        if shard == self.state.id || now <= was {
+            return;
+        }
+        self.state.needs.set(shard, now);
+        self.writer.tail.keep(Undo::Need(shard, was));
+        match self.txn.needs.iter_mut().find(|need| need.shard == shard) {
+            Some(need) => need.now = now,
+            None => self.txn.needs.push(Need { shard, was, now }),
+        }
+    }
+
+    pub fn take(&mut self, envelope: &Envelope) {
+        self.follow(envelope.stamp);
+        self.txn.received = Some(Receipt { from: envelope.from, seq: envelope.seq });
+    }
+
+    pub fn next_seq(&self, to: ShardId) -> Seq {
+        self.state.books.outbox.get(&to).map_or(Seq(1), |queue| queue.next_seq())
+    }
+
+    pub fn post(&mut self, to: ShardId, content: Content) {
+        assert_ne!(to, self.state.id, "a shard runs errands instead of writing to itself");
+        self.writer.tail.announce_envelope(to);
+        self.note(Note::Posted(Envelope {
+            from: self.state.id,
+            to,
+            seq: self.next_seq(to),
+            position: self.position(),
+            stamp: self.txn.stamp,
+            bytes: content.envelope_bytes(),
+            content: Arc::new(content),
+        }));
+    }
+
+    pub fn send(&mut self, letter: Letter, via: ShardId) {
+        self.sent.push(Sent { letter: letter.clone(), via });
+        if via == self.state.id {
+            self.note(Note::ErrandAdded(Arc::new(Errand::Letter(letter))));
+        } else {
+            self.post(via, Content::Letter(letter));
+        }
+    }
+
+    pub fn finish(mut self, cause: Cause) -> Position {
+        self.sweep_if_due();
+        let Self { state, writer, wall, txn, sent } = self;
+        (state.position, state.stamp) = (state.position.next(), txn.stamp);
+        if let Some(receipt) = txn.received {
+            writer.tail.keep(state.take_receipt(receipt));
+            writer.tail.announce_ack(state.inbox[&receipt.from]);
+        }
+        writer.tail.append(state, &txn, &Story { time: wall, cause, sent });
+        state.position
+    }
+}
