@@ -20,7 +20,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior};
 use zonedb_model::map::Map;
-use zonedb_model::{FastMap, Message, NodeId, Peer, codec};
+use zonedb_model::{FastMap, HistoryId, Message, NodeId, Peer, codec};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(50);
 const REDIAL_REFUSED_AFTER: Duration = Duration::from_secs(1);
@@ -106,7 +106,11 @@ impl Net {
         for (&node, member) in &map.nodes {
             self.set_address(node, &member.address);
         }
-        let history = map.world.history;
+        self.set_history(map.world.history);
+    }
+
+    /// From now on no peer of another cluster is heard.
+    pub fn set_history(&mut self, history: HistoryId) {
         if self.identity.history.replace(history) != Some(history) {
             let foreign =
                 self.links.iter().filter(|(_, link)| link.history.is_some_and(|its| its != history));

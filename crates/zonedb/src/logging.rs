@@ -18,7 +18,7 @@ pub struct Args {
 
 pub fn start(args: &Args) -> Result<()> {
     // The Raft libraries describe each step of each of thousands of groups.
-    let filter = EnvFilter::try_new(format!("raft=error,raft_engine=warn,{}", args.log_level))
+    let filter = EnvFilter::try_new(format!("raft=error,raft_engine=error,{}", args.log_level))
         .context("--log-level should be error, warn, info, debug or trace")?;
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     let logs = logs.log_internal_errors(false);

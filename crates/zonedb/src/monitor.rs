@@ -6,8 +6,8 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::get;
 use prometheus::core::Collector;
-use prometheus::{Gauge, Histogram, HistogramOpts, IntCounter, Registry, TextEncoder};
-use std::collections::HashMap;
+use prometheus::{Gauge, Histogram, HistogramOpts, IntCounter, Registry, TextEncoder, proto};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
 
 /// Clones share their figures.
@@ -23,6 +23,7 @@ struct State {
     readiness: Option<Result<(), &'static str>>,
     counters: HashMap<&'static str, IntCounter>,
     gauges: HashMap<&'static str, Gauge>,
+    doubling: BTreeMap<&'static str, (&'static str, Vec<u64>)>,
 }
 
 impl Monitor {
@@ -52,6 +53,12 @@ impl Monitor {
         ))
     }
 
+    /// Publishes a histogram that a core keeps: `counts[i]` took up to `1 << i` microseconds, and over half
+    /// that. The sum is estimated from the buckets.
+    pub fn doubling_micros(&self, name: &'static str, help: &'static str, counts: &[u64]) {
+        self.state().doubling.insert(name, (help, counts.to_vec()));
+    }
+
     pub fn routes(&self) -> Router {
         let (metrics, ready) = (self.clone(), self.clone());
         Router::new()
@@ -68,9 +75,9 @@ impl Monitor {
     }
 
     pub fn text(&self) -> String {
-        TextEncoder::new()
-            .encode_to_string(&self.registry.gather())
-            .expect("metrics can be written to memory")
+        let mut families = self.registry.gather();
+        families.extend(self.state().doubling.iter().map(|(name, (help, counts))| family(name, help, counts)));
+        TextEncoder::new().encode_to_string(&families).expect("metrics can be written to memory")
     }
 
     fn register<C: Collector + Clone + 'static>(&self, metric: prometheus::Result<C>) -> C {
@@ -82,4 +89,28 @@ impl Monitor {
     fn state(&self) -> std::sync::MutexGuard<'_, State> {
         self.state.lock().expect("no holder of this lock panics")
     }
+}
+
+fn family(name: &str, help: &str, counts: &[u64]) -> proto::MetricFamily {
+    let (mut total, mut sum) = (0, 0.0);
+    let bucket = |(&count, power): (&u64, i32)| {
+        let mut bucket = proto::Bucket::default();
+        let seconds = 2f64.powi(power) / 1e6;
+        (total, sum) = (total + count, sum + count as f64 * seconds * 0.75);
+        bucket.set_upper_bound(seconds);
+        bucket.set_cumulative_count(total);
+        bucket
+    };
+    let mut histogram = proto::Histogram::default();
+    histogram.set_bucket(counts.iter().zip(0..).map(bucket).collect());
+    histogram.set_sample_count(total);
+    histogram.set_sample_sum(sum);
+    let mut metric = proto::Metric::default();
+    metric.set_histogram(histogram);
+    let mut family = proto::MetricFamily::default();
+    family.set_name(format!("zonedb_{name}"));
+    family.set_help(help.to_owned());
+    family.set_field_type(proto::MetricType::HISTOGRAM);
+    family.set_metric(std::iter::once(metric).collect());
+    family
 }

@@ -1,0 +1,164 @@
+//! The shared log, on raft-engine: each sync is one checksummed batch, which a crash leaves whole or absent.
+//!
+//! raft-engine cuts its newest file at the first batch that is damaged, torn or not. That makes an older
+//! disk of this one, which every start suspects anyway.
+
+use super::Medium;
+use super::medium::{make_folder, sync_folder};
+use raft::eraftpb::Entry;
+use raft_engine::{Command, Config, Error, LogBatch, MessageExt, ReadableSize, Result};
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+use zonedb_model::codec;
+use zonedb_node::{DiskOp, GroupId, Recovered, RecoveredGroup};
+
+pub const FOLDER: &str = "log";
+const FILE_MIB: u64 = 16;
+const UNPURGED_MIB_MIN: u64 = 64;
+
+/// raft-engine's group for what belongs to the node as a whole. Ours are numbered from 1.
+const NODE: u64 = 1 << 32;
+const MAP: &[u8] = b"map";
+const STATE: &[u8] = b"state";
+/// No record is below this. raft-engine may forget a trim of records that it has rewritten.
+const FLOOR: &[u8] = b"floor";
+
+type Engine = raft_engine::Engine<Medium>;
+
+/// raft-engine wants a protobuf message. Only the index and the data are used.
+struct Record;
+
+impl MessageExt for Record {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+pub struct Log {
+    engine: Arc<Engine>,
+    medium: Medium,
+    batch: LogBatch,
+    floors: HashMap<GroupId, u64>,
+}
+
+impl Log {
+    pub fn open(folder: &Path, medium: &Medium) -> Result<(Self, Recovered)> {
+        let folder = make_folder(folder.join(FOLDER))?;
+        let config = Config {
+            dir: folder.to_string_lossy().into_owned(),
+            recovery_threads: 1,
+            batch_compression_threshold: ReadableSize(0),
+            target_file_size: ReadableSize::mb(FILE_MIB),
+            purge_threshold: ReadableSize::mb(UNPURGED_MIB_MIN),
+            enable_log_recycle: false,
+            ..Config::default()
+        };
+        let engine = Engine::open_with_file_system(config, medium.clone().into())?.into();
+        sync_folder(&folder)?;
+        let mut log = Self { engine, medium: medium.clone(), batch: LogBatch::default(), floors: HashMap::new() };
+        // raft-engine caches a block for each thread, by file number, even from one engine to the next.
+        let recovered = std::thread::scope(|scope| scope.spawn(|| log.read()).join());
+        let recovered = recovered.expect("reading does not panic")?;
+        medium.check()?;
+        Ok((log, recovered))
+    }
+
+    pub fn stage(&mut self, op: DiskOp) -> Result<()> {
+        match op {
+            DiskOp::Append { group, first, records } => {
+                if self.floors.get(&group).is_some_and(|&floor| first < floor) {
+                    self.set_floor(group, first)?;
+                }
+                let entries = (first..).zip(records).map(|(index, data)| Entry { index, data, ..Entry::default() });
+                self.batch.add_entries::<Record>(number(group), &entries.collect::<Vec<_>>())
+            }
+            DiskOp::Trim { group, below } => {
+                self.batch.add_command(number(group), Command::Compact { index: below });
+                self.set_floor(group, below.max(self.floors.get(&group).copied().unwrap_or_default()))
+            }
+            DiskOp::Clear(group) => {
+                self.floors.remove(&group);
+                self.batch.add_command(number(group), Command::Clean);
+                Ok(())
+            }
+            DiskOp::State(group, state) => self.batch.put(number(group), STATE.to_vec(), state.into()),
+            DiskOp::Map(map) => self.batch.put(NODE, MAP.to_vec(), map.into()),
+        }
+    }
+
+    /// Makes all that was staged durable.
+    pub fn sync(&mut self) -> Result<()> {
+        self.engine.write(&mut self.batch, true)?;
+        Ok(self.medium.check()?)
+    }
+
+    pub fn purger(&self) -> Purger {
+        Purger { engine: self.engine.clone(), medium: self.medium.clone(), kept_bytes: 0 }
+    }
+
+    fn set_floor(&mut self, group: GroupId, floor: u64) -> Result<()> {
+        self.floors.insert(group, floor);
+        self.batch.put(number(group), FLOOR.to_vec(), codec::encode(&floor))
+    }
+
+    fn read(&mut self) -> Result<Recovered> {
+        let mut recovered = Recovered { map: self.engine.get(NODE, MAP).map(Into::into), ..Recovered::default() };
+        let groups = self.engine.raft_groups().into_iter().filter_map(|number| number.checked_sub(1));
+        for group in groups.filter_map(|number| u16::try_from(number).ok()).map(GroupId) {
+            let floor = self.engine.get(number(group), FLOOR).and_then(|bytes| codec::decode(&bytes).ok());
+            self.floors.extend(floor.map(|floor| (group, floor)));
+            let index = floor.unwrap_or_default();
+            if self.engine.first_index(number(group)).is_some_and(|first| first < index) {
+                self.batch.add_command(number(group), Command::Compact { index });
+            }
+            let state = self.engine.get(number(group), STATE).map(Into::into);
+            recovered.groups.insert(group, RecoveredGroup { state, ..RecoveredGroup::default() });
+        }
+        self.sync()?;
+        for (&id, group) in &mut recovered.groups {
+            self.read_records(id, group)?;
+        }
+        Ok(recovered)
+    }
+
+    fn read_records(&self, id: GroupId, group: &mut RecoveredGroup) -> Result<()> {
+        let span = self.engine.first_index(number(id)).zip(self.engine.last_index(number(id)));
+        let Some((first, last)) = span else { return Ok(()) };
+        let mut entries = Vec::new();
+        match self.engine.fetch_entries_to::<Record>(number(id), first, last + 1, None, &mut entries) {
+            Ok(_) => (group.first, group.records) = (first, entries.into_iter().map(|entry| entry.data).collect()),
+            Err(error @ Error::Io(_)) => return Err(error),
+            Err(error) => {
+                tracing::error!("the log of {id} is corrupt ({error}): it will be copied from other nodes");
+                group.corrupt = true;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Deletes old log files, once it has copied the little that is still wanted of them.
+pub struct Purger {
+    engine: Arc<Engine>,
+    medium: Medium,
+    kept_bytes: usize,
+}
+
+impl Purger {
+    /// Every few times that it is asked, raft-engine copies the old records of busy groups, although they
+    /// will be trimmed soon. Asking only when the log has doubled finds them trimmed already.
+    pub fn purge(&mut self) -> Result<()> {
+        if self.engine.get_used_size() > self.kept_bytes * 2 {
+            self.engine.purge_expired_files()?;
+            self.kept_bytes = self.engine.get_used_size();
+        }
+        Ok(self.medium.check()?)
+    }
+}
+
+fn number(group: GroupId) -> u64 {
+    u64::from(group.0) + 1
+}

@@ -1,0 +1,246 @@
+//! The files under the log and the checkpoints: every change to them passes through here.
+//!
+//! It does two jobs. It makes the first error final, so that nothing is written or deleted on the strength
+//! of a write that failed. And it knows which bytes are not synced yet, so that it can really drop them:
+//! after a failed sync, and when a test cuts the power. Files are only ever appended to or cut short.
+
+use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
+use std::collections::HashMap;
+use std::fs::{self, OpenOptions};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
+use std::time::Duration;
+
+/// A disk counts as working again once it takes this much.
+const ROOM_BYTES_MIN: usize = 8 << 20;
+
+#[derive(Clone, Default)]
+pub struct Medium {
+    state: Arc<Mutex<State>>,
+    /// Held for reading through each change, so that a power cut falls between two of them.
+    powerless: Arc<RwLock<bool>>,
+}
+
+#[derive(Default)]
+struct State {
+    failure: Option<String>,
+    /// Where the unsynced bytes of each file begin.
+    unsynced: HashMap<Arc<Path>, u64>,
+    full: bool,
+    sync_delay: Duration,
+}
+
+impl Medium {
+    /// For tests: writes and syncs fail.
+    pub fn set_full(&self, full: bool) {
+        self.state().full = full;
+    }
+
+    /// For tests.
+    pub fn set_sync_delay(&self, delay: Duration) {
+        self.state().sync_delay = delay;
+    }
+
+    /// For tests: what is not synced is gone, and no file changes again.
+    pub fn lose_power(&self) -> io::Result<()> {
+        *self.powerless.write().expect("no holder of this lock panics") = true;
+        self.drop_unsynced()
+    }
+
+    /// Returns the first failure, which may be an earlier one.
+    pub(super) fn fail(&self, why: &str) -> String {
+        self.state().failure.get_or_insert_with(|| why.to_owned()).clone()
+    }
+
+    pub(super) fn check(&self) -> io::Result<()> {
+        self.state().failure.clone().map_or(Ok(()), |why| Err(io::Error::other(why)))
+    }
+
+    /// Forgets the failure if there is room again. Nobody may be using the files.
+    pub(super) fn recover(&self, folder: &Path) -> io::Result<()> {
+        self.drop_unsynced()?;
+        self.state().failure = None;
+        let probe = folder.join("probe.tmp");
+        let written = self.write_whole(&probe, &[&vec![1; ROOM_BYTES_MIN]]);
+        written.and(fs::remove_file(probe))
+    }
+
+    /// After a crash the file is as it was, or has all the parts.
+    pub(super) fn replace(&self, path: &Path, parts: &[&[u8]]) -> io::Result<()> {
+        let temporary = path.with_extension("tmp");
+        let replaced = self.write_whole(&temporary, parts).and_then(|()| self.rename(temporary.as_path(), path));
+        // It may be what has filled the disk.
+        replaced.inspect_err(|_| drop(fs::remove_file(&temporary)))
+    }
+
+    fn write_whole(&self, path: &Path, parts: &[&[u8]]) -> io::Result<()> {
+        let mut cursor = Cursor { file: self.create(path)?.into(), offset: 0 };
+        parts.iter().try_for_each(|part| cursor.write_all(part))?;
+        cursor.file.sync()?;
+        self.check()
+    }
+
+    fn drop_unsynced(&self) -> io::Result<()> {
+        let mut state = self.state();
+        for (path, &length) in state.unsynced.iter().filter(|(path, _)| path.exists()) {
+            OpenOptions::new().write(true).open(path)?.set_len(length)?;
+        }
+        state.unsynced.clear();
+        Ok(())
+    }
+
+    fn change<T>(&self, change: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let powerless = self.powerless.read().expect("no holder of this lock panics");
+        self.check()?;
+        let full = self.state().full;
+        let result = match (*powerless, full) {
+            (true, _) => Err(io::Error::other("the power is off")),
+            (_, true) => Err(io::Error::from_raw_os_error(libc::ENOSPC)),
+            _ => change(),
+        };
+        result.inspect_err(|error| drop(self.fail(&error.to_string())))
+    }
+
+    fn file(&self, path: &Path, file: fs::File) -> File {
+        File { medium: self.clone(), path: path.into(), file }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of this lock panics")
+    }
+}
+
+pub(super) fn sync_folder(folder: &Path) -> io::Result<()> {
+    fs::File::open(folder)?.sync_all()
+}
+
+/// Makes a folder that will still be there after a power cut.
+pub(super) fn make_folder(folder: PathBuf) -> io::Result<PathBuf> {
+    fs::create_dir_all(&folder)?;
+    sync_folder(&folder)?;
+    sync_folder(&folder.join(".."))?;
+    Ok(folder)
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    sync_folder(path.parent().expect("a file is in a folder"))
+}
+
+impl FileSystem for Medium {
+    type Handle = File;
+    type Reader = Cursor;
+    type Writer = Cursor;
+
+    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<File> {
+        let open = || OpenOptions::new().read(true).write(true).create(true).truncate(true).open(&path);
+        Ok(self.file(path.as_ref(), self.change(open)?))
+    }
+
+    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<File> {
+        let file = OpenOptions::new().read(true).write(permission == Permission::ReadWrite).open(&path)?;
+        // A process that was killed may have left writes that can be read but are not yet durable.
+        file.sync_data()?;
+        Ok(self.file(path.as_ref(), file))
+    }
+
+    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        self.change(|| fs::remove_file(&path).and_then(|()| sync_parent(path.as_ref())))
+    }
+
+    fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        self.change(|| fs::rename(from, &to).and_then(|()| sync_parent(to.as_ref())))
+    }
+
+    fn new_reader(&self, file: Arc<File>) -> io::Result<Cursor> {
+        Ok(Cursor { file, offset: 0 })
+    }
+
+    fn new_writer(&self, file: Arc<File>) -> io::Result<Cursor> {
+        Ok(Cursor { file, offset: 0 })
+    }
+}
+
+pub struct File {
+    medium: Medium,
+    path: Arc<Path>,
+    file: fs::File,
+}
+
+impl Handle for File {
+    fn truncate(&self, length: usize) -> io::Result<()> {
+        self.medium.change(|| self.file.set_len(length as u64))
+    }
+
+    fn file_size(&self) -> io::Result<usize> {
+        Ok(self.file.metadata()?.len() as usize)
+    }
+
+    /// It never fails, because raft-engine would panic. Whoever relies on it asks `Medium::check`.
+    fn sync(&self) -> io::Result<()> {
+        let delay = self.medium.state().sync_delay;
+        std::thread::sleep(delay);
+        let _ = self.medium.change(|| {
+            self.file.sync_data()?;
+            Ok(self.medium.state().unsynced.remove(&self.path))
+        });
+        Ok(())
+    }
+}
+
+pub struct Cursor {
+    file: Arc<File>,
+    offset: u64,
+}
+
+impl Read for Cursor {
+    /// raft-engine takes a short read for the end of the file.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut filled = 0;
+        while let count @ 1.. = self.file.file.read_at(&mut buffer[filled..], self.offset)? {
+            filled += count;
+            self.offset += count as u64;
+        }
+        Ok(filled)
+    }
+}
+
+impl Write for Cursor {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let File { medium, path, file } = &*self.file;
+        medium.change(|| {
+            medium.state().unsynced.entry(path.clone()).or_insert(self.offset);
+            file.write_all_at(bytes, self.offset)
+        })?;
+        self.offset += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Seek for Cursor {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.offset = match to {
+            SeekFrom::Start(offset) => offset,
+            SeekFrom::Current(step) => self.offset.saturating_add_signed(step),
+            SeekFrom::End(step) => (self.file.file_size()? as u64).saturating_add_signed(step),
+        };
+        Ok(self.offset)
+    }
+}
+
+impl WriteExt for Cursor {
+    fn truncate(&mut self, length: usize) -> io::Result<()> {
+        self.offset = length as u64;
+        self.file.truncate(length)
+    }
+
+    /// Only a hint, so that most syncs need not record a new length.
+    fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
+        self.file.truncate(offset + size)
+    }
+}

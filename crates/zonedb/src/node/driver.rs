@@ -1,0 +1,269 @@
+//! The node's one loop: take all the input there is, poll the core once, and carry out its effects.
+//!
+//! Nothing waits for a tick. Under load a turn takes longer, so more arrives meanwhile, and batches of
+//! calls, entries, socket writes and syncs all grow together.
+
+use super::metrics;
+use super::welcome::Welcome;
+use crate::clock::Clock;
+use crate::disk::{Disk, Folder, Medium, Report};
+use crate::monitor::Monitor;
+use crate::signals::Stop;
+use crate::switches::{Switch, Switches, freeze};
+use anyhow::{Context, Result};
+use prometheus::Histogram;
+use std::pin::{Pin, pin};
+use std::time::Duration;
+use tokio::task::{JoinHandle, spawn_blocking, yield_now};
+use tokio::time::{Instant, Sleep};
+use zonedb_model::Moment;
+use zonedb_net::{Event, Net};
+use zonedb_node::{Config, Effect, Node, Recovered};
+
+const CHORES_EVERY: Duration = Duration::from_millis(250);
+/// A node that was told to stop does so after this long, whatever it could not hand over.
+const HAND_OVER_WITHIN: Duration = Duration::from_secs(10);
+/// Its last messages get this long to leave. Closing a socket with unread input would destroy them.
+const LINGER: Duration = Duration::from_millis(100);
+
+pub struct Driver {
+    config: Config,
+    node: Node,
+    net: Net,
+    storage: Storage,
+    folder: Folder,
+    medium: Medium,
+    clock: Clock,
+    monitor: Monitor,
+    sync_seconds: Histogram,
+    welcome: Welcome,
+    /// That of the map which the network was last given.
+    map_version: u64,
+    next_chores: Moment,
+    stop_by: Option<Moment>,
+    effects: Vec<Effect>,
+}
+
+enum Storage {
+    Working(Disk),
+    /// The core is handing over and turning askers away.
+    Failed(JoinHandle<(Disk, Recovered)>),
+    /// The disk works again, and waits for the old core to have handed over.
+    Reopened(Disk, Recovered),
+    /// Only while it changes from one of those to another.
+    Changing,
+}
+
+impl Storage {
+    /// Cancel safe. `None` says that it has reopened.
+    async fn report(&mut self) -> Option<Report> {
+        match self {
+            Self::Working(disk) => Some(disk.report().await),
+            Self::Failed(reopening) => {
+                let (disk, recovered) = reopening.await.expect("reopening does not panic");
+                *self = Self::Reopened(disk, recovered);
+                None
+            }
+            Self::Reopened(..) | Self::Changing => std::future::pending().await,
+        }
+    }
+
+    fn working(&mut self) -> Option<&mut Disk> {
+        if let Self::Working(disk) = self { Some(disk) } else { None }
+    }
+}
+
+impl Driver {
+    pub fn new(config: Config, mut net: Net, folder: Folder, medium: Medium, monitor: Monitor) -> Result<Self> {
+        let (disk, recovered) = Disk::open(folder.path(), &medium)
+            .with_context(|| format!("cannot use {}: see that its disk works and has room", folder.path().display()))?;
+        if let Some(cluster) = folder.cluster() {
+            net.set_history(cluster);
+        }
+        let clock = Clock::start();
+        Ok(Self {
+            node: new_core(&config, recovered, clock),
+            config,
+            net,
+            storage: Storage::Working(disk),
+            folder,
+            medium,
+            clock,
+            sync_seconds: monitor.latency("sync_seconds", "Writing and syncing one batch of the log"),
+            monitor,
+            welcome: Welcome::default(),
+            map_version: 0,
+            next_chores: clock.now(),
+            stop_by: None,
+            effects: Vec::new(),
+        })
+    }
+
+    pub async fn run(mut self, mut stop: Stop, mut switches: Switches) -> Result<()> {
+        let mut events = Vec::new();
+        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        while !self.has_stopped() {
+            let next = self.turn(&mut events);
+            if self.clock.now() >= self.next_chores {
+                self.do_chores()?;
+            }
+            let deadline = self.clock.instant(next.min(self.next_chores));
+            // The timer comes last: a process that was held up must hear its peers before it misses them.
+            tokio::select! {
+                biased;
+                () = stop.requested() => self.begin_shutdown(),
+                switch = switches.next() => self.flip(switch)?,
+                () = self.net.receive(&mut events) => {}
+                report = self.storage.report() => report.into_iter().for_each(|report| self.on_report(report)),
+                () = until(deadline, timer.as_mut()) => {}
+            }
+        }
+        let linger = async {
+            loop {
+                self.net.receive(&mut events).await;
+                events.clear();
+            }
+        };
+        let _ = tokio::time::timeout(LINGER, linger).await;
+        tracing::info!("stopped");
+        Ok(())
+    }
+
+    /// Returns when the core next has something to do.
+    fn turn(&mut self, events: &mut Vec<Event>) -> Moment {
+        while let Some(report) = self.storage.working().and_then(Disk::try_report) {
+            self.on_report(report);
+        }
+        self.restart_if_reopened();
+        let now = self.clock.now();
+        for event in events.drain(..) {
+            self.welcome.observe(now, &event);
+            if let Event::Message(from, message) = event {
+                self.node.on_message(now, from, message);
+            }
+        }
+        let next = self.node.poll(self.clock.now(), self.clock.wall());
+        self.follow_map();
+        self.carry_out_effects();
+        next
+    }
+
+    /// Messages leave first. On one processor the log's thread would otherwise run ahead of them, and
+    /// the followers' syncs would follow ours instead of overlapping it.
+    fn carry_out_effects(&mut self) {
+        for effect in self.node.effects() {
+            match effect {
+                Effect::Send(to, message) => self.net.send(to, &message),
+                other => self.effects.push(other),
+            }
+        }
+        self.net.flush();
+        for effect in self.effects.drain(..) {
+            match (effect, self.storage.working()) {
+                (Effect::Log(shard, line), _) => tracing::info!(target: "game", %shard, "{line}"),
+                (Effect::Write(write), Some(disk)) => disk.write(write),
+                (Effect::Checkpoint(job), Some(disk)) => disk.checkpoint(job),
+                (Effect::DropCheckpoint(group), Some(disk)) => disk.drop_checkpoint(group),
+                (Effect::Send(..), _) | (_, None) => {}
+            }
+        }
+    }
+
+    fn follow_map(&mut self) {
+        let Some(map) = self.node.map().filter(|map| map.version != self.map_version) else { return };
+        self.map_version = map.version;
+        self.net.set_map(map);
+        if self.folder.cluster().is_none()
+            && let Err(error) = self.folder.set_cluster(map.world.history)
+        {
+            tracing::warn!("cannot yet record which cluster this is: {error}");
+        }
+    }
+
+    fn on_report(&mut self, report: Report) {
+        let now = self.clock.now();
+        match report {
+            Report::Synced(id, took) => {
+                self.sync_seconds.observe(took.as_secs_f64());
+                self.node.on_synced(now, id);
+            }
+            Report::Checkpointed(group, bytes) => self.node.on_checkpointed(now, group, bytes),
+            Report::Failed(why) => {
+                tracing::error!("the disk has failed ({why}): handing over, and resuming when it works again");
+                self.node.on_disk_failed(now);
+                if let Storage::Working(disk) = std::mem::replace(&mut self.storage, Storage::Changing) {
+                    let folder = self.folder.path().to_owned();
+                    self.storage = Storage::Failed(spawn_blocking(move || disk.reopen(&folder)));
+                }
+            }
+        }
+    }
+
+    fn restart_if_reopened(&mut self) {
+        if matches!(self.storage, Storage::Reopened(..))
+            && self.node.has_stopped()
+            && self.stop_by.is_none()
+            && let Storage::Reopened(disk, recovered) = std::mem::replace(&mut self.storage, Storage::Changing)
+        {
+            tracing::warn!("the disk works again");
+            self.node = new_core(&self.config, recovered, self.clock);
+            self.storage = Storage::Working(disk);
+        }
+    }
+
+    fn do_chores(&mut self) -> Result<()> {
+        self.next_chores = self.clock.now() + CHORES_EVERY;
+        let disk_works = self.storage.working().is_some();
+        self.monitor.set_ready(match self.node.map() {
+            _ if self.stop_by.is_some() => Err("stopping"),
+            _ if !disk_works => Err("the disk has failed"),
+            None => Err("waiting to join a cluster, or for `zonedb found`"),
+            Some(_) if !self.node.is_ready() => Err("catching up"),
+            Some(_) => Ok(()),
+        });
+        metrics::publish(&self.monitor, &self.node.metrics(), self.net.traffic(), disk_works);
+        self.welcome.check(self.clock.now(), self.config.seeds, &mut self.net)
+    }
+
+    fn flip(&mut self, switch: Switch) -> Result<()> {
+        match switch {
+            Switch::Net(fault) => self.net.inject(fault),
+            Switch::SlowDisk(delay) => self.medium.set_sync_delay(delay),
+            Switch::DiskFull(full) => self.medium.set_full(full),
+            Switch::PowerLoss => {
+                self.medium.lose_power()?;
+                freeze()
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_shutdown(&mut self) {
+        if self.stop_by.is_none() {
+            tracing::info!("handing over before stopping");
+            self.stop_by = Some(self.clock.now() + HAND_OVER_WITHIN);
+            self.monitor.set_ready(Err("stopping"));
+            self.node.begin_shutdown(self.clock.now());
+        }
+    }
+
+    fn has_stopped(&self) -> bool {
+        self.stop_by.is_some_and(|limit| self.node.has_stopped() || self.clock.now() >= limit)
+    }
+}
+
+fn new_core(config: &Config, recovered: Recovered, clock: Clock) -> Node {
+    let config = Config { random_seed: zonedb_net::random(), ..config.clone() };
+    Node::new(config, recovered, Box::new(zonedb_script::load), clock.now(), clock.wall())
+}
+
+/// tokio's timers round up to a millisecond, which a core that has more to do at once must not pay.
+async fn until(deadline: Instant, mut timer: Pin<&mut Sleep>) {
+    if deadline <= Instant::now() {
+        return yield_now().await;
+    }
+    if timer.deadline() != deadline {
+        timer.as_mut().reset(deadline);
+    }
+    timer.await;
+}

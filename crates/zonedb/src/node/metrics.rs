@@ -1,0 +1,40 @@
+//! What a node tells Prometheus.
+
+use crate::monitor::Monitor;
+use zonedb_net::Traffic;
+use zonedb_node::Metrics;
+
+pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: bool) {
+    let gauges = [
+        ("replicas", "Replicas on this node", core.replicas),
+        ("writers", "Replicas that are their group's writer", core.writers),
+        ("recovering_replicas", "Replicas that have restarted and not yet caught up", core.recovering),
+        ("feeds", "Open feeds", core.feeds),
+        ("log_bytes", "The retained log", core.log_bytes),
+        ("disk_failed", "1 while the disk is full or failing", u64::from(!disk_works)),
+        ("links", "Connections to other servers and operators", traffic.links as u64),
+    ];
+    let counters = [
+        ("requests_total", "Calls and other requests", core.requests),
+        ("declined_total", "Requests that were declined, for any reason", core.declined),
+        ("overloaded_total", "Requests that were declined for a full queue", core.overloaded),
+        ("transactions_total", "Transactions made by this node's writers", core.transactions),
+        ("entries_total", "Raft entries that carried them", core.entries),
+        ("elections_started_total", "Elections that this node stood in", core.elections_started),
+        ("elections_won_total", "Elections that this node won", core.elections_won),
+        ("checkpoints_total", "Checkpoints written", core.checkpoints),
+        ("snapshots_sent_total", "Snapshots sent to replicas that were behind", core.snapshots_sent),
+        ("snapshots_installed_total", "Snapshots taken from other nodes", core.snapshots_installed),
+        ("link_sent_bytes_total", "Bytes to other servers and operators", traffic.sent_bytes),
+        ("link_received_bytes_total", "Bytes from other servers and operators", traffic.received_bytes),
+        ("link_dropped_messages_total", "Messages dropped for a full queue", traffic.dropped_messages),
+        ("link_refusals_total", "Connections refused, as for a wrong secret", traffic.refused_connections),
+    ];
+    for (name, help, value) in gauges {
+        monitor.gauge(name, help, value as f64);
+    }
+    for (name, help, total) in counters {
+        monitor.counter(name, help, total);
+    }
+    monitor.doubling_micros("commit_seconds", "From proposing an entry to its commit", &core.commit_micros);
+}

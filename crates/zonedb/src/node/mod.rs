@@ -1,0 +1,115 @@
+//! `zonedb node`: gives a node's core its sockets, its disk and the time.
+
+mod driver;
+mod metrics;
+mod welcome;
+
+use crate::access::Access;
+use crate::disk::{Folder, Medium};
+use crate::monitor::Monitor;
+use crate::signals::Stop;
+use crate::switches::Switches;
+use anyhow::{Context, Result, ensure};
+use driver::Driver;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpSocket};
+use zonedb_model::{NodeId, Peer};
+use zonedb_net::Net;
+use zonedb_node::Config;
+
+/// A whole cluster may dial at once.
+const BACKLOG: u32 = 4096;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to listen for nodes, gateways and operators.
+    #[arg(long, env = "ZONEDB_LISTEN", default_value = "127.0.0.1:7400", value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// Where they reach this node, if not at the address that it listens on.
+    #[arg(long, env = "ZONEDB_ADVERTISE", value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// The folder for this node's log and checkpoints.
+    #[arg(long, env = "ZONEDB_DATA", value_name = "DIR")]
+    data: PathBuf,
+    /// This node's number, which must outlast its disk [default: a hash of its address]
+    #[arg(long, env = "ZONEDB_ID", value_parser = clap::value_parser!(u32).range(1..))]
+    id: Option<u32>,
+    /// Nodes that fail together share this name, and so never a shard [default: the host's name]
+    #[arg(long, env = "ZONEDB_MACHINE", value_name = "NAME")]
+    machine: Option<String>,
+    /// What this node may be given to hold.
+    #[arg(long, env = "ZONEDB_HOSTS", default_value = "all", value_name = "WHAT")]
+    hosts: Hosts,
+    /// How long a node may stay away before its replicas are rebuilt elsewhere.
+    #[arg(long, env = "ZONEDB_REPAIR_AFTER", default_value = "30", value_name = "SECONDS", value_parser = seconds)]
+    repair_after: Duration,
+    /// Where to serve /metrics, /health and /ready.
+    #[arg(long, env = "ZONEDB_HTTP", value_name = "IP:PORT")]
+    http: Option<SocketAddr>,
+    /// Take faults from standard input, and exit when it ends. Never for a real cluster.
+    #[arg(long)]
+    testing: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Hosts {
+    All,
+    Shards,
+    Directory,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    args.access.check_for_listening(args.listen)?;
+    ensure!(
+        args.advertise.is_some() || !args.listen.ip().is_unspecified(),
+        "nobody can connect to {}: say where this node is with --advertise HOST:PORT",
+        args.listen
+    );
+    let (stop, switches) = (Stop::watch()?, Switches::new(args.testing));
+    let listener = listen(args.listen, "--listen")?;
+    let local = listener.local_addr()?;
+    let address = args.advertise.clone().unwrap_or_else(|| local.to_string());
+    let hashed = NodeId(crc32fast::hash(address.as_bytes()).max(1));
+    let folder = Folder::claim(&args.data, args.id.map(NodeId), hashed)?;
+
+    let monitor = Monitor::default();
+    if let Some(http) = args.http {
+        let listener = listen(http, "--http")?;
+        tokio::spawn(axum::serve(listener, monitor.routes()).into_future());
+    }
+    let mut net = Net::new(args.access.net_config(Peer::Node(folder.node())));
+    net.listen(listener);
+    let config = config(&args, folder.node(), address);
+    tracing::info!(id = %config.id, address = config.address, machine = config.machine, "starting");
+    let driver = Driver::new(config, net, folder, Medium::default(), monitor)?;
+    println!("listening on {local}");
+    driver.run(stop, switches).await
+}
+
+fn config(args: &Args, id: NodeId, address: String) -> Config {
+    let _ = args.repair_after;
+    Config {
+        id,
+        address,
+        machine: args.machine.clone().unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into()),
+        hosts_shards: args.hosts != Hosts::Directory,
+        hosts_directory: args.hosts != Hosts::Shards,
+        seeds: args.access.join.len() as u16,
+        random_seed: zonedb_net::random(),
+    }
+}
+
+fn listen(address: SocketAddr, flag: &str) -> Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    let listener = socket.bind(address).and_then(|()| socket.listen(BACKLOG));
+    listener.with_context(|| format!("cannot listen on {address}, so choose another {flag}"))
+}
+
+fn seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
