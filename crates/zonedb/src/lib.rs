@@ -5,8 +5,10 @@
 pub mod access;
 pub mod clock;
 mod config;
+pub mod disk;
 mod logging;
 pub mod monitor;
+mod node;
 pub mod signals;
 pub mod switches;
 
@@ -27,11 +29,16 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Verb {}
+enum Verb {
+    /// Hold replicas of shards and of the directory.
+    Node(node::Args),
+}
 
 impl Verb {
     async fn run(self) -> anyhow::Result<()> {
-        match self {}
+        match self {
+            Self::Node(args) => node::run(args).await,
+        }
     }
 }
 

@@ -76,7 +76,8 @@ impl Monitor {
 
     pub fn text(&self) -> String {
         let mut families = self.registry.gather();
-        families.extend(self.state().doubling.iter().map(|(name, (help, counts))| family(name, help, counts)));
+        families
+            .extend(self.state().doubling.iter().map(|(name, (help, counts))| family(name, help, counts)));
         TextEncoder::new().encode_to_string(&families).expect("metrics can be written to memory")
     }
 

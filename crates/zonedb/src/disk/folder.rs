@@ -46,7 +46,8 @@ impl Folder {
     pub fn claim(path: &Path, wanted: Option<NodeId>, default: NodeId) -> Result<Self> {
         let lock = Self::lock(path)?;
         let stored = read_identity(path)?;
-        let identity = stored.unwrap_or(Identity { format: FORMAT, node: wanted.unwrap_or(default), cluster: None });
+        let identity =
+            stored.unwrap_or(Identity { format: FORMAT, node: wanted.unwrap_or(default), cluster: None });
         ensure!(
             wanted.is_none_or(|wanted| wanted == identity.node),
             "{} holds the data of node {1}: start it with --id {1}, or give this node another --data",
@@ -62,12 +63,16 @@ impl Folder {
     /// Makes the folder if need be. It is ours for as long as the file stays open.
     pub fn lock(path: &Path) -> Result<File> {
         let lock = make_folder(path.to_owned()).and_then(|path| File::create(path.join("lock")));
-        let lock = lock.with_context(|| format!("cannot use {} for data: choose another --data", path.display()))?;
+        let lock =
+            lock.with_context(|| format!("cannot use {} for data: choose another --data", path.display()))?;
         match lock.try_lock() {
             Ok(()) => Ok(lock),
             Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {}", path.display())),
             Err(TryLockError::WouldBlock) => {
-                bail!("{} is in use by another zonedb: stop that one, or choose another --data", path.display())
+                bail!(
+                    "{} is in use by another zonedb: stop that one, or choose another --data",
+                    path.display()
+                )
             }
         }
     }
@@ -102,7 +107,10 @@ pub(super) fn place_aside(folder: &Path) -> io::Result<PathBuf> {
 fn read_identity(folder: &Path) -> Result<Option<Identity>> {
     let path = folder.join(IDENTITY);
     let damaged = || {
-        format!("cannot read {}: move the folder away, and the node will copy its data from others", path.display())
+        format!(
+            "cannot read {}: move the folder away, and the node will copy its data from others",
+            path.display()
+        )
     };
     let text = match fs::read_to_string(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),

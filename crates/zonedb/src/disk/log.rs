@@ -58,7 +58,8 @@ impl Log {
         };
         let engine = Engine::open_with_file_system(config, medium.clone().into())?.into();
         sync_folder(&folder)?;
-        let mut log = Self { engine, medium: medium.clone(), batch: LogBatch::default(), floors: HashMap::new() };
+        let mut log =
+            Self { engine, medium: medium.clone(), batch: LogBatch::default(), floors: HashMap::new() };
         // raft-engine caches a block for each thread, by file number, even from one engine to the next.
         let recovered = std::thread::scope(|scope| scope.spawn(|| log.read()).join());
         let recovered = recovered.expect("reading does not panic")?;
@@ -72,7 +73,8 @@ impl Log {
                 if self.floors.get(&group).is_some_and(|&floor| first < floor) {
                     self.set_floor(group, first)?;
                 }
-                let entries = (first..).zip(records).map(|(index, data)| Entry { index, data, ..Entry::default() });
+                let entries =
+                    (first..).zip(records).map(|(index, data)| Entry { index, data, ..Entry::default() });
                 self.batch.add_entries::<Record>(number(group), &entries.collect::<Vec<_>>())
             }
             DiskOp::Trim { group, below } => {
@@ -105,7 +107,8 @@ impl Log {
     }
 
     fn read(&mut self) -> Result<Recovered> {
-        let mut recovered = Recovered { map: self.engine.get(NODE, MAP).map(Into::into), ..Recovered::default() };
+        let mut recovered =
+            Recovered { map: self.engine.get(NODE, MAP).map(Into::into), ..Recovered::default() };
         let groups = self.engine.raft_groups().into_iter().filter_map(|number| number.checked_sub(1));
         for group in groups.filter_map(|number| u16::try_from(number).ok()).map(GroupId) {
             let floor = self.engine.get(number(group), FLOOR).and_then(|bytes| codec::decode(&bytes).ok());
@@ -129,7 +132,9 @@ impl Log {
         let Some((first, last)) = span else { return Ok(()) };
         let mut entries = Vec::new();
         match self.engine.fetch_entries_to::<Record>(number(id), first, last + 1, None, &mut entries) {
-            Ok(_) => (group.first, group.records) = (first, entries.into_iter().map(|entry| entry.data).collect()),
+            Ok(_) => {
+                (group.first, group.records) = (first, entries.into_iter().map(|entry| entry.data).collect())
+            }
             Err(error @ Error::Io(_)) => return Err(error),
             Err(error) => {
                 tracing::error!("the log of {id} is corrupt ({error}): it will be copied from other nodes");

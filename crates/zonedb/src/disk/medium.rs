@@ -70,7 +70,8 @@ impl Medium {
     /// After a crash the file is as it was, or has all the parts.
     pub(super) fn replace(&self, path: &Path, parts: &[&[u8]]) -> io::Result<()> {
         let temporary = path.with_extension("tmp");
-        let replaced = self.write_whole(&temporary, parts).and_then(|()| self.rename(temporary.as_path(), path));
+        let replaced =
+            self.write_whole(&temporary, parts).and_then(|()| self.rename(temporary.as_path(), path));
         // It may be what has filled the disk.
         replaced.inspect_err(|_| drop(fs::remove_file(&temporary)))
     }

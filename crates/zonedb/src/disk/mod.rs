@@ -72,7 +72,8 @@ impl Disk {
             }
             other => other.context("cannot open the log")?,
         };
-        let checkpoints = Checkpoints::open(folder, medium, &mut recovered).context("cannot read checkpoints")?;
+        let checkpoints =
+            Checkpoints::open(folder, medium, &mut recovered).context("cannot read checkpoints")?;
         let (writes, write_queue) = mpsc::channel();
         let (chores, chore_queue) = mpsc::channel();
         let (reporter, reports) = unbounded_channel();
@@ -80,7 +81,8 @@ impl Disk {
         let purger = log.purger();
         let threads = [
             shared.spawn("log", move |shared| keep_log(log, &write_queue, shared))?,
-            shared.spawn("checkpoints", move |shared| do_chores(&checkpoints, purger, &chore_queue, shared))?,
+            shared
+                .spawn("checkpoints", move |shared| do_chores(&checkpoints, purger, &chore_queue, shared))?,
         ];
         Ok((Self { writes, chores, reports, shared, threads }, recovered))
     }
@@ -133,7 +135,11 @@ impl Disk {
 }
 
 impl Shared {
-    fn spawn(&self, name: &str, work: impl FnOnce(&Self) -> Result<()> + Send + 'static) -> Result<JoinHandle<()>> {
+    fn spawn(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Self) -> Result<()> + Send + 'static,
+    ) -> Result<JoinHandle<()>> {
         let shared = self.clone();
         let run = move || work(&shared).unwrap_or_else(|error| shared.fail(&format!("{error:#}")));
         Ok(std::thread::Builder::new().name(name.to_owned()).spawn(run)?)
@@ -201,7 +207,10 @@ fn give_way() {
 /// go first: a crash in between finds the damage again.
 fn set_all_aside(folder: &Path, why: &str) -> Result<()> {
     let aside = folder::place_aside(folder)?;
-    tracing::error!("the log is corrupt ({why}): setting it aside in {}, to copy from other nodes", aside.display());
+    tracing::error!(
+        "the log is corrupt ({why}): setting it aside in {}, to copy from other nodes",
+        aside.display()
+    );
     for name in [checkpoints::FOLDER, log::FOLDER].into_iter().filter(|name| folder.join(name).exists()) {
         std::fs::rename(folder.join(name), aside.join(name))?;
         medium::sync_folder(folder)?;

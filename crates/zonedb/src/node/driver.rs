@@ -74,9 +74,16 @@ impl Storage {
 }
 
 impl Driver {
-    pub fn new(config: Config, mut net: Net, folder: Folder, medium: Medium, monitor: Monitor) -> Result<Self> {
-        let (disk, recovered) = Disk::open(folder.path(), &medium)
-            .with_context(|| format!("cannot use {}: see that its disk works and has room", folder.path().display()))?;
+    pub fn new(
+        config: Config,
+        mut net: Net,
+        folder: Folder,
+        medium: Medium,
+        monitor: Monitor,
+    ) -> Result<Self> {
+        let (disk, recovered) = Disk::open(folder.path(), &medium).with_context(|| {
+            format!("cannot use {}: see that its disk works and has room", folder.path().display())
+        })?;
         if let Some(cluster) = folder.cluster() {
             net.set_history(cluster);
         }
@@ -189,7 +196,9 @@ impl Driver {
             }
             Report::Checkpointed(group, bytes) => self.node.on_checkpointed(now, group, bytes),
             Report::Failed(why) => {
-                tracing::error!("the disk has failed ({why}): handing over, and resuming when it works again");
+                tracing::error!(
+                    "the disk has failed ({why}): handing over, and resuming when it works again"
+                );
                 self.node.on_disk_failed(now);
                 if let Storage::Working(disk) = std::mem::replace(&mut self.storage, Storage::Changing) {
                     let folder = self.folder.path().to_owned();
@@ -203,7 +212,8 @@ impl Driver {
         if matches!(self.storage, Storage::Reopened(..))
             && self.node.has_stopped()
             && self.stop_by.is_none()
-            && let Storage::Reopened(disk, recovered) = std::mem::replace(&mut self.storage, Storage::Changing)
+            && let Storage::Reopened(disk, recovered) =
+                std::mem::replace(&mut self.storage, Storage::Changing)
         {
             tracing::warn!("the disk works again");
             self.node = new_core(&self.config, recovered, self.clock);
