@@ -1,0 +1,28 @@
+//! What can go wrong, in sentences that say what to do.
+
+use zonedb_model::{Position, ShardId};
+use zonedb_net::Refusal;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("no node answered at {0}: check that the cluster is running, and that --join names its nodes")]
+    Unreachable(String),
+    #[error("the nodes at {0} belong to no cluster yet: found one with `zonedb found`")]
+    NotFounded(String),
+    #[error("the directory has no writer: start a majority of its nodes, which `zonedb status` lists")]
+    DirectoryDown,
+    #[error("gave up waiting: {0}")]
+    TimedOut(String),
+    #[error("shard {shard} no longer keeps what follows position {after}: start from a picture instead")]
+    Trimmed { shard: ShardId, after: Position },
+    /// Counting from 1. The rows before it may have been loaded.
+    #[error("row {number} cannot be loaded: {why}")]
+    BadRow { number: u64, why: String },
+    /// The cluster said no.
+    #[error("{0}")]
+    Failed(String),
+}

@@ -1,0 +1,195 @@
+//! One task that owns the connections, matches answers to questions and keeps the map.
+
+use crate::{Error, RETRY_AFTER, Result};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, timeout};
+use zonedb_model::map::Map;
+use zonedb_model::operator::{Order, Response};
+use zonedb_model::request::{Answer, Ask, Decline, Request};
+use zonedb_model::{FastMap, Message, NodeId, Peer, ShardId};
+use zonedb_net::{Config, Event, Net, Refusal};
+
+/// Askers wait when this many messages are unsent.
+const ERRANDS_MAX: usize = 256;
+/// How long to try for a node that has a map.
+const FIND_WITHIN: Duration = Duration::from_secs(10);
+/// Of the seeds, and of the nodes on the map, this many are asked for the map at a time.
+const ASKED_AT_ONCE: usize = 3;
+
+#[derive(Clone)]
+pub struct Hub {
+    seeds: Arc<[String]>,
+    errands: mpsc::Sender<Errand>,
+    known: watch::Receiver<Known>,
+    last_ticket: Arc<AtomicU64>,
+}
+
+struct Errand {
+    to: Peer,
+    message: Message,
+    answer: Option<(u64, oneshot::Sender<Message>)>,
+}
+
+#[derive(Clone, Default)]
+struct Known {
+    map: Option<Arc<Map>>,
+    /// How many `Pong`s have come, and the latest version that any named.
+    pongs: u64,
+    latest: u64,
+    refusal: Option<Refusal>,
+}
+
+impl Hub {
+    pub fn start(config: Config) -> Self {
+        let seeds = config.seeds.as_slice().into();
+        let (errands, inbox) = mpsc::channel(ERRANDS_MAX);
+        let (news, known) = watch::channel(Known::default());
+        let task = Task { net: Net::new(config), news, map: None, waiting: FastMap::default() };
+        tokio::spawn(task.run(inbox));
+        Self { seeds, errands, known, last_ticket: Arc::default() }
+    }
+
+    /// A map of `version` or later, and no older than that of some node that answers now.
+    pub async fn map(&self, version: u64) -> Result<Arc<Map>> {
+        let (mut known, deadline) = (self.known.clone(), Instant::now() + FIND_WITHIN);
+        let pongs_before = known.borrow().pongs;
+        let is_fresh = |known: &Known| {
+            known.pongs > pongs_before && known.map.as_ref().is_some_and(|map| map.version >= version)
+        };
+        for round in 0.. {
+            for to in self.informants(round) {
+                _ = self.errands.send(Errand { to, message: Message::Ping, answer: None }).await;
+            }
+            let is_latest = |known: &Known| known.map.as_ref().is_some_and(|map| map.version >= known.latest);
+            _ = timeout(4 * RETRY_AFTER, known.wait_for(|known| is_fresh(known) && is_latest(known))).await;
+            let now = known.borrow().clone();
+            if let Some(map) = now.map.clone().filter(|_| is_fresh(&now)) {
+                return Ok(map);
+            }
+            self.check_refusal()?;
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        let known = known.borrow();
+        let seeds = self.seeds.join(", ");
+        Err(if known.map.is_none() && known.pongs > 0 { Error::NotFounded(seeds) } else { Error::Unreachable(seeds) })
+    }
+
+    fn informants(&self, round: usize) -> Vec<Peer> {
+        let some = |all: Vec<Peer>| {
+            let count = all.len();
+            all.into_iter().cycle().skip(round * ASKED_AT_ONCE).take(count.min(ASKED_AT_ONCE))
+        };
+        let known = self.known.borrow();
+        let nodes = known.map.iter().flat_map(|map| map.nodes.keys()).copied().map(Peer::Node).collect();
+        some((0..self.seeds.len() as u16).map(Peer::Seed).collect()).chain(some(nodes)).collect()
+    }
+
+    /// Fails if a node has turned us away and none has let us in.
+    pub fn check_refusal(&self) -> Result<()> {
+        let known = self.known.borrow();
+        known.refusal.filter(|_| known.pongs == 0).map_or(Ok(()), |refusal| Err(refusal.into()))
+    }
+
+    /// `None` if the connection broke, or no answer came in time.
+    pub async fn order(&self, to: Peer, order: Order, limit: Duration) -> Option<Response> {
+        match self.ask(to, |ticket| Message::Order { ticket, order }, limit).await? {
+            Message::Response { response, .. } => Some(response),
+            _ => None,
+        }
+    }
+
+    pub async fn request(
+        &self,
+        node: NodeId,
+        shard: ShardId,
+        ask: Ask,
+        limit: Duration,
+    ) -> Option<std::result::Result<Answer, Decline>> {
+        let request = |ticket| Message::Request(Request { ticket, shard, awaiting: None, ask });
+        match self.ask(Peer::Node(node), request, limit).await? {
+            Message::Reply(reply) => Some(reply.result),
+            _ => None,
+        }
+    }
+
+    async fn ask(&self, to: Peer, message: impl FnOnce(u64) -> Message, limit: Duration) -> Option<Message> {
+        let ticket = self.last_ticket.fetch_add(1, Ordering::Relaxed);
+        let (answer, answered) = oneshot::channel();
+        self.errands.send(Errand { to, message: message(ticket), answer: Some((ticket, answer)) }).await.ok()?;
+        timeout(limit, answered).await.ok()?.ok()
+    }
+}
+
+struct Task {
+    net: Net,
+    news: watch::Sender<Known>,
+    map: Option<Map>,
+    waiting: FastMap<u64, (Peer, oneshot::Sender<Message>)>,
+}
+
+impl Task {
+    async fn run(mut self, mut inbox: mpsc::Receiver<Errand>) {
+        let (mut errands, mut events) = (Vec::new(), Vec::new());
+        let mut sweeps = tokio::time::interval(FIND_WITHIN);
+        loop {
+            tokio::select! {
+                count = inbox.recv_many(&mut errands, ERRANDS_MAX) => if count == 0 { return },
+                () = self.net.receive(&mut events) => {}
+                _ = sweeps.tick() => self.waiting.retain(|_, (_, asker)| !asker.is_closed()),
+            }
+            for Errand { to, message, answer } in errands.drain(..) {
+                self.net.send(to, &message);
+                self.waiting.extend(answer.map(|(ticket, asker)| (ticket, (to, asker))));
+            }
+            for event in events.drain(..) {
+                self.on_event(event);
+            }
+        }
+    }
+
+    fn on_event(&mut self, event: Event) {
+        match event {
+            Event::Message(from, message) => self.on_message(from, message),
+            Event::Broken(peer) => self.waiting.retain(|_, (asked, _)| *asked != peer),
+            Event::Refused(peer, refusal) => {
+                self.news.send_modify(|known| known.refusal = Some(refusal));
+                self.waiting.retain(|_, (asked, _)| *asked != peer);
+            }
+        }
+    }
+
+    fn on_message(&mut self, from: Peer, message: Message) {
+        let ticket = match message {
+            Message::Reply(ref reply) => reply.ticket,
+            Message::Response { ticket, .. } => ticket,
+            Message::Pong { map_version } => {
+                let have = self.map.as_ref().map_or(0, |map| map.version);
+                if map_version > have {
+                    self.net.send(from, &Message::MapWanted { have });
+                }
+                return self.news.send_modify(|known| {
+                    known.pongs += 1;
+                    known.latest = known.latest.max(map_version);
+                });
+            }
+            Message::Map(update) => {
+                if Map::update(&mut self.map, update)
+                    && let Some(map) = &self.map
+                {
+                    self.net.set_map(map);
+                    self.news.send_modify(|known| known.map = Some(Arc::new(map.clone())));
+                }
+                return;
+            }
+            _ => return,
+        };
+        if let Some((_, asker)) = self.waiting.remove(&ticket) {
+            _ = asker.send(message);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Loading many rows: sorted by shard as they come, and sent to all the writers side by side.
+//!
+//! A shard remembers only its recent loads. So it is sent one at a time, and one that is sent again is its latest.
+
+use crate::{Error, Operator, PATIENCE, RETRY_AFTER, Result};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use zonedb_model::map::Map;
+use zonedb_model::request::{Answer, Ask, Decline, Load, NewRow, Outcome};
+use zonedb_model::{NodeId, Place, RowId, ShardId, schema};
+
+/// A load is one transaction, and its writer runs no call meanwhile.
+const LOAD_ROWS_MAX: usize = 1000;
+const LOAD_BYTES_MAX: usize = 128 << 10;
+/// Rows wait for their shard's load to fill. In a world of many zones, loads are smaller so as to keep within this.
+const WAITING_ROWS_MAX: usize = 1 << 20;
+const LOADS_QUEUED_MAX: usize = 512;
+const LOADS_IN_FLIGHT_MAX: usize = 64;
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+const BACKOFF_MAX: Duration = Duration::from_millis(500);
+
+impl Operator {
+    /// An owned row must follow its owner, or another row of that owner. Returns how many rows were loaded.
+    ///
+    /// It is not one transaction: after an error, some of the rows are there. A row with a chosen key is made in
+    /// that key's home, so it may still be on its way to its zone when this returns.
+    pub async fn load(&self, rows: impl IntoIterator<Item = NewRow>) -> Result<u64> {
+        let map = self.latest_map().await?;
+        let mut loader = Loader::new(self, &map);
+        let (mut count, mut owner) = (0, None);
+        for row in rows {
+            count += 1;
+            let (shard, is_owned) = route(&map, &row, count, &mut owner).map_err(|why| Error::BadRow { number: count, why })?;
+            if !is_owned && loader.is_full(shard) {
+                loader.send(shard).await?;
+            }
+            loader.push(shard, row);
+        }
+        loader.finish().await.map(|()| count)
+    }
+
+    /// Sends one load until it has committed. `writer` is where to try first, and is left at where that was.
+    async fn deliver(&self, shard: ShardId, load: Load, writer: &mut NodeId) -> Result<()> {
+        let (started, mut pause) = (Instant::now(), RETRY_AFTER / 10);
+        while started.elapsed() < 2 * PATIENCE {
+            match self.hub.request(*writer, shard, Ask::Load(load.clone()), ANSWER_WITHIN).await {
+                Some(Ok(Answer::Done { outcome: Outcome::Committed(_), .. })) => return Ok(()),
+                Some(Ok(Answer::Done { outcome: Outcome::Rejected(why), .. })) => {
+                    return Err(Error::Failed(format!("shard {shard} rejected {} of the rows: {why}", load.rows.len())));
+                }
+                Some(Ok(Answer::Unknown)) => {
+                    return Err(Error::Failed(format!("shard {shard} cannot tell whether it took some of the rows")));
+                }
+                Some(Err(Decline::NotWriter(Some(other)))) => *writer = other,
+                Some(Err(Decline::NotWriter(None))) | None => {
+                    let map = self.map().await?;
+                    let nodes = map.placement(shard).nodes();
+                    let mut after = nodes.clone().skip_while(|node| node != writer).skip(1).chain(nodes);
+                    *writer = after.next().expect("a shard has replicas");
+                }
+                Some(Err(_)) => {}
+            }
+            sleep(pause).await;
+            pause = BACKOFF_MAX.min(pause * 2);
+        }
+        Err(Error::TimedOut(format!("shard {shard} takes no rows: `zonedb status` says what it lacks")))
+    }
+}
+
+/// The shard that must create a row, and whether the row goes with `owner`: the last that could own any.
+fn route(
+    map: &Map,
+    row: &NewRow,
+    number: u64,
+    owner: &mut Option<(RowId, ShardId)>,
+) -> std::result::Result<(ShardId, bool), String> {
+    let grid = map.world.grid;
+    let table = map.game.schema.table(row.table).ok_or("the game has no such table: publish the game first")?;
+    schema::check(&table.columns, &row.cells)?;
+    if row.key.is_some_and(|key| key.is_minted()) {
+        return Err("a chosen key must be below 2^52".into());
+    }
+    let home = row.key.map(|key| grid.home(key));
+    let shard = match row.cells.place() {
+        Place::At(point) => home.unwrap_or(grid.shard_at(point).ok_or("its position is outside the world")?),
+        Place::Home => home.unwrap_or(ShardId((number % grid.zone_count() as u64) as u16)),
+        Place::With(its_owner) => {
+            let (_, with_owner) = owner.filter(|(id, _)| *id == its_owner).ok_or("it must come right after its owner")?;
+            return match home {
+                Some(_) => Err("an owned row cannot be loaded with a chosen key: leave its key out".into()),
+                None => Ok((with_owner, true)),
+            };
+        }
+    };
+    *owner = row.key.map(|key| (RowId::new(row.table, key), shard));
+    Ok((shard, false))
+}
+
+struct Loader<'a> {
+    operator: &'a Operator,
+    rows_a_load: usize,
+    /// By shard.
+    lanes: Vec<Lane>,
+    in_flight: Arc<Semaphore>,
+    deliveries: JoinSet<Result<()>>,
+}
+
+struct Lane {
+    rows: Vec<NewRow>,
+    bytes: usize,
+    /// Locked while a load is on its way there.
+    writer: Arc<Mutex<NodeId>>,
+}
+
+impl<'a> Loader<'a> {
+    fn new(operator: &'a Operator, map: &Map) -> Self {
+        let lane = |writer| Lane { rows: Vec::new(), bytes: 0, writer: Arc::new(Mutex::new(writer)) };
+        Self {
+            operator,
+            rows_a_load: LOAD_ROWS_MAX.min(WAITING_ROWS_MAX / map.placements.len()),
+            lanes: map.placements.iter().map(|placement| lane(placement.writer)).collect(),
+            in_flight: Arc::new(Semaphore::new(LOADS_IN_FLIGHT_MAX)),
+            deliveries: JoinSet::new(),
+        }
+    }
+
+    fn is_full(&self, shard: ShardId) -> bool {
+        let lane = &self.lanes[usize::from(shard.0)];
+        lane.rows.len() >= self.rows_a_load || lane.bytes >= LOAD_BYTES_MAX
+    }
+
+    fn push(&mut self, shard: ShardId, row: NewRow) {
+        let lane = &mut self.lanes[usize::from(shard.0)];
+        lane.bytes += row.cells.view().bytes().len();
+        lane.rows.push(row);
+    }
+
+    async fn send(&mut self, shard: ShardId) -> Result<()> {
+        let lane = &mut self.lanes[usize::from(shard.0)];
+        let load = Load { id: zonedb_net::random(), rows: std::mem::take(&mut lane.rows) };
+        lane.bytes = 0;
+        let (operator, writer, in_flight) = (self.operator.clone(), lane.writer.clone(), self.in_flight.clone());
+        self.deliveries.spawn(async move {
+            let mut writer = writer.lock().await;
+            let _permit = in_flight.acquire().await;
+            operator.deliver(shard, load, &mut writer).await
+        });
+        // Whoever makes the rows may share a thread with those who send them.
+        tokio::task::yield_now().await;
+        self.wait_for_all_but(LOADS_QUEUED_MAX).await
+    }
+
+    async fn finish(mut self) -> Result<()> {
+        for shard in 0..self.lanes.len() {
+            if !self.lanes[shard].rows.is_empty() {
+                self.send(ShardId(shard as u16)).await?;
+            }
+        }
+        self.wait_for_all_but(0).await
+    }
+
+    async fn wait_for_all_but(&mut self, count: usize) -> Result<()> {
+        while self.deliveries.len() > count
+            && let Some(delivered) = self.deliveries.join_next().await
+        {
+            delivered.expect("a delivery does not panic")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! The orders that change a cluster.
+
+use crate::{Error, Operator, PATIENCE, RETRY_AFTER, Result, Status};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+use zonedb_model::map::{Group, Map};
+use zonedb_model::operator::{DirectoryOrder, Order, Response};
+use zonedb_model::schema::Game;
+use zonedb_model::{NodeId, Peer};
+
+/// An order that gets no answer for this long is sent again, perhaps to another node.
+const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+
+impl Operator {
+    /// Gives the first seed the cluster's first map. It fails if that seed is of another cluster already.
+    pub async fn found(&self, map: Map) -> Result<()> {
+        let started = Instant::now();
+        while started.elapsed() < PATIENCE {
+            match self.hub.order(Peer::Seed(0), Order::Found(Box::new(map.clone())), ANSWER_WITHIN).await {
+                Some(Response::Done { .. }) => return Ok(()),
+                Some(other) => return Err(failure(other)),
+                None => self.hub.check_refusal()?,
+            }
+            sleep(RETRY_AFTER).await;
+        }
+        Err(Error::Unreachable(self.config.seeds.first().cloned().unwrap_or_default()))
+    }
+
+    /// The directory's own map, so with the game that a publish would replace.
+    pub async fn latest_map(&self) -> Result<Arc<Map>> {
+        match self.direct(DirectoryOrder::Overview).await? {
+            Response::Overview(overview) => self.hub.map(overview.map_version).await,
+            other => Err(failure(other)),
+        }
+    }
+
+    /// `replacing` is the `game_version` that it was compiled against. Returns the new one, once every node that
+    /// answers runs it.
+    pub async fn publish(&self, game: Game, replacing: u64) -> Result<u64> {
+        let version = match self.direct(DirectoryOrder::Publish { game: Arc::new(game), replacing }).await? {
+            Response::Published { game_version } => game_version,
+            other => return Err(failure(other)),
+        };
+        let behind = |status: &Status| {
+            let node = status.reports.values().find(|report| report.game_version < version)?.id;
+            Some(format!("the game is published as version {version}, but node {node} does not run it yet"))
+        };
+        self.wait_until(PATIENCE, behind).await.map(|_| version)
+    }
+
+    /// Starts to empty a node, or puts it back in use.
+    pub async fn set_draining(&self, node: NodeId, draining: bool) -> Result<()> {
+        match self.direct(DirectoryOrder::Drain { node, draining }).await? {
+            Response::Done { map_version } => self.hub.map(map_version).await.map(drop),
+            other => Err(failure(other)),
+        }
+    }
+
+    /// Returns when no group needs the node, however long that takes.
+    pub async fn drain(&self, node: NodeId) -> Result<()> {
+        self.drain_with_progress(node, |_| {}).await
+    }
+
+    /// `progress` is told how many replicas are left.
+    pub async fn drain_with_progress(&self, node: NodeId, mut progress: impl FnMut(usize)) -> Result<()> {
+        self.set_draining(node, true).await?;
+        loop {
+            let map = self.map().await?;
+            if !map.nodes[&node].draining {
+                return Err(Error::Failed(format!("someone has put node {node} back in use")));
+            }
+            let left = map.groups().filter(|(_, placement)| placement.nodes().any(|held| held == node)).count();
+            progress(left);
+            if left == 0 {
+                return Ok(());
+            }
+            sleep(4 * RETRY_AFTER).await;
+        }
+    }
+
+    /// Tells every restarted replica to start without hearing from the `lost` nodes, and returns the groups that were
+    /// waiting. If such a replica's disk is older than it seems, committed calls that only `lost` had are gone.
+    pub async fn stop_waiting_for(&self, lost: Vec<NodeId>) -> Result<Vec<Group>> {
+        let status = self.status().await?;
+        if let Some(stranger) = lost.iter().find(|node| !status.map.nodes.contains_key(node)) {
+            return Err(Error::Failed(format!("there is no node {stranger}: `zonedb status` lists them")));
+        }
+        if let Some(alive) = lost.iter().find(|node| status.reports.contains_key(node)) {
+            return Err(Error::Failed(format!("node {alive} answers, so it is not lost: mend its network, or stop it first")));
+        }
+        let orders = status.reports.keys().map(|node| (*node, Order::Override { without: lost.clone() }));
+        let mut groups = Vec::new();
+        for (node, response) in self.order_each(orders, PATIENCE).await {
+            match response {
+                Some(Response::Overridden(waiting)) => groups.extend(waiting),
+                Some(other) => return Err(failure(other)),
+                None => return Err(Error::TimedOut(format!("node {node} did not answer: run this again"))),
+            }
+        }
+        groups.sort_unstable();
+        groups.dedup();
+        Ok(groups)
+    }
+
+    /// Finds the directory's writer, and gets its answer.
+    async fn direct(&self, order: DirectoryOrder) -> Result<Response> {
+        let (started, mut hint, mut turn) = (Instant::now(), None, 0);
+        while started.elapsed() < PATIENCE {
+            let directory = &self.map().await?.directory;
+            let node = hint.take().unwrap_or_else(|| {
+                turn += 1;
+                directory.nodes().cycle().nth(turn).expect("a group has replicas")
+            });
+            match self.hub.order(Peer::Node(node), Order::Directory(order.clone()), ANSWER_WITHIN).await {
+                Some(Response::NotWriter(writer)) => hint = writer,
+                Some(response) => return Ok(response),
+                None => {}
+            }
+            sleep(if hint.is_some() { RETRY_AFTER / 10 } else { RETRY_AFTER }).await;
+        }
+        Err(Error::DirectoryDown)
+    }
+}
+
+fn failure(response: Response) -> Error {
+    Error::Failed(match response {
+        Response::Failed(why) => why,
+        other => format!("the node gave an answer that does not fit the order: {other:?}"),
+    })
+}

@@ -1,0 +1,161 @@
+//! The cluster as its nodes tell it. It needs no directory, since that is when it is wanted most.
+
+use crate::{Error, Operator, RETRY_AFTER, Result};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use zonedb_model::map::{Group, Map};
+use zonedb_model::operator::{DirectoryOrder, NodeReport, Order, Overview, ReplicaReport, Response, Role};
+use zonedb_model::{FastMap, NodeId, Peer, Position, ShardId};
+
+/// A node that takes longer counts as silent. A large cluster gets a little more for each node to be dialled.
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+const AND_FOR_EACH_NODE: Duration = Duration::from_millis(4);
+
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub map: Arc<Map>,
+    /// From the nodes that answered.
+    pub reports: BTreeMap<NodeId, NodeReport>,
+    /// `None` while the directory is down.
+    pub overview: Option<Overview>,
+    replicas: FastMap<Group, Vec<(NodeId, ReplicaReport)>>,
+}
+
+impl Status {
+    fn new(map: Arc<Map>, reports: BTreeMap<NodeId, NodeReport>, overview: Option<Overview>) -> Self {
+        let mut replicas = FastMap::<_, Vec<_>>::default();
+        for (node, report) in &reports {
+            for replica in &report.replicas {
+                replicas.entry(replica.group).or_default().push((*node, replica.clone()));
+            }
+        }
+        Self { map, reports, overview, replicas }
+    }
+
+    /// What the nodes that answered say of a group.
+    pub fn replicas(&self, group: impl Into<Group>) -> &[(NodeId, ReplicaReport)] {
+        self.replicas.get(&group.into()).map_or(&[], Vec::as_slice)
+    }
+
+    /// A writer that is cut off may not know that it is deposed, so the latest term counts.
+    fn writing(&self, group: Group) -> Option<&(NodeId, ReplicaReport)> {
+        let writers = self.replicas(group).iter().filter(|(_, replica)| replica.role == Role::Writer);
+        writers.max_by_key(|(_, replica)| replica.term)
+    }
+
+    pub fn writer(&self, group: impl Into<Group>) -> Option<NodeId> {
+        self.writing(group.into()).map(|(node, _)| *node)
+    }
+
+    pub fn followers(&self, group: impl Into<Group>) -> Vec<NodeId> {
+        let followers = self.replicas(group).iter().filter(|(_, replica)| replica.role == Role::Follower);
+        followers.map(|(node, _)| *node).collect()
+    }
+
+    /// The last position known to be committed.
+    pub fn position(&self, shard: ShardId) -> Option<Position> {
+        self.replicas(shard).iter().map(|(_, replica)| replica.position).max()
+    }
+
+    /// How many transactions its slowest replica is behind.
+    pub fn lag(&self, shard: ShardId) -> u64 {
+        let slowest = self.replicas(shard).iter().map(|(_, replica)| replica.position).min();
+        self.position(shard).zip(slowest).map_or(0, |(first, last)| first.0 - last.0)
+    }
+
+    /// Whether it has a writer, and followers enough to make up the replicas that the world asks for.
+    pub fn is_whole(&self, group: impl Into<Group>) -> bool {
+        let group = group.into();
+        self.writer(group).is_some() && self.followers(group).len() + 1 >= self.map.world.replicas.into()
+    }
+
+    /// The first reason why the cluster is not as its map says, if there is one.
+    pub fn unreadiness(&self) -> Option<String> {
+        self.map.groups().find_map(|(group, placement)| {
+            let wanted = placement.writer;
+            match self.writer(group) {
+                None => Some(format!("{group} has no writer")),
+                Some(_) if !self.is_whole(group) => Some(format!("{group} is short of a replica")),
+                Some(_) if !placement.leaving.is_empty() => Some(format!("{group} is moving")),
+                Some(writer) if writer != wanted => Some(format!("{group} is written by node {writer}, not {wanted}")),
+                Some(_) => None,
+            }
+        })
+    }
+}
+
+impl Operator {
+    /// As recent as that of some node.
+    pub async fn map(&self) -> Result<Arc<Map>> {
+        self.hub.map(1).await
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        let mut map = self.map().await?;
+        let limit = ANSWER_WITHIN + AND_FOR_EACH_NODE * map.nodes.len() as u32;
+        let of_nodes = map.nodes.keys().map(|node| (*node, Order::Status));
+        let of_directory = map.directory.nodes().map(|node| (node, Order::Directory(DirectoryOrder::Overview)));
+        let (mut reports, mut overview) = (BTreeMap::new(), None);
+        for (node, response) in self.order_each(of_nodes.chain(of_directory), limit).await {
+            match response {
+                Some(Response::Report(report)) => _ = reports.insert(node, report),
+                Some(Response::Overview(heard)) => overview = Some(heard),
+                _ => {}
+            }
+        }
+        if let Some(latest) = reports.values().map(|report| report.map_version).max().filter(|it| *it > map.version) {
+            map = self.hub.map(latest).await.unwrap_or(map);
+        }
+        Ok(Status::new(map, reports, overview))
+    }
+
+    /// Until every group has all its replicas and its intended writer, and `gateways` are on the map.
+    pub async fn wait_ready(&self, gateways: usize, limit: Duration) -> Result<Status> {
+        self.wait_until(limit, |status| {
+            let present = status.map.gateways.len();
+            let missing = || (present < gateways).then(|| format!("{present} of {gateways} gateways have reported"));
+            status.unreadiness().or_else(missing)
+        })
+        .await
+    }
+
+    /// Looks at the cluster until `obstacle` finds none. The error names the last one.
+    pub async fn wait_until(
+        &self,
+        limit: Duration,
+        mut obstacle: impl FnMut(&Status) -> Option<String>,
+    ) -> Result<Status> {
+        let started = Instant::now();
+        loop {
+            let asked = Instant::now();
+            let error = match self.status().await {
+                Ok(status) => match obstacle(&status) {
+                    None => return Ok(status),
+                    Some(why) => Error::TimedOut(why),
+                },
+                Err(error @ (Error::Unreachable(_) | Error::NotFounded(_))) => error,
+                Err(error) => return Err(error),
+            };
+            if started.elapsed() >= limit {
+                return Err(error);
+            }
+            sleep(RETRY_AFTER + asked.elapsed().min(ANSWER_WITHIN)).await;
+        }
+    }
+
+    /// Side by side.
+    pub(crate) async fn order_each(
+        &self,
+        orders: impl Iterator<Item = (NodeId, Order)>,
+        limit: Duration,
+    ) -> Vec<(NodeId, Option<Response>)> {
+        let ask = |(node, order)| {
+            let hub = self.hub.clone();
+            async move { (node, hub.order(Peer::Node(node), order, limit).await) }
+        };
+        orders.map(ask).collect::<JoinSet<_>>().join_all().await
+    }
+}

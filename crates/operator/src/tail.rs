@@ -1,0 +1,254 @@
+//! Every committed transaction of some shards, with its story: no gaps and no repeats, through any failover.
+//!
+//! A task with connections of its own keeps one feed open for each shard, on any replica. A feed that breaks, falls
+//! silent or skips is opened again on the next replica, after the last position handed on.
+
+mod cursor;
+
+use crate::{Error, Operator, RETRY_AFTER, Result};
+use cursor::{Cursor, Trouble};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior};
+use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest, Outline, RENEW_EVERY};
+use zonedb_model::log::Batch;
+use zonedb_model::map::Map;
+use zonedb_model::{FastMap, Message, NodeId, Peer, Position, Row, ShardId};
+use zonedb_net::{Config, Event, Net};
+
+/// A node that answers no renewal for this long is left.
+const SILENT_AFTER: Duration = Duration::from_secs(3);
+/// A node is asked for this many pictures at a time, or they would overflow its queue.
+const PICTURES_AT_ONCE: usize = 4;
+/// When the reader is this many reads of the network behind, the task waits for it.
+const READS_QUEUED_MAX: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum TailFrom {
+    Picture,
+    After(Position),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Tailed {
+    Picture { shard: ShardId, rows: Vec<Row>, outline: Outline },
+    /// It begins exactly where the shard's last batch, or its picture, ended.
+    Batch { shard: ShardId, batch: Batch },
+}
+
+pub struct Tail {
+    reads: mpsc::Receiver<Result<Vec<Tailed>>>,
+    ready: std::vec::IntoIter<Tailed>,
+}
+
+impl Tail {
+    /// It fails if a position has been trimmed on every replica, and then it has ended. It is safe to cancel.
+    pub async fn next(&mut self) -> Result<Tailed> {
+        loop {
+            if let Some(tailed) = self.ready.next() {
+                return Ok(tailed);
+            }
+            let ended = || Err(Error::Failed("the tail has ended".into()));
+            self.ready = self.reads.recv().await.unwrap_or_else(ended)?.into_iter();
+        }
+    }
+}
+
+impl Operator {
+    pub fn tail(&self, shards: impl IntoIterator<Item = (ShardId, TailFrom)>) -> Tail {
+        let (out, reads) = mpsc::channel(READS_QUEUED_MAX);
+        let feed = |(shard, from)| (shard, Feed { cursor: Cursor::new(from), ..Feed::default() });
+        let (operator, feeds) = (self.clone(), shards.into_iter().map(feed).collect());
+        tokio::spawn(async move {
+            let follow = async { Follower::new(&operator, feeds).await?.run(&out).await };
+            tokio::select! {
+                Err(error) = follow => _ = out.send(Err(error)).await,
+                () = out.closed() => {}
+            }
+        });
+        Tail { reads, ready: Vec::new().into_iter() }
+    }
+}
+
+#[derive(Default)]
+struct Feed {
+    cursor: Cursor,
+    opening: u64,
+    /// Where it is open.
+    node: Option<NodeId>,
+    /// The renewals that have had no answer.
+    unanswered: u32,
+    /// How often it has ended for being trimmed, since it last got anywhere.
+    trimmed: usize,
+    /// It has just failed, and waits for the next turn.
+    resting: bool,
+}
+
+struct Follower {
+    net: Net,
+    map: Option<Map>,
+    feeds: BTreeMap<ShardId, Feed>,
+    /// Whether any feed may be waiting to open.
+    has_closed: bool,
+    ready: Vec<Tailed>,
+}
+
+impl Follower {
+    async fn new(operator: &Operator, feeds: BTreeMap<ShardId, Feed>) -> Result<Self> {
+        let map = Arc::unwrap_or_clone(operator.map().await?);
+        if let Some(stray) = feeds.keys().find(|shard| usize::from(shard.0) >= map.placements.len()) {
+            let last = map.placements.len() - 1;
+            return Err(Error::Failed(format!("there is no shard {stray}: this world has 0 to {last}")));
+        }
+        let mut net = Net::new(Config { me: Peer::Operator(zonedb_net::random()), ..operator.config.clone() });
+        net.set_map(&map);
+        Ok(Self { net, map: Some(map), feeds, has_closed: true, ready: Vec::new() })
+    }
+
+    async fn run(mut self, out: &mpsc::Sender<Result<Vec<Tailed>>>) -> Result<()> {
+        let (mut events, mut next_renewal) = (Vec::new(), Instant::now() + RENEW_EVERY);
+        let mut turns = tokio::time::interval(RETRY_AFTER);
+        turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                () = self.net.receive(&mut events) => {}
+                _ = turns.tick() => self.wake(),
+            }
+            let taken = events.drain(..).try_for_each(|event| self.on_event(event));
+            if !self.ready.is_empty() {
+                _ = out.send(Ok(std::mem::take(&mut self.ready))).await;
+            }
+            taken?;
+            if Instant::now() >= next_renewal {
+                next_renewal = Instant::now() + RENEW_EVERY;
+                self.renew();
+            }
+            if std::mem::take(&mut self.has_closed) {
+                self.open();
+            }
+        }
+    }
+
+    fn map(&self) -> &Map {
+        self.map.as_ref().expect("a follower starts with a map")
+    }
+
+    fn wake(&mut self) {
+        for feed in self.feeds.values_mut() {
+            self.has_closed |= std::mem::take(&mut feed.resting);
+        }
+    }
+
+    fn open(&mut self) {
+        let map = self.map.as_ref().expect("a follower starts with a map");
+        let mut pictures = FastMap::<NodeId, usize>::default();
+        for node in self.feeds.values().filter(|feed| feed.cursor.at().is_none()).filter_map(|feed| feed.node) {
+            *pictures.entry(node).or_default() += 1;
+        }
+        for (&shard, feed) in self.feeds.iter_mut().filter(|(_, feed)| feed.node.is_none() && !feed.resting) {
+            // A follower first, to spare the writer.
+            let placement = map.placement(shard);
+            let nodes = placement.nodes().cycle().skip_while(|node| *node != placement.writer);
+            let node = nodes.skip(1).nth(feed.opening as usize % placement.nodes().count()).expect("it cycles");
+            if feed.cursor.at().is_none() {
+                let asked = pictures.entry(node).or_default();
+                if *asked >= PICTURES_AT_ONCE {
+                    continue;
+                }
+                *asked += 1;
+            }
+            feed.opening += 1;
+            (feed.node, feed.unanswered) = (Some(node), 0);
+            let (id, start) = (FeedId { shard, opening: feed.opening }, feed.cursor.restart());
+            self.net.send(Peer::Node(node), &Message::FeedRequest(FeedRequest::Open { feed: id, start, stories: true }));
+        }
+    }
+
+    fn renew(&mut self) {
+        let (mut renewals, mut silent) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (&shard, feed) in &mut self.feeds {
+            feed.unanswered += 1;
+            match feed.node {
+                Some(_) if RENEW_EVERY * feed.unanswered > SILENT_AFTER => silent.push(shard),
+                Some(node) => renewals.entry(node).or_default().push(FeedId { shard, opening: feed.opening }),
+                None => {}
+            }
+        }
+        silent.into_iter().for_each(|shard| self.close(shard));
+        for (node, feeds) in renewals {
+            self.net.send(Peer::Node(node), &Message::FeedRequest(FeedRequest::Renew(feeds)));
+        }
+        // Replicas move, so some node is asked for news of that each time.
+        let map = self.map();
+        if let Some(node) = map.nodes.keys().nth(zonedb_net::random() as usize % map.nodes.len()) {
+            self.net.send(Peer::Node(*node), &Message::MapWanted { have: map.version });
+        }
+    }
+
+    fn close(&mut self, shard: ShardId) {
+        let feed = self.feeds.get_mut(&shard).expect("only a feed of ours is closed");
+        feed.resting = true;
+        if let Some(node) = feed.node.take() {
+            let id = FeedId { shard, opening: feed.opening };
+            self.net.send(Peer::Node(node), &Message::FeedRequest(FeedRequest::Close(id)));
+        }
+    }
+
+    fn on_event(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Message(_, Message::FeedEvent(event)) => return self.on_feed_event(event),
+            Event::Message(_, Message::Map(update)) => {
+                Map::update(&mut self.map, update);
+                self.map.iter().for_each(|map| self.net.set_map(map));
+            }
+            Event::Message(..) => {}
+            Event::Broken(peer) | Event::Refused(peer, _) => {
+                for feed in self.feeds.values_mut().filter(|feed| feed.node.map(Peer::Node) == Some(peer)) {
+                    (feed.node, feed.resting) = (None, true);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn on_feed_event(&mut self, event: FeedEvent) -> Result<()> {
+        match event {
+            FeedEvent::Batch { feed, batch } => self.advance(feed, |cursor| cursor.on_batch(feed.shard, batch)),
+            FeedEvent::Part { feed, index, part } => self.advance(feed, |cursor| cursor.on_part(feed.shard, index, part)),
+            FeedEvent::Sent(ends) => {
+                ends.into_iter().for_each(|(feed, sent)| self.advance(feed, |cursor| cursor.on_sent(sent)));
+            }
+            FeedEvent::Ended { feed: id, why } => {
+                // Twice round the replicas, since a try may have failed for another reason.
+                let tries = 2 * usize::from(self.map().world.replicas);
+                let Some(feed) = self.current(id) else { return Ok(()) };
+                feed.trimmed += usize::from(why == Ending::Trimmed);
+                if let Some(after) = feed.cursor.at().filter(|_| feed.trimmed >= tries) {
+                    return Err(Error::Trimmed { shard: id.shard, after });
+                }
+                self.close(id.shard);
+            }
+        }
+        Ok(())
+    }
+
+    fn current(&mut self, id: FeedId) -> Option<&mut Feed> {
+        self.feeds.get_mut(&id.shard).filter(|feed| feed.opening == id.opening && feed.node.is_some())
+    }
+
+    fn advance(&mut self, id: FeedId, step: impl FnOnce(&mut Cursor) -> std::result::Result<Option<Tailed>, Trouble>) {
+        let Some(feed) = self.current(id) else { return };
+        feed.unanswered = 0;
+        match step(&mut feed.cursor) {
+            Ok(None) => {}
+            Ok(Some(tailed)) => {
+                feed.trimmed = 0;
+                self.has_closed |= matches!(tailed, Tailed::Picture { .. });
+                self.ready.push(tailed);
+            }
+            Err(Trouble) => self.close(id.shard),
+        }
+    }
+}
