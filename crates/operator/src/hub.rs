@@ -76,7 +76,11 @@ impl Hub {
         }
         let known = known.borrow();
         let seeds = self.seeds.join(", ");
-        Err(if known.map.is_none() && known.pongs > 0 { Error::NotFounded(seeds) } else { Error::Unreachable(seeds) })
+        Err(if known.map.is_none() && known.pongs > 0 {
+            Error::NotFounded(seeds)
+        } else {
+            Error::Unreachable(seeds)
+        })
     }
 
     fn informants(&self, round: usize) -> Vec<Peer> {
@@ -120,7 +124,10 @@ impl Hub {
     async fn ask(&self, to: Peer, message: impl FnOnce(u64) -> Message, limit: Duration) -> Option<Message> {
         let ticket = self.last_ticket.fetch_add(1, Ordering::Relaxed);
         let (answer, answered) = oneshot::channel();
-        self.errands.send(Errand { to, message: message(ticket), answer: Some((ticket, answer)) }).await.ok()?;
+        self.errands
+            .send(Errand { to, message: message(ticket), answer: Some((ticket, answer)) })
+            .await
+            .ok()?;
         timeout(limit, answered).await.ok()?.ok()
     }
 }

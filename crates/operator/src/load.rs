@@ -33,7 +33,8 @@ impl Operator {
         let (mut count, mut owner) = (0, None);
         for row in rows {
             count += 1;
-            let (shard, is_owned) = route(&map, &row, count, &mut owner).map_err(|why| Error::BadRow { number: count, why })?;
+            let (shard, is_owned) =
+                route(&map, &row, count, &mut owner).map_err(|why| Error::BadRow { number: count, why })?;
             if !is_owned && loader.is_full(shard) {
                 loader.send(shard).await?;
             }
@@ -49,10 +50,15 @@ impl Operator {
             match self.hub.request(*writer, shard, Ask::Load(load.clone()), ANSWER_WITHIN).await {
                 Some(Ok(Answer::Done { outcome: Outcome::Committed(_), .. })) => return Ok(()),
                 Some(Ok(Answer::Done { outcome: Outcome::Rejected(why), .. })) => {
-                    return Err(Error::Failed(format!("shard {shard} rejected {} of the rows: {why}", load.rows.len())));
+                    return Err(Error::Failed(format!(
+                        "shard {shard} rejected {} of the rows: {why}",
+                        load.rows.len()
+                    )));
                 }
                 Some(Ok(Answer::Unknown)) => {
-                    return Err(Error::Failed(format!("shard {shard} cannot tell whether it took some of the rows")));
+                    return Err(Error::Failed(format!(
+                        "shard {shard} cannot tell whether it took some of the rows"
+                    )));
                 }
                 Some(Err(Decline::NotWriter(Some(other)))) => *writer = other,
                 Some(Err(Decline::NotWriter(None))) | None => {
@@ -78,7 +84,8 @@ fn route(
     owner: &mut Option<(RowId, ShardId)>,
 ) -> std::result::Result<(ShardId, bool), String> {
     let grid = map.world.grid;
-    let table = map.game.schema.table(row.table).ok_or("the game has no such table: publish the game first")?;
+    let table =
+        map.game.schema.table(row.table).ok_or("the game has no such table: publish the game first")?;
     schema::check(&table.columns, &row.cells)?;
     if row.key.is_some_and(|key| key.is_minted()) {
         return Err("a chosen key must be below 2^52".into());
@@ -88,7 +95,8 @@ fn route(
         Place::At(point) => home.unwrap_or(grid.shard_at(point).ok_or("its position is outside the world")?),
         Place::Home => home.unwrap_or(ShardId((number % grid.zone_count() as u64) as u16)),
         Place::With(its_owner) => {
-            let (_, with_owner) = owner.filter(|(id, _)| *id == its_owner).ok_or("it must come right after its owner")?;
+            let (_, with_owner) =
+                owner.filter(|(id, _)| *id == its_owner).ok_or("it must come right after its owner")?;
             return match home {
                 Some(_) => Err("an owned row cannot be loaded with a chosen key: leave its key out".into()),
                 None => Ok((with_owner, true)),
@@ -142,7 +150,8 @@ impl<'a> Loader<'a> {
         let lane = &mut self.lanes[usize::from(shard.0)];
         let load = Load { id: zonedb_net::random(), rows: std::mem::take(&mut lane.rows) };
         lane.bytes = 0;
-        let (operator, writer, in_flight) = (self.operator.clone(), lane.writer.clone(), self.in_flight.clone());
+        let (operator, writer, in_flight) =
+            (self.operator.clone(), lane.writer.clone(), self.in_flight.clone());
         self.deliveries.spawn(async move {
             let mut writer = writer.lock().await;
             let _permit = in_flight.acquire().await;

@@ -70,7 +70,8 @@ impl Operator {
             if !map.nodes[&node].draining {
                 return Err(Error::Failed(format!("someone has put node {node} back in use")));
             }
-            let left = map.groups().filter(|(_, placement)| placement.nodes().any(|held| held == node)).count();
+            let left =
+                map.groups().filter(|(_, placement)| placement.nodes().any(|held| held == node)).count();
             progress(left);
             if left == 0 {
                 return Ok(());
@@ -87,7 +88,9 @@ impl Operator {
             return Err(Error::Failed(format!("there is no node {stranger}: `zonedb status` lists them")));
         }
         if let Some(alive) = lost.iter().find(|node| status.reports.contains_key(node)) {
-            return Err(Error::Failed(format!("node {alive} answers, so it is not lost: mend its network, or stop it first")));
+            return Err(Error::Failed(format!(
+                "node {alive} answers, so it is not lost: mend its network, or stop it first"
+            )));
         }
         let orders = status.reports.keys().map(|node| (*node, Order::Override { without: lost.clone() }));
         let mut groups = Vec::new();

@@ -80,7 +80,9 @@ impl Status {
                 None => Some(format!("{group} has no writer")),
                 Some(_) if !self.is_whole(group) => Some(format!("{group} is short of a replica")),
                 Some(_) if !placement.leaving.is_empty() => Some(format!("{group} is moving")),
-                Some(writer) if writer != wanted => Some(format!("{group} is written by node {writer}, not {wanted}")),
+                Some(writer) if writer != wanted => {
+                    Some(format!("{group} is written by node {writer}, not {wanted}"))
+                }
                 Some(_) => None,
             }
         })
@@ -97,7 +99,8 @@ impl Operator {
         let mut map = self.map().await?;
         let limit = ANSWER_WITHIN + AND_FOR_EACH_NODE * map.nodes.len() as u32;
         let of_nodes = map.nodes.keys().map(|node| (*node, Order::Status));
-        let of_directory = map.directory.nodes().map(|node| (node, Order::Directory(DirectoryOrder::Overview)));
+        let of_directory =
+            map.directory.nodes().map(|node| (node, Order::Directory(DirectoryOrder::Overview)));
         let (mut reports, mut overview) = (BTreeMap::new(), None);
         for (node, response) in self.order_each(of_nodes.chain(of_directory), limit).await {
             match response {
@@ -106,7 +109,9 @@ impl Operator {
                 _ => {}
             }
         }
-        if let Some(latest) = reports.values().map(|report| report.map_version).max().filter(|it| *it > map.version) {
+        if let Some(latest) =
+            reports.values().map(|report| report.map_version).max().filter(|it| *it > map.version)
+        {
             map = self.hub.map(latest).await.unwrap_or(map);
         }
         Ok(Status::new(map, reports, overview))
@@ -116,7 +121,8 @@ impl Operator {
     pub async fn wait_ready(&self, gateways: usize, limit: Duration) -> Result<Status> {
         self.wait_until(limit, |status| {
             let present = status.map.gateways.len();
-            let missing = || (present < gateways).then(|| format!("{present} of {gateways} gateways have reported"));
+            let missing =
+                || (present < gateways).then(|| format!("{present} of {gateways} gateways have reported"));
             status.unreadiness().or_else(missing)
         })
         .await

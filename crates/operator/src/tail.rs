@@ -33,9 +33,16 @@ pub enum TailFrom {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Tailed {
-    Picture { shard: ShardId, rows: Vec<Row>, outline: Outline },
+    Picture {
+        shard: ShardId,
+        rows: Vec<Row>,
+        outline: Outline,
+    },
     /// It begins exactly where the shard's last batch, or its picture, ended.
-    Batch { shard: ShardId, batch: Batch },
+    Batch {
+        shard: ShardId,
+        batch: Batch,
+    },
 }
 
 pub struct Tail {
@@ -64,7 +71,7 @@ impl Operator {
         tokio::spawn(async move {
             let follow = async { Follower::new(&operator, feeds).await?.run(&out).await };
             tokio::select! {
-                Err(error) = follow => _ = out.send(Err(error)).await,
+                Err(error) = follow => drop(out.send(Err(error)).await),
                 () = out.closed() => {}
             }
         });
@@ -102,7 +109,8 @@ impl Follower {
             let last = map.placements.len() - 1;
             return Err(Error::Failed(format!("there is no shard {stray}: this world has 0 to {last}")));
         }
-        let mut net = Net::new(Config { me: Peer::Operator(zonedb_net::random()), ..operator.config.clone() });
+        let mut net =
+            Net::new(Config { me: Peer::Operator(zonedb_net::random()), ..operator.config.clone() });
         net.set_map(&map);
         Ok(Self { net, map: Some(map), feeds, has_closed: true, ready: Vec::new() })
     }
@@ -144,14 +152,16 @@ impl Follower {
     fn open(&mut self) {
         let map = self.map.as_ref().expect("a follower starts with a map");
         let mut pictures = FastMap::<NodeId, usize>::default();
-        for node in self.feeds.values().filter(|feed| feed.cursor.at().is_none()).filter_map(|feed| feed.node) {
+        for node in self.feeds.values().filter(|feed| feed.cursor.at().is_none()).filter_map(|feed| feed.node)
+        {
             *pictures.entry(node).or_default() += 1;
         }
         for (&shard, feed) in self.feeds.iter_mut().filter(|(_, feed)| feed.node.is_none() && !feed.resting) {
             // A follower first, to spare the writer.
             let placement = map.placement(shard);
             let nodes = placement.nodes().cycle().skip_while(|node| *node != placement.writer);
-            let node = nodes.skip(1).nth(feed.opening as usize % placement.nodes().count()).expect("it cycles");
+            let node =
+                nodes.skip(1).nth(feed.opening as usize % placement.nodes().count()).expect("it cycles");
             if feed.cursor.at().is_none() {
                 let asked = pictures.entry(node).or_default();
                 if *asked >= PICTURES_AT_ONCE {
@@ -162,7 +172,10 @@ impl Follower {
             feed.opening += 1;
             (feed.node, feed.unanswered) = (Some(node), 0);
             let (id, start) = (FeedId { shard, opening: feed.opening }, feed.cursor.restart());
-            self.net.send(Peer::Node(node), &Message::FeedRequest(FeedRequest::Open { feed: id, start, stories: true }));
+            self.net.send(
+                Peer::Node(node),
+                &Message::FeedRequest(FeedRequest::Open { feed: id, start, stories: true }),
+            );
         }
     }
 
@@ -215,8 +228,12 @@ impl Follower {
 
     fn on_feed_event(&mut self, event: FeedEvent) -> Result<()> {
         match event {
-            FeedEvent::Batch { feed, batch } => self.advance(feed, |cursor| cursor.on_batch(feed.shard, batch)),
-            FeedEvent::Part { feed, index, part } => self.advance(feed, |cursor| cursor.on_part(feed.shard, index, part)),
+            FeedEvent::Batch { feed, batch } => {
+                self.advance(feed, |cursor| cursor.on_batch(feed.shard, batch))
+            }
+            FeedEvent::Part { feed, index, part } => {
+                self.advance(feed, |cursor| cursor.on_part(feed.shard, index, part))
+            }
             FeedEvent::Sent(ends) => {
                 ends.into_iter().for_each(|(feed, sent)| self.advance(feed, |cursor| cursor.on_sent(sent)));
             }
@@ -238,7 +255,11 @@ impl Follower {
         self.feeds.get_mut(&id.shard).filter(|feed| feed.opening == id.opening && feed.node.is_some())
     }
 
-    fn advance(&mut self, id: FeedId, step: impl FnOnce(&mut Cursor) -> std::result::Result<Option<Tailed>, Trouble>) {
+    fn advance(
+        &mut self,
+        id: FeedId,
+        step: impl FnOnce(&mut Cursor) -> std::result::Result<Option<Tailed>, Trouble>,
+    ) {
         let Some(feed) = self.current(id) else { return };
         feed.unanswered = 0;
         match step(&mut feed.cursor) {

@@ -23,7 +23,10 @@ pub struct Cursor {
 
 impl Cursor {
     pub fn new(from: TailFrom) -> Self {
-        Self { at: if let TailFrom::After(position) = from { Some(position) } else { None }, ..Self::default() }
+        Self {
+            at: if let TailFrom::After(position) = from { Some(position) } else { None },
+            ..Self::default()
+        }
     }
 
     pub fn at(&self) -> Option<Position> {
@@ -98,16 +101,23 @@ mod tests {
         let (mut txns, mut stories) = (Vec::new(), Vec::new());
         for at in positions.clone() {
             codec::append(&Txn { stamp: Stamp(at), ..Txn::default() }, &mut txns);
-            codec::append(&Story { time: Timestamp(at), cause: Cause::Upkeep, sent: Vec::new() }, &mut stories);
+            codec::append(
+                &Story { time: Timestamp(at), cause: Cause::Upkeep, sent: Vec::new() },
+                &mut stories,
+            );
         }
-        let (first, stamp, count) = (Position(*positions.start()), Stamp(*positions.end()), positions.count() as u32);
+        let (first, stamp, count) =
+            (Position(*positions.start()), Stamp(*positions.end()), positions.count() as u32);
         Batch { first, count, stamp, txns: txns.into(), stories: stories.into(), books: Bytes::new() }
     }
 
     #[test]
     fn a_batch_is_handed_on_from_exactly_the_next_position() {
         let mut cursor = Cursor::new(TailFrom::After(Position(4)));
-        assert_eq!(cursor.on_batch(SHARD, batch(3..=6)), Ok(Some(Tailed::Batch { shard: SHARD, batch: batch(5..=6) })));
+        assert_eq!(
+            cursor.on_batch(SHARD, batch(3..=6)),
+            Ok(Some(Tailed::Batch { shard: SHARD, batch: batch(5..=6) }))
+        );
         assert_eq!(cursor.on_batch(SHARD, batch(3..=6)), Ok(None));
         assert_eq!(cursor.on_batch(SHARD, batch(8..=9)), Err(Trouble));
         assert_eq!(cursor.on_sent(Some(Position(6))), Ok(None));
