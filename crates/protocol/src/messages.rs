@@ -199,6 +199,7 @@ impl Error {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     /// The client broke the protocol. Trying again will not help.
     Protocol,

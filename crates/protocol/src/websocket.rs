@@ -143,3 +143,97 @@ pub fn take_response(bytes: &mut &[u8]) -> Result<bool, Invalid> {
         _ => Err(Invalid("the server did not accept the WebSocket handshake")),
     }
 }
+
+/// Turns the bytes of one connection into whole messages. It holds memory only while one is incomplete.
+#[derive(Debug, Default)]
+pub struct Reader {
+    /// The start of a frame.
+    partial: Vec<u8>,
+    /// The start of a fragmented message.
+    fragments: Option<(Opcode, Vec<u8>)>,
+}
+
+/// What a `Reader` expects of the other end.
+#[derive(Clone, Copy, Debug)]
+pub struct Sender {
+    pub masks: bool,
+    pub message_limit_bytes: usize,
+}
+
+impl Reader {
+    pub fn held_bytes(&self) -> usize {
+        self.partial.capacity() + self.fragments.as_ref().map_or(0, |(_, bytes)| bytes.capacity())
+    }
+
+    /// Gives `each` every message and control frame that `fresh` completes. After an error, read no more.
+    #[inline]
+    pub fn read(
+        &mut self,
+        fresh: &mut [u8],
+        sender: Sender,
+        mut each: impl FnMut(Opcode, &[u8]),
+    ) -> Result<(), Invalid> {
+        let mut held = std::mem::take(&mut self.partial);
+        if held.is_empty() {
+            let used = self.read_frames(fresh, sender, &mut each)?;
+            self.partial = fresh[used..].to_vec();
+        } else {
+            held.extend_from_slice(fresh);
+            let used = self.read_frames(&mut held, sender, &mut each)?;
+            self.partial = if used == 0 { held } else { held[used..].to_vec() };
+        }
+        Ok(())
+    }
+
+    /// Returns how many bytes the whole frames took.
+    #[inline]
+    fn read_frames(
+        &mut self,
+        bytes: &mut [u8],
+        sender: Sender,
+        each: &mut impl FnMut(Opcode, &[u8]),
+    ) -> Result<usize, Invalid> {
+        let mut used = 0;
+        loop {
+            let mut rest = &bytes[used..];
+            let Some(header) = Header::take(&mut rest)? else { return Ok(used) };
+            let start = bytes.len() - rest.len();
+            let so_far = self.fragments.as_ref().map_or(0, |(_, bytes)| bytes.len());
+            if so_far + header.length > sender.message_limit_bytes {
+                return Err(Invalid("a message is too long"));
+            }
+            if header.mask.is_some() != sender.masks {
+                return Err(Invalid("a client must mask its WebSocket frames, and a server must not"));
+            }
+            let Some(payload) = bytes.get_mut(start..start + header.length) else { return Ok(used) };
+            if let Some(mask) = header.mask {
+                apply_mask(mask, payload);
+            }
+            self.join(header, payload, each)?;
+            used = start + header.length;
+        }
+    }
+
+    #[inline]
+    fn join(
+        &mut self,
+        header: Header,
+        payload: &[u8],
+        each: &mut impl FnMut(Opcode, &[u8]),
+    ) -> Result<(), Invalid> {
+        match (header.opcode, &mut self.fragments) {
+            (Opcode::Close | Opcode::Ping | Opcode::Pong, _) => each(header.opcode, payload),
+            (Opcode::Text | Opcode::Binary, None) if header.last => each(header.opcode, payload),
+            (Opcode::Text | Opcode::Binary, None) => self.fragments = Some((header.opcode, payload.to_vec())),
+            (Opcode::Continuation, Some((opcode, bytes))) => {
+                bytes.extend_from_slice(payload);
+                if header.last {
+                    each(*opcode, bytes);
+                    self.fragments = None;
+                }
+            }
+            _ => return Err(Invalid("WebSocket fragments are out of order")),
+        }
+        Ok(())
+    }
+}

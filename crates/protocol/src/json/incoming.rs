@@ -1,0 +1,124 @@
+//! What a JSON client sends. Whatever a simple script has no use for may be left out.
+
+use super::{Bookmark, Translator, arguments};
+use crate::{
+    Answer, Call, ClientMessage, Error, ErrorCode, Hello, ServerMessage, Subscription, SubscriptionId,
+};
+use serde::Deserialize;
+use serde_json::Value as Json;
+use std::collections::BTreeMap;
+use zonedb_model::schema::{Field, Schema};
+use zonedb_model::{Cells, Frontier, Position, SessionId, ShardId, Timestamp};
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+enum Incoming {
+    Hello(JsonHello),
+    Call {
+        number: u64,
+        name: String,
+        #[serde(default)]
+        args: Json,
+        settled_below: Option<u64>,
+        born: Option<Timestamp>,
+    },
+    Subscribe {
+        id: SubscriptionId,
+        query: String,
+        #[serde(default)]
+        args: Json,
+    },
+    Unsubscribe {
+        id: SubscriptionId,
+    },
+    Ping,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct JsonHello {
+    credential: Option<String>,
+    session: Option<SessionId>,
+    connection: Option<u64>,
+    redirected: bool,
+    token: Option<String>,
+    answered: BTreeMap<String, Position>,
+}
+
+impl Translator {
+    /// `schema` is `None` while the gateway has none. An error is what to tell the client in place of an
+    /// answer from the gateway. If that is a `Goodbye`, the connection must be closed.
+    pub fn decode(
+        &mut self,
+        text: &[u8],
+        schema: Option<&Schema>,
+        time: Timestamp,
+    ) -> Result<ClientMessage, Box<ServerMessage>> {
+        let incoming = serde_json::from_slice(text).map_err(|error| goodbye(&error.to_string()))?;
+        Ok(match incoming {
+            Incoming::Hello(hello) => ClientMessage::Hello(Box::new(self.hello(hello)?)),
+            Incoming::Call { number, name, args, settled_below, born } => {
+                let args = pack(schema, &name, &args, |schema| Some(&schema.call_named(&name)?.params))
+                    .map_err(|error| ServerMessage::Answer { number, answer: Answer::Refused(error) })?;
+                let (settled_below, born) = (settled_below.unwrap_or(1), born.unwrap_or(time));
+                ClientMessage::Call(Call { number, name, args, settled_below, born })
+            }
+            Incoming::Subscribe { id, .. } if self.subscriptions.contains_key(&id) => {
+                return Err(goodbye("that subscription's id is in use"));
+            }
+            Incoming::Subscribe { id, query, args } => {
+                let args = pack(schema, &query, &args, |schema| Some(&schema.query_named(&query)?.params))
+                    .map_err(|error| ServerMessage::SubscriptionFailed { id, error })?;
+                let subscription = Subscription { id, query, args };
+                self.subscriptions.insert(id, (subscription.clone(), false));
+                ClientMessage::Subscribe(subscription)
+            }
+            Incoming::Unsubscribe { id } => ClientMessage::Unsubscribe(id),
+            Incoming::Ping => ClientMessage::Ping,
+        })
+    }
+
+    fn hello(&mut self, hello: JsonHello) -> Result<Hello, Box<ServerMessage>> {
+        let Bookmark { known, floors, token } = match hello.token {
+            Some(text) => {
+                Bookmark::parse(&text).ok_or_else(|| goodbye("the token is corrupt: leave it out"))?
+            }
+            None => Bookmark { known: None, floors: Frontier::default(), token: None },
+        };
+        let answered = hello.answered.iter().map(|(shard, at)| Some((ShardId(shard.parse().ok()?), *at)));
+        let answered =
+            answered.collect::<Option<_>>().ok_or_else(|| goodbye("`answered` is by shard number"))?;
+        // The token's own frontier is left out until a frame bears it out: it may be forged.
+        (self.known, self.seen) = (known, floors.clone());
+        let resumed = token.iter().flat_map(|token| &token.subscriptions);
+        self.subscriptions
+            .extend(resumed.map(|subscription| (subscription.id, (subscription.clone(), true))));
+        Ok(Hello {
+            credential: hello.credential.unwrap_or_default(),
+            session: hello.session.unwrap_or(self.session),
+            connection: hello.connection.unwrap_or(1),
+            redirected: hello.redirected,
+            known,
+            floors,
+            answered,
+            token,
+        })
+    }
+}
+
+fn pack<'a>(
+    schema: Option<&'a Schema>,
+    name: &str,
+    args: &Json,
+    params: impl FnOnce(&'a Schema) -> Option<&'a Vec<Field>>,
+) -> Result<Cells, Error> {
+    let schema = schema.ok_or_else(|| Error::new(ErrorCode::Unavailable, "the gateway has no game yet"))?;
+    let unknown =
+        || Error::new(ErrorCode::UnknownName, format!("the game exports no such thing as `{name:.64}`"));
+    arguments(schema, params(schema).ok_or_else(unknown)?, args)
+        .map_err(|why| Error::new(ErrorCode::BadArguments, format!("`{name}`: {why}")))
+}
+
+fn goodbye(why: &str) -> Box<ServerMessage> {
+    Box::new(ServerMessage::Goodbye(Error::new(ErrorCode::Protocol, format!("{why:.300}"))))
+}

@@ -1,0 +1,76 @@
+//! The same protocol in JSON, for a script with a stock WebSocket library.
+//!
+//! The gateway does the bookkeeping that a binary client does for itself: it keeps a [`Translator`] for
+//! each such connection, and puts a whole token in each frame as one string.
+
+mod incoming;
+mod outgoing;
+mod values;
+
+pub use outgoing::{frontier_to_json, op_to_json};
+pub use values::{arguments, row_to_json, schema_to_json, table_name, value_to_json};
+
+use crate::{Frame, Known, Subscription, SubscriptionId, Token};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use zonedb_model::{Frontier, SessionId, codec};
+
+pub const SUBPROTOCOL: &str = "zonedb.v1.json";
+
+pub struct Translator {
+    /// For a client that names none.
+    session: SessionId,
+    known: Option<Known>,
+    /// Asked for and not yet failed or ended, so bounded by the gateway's limit.
+    subscriptions: BTreeMap<SubscriptionId, (Subscription, Begun)>,
+    /// The highest position of every shard that any frame has named.
+    seen: Frontier,
+}
+
+type Begun = bool;
+
+/// What a JSON token holds.
+#[derive(Serialize, Deserialize)]
+struct Bookmark {
+    known: Option<Known>,
+    floors: Frontier,
+    token: Option<Token>,
+}
+
+impl Bookmark {
+    fn parse(text: &str) -> Option<Self> {
+        codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).ok()
+    }
+}
+
+impl Translator {
+    pub fn new(session: SessionId) -> Self {
+        Self { session, known: None, subscriptions: BTreeMap::new(), seen: Frontier::default() }
+    }
+
+    /// Takes note of a frame, and returns the token that goes on from it.
+    fn token_after(&mut self, frame: &Frame) -> String {
+        if frame.reset.is_some() {
+            self.subscriptions.values_mut().for_each(|(_, begun)| *begun = false);
+        }
+        for section in &frame.sections {
+            self.subscriptions.entry(section.subscription).and_modify(|(_, begun)| *begun = true);
+        }
+        self.subscriptions.retain(|id, _| !frame.ended.contains(id));
+        for (shard, position) in frame.frontier.iter().chain(frame.left.iter()) {
+            self.seen.raise(shard, position);
+        }
+        let begun = self.subscriptions.values().filter(|(_, begun)| *begun);
+        let subscriptions: Vec<_> = begun.map(|(subscription, _)| subscription.clone()).collect();
+        let token = (!subscriptions.is_empty()).then(|| Token {
+            subscriptions,
+            frontier: frame.frontier.clone(),
+            seal: frame.seal.clone(),
+        });
+        let mut floors = self.seen.clone();
+        floors.retain(|shard| token.is_none() || !frame.frontier.contains(shard));
+        BASE64_URL_SAFE_NO_PAD.encode(codec::encode(&Bookmark { known: self.known, floors, token }))
+    }
+}

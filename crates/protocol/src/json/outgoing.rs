@@ -1,0 +1,148 @@
+//! What a JSON client is sent.
+
+use super::{Translator, row_to_json, schema_to_json, table_name, value_to_json};
+use crate::{Answer, Error, Frame, Known, Op, Ops, Reset, ServerMessage, SubscriptionId, Welcome};
+use serde::{Serialize, Serializer};
+use serde_json::{Value as Json, json};
+use zonedb_model::Frontier;
+use zonedb_model::schema::Schema;
+
+impl Translator {
+    /// Appends a message's text. It must see all that the client is sent, in order.
+    pub fn encode(&mut self, message: &ServerMessage, schema: &Schema, out: &mut Vec<u8>) {
+        let (kind, body) = match message {
+            ServerMessage::Frame(frame) => return write("frame", self.frame(frame, schema), out),
+            ServerMessage::Answer { number, answer } => ("answer", answer_to_json(*number, answer, schema)),
+            ServerMessage::Heartbeat => ("heartbeat", json!({})),
+            ServerMessage::Welcome(welcome) => ("welcome", self.welcome(welcome, schema)),
+            ServerMessage::Game { version, schema } => {
+                self.known.iter_mut().for_each(|known| known.game_version = *version);
+                ("game", json!({ "game_version": version, "schema": schema_to_json(schema) }))
+            }
+            ServerMessage::SubscriptionFailed { id, error } => {
+                self.subscriptions.remove(id);
+                ("subscription_failed", json!({ "id": id, "error": error_to_json(error) }))
+            }
+            ServerMessage::Stalled(shards) => ("stalled", json!({ "shards": shards })),
+            ServerMessage::Redirect { url } => ("redirect", json!({ "url": url })),
+            ServerMessage::Goodbye(error) => ("goodbye", json!({ "error": error_to_json(error) })),
+            ServerMessage::Piece { .. } => unreachable!("pieces are cut from binary messages only"),
+        };
+        write(kind, body, out);
+    }
+
+    fn welcome(&mut self, welcome: &Welcome, schema: &Schema) -> Json {
+        let Welcome { caller, credential, history, grid, time, game_version, .. } = welcome;
+        let before = self.known.replace(Known { history: *history, game_version: *game_version });
+        if before.is_some_and(|before| before.history != *history) {
+            self.seen = Frontier::default();
+        }
+        json!({
+            "caller": caller,
+            "credential": credential,
+            "history": history,
+            "grid": { "columns": grid.columns, "rows": grid.rows, "zone_size": f64::from(grid.zone_mm) / 1000.0 },
+            "time": time,
+            "game_version": game_version,
+            "schema": schema_to_json(welcome.schema.as_deref().unwrap_or(schema)),
+        })
+    }
+
+    fn frame<'a>(&mut self, frame: &'a Frame, schema: &'a Schema) -> JsonFrame<'a> {
+        let sections = frame.sections.iter().map(|section| JsonSection {
+            subscription: section.subscription,
+            fresh: section.fresh,
+            ops: JsonOps(&section.ops, schema),
+        });
+        JsonFrame {
+            reset: frame.reset.map(|reset| match reset {
+                Reset::Expired => "expired",
+                Reset::BadToken => "bad_token",
+                Reset::Redefined => "redefined",
+            }),
+            frontier: frontier_to_json(&frame.frontier),
+            left: frontier_to_json(&frame.left),
+            sections: sections.collect(),
+            ended: &frame.ended,
+            token: self.token_after(frame),
+        }
+    }
+}
+
+fn write(kind: &str, body: impl Serialize, out: &mut Vec<u8>) {
+    #[derive(Serialize)]
+    struct Typed<'a, Body> {
+        r#type: &'a str,
+        #[serde(flatten)]
+        body: Body,
+    }
+    serde_json::to_writer(out, &Typed { r#type: kind, body }).expect("JSON can be written to memory");
+}
+
+#[derive(Serialize)]
+struct JsonFrame<'a> {
+    reset: Option<&'static str>,
+    frontier: Json,
+    left: Json,
+    sections: Vec<JsonSection<'a>>,
+    ended: &'a [SubscriptionId],
+    token: String,
+}
+
+#[derive(Serialize)]
+struct JsonSection<'a> {
+    subscription: SubscriptionId,
+    fresh: bool,
+    ops: JsonOps<'a>,
+}
+
+/// Written one op at a time, since a snapshot as a tree would take many times its size.
+struct JsonOps<'a>(&'a Ops, &'a Schema);
+
+impl Serialize for JsonOps<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().map(|op| op_to_json(self.1, op.expect("we packed these ops"))))
+    }
+}
+
+pub fn op_to_json(schema: &Schema, op: Op) -> Json {
+    let (kind, at, id, cells) = match op {
+        Op::Insert { at, id, cells } => ("insert", Some(at), id, Some(cells)),
+        Op::Update { at, id, cells } => ("update", Some(at), id, Some(cells)),
+        Op::Remove { at, id } => ("remove", Some(at), id, None),
+        Op::Enter { id, cells } => ("enter", None, id, Some(cells)),
+        Op::Leave { id } => ("leave", None, id, None),
+    };
+    let mut json = json!({ "op": kind, "table": table_name(schema, id), "key": id.key() });
+    if let Some(at) = at {
+        (json["shard"], json["position"]) = (json!(at.shard), json!(at.position));
+    }
+    if let Some(cells) = cells {
+        json["row"] = row_to_json(schema, id, cells).into();
+    }
+    json
+}
+
+pub fn frontier_to_json(frontier: &Frontier) -> Json {
+    frontier.iter().map(|(shard, position)| (shard.to_string(), position.0)).collect()
+}
+
+fn answer_to_json(number: u64, answer: &Answer, schema: &Schema) -> Json {
+    let mut json = match answer {
+        Answer::Committed { shard, position, value } => {
+            let value = value_to_json(schema, value);
+            json!({ "outcome": "committed", "shard": shard, "position": position, "value": value })
+        }
+        Answer::Rejected { shard, position, reason } => {
+            json!({ "outcome": "rejected", "shard": shard, "position": position, "reason": reason })
+        }
+        Answer::Refused(error) => json!({ "outcome": "refused", "error": error_to_json(error) }),
+        Answer::Unknown => json!({ "outcome": "unknown" }),
+    };
+    json["number"] = json!(number);
+    json
+}
+
+fn error_to_json(error: &Error) -> Json {
+    json!({ "code": error.code, "message": error.message })
+}

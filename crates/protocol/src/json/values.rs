@@ -1,0 +1,135 @@
+//! Values, arguments and rows as plain JSON: by name, with points in metres and bytes in base64.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde_json::{Map, Value as Json, json};
+use zonedb_model::schema::{self, Field, Schema, Type};
+use zonedb_model::{Cells, CellsRef, Key, Point, RowId, Value};
+
+pub fn value_to_json(schema: &Schema, value: &Value) -> Json {
+    match value {
+        Value::Null => Json::Null,
+        Value::Bool(flag) => json!(flag),
+        Value::Int(int) => json!(int),
+        Value::Float(float) => json!(float),
+        Value::Text(text) => json!(text),
+        Value::Bytes(bytes) => json!(BASE64_STANDARD.encode(bytes)),
+        Value::Point(point) => json!({ "x": point.metres().0, "y": point.metres().1 }),
+        Value::Row(id) => json!({ "table": table_name(schema, *id), "key": id.key() }),
+        Value::List(items) => items.iter().map(|item| value_to_json(schema, item)).collect(),
+    }
+}
+
+pub fn table_name(schema: &Schema, id: RowId) -> &str {
+    schema.table(id.table()).map_or("", |table| &table.name)
+}
+
+/// The key under the table's name for it, and each column that is present.
+pub fn row_to_json(schema: &Schema, id: RowId, cells: CellsRef) -> Map<String, Json> {
+    let Some(table) = schema.table(id.table()) else { return Map::new() };
+    let named = |(column, value)| Some((table.column(column)?.name.clone(), value_to_json(schema, &value)));
+    let key = (table.key_name.clone(), json!(id.key()));
+    std::iter::once(key).chain(cells.iter().filter_map(named)).collect()
+}
+
+/// From an object with a member for each argument, or null for none. The error is a sentence for a person.
+pub fn arguments(schema: &Schema, params: &[Field], given: &Json) -> Result<Cells, String> {
+    let expected = || {
+        let each = |param: &Field| {
+            let optional = if param.optional || param.default.is_some() { "?" } else { "" };
+            format!("{}{optional}: {}", param.name, describe(&param.kind))
+        };
+        format!("it takes {{{}}}", params.iter().map(each).collect::<Vec<_>>().join(", "))
+    };
+    if !given.is_object() && !given.is_null() {
+        return Err(format!("the arguments must be an object: {}", expected()));
+    }
+    let mut values = Vec::new();
+    for (name, json) in given.as_object().into_iter().flatten() {
+        let param = params.iter().find(|param| param.name == *name);
+        let param = param.ok_or_else(|| format!("there is no argument `{name:.64}`: {}", expected()))?;
+        let value =
+            if json.is_null() { Some(Value::Null) } else { value_from_json(schema, &param.kind, json) };
+        let value = value.filter(|value| param.admits(value));
+        values.push((param.id, value.ok_or_else(|| format!("`{name}` is not valid: {}", expected()))?));
+    }
+    let cells = Cells::new(values);
+    if let Some(missing) = params.iter().find(|param| !param.admits(&param.read(&cells))) {
+        return Err(format!("`{}` is missing: {}", missing.name, expected()));
+    }
+    schema::check(params, &cells).map(|()| cells)
+}
+
+fn value_from_json(schema: &Schema, kind: &Type, json: &Json) -> Option<Value> {
+    Some(match kind {
+        Type::Bool => Value::Bool(json.as_bool()?),
+        Type::Int { .. } | Type::Key => Value::Int(json.as_i64()?),
+        Type::Float => Value::Float(json.as_f64()?),
+        Type::Text => Value::Text(json.as_str()?.to_owned()),
+        Type::Bytes => Value::Bytes(BASE64_STANDARD.decode(json.as_str()?).ok()?),
+        Type::Place { .. } if json.get("table").is_some() => {
+            let key = json["key"].as_u64().filter(|key| *key < Key::LIMIT)?;
+            Value::Row(RowId::new(schema.table_named(json["table"].as_str()?)?.id, Key(key)))
+        }
+        Type::Point | Type::Place { .. } => {
+            Value::Point(Point::from_metres(json["x"].as_f64()?, json["y"].as_f64()?)?)
+        }
+        Type::List(item) => {
+            let items = json.as_array()?.iter().map(|json| value_from_json(schema, item, json));
+            Value::List(items.collect::<Option<_>>()?)
+        }
+    })
+}
+
+fn describe(kind: &Type) -> String {
+    match kind {
+        Type::Bool => "true or false".into(),
+        Type::Int { min, max } => format!("an integer from {min} to {max}"),
+        Type::Float => "a number".into(),
+        Type::Text => "a string".into(),
+        Type::Bytes => "bytes in base64".into(),
+        Type::Key => "a key".into(),
+        Type::Point | Type::Place { owner: None, .. } => "{x, y}".into(),
+        Type::Place { position: true, .. } => "{x, y} or {table, key}".into(),
+        Type::Place { .. } => "{table, key}".into(),
+        Type::List(item) => format!("a list, each {}", describe(item)),
+    }
+}
+
+/// What a client needs of the schema: names, types and defaults.
+pub fn schema_to_json(schema: &Schema) -> Json {
+    let fields =
+        |fields: &[Field]| -> Json { fields.iter().map(|field| field_to_json(schema, field)).collect() };
+    let tables = schema.tables.iter();
+    let signature = |name: &str, params: &[Field]| json!({ "name": name, "params": fields(params) });
+    json!({
+        "tables": Json::from_iter(tables.map(|table| {
+            json!({ "name": table.name, "key": table.key_name, "columns": fields(&table.columns) })
+        })),
+        "calls": Json::from_iter(schema.calls.iter().map(|call| signature(&call.name, &call.params))),
+        "queries": Json::from_iter(schema.queries.iter().map(|query| signature(&query.name, &query.params))),
+    })
+}
+
+fn field_to_json(schema: &Schema, field: &Field) -> Json {
+    let mut json = json!({ "name": field.name, "type": type_name(&field.kind), "optional": field.optional });
+    if let Some(default) = &field.default {
+        json["default"] = value_to_json(schema, default);
+    }
+    json
+}
+
+fn type_name(kind: &Type) -> String {
+    let name = match kind {
+        Type::Bool => "bool",
+        Type::Int { .. } => "int",
+        Type::Float => "float",
+        Type::Text => "text",
+        Type::Bytes => "bytes",
+        Type::Key => "key",
+        Type::Point => "point",
+        Type::Place { .. } => "place",
+        Type::List(item) => return format!("{}[]", type_name(item)),
+    };
+    name.to_owned()
+}
