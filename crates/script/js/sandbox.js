@@ -123,6 +123,7 @@
 
   // `stateless.rs` makes every scope that has closures report here.
   let loading = true;
+  globalThis.__zonedb_here = () => {};
   globalThis.__zonedb_thrown = thrown;
   globalThis.__zonedb_keep = (variables, assigned) => {
     if (assigned) throw new TypeError(`\`${assigned}\` would keep its value between calls: keep state in a table`);

@@ -13,7 +13,8 @@ use std::rc::Rc;
 pub(crate) const RUN_STEPS: i64 = 1_000_000;
 pub(crate) const LOAD_STEPS: i64 = 50 * RUN_STEPS;
 pub(crate) const STACK_BYTES: usize = 384 * 1024;
-const HEAP_BYTES: usize = 64 << 20;
+/// Counted from the heap's size as the run begins, so that one run's garbage never fails the next.
+const HEAP_BYTES: usize = 32 << 20;
 /// Allowed beyond the limits, for the error that says where they were passed.
 const RESERVE_BYTES: usize = 1 << 20;
 const STEPS_PER_INTERRUPT: i64 = 10_000;
@@ -40,6 +41,7 @@ impl Spent {
 pub(crate) struct Budget {
     steps_left: Cell<i64>,
     heap_bytes: Cell<usize>,
+    heap_limit_bytes: Cell<usize>,
     /// Stays set even if the game catches the error.
     spent: Cell<Option<Spent>>,
 }
@@ -47,6 +49,7 @@ pub(crate) struct Budget {
 impl Budget {
     pub fn refill(&self, steps: i64) {
         self.steps_left.set(steps);
+        self.heap_limit_bytes.set(self.heap_bytes.get() + HEAP_BYTES);
         self.spent.set(None);
     }
 
@@ -70,10 +73,10 @@ impl Budget {
     fn may_allocate(&self, bytes: usize) -> bool {
         let heap_bytes = self.heap_bytes.get().saturating_add(bytes);
         if self.spent().is_some() {
-            return bytes <= 4 * UNCHARGED_BYTES && heap_bytes <= HEAP_BYTES + RESERVE_BYTES;
+            return bytes <= 4 * UNCHARGED_BYTES && heap_bytes <= self.heap_limit_bytes.get() + RESERVE_BYTES;
         }
         let steps = (bytes.saturating_sub(UNCHARGED_BYTES) / BYTES_PER_STEP) as i64;
-        if heap_bytes > HEAP_BYTES || steps > self.steps_left.get() {
+        if heap_bytes > self.heap_limit_bytes.get() || steps > self.steps_left.get() {
             self.spent.set(Some(Spent::Memory));
         }
         self.charge(steps)

@@ -96,7 +96,8 @@ impl Engine {
         drop(self.cx.catch());
         if let Some(spent) = spent {
             message = spent.reason().into();
-        } else if message.ends_with("read-only") || message.ends_with("not extensible") {
+        } else if ["read-only", "not extensible", "not configurable"].iter().any(|end| message.ends_with(end))
+        {
             message += " (whatever outlives a call is frozen: keep state in a table)";
         }
         match stack.or(thrown_at).and_then(|stack| self.program.blame(&stack)) {

@@ -71,7 +71,7 @@ impl Module {
     /// Inserts text that has no line breaks.
     pub fn insert(&mut self, offset: u32, text: &str) {
         let at = strip::locate(&self.code, offset);
-        let first = self.marks.partition_point(|mark| mark.at < at);
+        let first = self.marks.partition_point(|mark| mark.at <= at);
         for mark in self.marks[first..].iter_mut().take_while(|mark| mark.at.0 == at.0) {
             mark.at.1 += text.len() as u32;
         }

@@ -11,7 +11,7 @@ use oxc::allocator::Allocator;
 use oxc::ast::AstKind;
 use oxc::ast::ast::Statement;
 use oxc::parser::Parser;
-use oxc::semantic::{ScopeId, Scoping, Semantic, SemanticBuilder};
+use oxc::semantic::{AstNode, ScopeId, Scoping, Semantic, SemanticBuilder};
 use oxc::span::{GetSpan, SourceType, Span};
 use std::collections::BTreeMap;
 
@@ -43,6 +43,22 @@ fn check_syntax(semantic: &Semantic, edits: &mut Vec<Edit>) -> Result<(), Refusa
             AstKind::AwaitExpression(_) | AstKind::ImportExpression(_) => WAITS,
             AstKind::PrivateIdentifier(_) => "a #field cannot be frozen: use `private`",
             AstKind::BigIntLiteral(_) => "BigInt is not available: keys and integers are plain numbers",
+            AstKind::WhileStatement(_) | AstKind::DoWhileStatement(_) | AstKind::ForStatement(_) => {
+                // QuickJS notes its place at calls, so a loop that makes none would be blamed on an earlier line.
+                let labels = semantic.nodes().ancestor_kinds(node.id());
+                let labels = labels.take_while(|kind| matches!(kind, AstKind::LabeledStatement(_)));
+                let span = labels.last().unwrap_or(node.kind()).span();
+                edits.extend([(span.start, "{__zonedb_here();".into()), (span.end, "}".into())]);
+                continue;
+            }
+            AstKind::ThisExpression(_) => {
+                report_borrowed("this", semantic, node, edits);
+                continue;
+            }
+            AstKind::IdentifierReference(variable) if variable.name == "arguments" => {
+                report_borrowed("arguments", semantic, node, edits);
+                continue;
+            }
             AstKind::ThrowStatement(throw) => {
                 // Only an `Error` knows where it was thrown.
                 let span = throw.argument.span();
@@ -54,6 +70,17 @@ fn check_syntax(semantic: &Semantic, edits: &mut Vec<Edit>) -> Result<(), Refusa
         return Err((node.span(), reason.into()));
     }
     Ok(())
+}
+
+/// An arrow function also closes over `this` and `arguments`, which belong to no scope.
+fn report_borrowed(name: &str, semantic: &Semantic, node: &AstNode, edits: &mut Vec<Edit>) {
+    let outwards = semantic.nodes().ancestor_kinds(node.id());
+    let arrows = outwards
+        .take_while(|kind| !matches!(kind, AstKind::Function(_) | AstKind::Class(_)))
+        .filter(|kind| matches!(kind, AstKind::ArrowFunctionExpression(_)));
+    if let Some(Span { start, end, .. }) = arrows.last().map(|arrow| arrow.span()) {
+        edits.extend([(start, format!("(__zonedb_keep?.({{ {name}: () => {name} }}),")), (end, ")".into())]);
+    }
 }
 
 #[derive(Default)]

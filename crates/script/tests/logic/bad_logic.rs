@@ -1,0 +1,122 @@
+//! Bad logic costs its own call, which says where it went wrong, and nothing else.
+
+use crate::{World, assert_says, compile};
+use zonedb_model::Value;
+use zonedb_script::Sources;
+
+/// Runs `body` from line 7, below types that the JavaScript lacks.
+#[track_caller]
+fn fails(body: &str, words: &[&str]) {
+    let mut world = World::new(&format!(
+        "interface Unused {{\n  a: number\n}}\nexport const good = call(hero, {{}}, () => [...'abc'].length);
+        export const bad = call(hero, {{}}, (ctx) => {{\n{body}\n}});"
+    ));
+    for _ in 0..3 {
+        assert_says(world.call("bad", []), words);
+        assert_eq!(world.call("good", []), Ok(Value::Int(3)));
+    }
+}
+
+#[test]
+fn a_throw_names_its_line() {
+    fails("throw new Error('boom');", &["index.ts:7: boom"]);
+    fails("const a = 1;\n\nthrow 'a string';", &["index.ts:9: a string"]);
+    fails("const row = ctx.get(hero, 5)!;\nreturn row.level;", &["index.ts:8: ", "level"]);
+    fails(
+        "class Mine extends Error { name = 'Mine'; constructor() { super(); this.message = 'mine' } }\nthrow new Mine();",
+        &["mine"],
+    );
+    fails("[1]\n.map((x) => x)\n.map((x: any) => x.a.b);", &["index.ts:9: "]);
+}
+
+#[test]
+fn endless_loops_end() {
+    fails("let n = 0;\nwhile (true) n++;", &["index.ts:8: ", "endless loop"]);
+    fails("for (;;) try { for (;;); } catch {} finally { continue; }", &["index.ts:7: ", "endless loop"]);
+    fails("/(a+)+$/.test('a'.repeat(60) + '!');", &["index.ts:7: ", "endless loop"]);
+    fails("for (;;) ctx.insert(hero, { at: { x: 1, y: 1 } });", &["index.ts:7: ", "endless loop"]);
+    fails("throw { toString() { for (;;); } };", &["index.ts:7: "]);
+}
+
+#[test]
+fn built_ins_that_never_yield_pay_in_advance() {
+    fails("'a'.repeat(400_000).indexOf('a'.repeat(200_000) + 'b');", &["index.ts:7: ", "too many steps"]);
+    fails("new Array(2 ** 32 - 1).includes(1);", &["index.ts:7: ", "too many steps"]);
+    fails("const a = new Uint8Array(1 << 20); for (;;) a.fill(1);", &["index.ts:7: ", "too many steps"]);
+}
+
+#[test]
+fn recursion_ends() {
+    fails("const down = (n: number): number => down(n + 1) + 1;\ndown(0);", &["index.ts:7: ", "stack"]);
+    fails("JSON.parse('['.repeat(200_000));", &["index.ts:7: ", "stack"]);
+}
+
+#[test]
+fn memory_is_bounded() {
+    fails("const all = [];\nfor (;;) all.push(new Uint8Array(1 << 20));", &["index.ts:8: ", "memory"]);
+    fails("new ArrayBuffer(2 ** 30);", &["index.ts:7: ", "memory"]);
+    fails("try { new ArrayBuffer(2 ** 30); } catch {}", &["memory"]);
+    fails("let a: any;\nfor (;;) a = { a, b: [a, a, a], c: {}, d: {}, e: {} };", &["index.ts:8: ", "memory"]);
+    fails(
+        "const a: any[] = []; a.push(a);\nfor (;;) a.push({ a, b: [a, a, a], c: {}, d: {} });",
+        &["index.ts:8: ", "memory"],
+    );
+}
+
+#[test]
+fn wrong_values_are_named() {
+    let insert = |row: &str, words: &[&str]| {
+        fails(&format!("ctx.insert(hero, {row});"), &[&["index.ts:7: "], words].concat())
+    };
+    insert("{ at: { x: NaN, y: 0 } }", &["`at` of `hero` must be a point"]);
+    insert(
+        "{ at: { x: 0, y: 0 }, level: 256 }",
+        &["`level` of `hero` must be an integer from 0 to 255, not 256"],
+    );
+    insert("{ at: { x: 0, y: 0 }, level: 1.5 }", &["not 1.5"]);
+    insert("{ at: { x: 0, y: 0 }, name: 5 }", &["`name` of `hero` must be a string"]);
+    insert("{ at: { x: 0, y: 0 }, levle: 1 }", &["`hero` has no `levle`"]);
+    insert("{ at: { x: 0, y: 0 }, name: 'x'.repeat(70_000) }", &["at most 65536 bytes"]);
+    insert("{}", &["`at` of `hero`", "missing"]);
+    insert("{ id: -1 }", &["expected a key, not -1"]);
+    fails("ctx.update(hero, 9, { level: 2 });", &["index.ts:7: no such row here"]);
+    fails("ctx.get('hero', 1);", &["index.ts:7: ", "must be a table"]);
+    fails("ctx.send(hero, 1, good);", &["index.ts:7: ", "must be a handler"]);
+    fails("return { a: 1 };", &["a call may return"]);
+}
+
+#[test]
+fn wrong_arguments_are_named() {
+    let mut world =
+        World::new("export const f = call(hero, { n: t.float(), s: t.string().default('') }, () => {});");
+    assert_says(world.call("f", [Value::Float(f64::NAN)]), &["`n` of `f` must be a finite number, not NaN"]);
+    assert_says(world.call("f", []), &["`n` of `f`"]);
+    assert_says(world.call("f", [Value::Float(1.0), Value::Text("x".repeat(70_000))]), &["at most 65536"]);
+    assert_says(world.call("f", [Value::Float(1.0), Value::Null, Value::Null]), &["more arguments"]);
+    assert_says(world.call("g", []), &["no call `g`"]);
+}
+
+#[test]
+fn a_module_that_does_not_load_says_where() {
+    assert_says(compile("\nconst a = ;", None), &["index.ts:3: "]);
+    assert_says(compile("type A = 1;\nnowhere();", None), &["index.ts:3: ", "nowhere"]);
+    assert_says(compile("export const a = table({ id: 5 });", None), &["index.ts:2: `id` needs a type"]);
+    assert_says(compile("import fs from 'fs'; fs.rm();", None), &["cannot import \"fs\""]);
+    assert_says(compile("for (;;);", None), &["index.ts:2: ", "endless loop"]);
+}
+
+#[test]
+fn a_game_of_several_files_blames_the_right_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let write = |name: &str, text: &str| std::fs::write(folder.path().join(name), text).unwrap();
+    std::fs::create_dir(folder.path().join("rules")).unwrap();
+    write("index.ts", "export * from './tables'; export { bad } from './rules/bad.js';");
+    write("tables.ts", "import { table, t } from 'zonedb'; export const hero = table({ id: t.key() });");
+    write(
+        "rules/bad.ts",
+        "import { call } from 'zonedb';\nimport { hero } from '../tables';\nexport const bad = call(hero, {}, () => { throw Error('no') });",
+    );
+    write("page.ts", "this is not part of the game");
+    let game = zonedb_script::compile(&Sources::read(folder.path()).unwrap(), None).unwrap();
+    assert_says(World::of(&game).call("bad", []), &["rules/bad.ts:3: no"]);
+}

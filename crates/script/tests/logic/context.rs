@@ -1,0 +1,103 @@
+//! What a game can do through `ctx`.
+
+use crate::{World, assert_says};
+use std::time::Duration;
+use zonedb_model::logic::Entry;
+use zonedb_model::{Cells, Key, Point, RowId, TableId, Value};
+
+fn ints(values: impl IntoIterator<Item = i64>) -> Result<Value, String> {
+    Ok(Value::List(values.into_iter().map(Value::Int).collect()))
+}
+
+#[test]
+fn time_and_chance_come_from_the_host() {
+    let mut world = World::new(
+        "export const f = call(hero, {}, (ctx) =>
+            [ctx.now, Date.now(), +new Date(), new Date().getHours(), ctx.random() * 4, Math.random() * 4, ctx.caller]);",
+    );
+    let now = 1_700_000_000_123;
+    assert_eq!(world.call("f", []), ints([now, now, now, 22, 1, 1, 1]));
+}
+
+#[test]
+fn every_type_goes_through_a_row_unchanged() {
+    let mut world = World::new(
+        "const fields = { b: t.bool(), i: t.int(), f: t.float(), s: t.string(), y: t.bytes(), k: t.key(),
+            p: t.point(), l: t.list(t.string()), o: t.u8().optional() };
+        export const all = table({ id: t.key(), ...fields });
+        export const f = call(all, fields, (ctx, args) => {
+            const key = ctx.insert(all, args);
+            ctx.update(all, key, { ...ctx.get(all, key) });
+        });",
+    );
+    let values = [
+        Value::Bool(true),
+        Value::Int(1 - (1 << 53)),
+        Value::Float(2.0),
+        Value::Text("žluť 🦀".into()),
+        Value::Bytes(vec![0, 255]),
+        Value::Int((1 << 53) - 1),
+        Value::Point(Point { x: -999_999_999, y: 1 }),
+        Value::List(vec![Value::Text("a".into())]),
+        Value::Null,
+    ];
+    world.call("f", values.clone()).unwrap();
+    let stored = world.zone.rows.values().next().unwrap();
+    assert_eq!(stored.view().iter().map(|(_, value)| value).collect::<Vec<_>>(), values);
+}
+
+#[test]
+fn rows_are_found_by_place_owner_and_index() {
+    let mut world = World::new(
+        "export const bag = table({ id: t.key(), with: t.owner(hero) });
+        export const f = call(hero, {}, (ctx) => {
+            for (const id of [1, 2, 3]) ctx.insert(hero, { id, at: { x: id, y: 0 }, level: id * 10 });
+            ctx.insert(bag, { id: 7, with: { owner: 2 } });
+            const found = [ctx.within(hero, { x: 0, y: 0 }, 2), ctx.ownedBy(bag, 2), ctx.find(hero, 'level', 30),
+                ctx.between(hero, 'level', 15, 99)];
+            return found.flat().map((row) => row.id);
+        });
+        export const g = call(hero, {}, (ctx) => ctx.find(hero, 'name', 'x').length);",
+    );
+    assert_eq!(world.call("f", []), ints([1, 2, 7, 3, 2, 3]));
+    assert_says(world.call("g", []), &["no column `name` that is .indexed()"]);
+}
+
+#[test]
+fn timers_hooks_and_the_log() {
+    let mut world = World::new(
+        "export const ring = handler({}, () => {});
+        export const hello = onConnect(hero, (ctx) => { console.log('hello', ctx.key, { a: 1 }); ctx.setTimer(hero, ctx.key, ring, 1.5) });
+        export const bye = onDisconnect(hero, (ctx) => ctx.cancelTimer(hero, ctx.key, ring));",
+    );
+    let (row, none) = (RowId::new(TableId(0), Key(4)), Cells::default());
+    world.run(row, Entry::Connect, &none).unwrap();
+    assert_eq!(world.zone.log, [r#"hello 4 {"a":1}"#]);
+    assert_eq!(world.zone.timers[&(row, "ring".into())], Duration::from_micros(1500));
+    world.run(row, Entry::Disconnect, &none).unwrap();
+    assert!(world.zone.timers.is_empty());
+    assert_says(world.run(row, Entry::Returned("ring"), &none), &["no .returned()"]);
+    assert_says(world.call("ring", []), &["no call `ring`"]);
+}
+
+#[test]
+fn a_rejection_cannot_be_caught() {
+    let mut world = World::new(
+        "export const f = call(hero, {}, (ctx) => { try { ctx.reject('no') } catch { ctx.reject('caught') } return 1 });
+        export const g = call(hero, {}, () => 2);",
+    );
+    for _ in 0..2 {
+        assert_eq!(world.call("f", []), Err("no".into()));
+        assert_eq!(world.call("g", []), Ok(Value::Int(2)));
+    }
+}
+
+#[test]
+fn a_getter_may_use_ctx_while_it_is_being_read() {
+    let mut world = World::new(
+        "export const f = call(hero, {}, (ctx) =>
+            ctx.insert(hero, { id: 1, get at() { return { x: ctx.insert(hero, { id: 2, at: { x: 0, y: 0 } }), y: 0 } } }));",
+    );
+    assert_eq!(world.call("f", []), Ok(Value::Int(1)));
+    assert_eq!(world.zone.rows.len(), 2);
+}

@@ -1,0 +1,85 @@
+//! From source to schema, and from one schema to the next.
+
+use crate::{World, assert_says, compile};
+use zonedb_model::query::{Centre, Filter, Operand, Scope, Test};
+use zonedb_model::{Cells, ColumnId, ColumnSet, Key, Point, RowId, TableId, Value};
+
+#[test]
+fn a_query_becomes_data() {
+    let text = "export const q = query({ k: t.u8() }, (q, { k }) =>
+        q.from(hero.with('at')).where('level', '>=', 3).within(5).of({ x: 1, y: 2 }).nearest(k));
+        export const c = call(hero, { n: t.u8(), who: t.key() }, () => {}).addressedTo('who');";
+    let schema = compile(text, None).unwrap().schema;
+    let select = &schema.queries[0].selects[0];
+    assert_eq!(select.sources[0].columns, ColumnSet(1));
+    let value = Operand::Constant(Value::Float(3.0));
+    assert_eq!(select.filters, [Filter { column: "level".into(), test: Test::AtLeast, value }]);
+    let centre = Centre::Point(Operand::Constant(Value::Point(Point { x: 1000, y: 2000 })));
+    let (radius, nearest) = (Operand::Constant(Value::Float(5.0)), Some(Operand::Param(ColumnId(0))));
+    assert_eq!(select.scope, Scope::Within { centre, radius, nearest });
+    assert_eq!(schema.calls[0].key, Some(ColumnId(1)));
+}
+
+#[test]
+fn nonsense_is_refused() {
+    for (declaration, words) in [
+        ("table({ name: t.string() })", "first field is its key"),
+        ("table({ id: t.key(), a: t.position(), b: t.position() })", "one place"),
+        ("table({ id: t.key(), a: t.u8().default(300) })", "default of `a` must be an integer"),
+        ("table({ id: t.key(), a: t.owner(table({ id: t.key() })) })", "does not export"),
+        (
+            "table({ id: t.key(), a: t.owner(hero) }), y = table({ id: t.key(), a: t.owner(x) })",
+            "do not nest",
+        ),
+        ("hero", "another name"),
+        ("call(hero, { at: t.position() }, () => {})", "only tables have places"),
+        ("call(hero, { n: t.u8() }, () => {}).addressedTo('n')", "required t.key()"),
+        ("query({}, (q) => q.from(hero))", "index.ts:2: a query returns"),
+        ("query({}, (q) => q.from(hero.without('gold')).keys(1))", "no column `gold`"),
+        ("query({}, (q) => q.from(hero).where('hp', '<', 1).keys(1))", "column `hp`"),
+        ("query({}, (q) => q.from(hero, hero).keys(1))", "only once"),
+        ("query({}, (q) => q.from(hero).ownedBy(hero, 1))", "never owned"),
+        ("query({ r: t.string() }, (q, { r }) => q.from(hero).within(r).of(hero, 1))", ".within() needs"),
+        ("query({ r: t.float() }, (q, { r }) => q.from(hero).within(r * 2).of(hero, 1))", "compute nothing"),
+        ("query({ k: t.key().optional() }, (q, { k }) => q.from(hero).keys(k))", "optional"),
+    ] {
+        assert_says(compile(&format!("export const x = {declaration};"), None), &[words]);
+    }
+}
+
+const PET: &str =
+    "export const pet = table({ id: t.key(), age: t.u16(), fur: t.string().default('brown') });";
+
+#[test]
+fn additions_keep_ids_and_old_rows_read_their_defaults() {
+    let old = compile(PET, None).unwrap().schema;
+    let text = "export const ant = table({ id: t.key() });
+        export const pet = table({ id: t.key(), legs: t.u8().default(4), fur: t.string().default('brown'), age: t.u32() });
+        export const f = call(pet, {}, (ctx) => Object.values(ctx.get(pet, 1)));";
+    let new = compile(text, Some(&old)).unwrap();
+    assert_eq!(new.schema.table_named("ant").unwrap().id, TableId(2));
+
+    let mut world = World::of(&new);
+    world.zone.rows.insert(RowId::new(TableId(1), Key(1)), Cells::new([(ColumnId(1), Value::Int(9))]));
+    let row = vec![Value::Int(1), Value::Int(9), Value::Text("brown".into()), Value::Int(4)];
+    assert_eq!(world.call("f", []), Ok(Value::List(row)));
+
+    let unaware = compile(text, None).unwrap().schema;
+    assert_says(zonedb_script::may_follow(&old, &unaware), &["publish again"]);
+}
+
+#[test]
+fn a_change_that_would_lose_data_is_refused() {
+    let old = compile(PET, None).unwrap().schema;
+    for (from, to, words) in [
+        ("pet", "beast", "table `pet` is gone"),
+        ("age: t.u16(),", "", "column `pet.age` is gone"),
+        ("t.u16()", "t.u8()", "new type of `pet.age`"),
+        ("t.u16()", "t.string()", "new type of `pet.age`"),
+        ("brown", "black", "new default for `pet.fur`"),
+        ("age:", "legs: t.u8(), age:", "new column `pet.legs`"),
+        ("age:", "at: t.position(), age:", "`pet.at` would place"),
+    ] {
+        assert_says(compile(&PET.replace(from, to), Some(&old)), &[words]);
+    }
+}

@@ -1,0 +1,113 @@
+//! Driftmere's rules, with its messages delivered by hand.
+
+use crate::{World, assert_says};
+use std::time::Duration;
+use zonedb_model::logic::Entry;
+use zonedb_model::{Cells, ColumnId, Key, Place, Point, RowId, TableId, Value};
+
+const HP: ColumnId = ColumnId(1);
+const GOLD: ColumnId = ColumnId(2);
+
+fn player(key: u64) -> RowId {
+    RowId::new(TableId(0), Key(key))
+}
+
+fn at(metres: i32) -> Value {
+    Value::Point(Point { x: metres * 1000, y: 0 })
+}
+
+/// Player 1, who makes every call, at 0.
+fn world() -> World {
+    let mut world = World::of(&zonedb_script::driftmere());
+    world.call("join", [at(0)]).unwrap();
+    world
+}
+
+impl World {
+    fn add_player(&mut self, key: u64, metres: i32, hp: i64) {
+        self.zone.rows.insert(player(key), Cells::numbered([at(metres), Value::Int(hp), Value::Int(0)]));
+    }
+
+    fn int(&self, row: RowId, column: ColumnId) -> i64 {
+        self.zone.rows[&row].get(column).unwrap().as_int().unwrap()
+    }
+
+    /// Delivers the last message, or returns it to player 1. Whether it took effect.
+    fn deliver(&mut self) -> bool {
+        let (to, handler, args) = self.zone.sent.pop().unwrap();
+        let delivered = self.run(to, Entry::Handler(&handler), &args).is_ok();
+        if !delivered {
+            self.run(player(1), Entry::Returned(&handler), &args).unwrap();
+        }
+        delivered
+    }
+}
+
+#[test]
+fn gold_is_conserved() {
+    let mut world = world();
+    let give = |world: &mut World, to, amount| world.call("give", [Value::Int(to), Value::Int(amount)]);
+    give(&mut world, 2, 10).unwrap();
+    assert_eq!(world.int(player(1), GOLD), 990);
+    assert!(!world.deliver(), "player 2 does not exist yet");
+    assert_eq!(world.int(player(1), GOLD), 1000);
+
+    give(&mut world, 2, 10).unwrap();
+    world.add_player(2, 5, 1);
+    assert!(world.deliver());
+    give(&mut world, 2, 1).unwrap();
+    assert_says(give(&mut world, 2, 990), &["not enough gold"]);
+    assert_says(give(&mut world, 1, 1), &["that is you"]);
+    assert_eq!((world.int(player(1), GOLD), world.int(player(2), GOLD)), (989, 11));
+    assert!(world.zone.sent.is_empty());
+}
+
+#[test]
+fn a_blow_lands_within_range_here_or_elsewhere() {
+    let mut world = world();
+    let attack = |world: &mut World, range| {
+        world.call("attack", [Value::Text("player".into()), Value::Int(2), Value::Float(range)])
+    };
+    attack(&mut world, 30.0).unwrap();
+    world.add_player(2, 30, 2);
+    assert!(world.deliver());
+    assert_eq!(world.int(player(2), HP), 1);
+    assert_says(attack(&mut world, 29.999), &["out of range"]);
+    attack(&mut world, 30.0).unwrap();
+    assert_eq!(world.int(player(2), HP), 100);
+}
+
+#[test]
+fn an_item_is_taken_once_and_dropped_where_its_owner_stands() {
+    let (mut world, item) = (world(), RowId::new(TableId(3), Key(9)));
+    for _ in 0..2 {
+        world.call("pick_up", [Value::Int(9), Value::Float(30.0)]).unwrap();
+    }
+    world.zone.rows.insert(item, Cells::numbered([at(3), Value::Bytes(vec![])]));
+    assert_says(world.call("drop", [Value::Int(9)]), &["not carrying"]);
+    assert_eq!((world.deliver(), world.deliver()), (true, false));
+    assert_eq!(world.zone.rows[&item].place(), Place::With(player(1)));
+
+    world.call("move", [at(7)]).unwrap();
+    world.call("drop", [Value::Int(9)]).unwrap();
+    assert_eq!(world.zone.rows[&item].get(ColumnId::PLACE), Some(at(7)));
+}
+
+#[test]
+fn a_chat_line_fades() {
+    let mut world = world();
+    world.call("say", [Value::Bytes(b"hi".into()), Value::Float(2.5)]).unwrap();
+    let ((line, handler), delay) = world.zone.timers.pop_first().unwrap();
+    assert_eq!((world.zone.rows.len(), delay), (2, Duration::from_millis(2500)));
+    world.run(line, Entry::Handler(&handler), &Cells::default()).unwrap();
+    assert_eq!(world.zone.rows.len(), 1);
+}
+
+#[test]
+fn only_the_inventory_shows_gold() {
+    for query in zonedb_script::driftmere().schema.queries {
+        let mut sources = query.selects.iter().flat_map(|select| &select.sources);
+        let shown = sources.any(|source| source.table == TableId(0) && source.columns.contains(GOLD));
+        assert_eq!(shown, query.name == "inventory");
+    }
+}

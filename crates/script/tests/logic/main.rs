@@ -1,0 +1,55 @@
+//! Games as their developers write them, good and bad, through the crate's public functions.
+
+mod bad_logic;
+mod context;
+mod declarations;
+mod driftmere;
+mod no_state;
+mod zone;
+
+use zone::Zone;
+use zonedb_model::logic::{Entry, Logic};
+use zonedb_model::schema::{Game, Schema};
+use zonedb_model::{Cells, Key, RowId, TableId, Value};
+use zonedb_script::Sources;
+
+/// Takes one line, so what follows it starts on line 2.
+const HEAD: &str = "import { table, t, call, handler, query, onConnect, onDisconnect } from 'zonedb'; \
+    export const hero = table({ id: t.key(), at: t.position(), level: t.u8().default(1).indexed(), name: t.string().optional() });\n";
+
+fn compile(text: &str, previous: Option<&Schema>) -> Result<Game, String> {
+    zonedb_script::compile(&Sources::single(&format!("{HEAD}{text}")), previous)
+}
+
+#[track_caller]
+fn assert_says<T>(result: Result<T, String>, words: &[&str]) {
+    let Err(error) = result else { panic!("no error, though one should say {words:?}") };
+    assert!(words.iter().all(|word| error.contains(word)), "{error:?} does not say {words:?}");
+}
+
+struct World {
+    logic: Box<dyn Logic>,
+    zone: Zone,
+}
+
+impl World {
+    fn of(game: &Game) -> Self {
+        Self { logic: zonedb_script::load(game).unwrap(), zone: Zone::default() }
+    }
+
+    #[track_caller]
+    fn new(text: &str) -> Self {
+        Self::of(&compile(text, None).unwrap())
+    }
+
+    /// Undoes a rejected run, as a shard does.
+    fn run(&mut self, row: RowId, entry: Entry, args: &Cells) -> Result<Value, String> {
+        self.zone.row = row;
+        let before = self.zone.clone();
+        self.logic.run(entry, args, &mut self.zone).inspect_err(|_| self.zone = before)
+    }
+
+    fn call(&mut self, name: &str, args: impl IntoIterator<Item = Value>) -> Result<Value, String> {
+        self.run(RowId::new(TableId(0), Key(1)), Entry::Call(name), &Cells::numbered(args))
+    }
+}

@@ -1,0 +1,104 @@
+//! The least host that a game can run against: one zone's rows in a map, and a note of what else it did.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_model::logic::Host;
+use zonedb_model::{Cells, ColumnId, Key, Place, Point, Row, RowId, ShardId, TableId, Timestamp, Value};
+
+#[derive(Clone, Default)]
+pub struct Zone {
+    pub rows: BTreeMap<RowId, Cells>,
+    pub row: RowId,
+    pub sent: Vec<(RowId, String, Cells)>,
+    pub timers: BTreeMap<(RowId, String), Duration>,
+    pub log: Vec<String>,
+    minted: u64,
+}
+
+impl Zone {
+    fn select(&self, table: TableId, wanted: impl Fn(&Cells) -> bool) -> Vec<Row> {
+        let rows = self.rows.iter().filter(|(id, cells)| id.table() == table && wanted(cells));
+        rows.map(|(id, cells)| Row { id: *id, cells: cells.clone() }).collect()
+    }
+}
+
+impl Host for Zone {
+    fn caller(&self) -> Option<Key> {
+        Some(Key(1))
+    }
+
+    fn row(&self) -> RowId {
+        self.row
+    }
+
+    fn sender(&self) -> Option<RowId> {
+        None
+    }
+
+    fn now(&self) -> Timestamp {
+        Timestamp(1_700_000_000_123_456)
+    }
+
+    fn random(&mut self) -> u64 {
+        1 << 62
+    }
+
+    fn get(&self, id: RowId) -> Option<Cells> {
+        self.rows.get(&id).cloned()
+    }
+
+    fn owned_by(&self, table: TableId, owner: RowId) -> Vec<Row> {
+        self.select(table, |cells| cells.place() == Place::With(owner))
+    }
+
+    fn within(&self, table: TableId, centre: Point, radius_mm: i32) -> Vec<Row> {
+        let near = |at: Point| at.distance_squared(centre) <= (radius_mm as u64).pow(2);
+        self.select(table, |cells| matches!(cells.place(), Place::At(at) if near(at)))
+    }
+
+    fn between(
+        &self,
+        table: TableId,
+        column: ColumnId,
+        min: &Value,
+        max: &Value,
+    ) -> Result<Vec<Row>, String> {
+        let range = min.as_int()..=max.as_int();
+        Ok(self.select(table, |cells| range.contains(&cells.get(column).and_then(|value| value.as_int()))))
+    }
+
+    fn insert(&mut self, table: TableId, key: Option<Key>, cells: Cells) -> Result<Key, String> {
+        self.minted += 1;
+        let key = key.unwrap_or(Key::minted(ShardId(0), self.minted));
+        self.rows.insert(RowId::new(table, key), cells);
+        Ok(key)
+    }
+
+    fn update(&mut self, id: RowId, patch: &Cells) -> Result<(), String> {
+        let cells = self.rows.get_mut(&id).ok_or("no such row here")?;
+        *cells = cells.view().patch(patch.view());
+        Ok(())
+    }
+
+    fn delete(&mut self, id: RowId) -> Result<(), String> {
+        self.rows.remove(&id).map(drop).ok_or_else(|| "no such row here".into())
+    }
+
+    fn send(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String> {
+        self.sent.push((to, handler.into(), args));
+        Ok(())
+    }
+
+    fn set_timer(&mut self, on: RowId, handler: &str, delay: Duration, _: Cells) -> Result<(), String> {
+        self.timers.insert((on, handler.into()), delay);
+        Ok(())
+    }
+
+    fn cancel_timer(&mut self, on: RowId, handler: &str) {
+        self.timers.remove(&(on, handler.into()));
+    }
+
+    fn log(&mut self, line: &str) {
+        self.log.push(line.into());
+    }
+}
