@@ -17,6 +17,8 @@ pub enum Order {
     /// Gives a node that has no map the cluster's first. Answered with `Done` if that node's map is, or follows,
     /// this one, and with `Failed` if it is of another history.
     Found(Box<Map>),
+    /// Any node answers `Introduced`, with or without a map.
+    Introduce,
     /// Any node answers with its own `Report`, made afresh.
     Status,
     /// The node's starting replicas stop waiting to hear from the voters on the nodes `without`. What only those
@@ -44,6 +46,12 @@ pub enum Response {
     Failed(String),
     /// It names the directory's writer if it knows it.
     NotWriter(Option<NodeId>),
+    /// What its flags say. `map_version` is 0 if it has no map.
+    Introduced {
+        node: NodeId,
+        member: Member,
+        map_version: u64,
+    },
     Report(NodeReport),
     /// The groups that were waiting for those nodes.
     Overridden(Vec<Group>),

@@ -1,10 +1,11 @@
 //! The orders that change a cluster.
 
 use crate::{Error, Operator, PATIENCE, RETRY_AFTER, Result, Status};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
-use zonedb_model::map::{Group, Map};
+use zonedb_model::map::{Group, Map, Member};
 use zonedb_model::operator::{DirectoryOrder, Order, Response};
 use zonedb_model::schema::Game;
 use zonedb_model::{NodeId, Peer};
@@ -13,18 +14,35 @@ use zonedb_model::{NodeId, Peer};
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 
 impl Operator {
+    /// Every seed's id and flags, to found a cluster with. It fails if any of them is of a cluster already.
+    pub async fn founders(&self) -> Result<BTreeMap<NodeId, Member>> {
+        let mut founders = BTreeMap::new();
+        for (seed, address) in (0..).zip(&self.config.seeds) {
+            match self.order_seed(seed, Order::Introduce).await? {
+                Response::Introduced { map_version: 1.., .. } => {
+                    return Err(Error::Failed(format!(
+                        "the node at {address} is of a cluster already. Founding is done once: a new node needs only --join"
+                    )));
+                }
+                Response::Introduced { node, member, .. } => {
+                    if founders.insert(node, member).is_some() {
+                        return Err(Error::Failed(format!(
+                            "two of the nodes have the id {node}: give each its own --id"
+                        )));
+                    }
+                }
+                other => return Err(failure(other)),
+            }
+        }
+        Ok(founders)
+    }
+
     /// Gives the first seed the cluster's first map. It fails if that seed is of another cluster already.
     pub async fn found(&self, map: Map) -> Result<()> {
-        let started = Instant::now();
-        while started.elapsed() < PATIENCE {
-            match self.hub.order(Peer::Seed(0), Order::Found(Box::new(map.clone())), ANSWER_WITHIN).await {
-                Some(Response::Done { .. }) => return Ok(()),
-                Some(other) => return Err(failure(other)),
-                None => self.hub.check_refusal()?,
-            }
-            sleep(RETRY_AFTER).await;
+        match self.order_seed(0, Order::Found(Box::new(map))).await? {
+            Response::Done { .. } => Ok(()),
+            other => Err(failure(other)),
         }
-        Err(Error::Unreachable(self.config.seeds.first().cloned().unwrap_or_default()))
     }
 
     /// The directory's own map, so with the game that a publish would replace.
@@ -104,6 +122,19 @@ impl Operator {
         groups.sort_unstable();
         groups.dedup();
         Ok(groups)
+    }
+
+    /// It waits for a seed that is still starting.
+    async fn order_seed(&self, seed: u16, order: Order) -> Result<Response> {
+        let started = Instant::now();
+        while started.elapsed() < PATIENCE {
+            if let Some(response) = self.hub.order(Peer::Seed(seed), order.clone(), ANSWER_WITHIN).await {
+                return Ok(response);
+            }
+            self.hub.check_refusal()?;
+            sleep(RETRY_AFTER).await;
+        }
+        Err(Error::Unreachable(self.config.seeds.get(usize::from(seed)).cloned().unwrap_or_default()))
     }
 
     /// Finds the directory's writer, and gets its answer.
