@@ -1,0 +1,53 @@
+# Running a game's TypeScript
+
+A writer must run 60,000 calls a second on one core and do everything else too, so the aim was 3 µs for a `move` and 5 µs for a `give`.
+One QuickJS context serves all the shards of a thread, which is only right if no call can leave anything in it.
+
+## What a call costs
+
+`cargo run --release -p zonedb-script --example cost` runs Driftmere against a host that is only a map. Medians of three runs, on a
+32-core machine that was about half busy with other work. A busier run gave up to 6.5 µs for the `give`.
+
+| | As built | With object layouts pinned |
+|---|---|---|
+| `move` | 1.2 µs | 1.3 µs |
+| `give` in the zone: two rows read, two written | 4.1 µs | 3.8 µs |
+| `give` by a message | 2.9 µs | 2.8 µs |
+| `give` rejected | 1.8 µs | 1.6 µs |
+| `attack` in the zone | 3.8 µs | 3.6 µs |
+
+Names are interned once, host functions are native, and values go straight between packed cells and objects.
+A rejection throws one error that was made at load, since a new one records the stack.
+
+I expected to need QuickJS's C interface, and a lazy getter for payloads. Neither was tried, because rquickjs's safe values and eagerly
+copied rows met the aim. Rows are therefore plain objects, which spread and print as one expects. The profile is flat: the interpreter is 8%,
+and no other function is above 5%. `add_shape_property` (4.7%) led to the second column: keeping one object of each row layout alive.
+The gain is within the noise between runs, so it was dropped.
+
+## No state outside tables
+
+Refusing top-level `let` and freezing the exports is not enough: `const next = (() => { let n = 0; return () => n++ })()` passes both.
+The options, all reasoned and none timed:
+
+- A fresh context for each call. Loading takes 7 to 15 ms (measured), so no.
+- Refuse every closure that assigns to an outer variable. That also refuses `rows.forEach((row) => (sum += row.gold))`, which is harmless.
+- **Ask at load.** Each scope with captured variables gets a line that reports them, if the game is still loading. Only those scopes outlive a call.
+  Their values are frozen, and the game is refused if a closure assigns to one. A call pays for reading one global.
+
+What cannot be frozen (typed arrays, iterators, `#fields`) is refused as a constant, and `Map` and `Set` are made read-only by hand.
+`tests/logic/no_state.rs` has every trick that I could think of.
+
+## A budget without a clock
+
+A deadline would reject good calls on a paused or busy machine, and would differ between runs of one simulator seed. So a run gets a million
+steps (calls and turns of loops), and 32 MiB. QuickJS's built-ins do not all yield: a string search is quadratic and counts as one step. They are
+wrapped to pay their worst case in advance, and large allocations and host functions are charged too.
+
+The tests found two faults in the first version:
+
+- The memory limit was on the whole heap. A call that ran out while building a cycle left garbage that the collector had no reason to visit,
+  and the *next* call failed. The limit now counts from the heap's size as each run begins.
+- `while (true) n++` was blamed on the function's first line, because QuickJS notes its place only at calls. Each loop now starts with an empty one.
+
+**Not covered.** Operators are not metered, so a loop that compares megabyte strings with `===` can take seconds, and `ctx.within` is charged
+for the rows that it returns, not those it looks at. Publishing needs the admin token: this guards against mistakes, not against a game's own author.
