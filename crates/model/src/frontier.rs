@@ -17,6 +17,12 @@ impl Frontier {
         self.find(shard).ok().map(|index| self.0[index].1)
     }
 
+    /// The shard's place in the order of `iter`, and its position.
+    #[inline]
+    pub fn index_of(&self, shard: ShardId) -> Option<(usize, Position)> {
+        self.find(shard).ok().map(|index| (index, self.0[index].1))
+    }
+
     #[inline]
     pub fn contains(&self, shard: ShardId) -> bool {
         self.find(shard).is_ok()

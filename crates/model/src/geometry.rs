@@ -54,6 +54,15 @@ impl Rect {
         (self.min.x..self.max.x).contains(&point.x) && (self.min.y..self.max.y).contains(&point.y)
     }
 
+    /// The part of this rectangle that is in `other`. It may be empty, but is never inside out.
+    #[inline]
+    pub fn within(self, other: Self) -> Self {
+        let min = Point { x: self.min.x.max(other.min.x), y: self.min.y.max(other.min.y) };
+        let max =
+            Point { x: self.max.x.min(other.max.x).max(min.x), y: self.max.y.min(other.max.y).max(min.y) };
+        Self { min, max }
+    }
+
     /// The rectangle's point that is nearest to `point`. It must not be empty.
     pub fn nearest(&self, point: Point) -> Point {
         Point { x: point.x.clamp(self.min.x, self.max.x - 1), y: point.y.clamp(self.min.y, self.max.y - 1) }

@@ -1,0 +1,139 @@
+//! All connections, and the sweep that gives each its turn.
+//!
+//! Connections sit in lanes. A *round* serves each lane once, and the lanes are spread evenly over one
+//! *tick*, so the work is smooth and each frame ends at the latest position there is. A write to a socket
+//! costs far more than what it carries, so the tick is the one dial: it grows with the frames that the last
+//! round sent. A quiet gateway sweeps every millisecond or two, and a full one at `Config::longest_tick`.
+
+use crate::connection::{ClientId, Connection};
+use crate::effects::ConnectionId;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+use zonedb_model::{FastMap, Key, Moment, SessionId};
+
+/// Connections in a lane are served from the same heads, so they can share what they have in common.
+const LANE: usize = 32;
+const SHORTEST_TICK: Duration = Duration::from_millis(2);
+/// Even with nothing new, a lane gets a turn this often, for heartbeats and timeouts.
+const IDLE_TICK: Duration = Duration::from_millis(100);
+/// What a round may take for each frame that it sends, and for each connection that it looks at.
+const TICK_A_FRAME: Duration = Duration::from_micros(12);
+const TICK_A_CONNECTION: Duration = Duration::from_micros(3);
+
+#[derive(Default)]
+pub struct Clients {
+    slots: Vec<Option<Connection>>,
+    /// The lowest is used first, which keeps the lanes full.
+    free: BTreeSet<usize>,
+    by_id: FastMap<ConnectionId, usize>,
+    by_session: FastMap<(Key, SessionId), ClientId>,
+    serial: u32,
+    urgent: VecDeque<ClientId>,
+    sweep: Sweep,
+}
+
+#[derive(Default)]
+struct Sweep {
+    tick: Duration,
+    lane: usize,
+    due: Moment,
+    /// As of this round's start: the time, the feeds' version, and the frames ever sent.
+    began: (Moment, u64, u64),
+}
+
+impl Clients {
+    pub fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub fn tick(&self) -> Duration {
+        self.sweep.tick
+    }
+
+    pub fn insert(&mut self, make: impl FnOnce(ClientId) -> Connection) -> &mut Connection {
+        let slot = self.free.pop_first().unwrap_or(self.slots.len());
+        self.slots.resize_with(self.slots.len().max(slot + 1), || None);
+        self.serial = self.serial.wrapping_add(1);
+        let connection = make(ClientId { slot: slot as u32, serial: self.serial });
+        assert!(self.by_id.insert(connection.id, slot).is_none(), "the driver gave two connections one name");
+        self.by_session.insert((connection.caller, connection.session), connection.client);
+        self.slots[slot].insert(connection)
+    }
+
+    pub fn remove(&mut self, id: ConnectionId) -> Option<Connection> {
+        let slot = self.by_id.remove(&id)?;
+        self.free.insert(slot);
+        let connection = self.slots[slot].take()?;
+        if self.by_session.get(&(connection.caller, connection.session)) == Some(&connection.client) {
+            self.by_session.remove(&(connection.caller, connection.session));
+        }
+        while self.slots.pop_if(|slot| slot.is_none()).is_some() {
+            self.free.remove(&self.slots.len());
+        }
+        Some(connection)
+    }
+
+    pub fn named(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        self.slots[*self.by_id.get(&id)?].as_mut()
+    }
+
+    pub fn get(&mut self, client: ClientId) -> Option<&mut Connection> {
+        self.in_slot(client.slot as usize).filter(|connection| connection.client == client)
+    }
+
+    pub fn in_slot(&mut self, slot: usize) -> Option<&mut Connection> {
+        self.slots.get_mut(slot)?.as_mut()
+    }
+
+    pub fn of_session(&mut self, caller: Key, session: SessionId) -> Option<&mut Connection> {
+        self.get(*self.by_session.get(&(caller, session))?)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Connection> {
+        self.slots.iter().flatten()
+    }
+
+    pub fn hurry(&mut self, client: ClientId) {
+        self.urgent.push_back(client);
+    }
+
+    pub fn has_urgent(&self) -> bool {
+        !self.urgent.is_empty()
+    }
+
+    pub fn next_urgent(&mut self) -> Option<ClientId> {
+        self.urgent.pop_front()
+    }
+
+    /// When the next lane is due, given the feeds' version.
+    pub fn next_lane_at(&self, version: u64) -> Option<Moment> {
+        let Sweep { lane, due, began: (began, seen, _), .. } = self.sweep;
+        (!self.slots.is_empty())
+            .then(|| if lane == 0 && version == seen { due.max(began + IDLE_TICK) } else { due })
+    }
+
+    /// The slots of the next lane, if it is due.
+    pub fn next_lane(
+        &mut self,
+        now: Moment,
+        version: u64,
+        frames: u64,
+        longest_tick: Duration,
+    ) -> Option<Range<usize>> {
+        self.next_lane_at(version).filter(|due| *due <= now)?;
+        let (sweep, lanes) = (&mut self.sweep, self.slots.len().div_ceil(LANE));
+        if sweep.lane == 0 {
+            let tick = TICK_A_FRAME * (frames - sweep.began.2).min(1 << 20) as u32
+                + TICK_A_CONNECTION * self.by_id.len() as u32;
+            sweep.tick = tick.min(longest_tick).max(SHORTEST_TICK);
+            sweep.began = (now, version, frames);
+        }
+        let first = sweep.lane * LANE;
+        sweep.lane = if sweep.lane + 1 < lanes { sweep.lane + 1 } else { 0 };
+        // Lanes that are a little late catch up. After a long delay, the round just starts from now.
+        let earliest = Moment(now.0.saturating_sub(sweep.tick.as_micros() as u64 / 4));
+        sweep.due = sweep.due.max(earliest) + sweep.tick / lanes as u32;
+        Some(first..first + LANE)
+    }
+}

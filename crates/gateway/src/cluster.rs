@@ -1,0 +1,163 @@
+//! What a gateway knows of the nodes: the map, who probably writes each shard, and who answers.
+//!
+//! All of it is a guess that costs time when wrong, and nothing else. Silence is counted in unanswered
+//! pings, not in seconds, so a gateway that was itself paused does not wake up blaming everyone.
+
+use crate::effects::{Effect, Effects};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_model::map::{Map, MapUpdate};
+use zonedb_model::{Message, Moment, NodeId, Peer, ShardId};
+
+const PING_EVERY: Duration = Duration::from_millis(100);
+const SILENT_AFTER_PINGS: u32 = 4;
+const CUT_OFF_AFTER_PINGS: u32 = 15;
+/// A node that has not been needed for this long is no longer pinged.
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+
+pub struct Cluster {
+    map: Option<Map>,
+    seeds: u16,
+    /// By shard.
+    writers: Vec<NodeId>,
+    links: BTreeMap<NodeId, Link>,
+    /// Rounds of pings since any node answered.
+    unanswered: u32,
+    rounds: usize,
+    next_round: Moment,
+    next_map_request: Moment,
+}
+
+struct Link {
+    needed: Moment,
+    has_answered: bool,
+    unanswered: u32,
+}
+
+impl Link {
+    fn is_silent(&self) -> bool {
+        self.unanswered > SILENT_AFTER_PINGS
+    }
+}
+
+impl Cluster {
+    pub fn new(seeds: u16, now: Moment) -> Self {
+        let (writers, links) = Default::default();
+        Self {
+            map: None,
+            seeds,
+            writers,
+            links,
+            unanswered: 0,
+            rounds: 0,
+            next_round: now,
+            next_map_request: now,
+        }
+    }
+
+    pub fn map(&self) -> Option<&Map> {
+        self.map.as_ref()
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.unanswered > CUT_OFF_AFTER_PINGS
+    }
+
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(Link::is_silent)
+    }
+
+    /// Whether a node has answered lately. From now on it is pinged.
+    pub fn reach(&mut self, now: Moment, node: NodeId, effects: &mut Effects) -> bool {
+        let link = self.links.entry(node).or_insert_with(|| {
+            effects.send(node, Message::Ping);
+            Link { needed: now, has_answered: false, unanswered: 1 }
+        });
+        link.needed = now;
+        link.has_answered && !link.is_silent()
+    }
+
+    /// Some node that answers, and not the same one each time.
+    pub fn any_node(&self) -> Option<NodeId> {
+        let answering = self.links.iter().filter(|(_, link)| link.has_answered && link.unanswered <= 1);
+        let nodes: Vec<_> = answering.map(|(node, _)| *node).collect();
+        nodes.get(self.rounds % nodes.len().max(1)).copied()
+    }
+
+    pub fn writer(&self, shard: ShardId) -> NodeId {
+        self.writers[usize::from(shard.0)]
+    }
+
+    pub fn learn_writer(&mut self, shard: ShardId, node: NodeId) {
+        if let Some(writer) = self.writers.get_mut(usize::from(shard.0)) {
+            *writer = node;
+        }
+    }
+
+    /// The shard's next replica after `node`, passing over silent ones if it can.
+    pub fn replica_after(&self, shard: ShardId, node: NodeId) -> NodeId {
+        let replicas = &self.map.as_ref().expect("shards come from the map").placement(shard).replicas;
+        let start = replicas.iter().position(|(_, other)| *other == node).map_or(0, |index| index + 1);
+        let mut turn = replicas.iter().cycle().skip(start).take(replicas.len()).map(|(_, node)| *node);
+        turn.clone().find(|node| !self.is_silent(*node)).or(turn.next()).unwrap_or(node)
+    }
+
+    pub fn on_pong(&mut self, now: Moment, node: NodeId, map_version: u64, effects: &mut Effects) {
+        self.unanswered = 0;
+        if let Some(link) = self.links.get_mut(&node) {
+            (link.has_answered, link.unanswered) = (true, 0);
+        }
+        let have = self.map.as_ref().map_or(0, |map| map.version);
+        if map_version > have && now >= self.next_map_request {
+            self.next_map_request = now + PING_EVERY;
+            effects.send(node, Message::MapWanted { have });
+        }
+    }
+
+    pub fn on_link_down(&mut self, node: NodeId) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.unanswered = link.unanswered.max(SILENT_AFTER_PINGS + 1);
+        }
+    }
+
+    /// Returns whether the map changed.
+    pub fn on_map(&mut self, update: MapUpdate) -> bool {
+        let changed = Map::update(&mut self.map, update);
+        if let Some(map) = self.map.as_ref().filter(|_| self.writers.is_empty()) {
+            self.writers = map.placements.iter().map(|placement| placement.writer).collect();
+        }
+        changed
+    }
+
+    pub fn poll(&mut self, now: Moment, effects: &mut Effects) -> Moment {
+        if now < self.next_round {
+            return self.next_round;
+        }
+        self.next_round = now + PING_EVERY;
+        self.rounds += 1;
+        self.links.retain(|_, link| now - link.needed < FORGET_AFTER);
+        for (node, link) in &mut self.links {
+            link.unanswered = link.unanswered.saturating_add(1);
+            effects.send(*node, Message::Ping);
+        }
+        if self.unanswered > 0 || self.links.is_empty() || self.map.is_none() {
+            self.look_further(now, effects);
+        }
+        self.unanswered = self.unanswered.saturating_add(u32::from(self.map.is_some()));
+        self.next_round
+    }
+
+    /// None of the nodes in use answers. That need not mean that the gateway is cut off.
+    fn look_further(&mut self, now: Moment, effects: &mut Effects) {
+        let have = self.map.as_ref().map_or(0, |map| map.version);
+        let seed = Peer::Seed((self.rounds % usize::from(self.seeds.max(1))) as u16);
+        effects.0.push(Effect::Send(seed, Message::MapWanted { have }));
+        let nodes = self
+            .map
+            .iter()
+            .flat_map(|map| map.nodes.keys().cycle().nth(self.rounds % map.nodes.len().max(1)));
+        if let Some(node) = nodes.copied().next() {
+            self.reach(now, node, effects);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! A rate limit that allows bursts.
+
+use zonedb_model::Moment;
+
+pub struct Allowance {
+    each_micros: u64,
+    burst_micros: u64,
+    /// When everything taken so far will have been earned.
+    earned: Moment,
+}
+
+impl Allowance {
+    pub fn new(a_second: u32, burst: usize) -> Self {
+        let each_micros = 1_000_000 / u64::from(a_second.max(1));
+        Self { each_micros, burst_micros: each_micros * burst as u64, earned: Moment(0) }
+    }
+
+    pub fn take(&mut self, now: Moment) -> bool {
+        let earned = self.earned.max(now).0 + self.each_micros;
+        let is_allowed = earned - now.0 <= self.burst_micros;
+        if is_allowed {
+            self.earned = Moment(earned);
+        }
+        is_allowed
+    }
+}

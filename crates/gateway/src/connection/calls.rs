@@ -1,0 +1,146 @@
+//! A client's calls: which are let in, and what they are answered.
+
+use super::Connection;
+use super::allowance::Allowance;
+use crate::context::{Context, Services};
+use crate::router::{Finished, Refusal};
+use crate::{Limits, plan};
+use std::time::Duration;
+use zonedb_model::request::{self, Ask, Outcome};
+use zonedb_model::{CallId, RowId, Value, schema};
+use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
+
+/// A call from further in the future could make its row answer "unknown" to other clients for that long.
+const BORN_AHEAD_LIMIT: Duration = Duration::from_secs(30);
+
+pub struct Calls {
+    last_number: u64,
+    unanswered: usize,
+    unanswered_bytes: usize,
+    allowance: Allowance,
+}
+
+impl Calls {
+    pub fn new(limits: &Limits) -> Self {
+        let allowance = Allowance::new(limits.calls_a_second, limits.unanswered_calls);
+        Self { last_number: 0, unanswered: 0, unanswered_bytes: 0, allowance }
+    }
+}
+
+impl Connection {
+    pub fn has_unanswered_calls(&self) -> bool {
+        self.calls.unanswered > 0
+    }
+
+    pub(super) fn call(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        call: Call,
+    ) -> Result<(), Error> {
+        if call.number <= self.calls.last_number || call.settled_below > call.number {
+            return Err(Error::new(
+                ErrorCode::Protocol,
+                "calls are numbered upwards from 1, and not settled before they are sent",
+            ));
+        }
+        self.calls.last_number = call.number;
+        cx.metrics.calls += 1;
+        let row = match self.admit(cx, services, &call) {
+            Ok(row) => row,
+            Err(error) => {
+                self.answer(cx, call.number, Answer::Refused(error));
+                return Ok(());
+            }
+        };
+        self.calls.unanswered += 1;
+        self.calls.unanswered_bytes += call.args.view().bytes().len();
+        let Call { number, name, args, settled_below, born } = call;
+        let id = CallId { caller: self.caller, session: self.session, number };
+        let call = request::Call { id, row, name, args, after: None, settled_below, born };
+        services.router.start(cx, self.client, row, Ask::Call(call));
+        Ok(())
+    }
+
+    /// Returns the row that the call is addressed to.
+    fn admit(&mut self, cx: &Context, services: &Services, call: &Call) -> Result<RowId, Error> {
+        let (limits, calls) = (&cx.config.limits, &mut self.calls);
+        if calls.unanswered >= limits.unanswered_calls
+            || calls.unanswered_bytes >= limits.unanswered_bytes
+            || !calls.allowance.take(cx.now)
+        {
+            return Err(Error::new(ErrorCode::Limit, "this connection is sending too many calls"));
+        }
+        if services.router.bytes() >= limits.all_unanswered_bytes {
+            return Err(Error::new(ErrorCode::Overloaded, "this gateway has too many calls waiting"));
+        }
+        let unknown =
+            || Error::new(ErrorCode::UnknownName, format!("the game has no call `{:.64}`", call.name));
+        let declared = cx.map().game.schema.call_named(&call.name).ok_or_else(unknown)?;
+        schema::check(&declared.params, &call.args)
+            .map_err(|why| Error::new(ErrorCode::BadArguments, why))?;
+        if call.born - (self.connected.1 + (cx.now - self.connected.0)) > BORN_AHEAD_LIMIT {
+            return Err(Error::new(
+                ErrorCode::BadArguments,
+                "`born` is in the future: reckon it from the time in the welcome",
+            ));
+        }
+        let key = declared
+            .params
+            .iter()
+            .find(|param| Some(param.id) == declared.key)
+            .map(|param| plan::key(&param.read(&call.args)));
+        Ok(RowId::new(declared.table, key.unwrap_or(Ok(self.caller))?))
+    }
+
+    pub fn on_finished(&mut self, cx: &mut Context, finished: Finished) {
+        match (finished.ask, finished.result) {
+            (Ask::Call(call), result) => {
+                self.calls.unanswered -= 1;
+                self.calls.unanswered_bytes -= call.args.view().bytes().len();
+                cx.metrics.answers += 1;
+                cx.metrics.answer_time += cx.now - finished.began;
+                self.answer(cx, call.id.number, answer_to(result));
+            }
+            (Ask::Locate(row), result) => {
+                let found = match result {
+                    Ok(request::Answer::Done { shard, position, outcome }) => {
+                        Some((shard, position, outcome == Outcome::Committed(Value::Bool(true))))
+                    }
+                    _ => None,
+                };
+                // A search that was refused is taken up again in the sweep, not in a tight loop.
+                self.is_urgent |= found.is_some();
+                self.stream.end_search(row, found);
+            }
+            (Ask::Presence(_) | Ask::Load(_), _) => {}
+        }
+    }
+
+    fn answer(&mut self, cx: &mut Context, number: u64, answer: Answer) {
+        match answer {
+            Answer::Committed { shard, position, .. } | Answer::Rejected { shard, position, .. } => {
+                self.stream.note_answer(shard, position);
+            }
+            Answer::Refused(_) => cx.metrics.refusals += 1,
+            Answer::Unknown => {}
+        }
+        cx.effects.tell(self.id, ServerMessage::Answer { number, answer });
+    }
+}
+
+fn answer_to(result: Result<request::Answer, Refusal>) -> Answer {
+    match result {
+        Ok(request::Answer::Done { shard, position, outcome }) => match outcome {
+            Outcome::Committed(value) => Answer::Committed { shard, position, value },
+            Outcome::Rejected(reason) => Answer::Rejected { shard, position, reason },
+        },
+        Ok(request::Answer::Unknown) => Answer::Unknown,
+        Err(Refusal::Overloaded) => {
+            Answer::Refused(Error::new(ErrorCode::Overloaded, "the shard has too much to do"))
+        }
+        Err(Refusal::Unavailable) => {
+            Answer::Refused(Error::new(ErrorCode::Unavailable, "the shard cannot make writes durable now"))
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! One client: what it may ask for, and what it is told.
+
+mod allowance;
+mod calls;
+mod frames;
+mod subscriptions;
+
+use crate::context::{Context, Services};
+use crate::effects::{Admitted, ConnectionId};
+use crate::stream::Stream;
+use allowance::Allowance;
+use std::sync::Arc;
+use std::time::Duration;
+use zonedb_model::request::{Ask, Presence};
+use zonedb_model::{Frontier, Key, Moment, RowId, SessionId, ShardId, Timestamp};
+use zonedb_protocol::{ClientMessage, Error, ErrorCode, Hello, PING_EVERY, ServerMessage, Welcome};
+
+const IDLE_AFTER: Duration = PING_EVERY.saturating_mul(6);
+
+/// The core's own name for a connection. Unlike the driver's, it is never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ClientId {
+    pub slot: u32,
+    pub serial: u32,
+}
+
+pub struct Connection {
+    pub id: ConnectionId,
+    pub client: ClientId,
+    pub caller: Key,
+    pub session: SessionId,
+    /// Which of its session's connections this is.
+    pub number: u64,
+    /// Its socket is full.
+    pub is_blocked: bool,
+    /// It has something that should not wait for its turn in the sweep.
+    pub is_urgent: bool,
+    stream: Stream,
+    connected: (Moment, Timestamp),
+    heard: Moment,
+    calls: calls::Calls,
+    pace: frames::Pace,
+    subscribing: Allowance,
+}
+
+impl Connection {
+    pub fn new(
+        cx: &Context,
+        ids: (ConnectionId, ClientId),
+        wall: Timestamp,
+        caller: Key,
+        hello: &Hello,
+    ) -> Self {
+        let (world, limits) = (&cx.map().world, &cx.config.limits);
+        let is_this_history = hello.known.is_some_and(|known| known.history == world.history);
+        let trusted = |positions: &Frontier| {
+            positions
+                .iter()
+                .filter(|(shard, _)| is_this_history && usize::from(shard.0) < world.grid.zone_count())
+                .collect()
+        };
+        Self {
+            id: ids.0,
+            client: ids.1,
+            caller,
+            session: hello.session,
+            number: hello.connection,
+            is_blocked: false,
+            is_urgent: false,
+            stream: Stream::new(trusted(&hello.floors), trusted(&hello.answered)),
+            connected: (cx.now, wall),
+            heard: cx.now,
+            calls: calls::Calls::new(limits),
+            pace: frames::Pace::new(cx.now),
+            subscribing: Allowance::new(limits.subscriptions_a_second, 2 * limits.subscriptions),
+        }
+    }
+
+    pub fn greet(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        admitted: Admitted,
+        hello: Hello,
+    ) -> Result<(), Error> {
+        let map = cx.map();
+        let has_game = hello.known.is_some_and(|known| {
+            (known.history, known.game_version) == (map.world.history, map.game_version)
+        });
+        let welcome = Welcome {
+            caller: self.caller,
+            credential: admitted.credential,
+            history: map.world.history,
+            grid: map.world.grid,
+            time: self.connected.1,
+            game_version: map.game_version,
+            schema: (!has_game).then(|| Arc::new(map.game.schema.clone())),
+        };
+        cx.effects.tell(self.id, ServerMessage::Welcome(Box::new(welcome)));
+        hello.token.map_or(Ok(()), |token| self.resume(cx, services, token))?;
+        self.announce(cx, services);
+        Ok(())
+    }
+
+    /// On `Err` the connection is to be closed.
+    pub fn on_message(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        message: ClientMessage,
+    ) -> Result<(), Error> {
+        self.heard = cx.now;
+        match message {
+            ClientMessage::Call(call) => return self.call(cx, services, call),
+            ClientMessage::Subscribe(subscription) => return self.subscribe(cx, subscription),
+            ClientMessage::Hello(_) => {
+                return Err(Error::new(ErrorCode::Protocol, "a connection says hello only once"));
+            }
+            ClientMessage::Unsubscribe(id) => {
+                self.stream.unsubscribe(id);
+                self.is_urgent = true;
+            }
+            ClientMessage::Ping => {}
+        }
+        Ok(())
+    }
+
+    /// Tells the player's shard that the player is here, if the game cares.
+    pub fn announce(&self, cx: &mut Context, services: &mut Services) {
+        if let Some(presence) = self.presence(cx, true) {
+            services.router.start(cx, self.client, presence.row, Ask::Presence(presence));
+        }
+    }
+
+    pub fn presence(&self, cx: &Context, online: bool) -> Option<Presence> {
+        let row = RowId::new(cx.map().game.schema.presence?, self.caller);
+        Some(Presence { row, session: self.session, connection: self.number, gateway: cx.config.id, online })
+    }
+
+    /// The zone that this client's own row is in, or else the first that it watches.
+    pub fn zone(&self) -> Option<ShardId> {
+        let own = self.stream.anchors().find(|(row, _)| row.key() == self.caller);
+        own.map(|(_, shard)| shard).or_else(|| self.stream.frontier().shards().next())
+    }
+
+    fn check_idle(&self, now: Moment) -> Result<(), Error> {
+        if now - self.heard > IDLE_AFTER {
+            return Err(Error::new(ErrorCode::Idle, format!("send something at least every {PING_EVERY:?}")));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,337 @@
+//! The gateway's inputs, and the order in which it does its work.
+
+use crate::clients::Clients;
+use crate::cluster::Cluster;
+use crate::connection::{ClientId, Connection};
+use crate::context::{Context, Services};
+use crate::effects::{Admitted, ConnectionId, Effect, Effects};
+use crate::feeds::Feeds;
+use crate::router::Router;
+use crate::stream::Workbench;
+use crate::{Config, Metrics};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use zonedb_model::map::{GatewayReport, LEASE, Map, MapUpdate};
+use zonedb_model::request::{Ask, Presence};
+use zonedb_model::{Message, Moment, NodeId, Peer, Timestamp, rare};
+use zonedb_protocol::{ClientMessage, Error, ErrorCode, Hello, ServerMessage};
+
+const UPKEEP_EVERY: Duration = Duration::from_millis(50);
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// Snapshots and catch-ups served in one `poll`, after a lane of live frames.
+const URGENT_A_POLL: usize = 8;
+/// A gateway that is stopping waits this long for a client's answers before it sends the client away.
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
+
+/// After any input, call `poll`, and carry out `effects`.
+pub struct Gateway {
+    cx: Context,
+    services: Option<Services>,
+    clients: Clients,
+    /// Players whose connections have closed, and when each goes offline unless it has come back.
+    absent: VecDeque<(Moment, ClientId, Presence)>,
+    next_upkeep: Moment,
+    next_report: Moment,
+    stopping_since: Option<Moment>,
+}
+
+impl Gateway {
+    pub fn new(config: Config, now: Moment) -> Self {
+        let cluster = Cluster::new(config.seeds, now);
+        Self {
+            cx: Context { now, config, cluster, effects: Effects::default(), metrics: Metrics::default() },
+            services: None,
+            clients: Clients::default(),
+            absent: VecDeque::new(),
+            next_upkeep: now,
+            next_report: now,
+            stopping_since: None,
+        }
+    }
+
+    pub fn on_message(&mut self, now: Moment, from: Peer, message: Message) {
+        let (Peer::Node(node), cx) = (from, &mut self.cx) else { return };
+        cx.now = now;
+        match (message, &mut self.services) {
+            (Message::FeedEvent(event), Some(services)) => services.feeds.on_event(cx, node, event),
+            (Message::Reply(reply), Some(services)) => services.router.on_reply(cx, reply),
+            (Message::Pong { map_version }, _) => cx.cluster.on_pong(now, node, map_version, &mut cx.effects),
+            (Message::Map(update), _) => self.on_map(update),
+            (Message::Writing(shards), _) => {
+                shards.into_iter().for_each(|shard| cx.cluster.learn_writer(shard, node));
+                self.next_upkeep = self.next_upkeep.min(now + Duration::from_millis(2));
+            }
+            _ => {}
+        }
+        self.hand_out_answers();
+    }
+
+    /// A hint that the connection to a node broke.
+    pub fn on_link_down(&mut self, now: Moment, node: NodeId) {
+        self.cx.now = now;
+        self.cx.cluster.on_link_down(node);
+    }
+
+    fn on_map(&mut self, update: MapUpdate) {
+        let id = self.cx.config.id;
+        let gist = |map: &Map| {
+            (map.game_version, map.gateways.contains_key(&id) && map.game.schema.presence.is_some())
+        };
+        let (old_game, had_leases) = self.map().map(gist).unwrap_or_default();
+        if !self.cx.cluster.on_map(update) {
+            return;
+        }
+        let map = self.cx.map();
+        let (game, has_leases) = gist(map);
+        let schema = (game != old_game).then(|| Arc::new(map.game.schema.clone()));
+        self.services.get_or_insert_with(|| Services {
+            feeds: Feeds::new(map.world.clone()),
+            router: Router::new(map.world.grid),
+            workbench: Workbench::default(),
+        });
+        if schema.is_none() && (had_leases || !has_leases) {
+            return;
+        }
+        for client in self.clients.iter().map(|connection| connection.client).collect::<Vec<_>>() {
+            self.with(client, |connection, cx, services| {
+                schema.iter().for_each(|schema| connection.on_new_game(cx, schema));
+                // While the gateway was off the map, its players' leases may have run out.
+                if has_leases && !had_leases {
+                    connection.announce(cx, services);
+                }
+                Ok(())
+            });
+        }
+    }
+
+    /// A client has said hello, and the driver has checked its credential.
+    pub fn on_connect(
+        &mut self,
+        now: Moment,
+        wall: Timestamp,
+        id: ConnectionId,
+        admitted: Admitted,
+        hello: Hello,
+    ) {
+        self.cx.now = now;
+        if !self.is_ready() {
+            return self.close(
+                id,
+                Some(unavailable("this gateway is starting, stopping or cut off from the cluster")),
+            );
+        }
+        let earlier = self
+            .clients
+            .of_session(admitted.caller, hello.session)
+            .filter(|old| old.number < hello.connection);
+        if let Some(earlier) = earlier.map(|old| old.id) {
+            self.close(earlier, Some(unavailable("this session has connected again")));
+        }
+        let client = self
+            .clients
+            .insert(|client| Connection::new(&self.cx, (id, client), wall, admitted.caller, &hello))
+            .client;
+        self.with(client, |connection, cx, services| connection.greet(cx, services, admitted, hello));
+    }
+
+    /// Inputs for a connection that the core has closed are ignored.
+    pub fn on_client(&mut self, now: Moment, id: ConnectionId, message: ClientMessage) {
+        self.cx.now = now;
+        if let Some(client) = self.clients.named(id).map(|connection| connection.client) {
+            self.with(client, |connection, cx, services| connection.on_message(cx, services, message));
+        }
+    }
+
+    /// The socket did not take all that it was told. It gets no frames until `on_drained`, but still gets answers.
+    pub fn on_blocked(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.clients.named(id) {
+            connection.is_blocked = true;
+        }
+    }
+
+    pub fn on_drained(&mut self, now: Moment, id: ConnectionId) {
+        self.cx.now = now;
+        if let Some(connection) = self.clients.named(id) {
+            connection.is_blocked = false;
+        }
+    }
+
+    pub fn on_disconnect(&mut self, now: Moment, id: ConnectionId) {
+        self.cx.now = now;
+        self.forget(id);
+    }
+
+    /// Does a small slice of the work that is due, and says when to call again: `now`, if there is more.
+    pub fn poll(&mut self, now: Moment) -> Moment {
+        self.cx.now = now;
+        let next_ping = self.cx.cluster.poll(now, &mut self.cx.effects);
+        let Some(services) = &mut self.services else { return next_ping };
+        services.router.poll(&mut self.cx);
+        let version = services.feeds.version;
+        if now >= self.next_upkeep {
+            self.upkeep();
+        }
+        let lane = self.clients.next_lane(now, version, self.cx.metrics.frames, self.cx.config.longest_tick);
+        for slot in lane.into_iter().flatten() {
+            if let Some(client) = self.clients.in_slot(slot).filter(|it| !it.is_urgent).map(|it| it.client) {
+                self.with(client, Connection::take_turn);
+            }
+        }
+        for _ in 0..URGENT_A_POLL {
+            let Some(client) = self.clients.next_urgent() else { break };
+            if let Some(connection) = self.clients.get(client) {
+                connection.is_urgent = false;
+                self.with(client, Connection::take_turn);
+            }
+            // A frame that was cut short is followed by the next only if the socket has taken this one.
+            if self.clients.get(client).is_some_and(|connection| connection.is_urgent) {
+                break;
+            }
+        }
+        self.hand_out_answers();
+        let services = self.services.as_mut().expect("it has a map");
+        services.workbench.tidy();
+        let due = [
+            services.router.next_pause(),
+            self.clients.next_lane_at(version),
+            self.clients.has_urgent().then_some(now),
+        ];
+        due.into_iter().flatten().fold(next_ping.min(self.next_upkeep), Moment::min).max(now)
+    }
+
+    fn upkeep(&mut self) {
+        let (cx, services) = (&mut self.cx, self.services.as_mut().expect("it has a map"));
+        let now = cx.now;
+        self.next_upkeep = now + UPKEEP_EVERY;
+        services.feeds.upkeep(cx);
+        services.router.upkeep(cx);
+        while let Some((_, client, presence)) = self.absent.pop_front_if(|(until, _, _)| *until <= now) {
+            services.router.start(cx, client, presence.row, Ask::Presence(presence));
+        }
+        if now >= self.next_report {
+            self.report();
+        }
+        if self.cx.cluster.is_cut_off() && self.clients.len() > 0 {
+            rare!("gateway: cut off from the cluster");
+            self.send_away("this gateway is cut off from the cluster", |_| true);
+        }
+        if let Some(since) = self.stopping_since {
+            self.send_away("this gateway is stopping", |connection| {
+                now - since > SHUTDOWN_GRACE || !connection.has_unanswered_calls()
+            });
+        }
+    }
+
+    fn report(&mut self) {
+        let Some(node) = self.cx.cluster.any_node() else { return };
+        self.next_report = self.cx.now + REPORT_EVERY;
+        let mut crowds = BTreeMap::new();
+        self.clients
+            .iter()
+            .filter_map(Connection::zone)
+            .for_each(|zone| *crowds.entry(zone).or_default() += 1);
+        let report = GatewayReport {
+            id: self.cx.config.id,
+            url: if self.stopping_since.is_some() { String::new() } else { self.cx.config.url.clone() },
+            clients: self.clients.len() as u32,
+            mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u32),
+            crowds: crowds.into_iter().collect(),
+        };
+        self.cx.effects.send(node, Message::GatewayReport(report));
+    }
+
+    fn hand_out_answers(&mut self) {
+        while let Some(finished) = self.services.as_mut().and_then(|services| services.router.next_finished())
+        {
+            if let (Ask::Presence(presence), false) = (&finished.ask, finished.is_done()) {
+                let is_current = !presence.online || self.clients.get(finished.client).is_some();
+                self.absent.extend(
+                    is_current.then(|| (self.cx.now + UPKEEP_EVERY, finished.client, presence.clone())),
+                );
+            }
+            self.with(finished.client, |connection, cx, _| {
+                connection.on_finished(cx, finished);
+                Ok(())
+            });
+        }
+    }
+
+    /// Works on one connection, and then does what that calls for: closes it, or gives it an early turn.
+    fn with(
+        &mut self,
+        client: ClientId,
+        work: impl FnOnce(&mut Connection, &mut Context, &mut Services) -> Result<(), Error>,
+    ) {
+        let (Some(connection), Some(services)) = (self.clients.get(client), &mut self.services) else {
+            return;
+        };
+        let (id, was_urgent) = (connection.id, connection.is_urgent);
+        match work(connection, &mut self.cx, services) {
+            Err(error) => self.close(id, Some(error)),
+            Ok(()) if connection.is_urgent && !was_urgent => self.clients.hurry(client),
+            Ok(()) => {}
+        }
+    }
+
+    fn send_away(&mut self, why: &str, which: impl Fn(&Connection) -> bool) {
+        let ids: Vec<_> = self
+            .clients
+            .iter()
+            .filter(|connection| which(connection))
+            .map(|connection| connection.id)
+            .collect();
+        ids.into_iter().for_each(|id| self.close(id, Some(unavailable(why))));
+    }
+
+    fn close(&mut self, id: ConnectionId, error: Option<Error>) {
+        error.into_iter().for_each(|error| self.cx.effects.tell(id, ServerMessage::Goodbye(error)));
+        self.cx.effects.0.push(Effect::Close(id));
+        self.forget(id);
+    }
+
+    fn forget(&mut self, id: ConnectionId) {
+        let Some(connection) = self.clients.remove(id) else { return };
+        let presence = connection.presence(&self.cx, false);
+        self.absent.extend(presence.map(|presence| (self.cx.now + LEASE, connection.client, presence)));
+    }
+
+    pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
+        self.cx.effects.0.drain(..)
+    }
+
+    pub fn map(&self) -> Option<&Map> {
+        self.cx.cluster.map()
+    }
+
+    /// Whether it has a map, hears from the cluster and is not stopping.
+    pub fn is_ready(&self) -> bool {
+        self.services.is_some() && !self.cx.cluster.is_cut_off() && self.stopping_since.is_none()
+    }
+
+    /// Sends every client elsewhere, each once its calls are answered. Done when `is_finished`.
+    pub fn begin_shutdown(&mut self, now: Moment) {
+        self.stopping_since.get_or_insert(now);
+        (self.next_upkeep, self.next_report) = (now, now);
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.stopping_since.is_some() && self.clients.len() == 0
+    }
+
+    pub fn metrics(&self) -> Metrics {
+        Metrics {
+            connections: self.clients.len() as u64,
+            mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u64),
+            unanswered_calls: self.services.as_ref().map_or(0, |services| services.router.len() as u64),
+            stalled_connections: self.clients.iter().filter(|connection| connection.is_stalled()).count()
+                as u64,
+            tick: self.clients.tick(),
+            ..self.cx.metrics.clone()
+        }
+    }
+}
+
+fn unavailable(why: &str) -> Error {
+    Error::new(ErrorCode::Unavailable, why)
+}

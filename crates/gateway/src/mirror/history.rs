@@ -1,0 +1,220 @@
+//! A shard's recent changes, shared by every stream that reads it.
+//!
+//! Each change is kept twice: whole, as an `Event`, and as a small `Mark` that says just which row went
+//! from where to where. Streams run over the marks, and open only the events that may concern them.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use zonedb_model::{Cells, ColumnSet, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp};
+use zonedb_protocol::At;
+
+#[derive(Clone)]
+pub struct Version {
+    pub cells: Cells,
+    /// The transaction that wrote it, or 0 if that was before the mirror was made.
+    pub since: Position,
+}
+
+pub struct Event {
+    pub at: At,
+    pub stamp: Stamp,
+    pub id: RowId,
+    pub kind: Kind,
+    pub old: Option<Version>,
+    pub new: Option<Cells>,
+    /// If there is both an old and a new value: the columns that differ.
+    pub changed: ColumnSet,
+}
+
+impl Event {
+    pub fn old(&self) -> Option<&Cells> {
+        self.old.as_ref().map(|version| &version.cells)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// An insert, an update or a delete.
+    Local,
+    Depart {
+        to: ShardId,
+        seq: Seq,
+    },
+    Arrive {
+        from: ShardId,
+    },
+}
+
+#[derive(Clone, Copy)]
+pub struct Mark {
+    pub id: RowId,
+    pub from: Spot,
+    pub to: Spot,
+}
+
+/// A place in one word. Anything but a position reads as a point north of the world, which no area holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Spot(u64);
+
+impl Spot {
+    const NOWHERE: Self = Self(u64::MAX);
+
+    #[inline]
+    pub fn of(cells: Option<&Cells>) -> Self {
+        match cells.map(Cells::place) {
+            Some(Place::At(point)) => Self(u64::from(point.x as u32) | u64::from(point.y as u32) << 32),
+            Some(Place::With(owner)) => Self::with(owner),
+            Some(Place::Home) | None => Self::NOWHERE,
+        }
+    }
+
+    pub fn with(owner: RowId) -> Self {
+        Self(1 << 63 | u64::from(owner))
+    }
+
+    #[inline]
+    pub fn point(self) -> Point {
+        Point { x: self.0 as i32, y: (self.0 >> 32) as i32 }
+    }
+
+    /// `area` must lie within the world.
+    #[inline]
+    pub fn is_in(self, area: Rect) -> bool {
+        let within = |at: i32, min: i32, max: i32| (at.wrapping_sub(min) as u32) < (max - min) as u32;
+        within(self.point().x, area.min.x, area.max.x) & within(self.point().y, area.min.y, area.max.y)
+    }
+}
+
+/// Where a transaction ends.
+#[derive(Clone, Copy)]
+struct Boundary {
+    stamp: Stamp,
+    /// How many events there had been, trimmed ones included.
+    events: usize,
+    mirrored: Moment,
+}
+
+pub struct History {
+    oldest: Position,
+    /// One for each position from the oldest to the head.
+    boundaries: VecDeque<Boundary>,
+    marks: VecDeque<Mark>,
+    events: VecDeque<Event>,
+    trimmed_events: usize,
+}
+
+impl History {
+    pub fn new(position: Position, stamp: Stamp) -> Self {
+        let boundaries = [Boundary { stamp, events: 0, mirrored: Moment(0) }].into();
+        Self {
+            oldest: position,
+            boundaries,
+            marks: VecDeque::new(),
+            events: VecDeque::new(),
+            trimmed_events: 0,
+        }
+    }
+
+    /// The earliest position that can be read. The changes after it are here.
+    #[inline]
+    pub fn oldest(&self) -> Position {
+        self.oldest
+    }
+
+    #[inline]
+    pub fn head(&self) -> Position {
+        Position(self.oldest.0 + self.boundaries.len() as u64 - 1)
+    }
+
+    pub fn push_event(&mut self, event: Event) {
+        self.marks.push_back(Mark {
+            id: event.id,
+            from: Spot::of(event.old()),
+            to: Spot::of(event.new.as_ref()),
+        });
+        self.events.push_back(event);
+    }
+
+    pub fn end_txn(&mut self, stamp: Stamp, mirrored: Moment) {
+        assert!(stamp > self.stamp_at(self.head()), "a shard's stamps rise");
+        self.boundaries.push_back(Boundary {
+            stamp,
+            events: self.trimmed_events + self.events.len(),
+            mirrored,
+        });
+    }
+
+    pub fn trim(&mut self, position: Position) {
+        let events = self.span(self.oldest, position).end;
+        self.marks.drain(..events);
+        self.events.drain(..events);
+        self.trimmed_events += events;
+        self.boundaries.drain(..(position.0 - self.oldest.0) as usize);
+        self.oldest = position;
+    }
+
+    /// The events after `after`, up to and including `upto`, whose marks are wanted.
+    #[inline]
+    pub fn events(
+        &self,
+        after: Position,
+        upto: Position,
+        wanted: impl Fn(&Mark) -> bool,
+    ) -> impl Iterator<Item = &Event> {
+        self.marks(after, upto).filter(move |(mark, _)| wanted(mark)).map(|(_, index)| self.event(index))
+    }
+
+    /// The marks of the same span, each with the index of its event.
+    #[inline]
+    pub fn marks(&self, after: Position, upto: Position) -> impl Iterator<Item = (&Mark, usize)> {
+        let span = self.span(after, upto);
+        self.marks.range(span.clone()).zip(span)
+    }
+
+    #[inline]
+    pub fn event(&self, index: usize) -> &Event {
+        &self.events[index]
+    }
+
+    #[inline]
+    pub fn count(&self, after: Position, upto: Position) -> usize {
+        self.span(after, upto).len()
+    }
+
+    pub fn stamp_at(&self, position: Position) -> Stamp {
+        self.boundary(position).stamp
+    }
+
+    /// When the first transaction after `position` was mirrored, if there is one.
+    pub fn mirrored_after(&self, position: Position) -> Option<Moment> {
+        (self.oldest..self.head()).contains(&position).then(|| self.boundary(position.next()).mirrored)
+    }
+
+    /// The last position whose stamp is at most `stamp`, or the oldest.
+    pub fn position_by_stamp(&self, stamp: Stamp) -> Position {
+        self.last_where(|boundary| boundary.stamp <= stamp)
+    }
+
+    /// The last position that was mirrored before `moment`, or the oldest.
+    pub fn position_before(&self, moment: Moment) -> Position {
+        self.last_where(|boundary| boundary.mirrored < moment)
+    }
+
+    fn last_where(&self, holds: impl Fn(&Boundary) -> bool) -> Position {
+        Position(self.oldest.0 + self.boundaries.partition_point(holds).saturating_sub(1) as u64)
+    }
+
+    #[inline]
+    fn boundary(&self, position: Position) -> &Boundary {
+        &self.boundaries
+            [position.0.checked_sub(self.oldest.0).expect("trimmed history is never read") as usize]
+    }
+
+    #[inline]
+    fn span(&self, after: Position, upto: Position) -> Range<usize> {
+        if after >= upto {
+            return 0..0;
+        }
+        self.boundary(after).events - self.trimmed_events..self.boundary(upto).events - self.trimmed_events
+    }
+}

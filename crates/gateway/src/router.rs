@@ -1,0 +1,327 @@
+//! Carries requests to the writer of whichever shard holds their row, until they are answered.
+//!
+//! An *errand* is one request with all its attempts. An attempt is *open* until it is declined, and an
+//! errand with an open attempt may have taken effect. So only an errand with none is ever refused.
+//!
+//! One client's calls to one row form a line. They are sent without waiting for answers, but never past
+//! one that is waiting, and each names the one before it so that the shard keeps the order too.
+
+use crate::connection::ClientId;
+use crate::context::Context;
+use smallvec::SmallVec;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+use zonedb_model::log::Receipt;
+use zonedb_model::request::{Answer, Ask, Decline, Reply, Request};
+use zonedb_model::{FastMap, Grid, Message, Moment, NodeId, RowId, ShardId, rare};
+
+/// Longer than a failover, and short enough for C8's two seconds.
+const REFUSE_AFTER: Duration = Duration::from_millis(1500);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+const RESEND_AFTER: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_millis(40);
+/// After this many pauses for an envelope, ask its source again: the departure may have been undone.
+const PAUSES_FOR_AN_ENVELOPE: u32 = 10;
+const ROUTES_LAST: Duration = Duration::from_secs(120);
+const ROUTES_LIMIT: usize = 1 << 20;
+/// A ticket is an errand's serial number, with the attempt's in these low bits.
+const ATTEMPT_BITS: u32 = 16;
+
+pub struct Router {
+    grid: Grid,
+    errands: FastMap<u64, Errand>,
+    /// The last errand of each line.
+    tails: FastMap<(ClientId, RowId), u64>,
+    routes: FastMap<RowId, Route>,
+    pauses: BinaryHeap<Reverse<(Moment, u64)>>,
+    serial: u64,
+    next_forgetting: Moment,
+    finished: VecDeque<Finished>,
+    bytes: usize,
+}
+
+pub struct Finished {
+    pub client: ClientId,
+    pub ask: Ask,
+    pub began: Moment,
+    pub result: Result<Answer, Refusal>,
+}
+
+impl Finished {
+    pub fn is_done(&self) -> bool {
+        matches!(self.result, Ok(Answer::Done { .. }))
+    }
+}
+
+/// About how much memory an errand takes.
+pub fn weight(ask: &Ask) -> usize {
+    size_of::<Errand>() + if let Ask::Call(call) = ask { call.args.view().bytes().len() } else { 0 }
+}
+
+pub enum Refusal {
+    Overloaded,
+    Unavailable,
+}
+
+/// Where a row was last heard to be.
+#[derive(Clone, Copy)]
+struct Route {
+    shard: ShardId,
+    awaiting: Option<Receipt>,
+    used: Moment,
+    unanswered_since: Option<Moment>,
+}
+
+struct Errand {
+    client: ClientId,
+    row: RowId,
+    ask: Ask,
+    began: Moment,
+    /// Its neighbours in its line.
+    previous: Option<u64>,
+    next: Option<u64>,
+    attempts: u16,
+    open: SmallVec<[u16; 4]>,
+    pauses: u32,
+    /// The last attempt, until it is declined or thought lost.
+    flying: Option<(ShardId, NodeId, Moment)>,
+}
+
+impl Router {
+    pub fn new(grid: Grid) -> Self {
+        let (errands, tails, routes, pauses) = Default::default();
+        Self {
+            grid,
+            errands,
+            tails,
+            routes,
+            pauses,
+            serial: 0,
+            next_forgetting: Moment(0),
+            finished: VecDeque::new(),
+            bytes: 0,
+        }
+    }
+
+    pub fn next_finished(&mut self) -> Option<Finished> {
+        self.finished.pop_front()
+    }
+
+    pub fn len(&self) -> usize {
+        self.errands.len()
+    }
+
+    /// About how much memory the errands take.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Where a row is being asked for, if that shard has been unable to answer for `span`.
+    pub fn stuck_at(&self, now: Moment, row: RowId, span: Duration) -> Option<ShardId> {
+        self.routes
+            .get(&row)
+            .filter(|route| route.unanswered_since.is_some_and(|since| now - since > span))
+            .map(|route| route.shard)
+    }
+
+    pub fn learn(&mut self, now: Moment, row: RowId, shard: ShardId) {
+        self.routes.insert(row, Route { shard, awaiting: None, used: now, unanswered_since: None });
+    }
+
+    pub fn start(&mut self, cx: &mut Context, client: ClientId, row: RowId, ask: Ask) {
+        self.serial += 1;
+        self.bytes += weight(&ask);
+        let serial = self.serial;
+        let previous =
+            matches!(ask, Ask::Call(_)).then(|| self.tails.insert((client, row), serial)).flatten();
+        previous.into_iter().for_each(|previous| self.errand(previous).next = Some(serial));
+        let open = SmallVec::new();
+        let errand = Errand {
+            client,
+            row,
+            ask,
+            began: cx.now,
+            previous,
+            next: None,
+            attempts: 0,
+            open,
+            pauses: 0,
+            flying: None,
+        };
+        self.errands.insert(serial, errand);
+        self.resume(cx, serial);
+    }
+
+    /// Sends an errand if it is its turn, and then those that were waiting behind it.
+    fn resume(&mut self, cx: &mut Context, first: u64) {
+        let mut next = Some(first);
+        while let Some(serial) = next {
+            let Some(errand) = self.errands.get(&serial).filter(|errand| errand.flying.is_none()) else {
+                return;
+            };
+            let previous = errand.previous.map(|previous| &self.errands[&previous]);
+            if previous.is_some_and(|previous| previous.flying.is_none()) {
+                return;
+            }
+            next = errand.next;
+            let after = previous.and_then(|previous| {
+                if let Ask::Call(call) = &previous.ask { Some(call.id.number) } else { None }
+            });
+            self.send(cx, serial, after);
+        }
+    }
+
+    fn send(&mut self, cx: &mut Context, serial: u64, after: Option<u64>) {
+        let errand = self.errands.get_mut(&serial).expect("the errand is under way");
+        let home = Route {
+            shard: self.grid.home(errand.row.key()),
+            awaiting: None,
+            used: cx.now,
+            unanswered_since: None,
+        };
+        let route = self.routes.entry(errand.row).or_insert(home);
+        route.used = cx.now;
+        route.unanswered_since.get_or_insert(cx.now);
+        let Route { shard, awaiting, .. } = *route;
+        let node = cx.cluster.writer(shard);
+        // An attempt sent to a node that may be dead could never be refused.
+        if !cx.cluster.reach(cx.now, node, &mut cx.effects) || errand.attempts == u16::MAX {
+            if cx.cluster.is_silent(node) {
+                cx.cluster.learn_writer(shard, cx.cluster.replica_after(shard, node));
+            }
+            return self.pause(cx.now, serial);
+        }
+        if let Ask::Call(call) = &mut errand.ask {
+            call.after = after;
+        }
+        errand.attempts += 1;
+        errand.open.push(errand.attempts);
+        errand.flying = Some((shard, node, cx.now));
+        let ticket = serial << ATTEMPT_BITS | u64::from(errand.attempts);
+        cx.effects.send(node, Message::Request(Request { ticket, shard, awaiting, ask: errand.ask.clone() }));
+    }
+
+    pub fn on_reply(&mut self, cx: &mut Context, reply: Reply) {
+        let (serial, attempt) = (reply.ticket >> ATTEMPT_BITS, reply.ticket as u16);
+        let Some(errand) = self.errands.get_mut(&serial) else { return };
+        let decline = match reply.result {
+            Ok(answer) => return self.finish(cx, serial, Ok(answer)),
+            Err(decline) => decline,
+        };
+        errand.open.retain(|open| *open != attempt);
+        let is_last = attempt == errand.attempts;
+        let Some((shard, node, _)) = errand.flying.take_if(|_| is_last) else { return };
+        // The first few declines are followed at once. More than that may be a loop, or an election.
+        let mut is_news = errand.attempts < 4;
+        let route = self.routes.get_mut(&errand.row).filter(|route| route.shard == shard);
+        match decline {
+            Decline::Overloaded if errand.open.is_empty() => {
+                return self.finish(cx, serial, Err(Refusal::Overloaded));
+            }
+            Decline::Overloaded | Decline::Early => is_news = false,
+            Decline::NotWriter(writer) if cx.cluster.writer(shard) == node => {
+                let writer = writer.filter(|writer| *writer != node && !cx.cluster.is_silent(*writer));
+                is_news &= writer.is_some();
+                cx.cluster
+                    .learn_writer(shard, writer.unwrap_or_else(|| cx.cluster.replica_after(shard, node)));
+            }
+            Decline::NotWriter(_) => {}
+            Decline::Elsewhere { shard, awaiting } => {
+                if let Some(route) = route.filter(|_| usize::from(shard.0) < self.grid.zone_count()) {
+                    (route.shard, route.awaiting) = (shard, awaiting);
+                }
+            }
+            Decline::NotArrived => {
+                is_news = false;
+                if let Some(route) =
+                    route.filter(|_| errand.pauses % PAUSES_FOR_AN_ENVELOPE == PAUSES_FOR_AN_ENVELOPE - 1)
+                {
+                    rare!("gateway: a call goes back to the source of a move");
+                    route.shard = route.awaiting.take().map_or(shard, |receipt| receipt.from);
+                }
+            }
+        }
+        if is_news { self.resume(cx, serial) } else { self.pause(cx.now, serial) }
+    }
+
+    fn pause(&mut self, now: Moment, serial: u64) {
+        let errand = self.errand(serial);
+        errand.pauses += 1;
+        let pause =
+            Duration::from_millis(errand.pauses.saturating_pow(2).div_ceil(2).into()).min(LONGEST_PAUSE);
+        self.pauses.push(Reverse((now + pause, serial)));
+    }
+
+    fn finish(&mut self, cx: &mut Context, serial: u64, result: Result<Answer, Refusal>) {
+        let Errand { client, row, ask, began, previous, next, .. } =
+            self.errands.remove(&serial).expect("it is under way");
+        previous.into_iter().for_each(|previous| self.errand(previous).next = next);
+        match (previous, next) {
+            (_, Some(next)) => self.errand(next).previous = previous,
+            (Some(previous), None) => _ = self.tails.insert((client, row), previous),
+            (None, None) if matches!(ask, Ask::Call(_)) => _ = self.tails.remove(&(client, row)),
+            (None, None) => {}
+        }
+        self.bytes -= weight(&ask);
+        if let (Some(route), Ok(Answer::Done { .. })) = (self.routes.get_mut(&row), &result) {
+            route.unanswered_since = None;
+        }
+        self.finished.push_back(Finished { client, ask, began, result });
+        next.into_iter().for_each(|next| self.resume(cx, next));
+    }
+
+    pub fn next_pause(&self) -> Option<Moment> {
+        self.pauses.peek().map(|Reverse((until, _))| *until)
+    }
+
+    /// Ends the pauses that are over.
+    pub fn poll(&mut self, cx: &mut Context) {
+        while let Some(Reverse((_, serial))) =
+            self.next_pause().filter(|until| *until <= cx.now).and_then(|_| self.pauses.pop())
+        {
+            self.resume(cx, serial);
+        }
+    }
+
+    /// Resends what seems lost, and ends what has taken too long. Call every few tens of milliseconds.
+    pub fn upkeep(&mut self, cx: &mut Context) {
+        let now = cx.now;
+        let is_lost = |cx: &Context, errand: &Errand| {
+            errand.flying.is_some_and(|(shard, node, sent)| {
+                now - sent > RESEND_AFTER * errand.open.len().min(4) as u32
+                    || cx.cluster.is_silent(node)
+                    || cx.cluster.writer(shard) != node
+            })
+        };
+        let late = self
+            .errands
+            .iter()
+            .filter(|(_, errand)| now - errand.began > REFUSE_AFTER || is_lost(cx, errand));
+        let mut late: Vec<u64> = late.map(|(serial, _)| *serial).collect();
+        late.sort_unstable();
+        // From the back, so that ending one errand does not send the next, which is just as late.
+        for &serial in late.iter().rev() {
+            let errand = self.errand(serial);
+            if errand.open.is_empty() {
+                self.finish(cx, serial, Err(Refusal::Unavailable));
+            } else if now - errand.began > GIVE_UP_AFTER {
+                rare!("gateway: an errand ends unknown");
+                self.finish(cx, serial, Ok(Answer::Unknown));
+            } else if is_lost(cx, errand) {
+                errand.flying = None;
+            }
+        }
+        late.into_iter().for_each(|serial| self.resume(cx, serial));
+        if now >= self.next_forgetting || self.routes.len() > ROUTES_LIMIT {
+            self.next_forgetting = now + ROUTES_LAST;
+            let is_crowded = self.routes.len() > ROUTES_LIMIT;
+            self.routes
+                .retain(|_, route| now - route.used < if is_crowded { RESEND_AFTER } else { ROUTES_LAST });
+        }
+    }
+
+    fn errand(&mut self, serial: u64) -> &mut Errand {
+        self.errands.get_mut(&serial).expect("the errand is under way")
+    }
+}

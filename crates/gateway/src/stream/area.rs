@@ -1,0 +1,182 @@
+//! Rows by where they are: in a rectangle, within a radius, or the nearest K of those.
+
+use super::cut::Cut;
+use super::follow::{Anchor, point_of};
+use super::section::Section;
+use crate::mirror::{Found, Kind, Mark};
+use crate::plan::{Centre, Scope, Selection};
+use zonedb_model::{Cells, Grid, Point, Rect, RowId, ShardId};
+
+/// A squared distance, and the last row that is in view at just that distance.
+pub type Reach = (u64, RowId);
+
+/// A selection as it is aimed at some frontier. It tells from a row's value alone whether that matches.
+#[derive(Clone, Copy)]
+pub struct Lens<'s> {
+    selection: &'s Selection,
+    /// Within the world, and possibly empty.
+    bounds: Rect,
+    circle: Option<(Point, Reach)>,
+}
+
+impl<'s> Lens<'s> {
+    /// `None` for a selection that is not by area.
+    #[inline]
+    pub fn new(
+        selection: &'s Selection,
+        anchors: &[Anchor],
+        reach: Option<Reach>,
+        grid: &Grid,
+    ) -> Option<Self> {
+        let (bounds, circle) = match selection.scope {
+            Scope::Rect(bounds) => (bounds, None),
+            Scope::Within { centre, radius, .. } => {
+                let centre = match centre {
+                    Centre::Point(point) => Some(point),
+                    Centre::Row(row) => anchors[super::survey::index_of(anchors, row)].point,
+                };
+                let near =
+                    reach.map_or(radius, |(squared, _)| ((squared as f64).sqrt() as i32 + 1).min(radius));
+                let reach = reach.unwrap_or(((radius as u64).pow(2), RowId::LAST));
+                (
+                    centre.map_or(Rect::default(), |centre| Rect::around(centre, near)),
+                    centre.map(|centre| (centre, reach)),
+                )
+            }
+            Scope::Keys(_) | Scope::OwnedBy(_) => return None,
+        };
+        Some(Self { selection, bounds: bounds.within(grid.world()), circle })
+    }
+
+    pub fn is_aimed_like(&self, other: &Self) -> bool {
+        (self.bounds, self.circle) == (other.bounds, other.circle)
+    }
+
+    pub fn zones(&self, grid: &Grid) -> impl Iterator<Item = ShardId> {
+        grid.shards_in(self.bounds).filter(|shard| {
+            self.circle.is_none_or(|(centre, (squared, _))| {
+                grid.area(*shard).nearest(centre).distance_squared(centre) <= squared
+            })
+        })
+    }
+
+    #[inline]
+    pub fn may_see(&self, mark: &Mark) -> bool {
+        (mark.from.is_in(self.bounds) | mark.to.is_in(self.bounds)) && self.selection.reads(mark.id)
+    }
+
+    #[inline]
+    fn covers(&self, id: RowId, point: Point) -> bool {
+        self.bounds.contains(point)
+            && self.circle.is_none_or(|(centre, reach)| (centre.distance_squared(point), id) <= reach)
+    }
+
+    pub fn sees(&self, id: RowId, cells: &Cells) -> bool {
+        self.selection.reads(id)
+            && point_of(Some(cells)).is_some_and(|point| self.covers(id, point))
+            && self.selection.passes(id, cells)
+    }
+
+    /// Notes the changes from `start` to `end` that match. Returns whether a nearest K must be counted again.
+    pub fn changes<'a>(&self, start: &Cut<'a>, end: &Cut<'a>, section: &mut Section<'a, '_>) -> bool {
+        let last_in_view = self.circle.map(|(_, (_, id))| id);
+        let mut is_disturbed = false;
+        for (mirror, after) in start.iter() {
+            for (mark, index) in
+                mirror.history.marks(after, end.at(mirror.shard).1).filter(|(mark, _)| self.may_see(mark))
+            {
+                let (was, is) =
+                    (self.covers(mark.id, mark.from.point()), self.covers(mark.id, mark.to.point()));
+                if !(was || is) {
+                    continue;
+                }
+                let event = mirror.history.event(index);
+                if matches!(event.kind, Kind::Arrive { from } if start.frontier.contains(from)) {
+                    continue;
+                }
+                let passes =
+                    |cells: Option<&Cells>| cells.is_some_and(|cells| self.selection.passes(mark.id, cells));
+                let (was, is) = (was && passes(event.old()), is && passes(event.new.as_ref()));
+                is_disturbed |= was != is || last_in_view == Some(mark.id);
+                section.change(self.selection, event, was, is);
+            }
+        }
+        is_disturbed
+    }
+
+    /// Visits the matching rows of the true state at `cut`, each with the shard that has it.
+    #[inline]
+    pub fn search<'a>(&self, cut: &Cut<'a>, grid: &Grid, mut visit: impl FnMut(&Found<'a>, ShardId)) {
+        let selection = self.selection;
+        let mut test = |found: Found<'a>, shard| {
+            if self.covers(found.id, found.point)
+                && (!selection.is_filtered || selection.passes(found.id, found.cells()))
+            {
+                visit(&found, shard);
+            }
+        };
+        for (mirror, position) in grid.shards_in(self.bounds).filter_map(|shard| cut.get(shard)) {
+            mirror.search_at(position, &selection.tables, self.bounds, |found| test(found, mirror.shard));
+        }
+        for source in cut.frontier.shards() {
+            for row in
+                cut.transits_from(source).map(|transit| &transit.row).filter(|row| selection.reads(row.id))
+            {
+                point_of(Some(&row.cells))
+                    .into_iter()
+                    .for_each(|point| test(Found::new(row.id, point, &row.cells), source));
+            }
+        }
+    }
+
+    /// How far the `count` nearest rows reach at `cut`, or `None` if there are fewer. This lens has the whole
+    /// radius. The search starts a little beyond where they last reached, and widens as it must.
+    pub fn reach_of(
+        &self,
+        count: usize,
+        last: Option<Reach>,
+        cut: &Cut,
+        grid: &Grid,
+        near: &mut Vec<Reach>,
+    ) -> Option<Reach> {
+        let (centre, (whole, _)) = self.circle?;
+        let mut squared = last.map_or(whole / 256, |(squared, _)| squared + squared / 5);
+        loop {
+            squared = squared.clamp(whole.min(1), whole);
+            let bounds = Rect::around(centre, (squared as f64).sqrt() as i32 + 1).within(self.bounds);
+            near.clear();
+            let lens =
+                Self { selection: self.selection, bounds, circle: Some((centre, (squared, RowId::LAST))) };
+            lens.search(cut, grid, |found, _| near.push((centre.distance_squared(found.point), found.id)));
+            if near.len() >= count {
+                return Some(*near.select_nth_unstable(count - 1).1);
+            }
+            if squared == whole {
+                return None;
+            }
+            squared = squared.saturating_mul(if near.len() * 2 < count { 4 } else { 2 });
+        }
+    }
+
+    /// Writes the rows that leave and enter as the view turns from this lens over the shards of `before`
+    /// to `new` over those of `after`. The two cuts agree wherever both have a shard.
+    pub fn turn_to<'a>(
+        &self,
+        new: &Self,
+        before: &Cut<'a>,
+        after: &Cut<'a>,
+        grid: &Grid,
+        section: &mut Section,
+    ) {
+        self.search(before, grid, |found, _| {
+            if !new.covers(found.id, found.point) {
+                section.leave(found.id);
+            }
+        });
+        new.search(after, grid, |found, shard| {
+            if !(self.covers(found.id, found.point) && before.frontier.contains(shard)) {
+                section.enter(self.selection, found.id, found.cells());
+            }
+        });
+    }
+}

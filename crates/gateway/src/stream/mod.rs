@@ -1,0 +1,191 @@
+//! One client's subscriptions, and its place in the shards' histories.
+//!
+//! A stream keeps no rows and no queue. It is a frontier and an aim, and one operation moves it on: the
+//! frame from that frontier to a later one, drawn from the mirrors. A live client, a slow one and one that
+//! has just brought its token from another gateway differ only in how far back their frontiers are.
+//!
+//! A frame is made in three steps, a module each:
+//! 1. `cut` picks where it ends: the latest consistent frontier over the shards known to be involved.
+//! 2. `survey` follows the anchors to that end and works out which shards the queries touch there. If it
+//!    meets another shard, that joins and both steps are taken again.
+//! 3. `frame` writes each subscription's changes, and aims it anew.
+
+mod area;
+mod cut;
+mod follow;
+mod frame;
+mod owned;
+mod seal;
+mod section;
+mod survey;
+
+pub use frame::{Progress, Request, Workbench};
+pub use seal::Sealer;
+
+use crate::plan::Plan;
+use area::Reach;
+use follow::Anchor;
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+use zonedb_model::feed::Since;
+use zonedb_model::{Frontier, Position, RowId, ShardId};
+use zonedb_protocol::{Reset, Subscription, SubscriptionId};
+
+#[derive(Default)]
+pub struct Stream {
+    frontier: Frontier,
+    /// No shard may join the frontier below this: the client has seen it there.
+    floors: Frontier,
+    /// No snapshot may be below this: the client has had answers from there.
+    answered: Frontier,
+    /// In the order of their ids.
+    live: Vec<Query>,
+    /// The rows that live queries follow, are owned by or are centred on, in order, as of the frontier.
+    anchors: SmallVec<[Anchor; 1]>,
+    /// Waiting for their snapshots.
+    starting: Vec<Query>,
+    /// The search for each anchor of those.
+    searches: BTreeMap<RowId, Search>,
+    ended: Vec<SubscriptionId>,
+    reset: Option<Reset>,
+    /// The frontier may have shards that no query needs any more.
+    may_shrink: bool,
+    /// The client is waiting for a frame, even an empty one.
+    owes_frame: bool,
+}
+
+struct Query {
+    subscription: Subscription,
+    plan: Plan,
+    /// One for each selection: how far a nearest K reaches, if it has K rows.
+    reaches: SmallVec<[Option<Reach>; 2]>,
+}
+
+enum Search {
+    Wanted,
+    Asked,
+    /// A subscription came after the question went out, and must not be older than that.
+    AskAgain,
+    Found {
+        shard: ShardId,
+        position: Position,
+        exists: bool,
+    },
+}
+
+/// Why a stream cannot move on just now.
+#[derive(Debug)]
+pub enum Lack {
+    /// These shards are needed, each from so far back.
+    Shards(Vec<(ShardId, Option<Since>)>),
+    /// This mirror has not got far enough.
+    Progress(ShardId),
+    /// This mirror does not reach far enough back.
+    Past(ShardId, Since),
+    /// History no longer reaches to where this row was found.
+    Search(RowId),
+}
+
+impl Stream {
+    pub fn new(floors: Frontier, answered: Frontier) -> Self {
+        Self { floors, answered, ..Self::default() }
+    }
+
+    pub fn frontier(&self) -> &Frontier {
+        &self.frontier
+    }
+
+    pub fn subscriptions(&self) -> impl Iterator<Item = (&Subscription, &Plan)> {
+        self.live.iter().chain(&self.starting).map(|query| (&query.subscription, &query.plan))
+    }
+
+    /// Where each anchor is, or is going.
+    pub fn anchors(&self) -> impl Iterator<Item = (RowId, ShardId)> {
+        self.anchors.iter().map(|anchor| (anchor.row, anchor.whereabouts.shard()))
+    }
+
+    /// Whether the client has been shown, or answered from, beyond this position.
+    pub fn has_seen_beyond(&self, shard: ShardId, position: Position) -> bool {
+        [&self.frontier, &self.floors, &self.answered].iter().any(|seen| seen.get(shard) > Some(position))
+    }
+
+    pub fn note_answer(&mut self, shard: ShardId, position: Position) {
+        self.answered.raise(shard, position);
+    }
+
+    pub fn subscribe(&mut self, subscription: Subscription, plan: Plan) {
+        for row in plan.anchors() {
+            let search = self.searches.entry(row).or_insert(Search::Wanted);
+            *search = if matches!(search, Search::Asked | Search::AskAgain) {
+                Search::AskAgain
+            } else {
+                Search::Wanted
+            };
+        }
+        let reaches = plan.selections.iter().map(|_| None).collect();
+        self.starting.push(Query { subscription, plan, reaches });
+    }
+
+    /// The next frame says that it has ended.
+    pub fn unsubscribe(&mut self, id: SubscriptionId) {
+        if self.remove(id) {
+            self.ended.push(id);
+            self.owes_frame = true;
+        }
+    }
+
+    pub fn remove(&mut self, id: SubscriptionId) -> bool {
+        let before = self.live.len() + self.starting.len();
+        self.live.retain(|query| query.subscription.id != id);
+        self.starting.retain(|query| query.subscription.id != id);
+        let uses = |queries: &[Query], row| queries.iter().any(|query| query.plan.has_anchor(row));
+        self.anchors.retain(|anchor| uses(&self.live, anchor.row));
+        self.searches.retain(|row, _| uses(&self.starting, *row));
+        self.may_shrink = true;
+        self.live.len() + self.starting.len() < before
+    }
+
+    /// Cuts the stream: its next frame is a snapshot of everything, no older than its last.
+    pub fn cut(&mut self, why: Reset) {
+        for (shard, position) in std::mem::take(&mut self.frontier).iter() {
+            self.floors.raise(shard, position);
+        }
+        self.anchors.clear();
+        for query in std::mem::take(&mut self.live) {
+            self.subscribe(query.subscription, query.plan);
+        }
+        (self.reset, self.owes_frame) = (Some(why), true);
+    }
+
+    /// The rows that the writers should now be asked about.
+    pub fn take_searches(&mut self) -> Vec<RowId> {
+        let wanted = self.searches.iter_mut().filter(|(_, search)| matches!(search, Search::Wanted));
+        wanted.map(|(row, search)| (*search = Search::Asked, *row).1).collect()
+    }
+
+    /// `found` is `None` if the search failed, or has gone stale.
+    pub fn end_search(&mut self, row: RowId, found: Option<(ShardId, Position, bool)>) {
+        let Some(search) = self.searches.get_mut(&row) else { return };
+        *search = match (found, &*search) {
+            (Some((shard, position, exists)), Search::Asked) => Search::Found { shard, position, exists },
+            _ => Search::Wanted,
+        };
+    }
+
+    /// The rows that have not been found yet.
+    pub fn open_searches(&self) -> impl Iterator<Item = RowId> {
+        self.searches
+            .iter()
+            .filter(|(_, search)| !matches!(search, Search::Found { .. }))
+            .map(|(row, _)| *row)
+    }
+
+    pub fn has_snapshots_ready(&self) -> bool {
+        !self.starting.is_empty() && self.open_searches().next().is_none()
+    }
+
+    /// Whether it can have no frame without snapshots.
+    pub fn awaits_snapshots(&self) -> bool {
+        self.reset.is_some() && !self.starting.is_empty()
+    }
+}

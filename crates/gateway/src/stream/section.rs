@@ -1,0 +1,74 @@
+//! Writes one subscription's part of a frame.
+
+use crate::mirror::Event;
+use crate::plan::Selection;
+use smallvec::SmallVec;
+use zonedb_model::{Cells, ColumnSet, RowId};
+use zonedb_protocol::Op;
+
+pub struct Section<'a, 'o> {
+    /// Changes are found shard by shard, and wait here to be put in order.
+    changes: SmallVec<[(&'a Event, Effect, ColumnSet); 32]>,
+    out: &'o mut Vec<u8>,
+    limit_bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Effect {
+    Insert,
+    Update,
+    Remove,
+}
+
+impl<'a, 'o> Section<'a, 'o> {
+    pub fn new(out: &'o mut Vec<u8>, limit_bytes: usize) -> Self {
+        out.clear();
+        Self { changes: SmallVec::new(), out, limit_bytes }
+    }
+
+    /// Notes a change, given whether the row matched before it and after it.
+    #[inline]
+    pub fn change(&mut self, selection: &Selection, event: &'a Event, was: bool, is: bool) {
+        let columns = selection.columns(event.id);
+        match (was, is) {
+            (false, true) => self.changes.push((event, Effect::Insert, columns)),
+            (true, false) => self.changes.push((event, Effect::Remove, columns)),
+            (true, true) if !(columns & event.changed).is_empty() => {
+                self.changes.push((event, Effect::Update, columns & event.changed));
+            }
+            _ => {}
+        }
+    }
+
+    /// Writes the changes. The order of their stamps keeps each shard's order and each row's.
+    pub fn end_changes(&mut self) {
+        self.changes.sort_by_key(|(event, _, _)| event.stamp);
+        for (event, effect, columns) in self.changes.drain(..) {
+            let (at, id) = (event.at, event.id);
+            let cells = || event.new.as_ref().expect("a row that matches exists").view();
+            let op = match effect {
+                Effect::Insert => Op::Insert { at, id, cells: cells() },
+                Effect::Update => Op::Update { at, id, cells: cells() },
+                Effect::Remove => Op::Remove { at, id },
+            };
+            if self.out.len() <= self.limit_bytes {
+                op.pack(columns, self.out);
+            }
+        }
+    }
+
+    pub fn enter(&mut self, selection: &Selection, id: RowId, cells: &Cells) {
+        if self.out.len() <= self.limit_bytes {
+            Op::Enter { id, cells: cells.view() }.pack(selection.columns(id), self.out);
+        }
+    }
+
+    pub fn leave(&mut self, id: RowId) {
+        Op::Leave { id }.pack(ColumnSet::NONE, self.out);
+    }
+
+    /// `None` if it grew beyond its limit, and is incomplete.
+    pub fn finish(self) -> Option<&'o [u8]> {
+        (self.out.len() <= self.limit_bytes).then_some(self.out)
+    }
+}

@@ -1,0 +1,265 @@
+//! Works out where a frame ends, where the anchors are by then, and which shards the queries touch there.
+
+use super::area::Lens;
+use super::cut::Cut;
+use super::follow::{Anchor, Trace, Whereabouts, point_of};
+use super::owned::{Belongings, Owner};
+use super::{Lack, Query, Search, Stream};
+use crate::feeds::Feeds;
+use crate::mirror::{Event, Mark, Spot};
+use crate::plan::{Scope, Selection};
+use smallvec::SmallVec;
+use std::ops::ControlFlow;
+use zonedb_model::feed::Since;
+use zonedb_model::{Frontier, Grid, Position, RowId, ShardId, Stamp, rare};
+
+/// An anchor's changes within a frame.
+type Path<'a> = SmallVec<[&'a Event; 2]>;
+
+pub struct Survey<'a> {
+    /// The stream's frontier.
+    pub start: Cut<'a>,
+    /// Over every shard that the frame reads.
+    pub end: Cut<'a>,
+    /// The stream's next frontier: `end`, less the shards that it no longer needs.
+    pub frontier: Frontier,
+    /// Whether that has a shard only for the sake of a row in transit, or of one that is apart from its owner.
+    pub may_shrink: bool,
+    pub anchors: SmallVec<[Anchor; 1]>,
+    /// One for each of the stream's old anchors.
+    pub paths: SmallVec<[Path<'a>; 1]>,
+    /// For the selections by owner to which anything happened.
+    pub belongings: Vec<(*const Selection, Belongings<'a>)>,
+}
+
+pub fn index_of(anchors: &[Anchor], row: RowId) -> usize {
+    anchors.binary_search_by_key(&row, |anchor| anchor.row).expect("a query's anchors are its stream's")
+}
+
+impl Stream {
+    pub(super) fn survey<'a>(
+        &self,
+        feeds: &'a Feeds,
+        with_snapshots: bool,
+        cap: Option<Stamp>,
+    ) -> Result<Survey<'a>, Lack> {
+        let mut lowest = self.frontier.clone();
+        let mut joining = Vec::new();
+        if with_snapshots {
+            for (shard, position) in self.found() {
+                lowest.raise(shard, position);
+                joining.push((shard, Some(Since::Position(position))));
+            }
+        }
+        self.check_mirrors(feeds)?;
+        loop {
+            if joining.iter().any(|(shard, _)| feeds.mirror(*shard).is_none()) {
+                return Err(Lack::Shards(joining));
+            }
+            for (shard, _) in joining {
+                lowest.raise(shard, self.floors.get(shard).unwrap_or_default());
+            }
+            if with_snapshots {
+                let answered =
+                    self.answered.iter().filter(|(shard, _)| lowest.contains(*shard)).collect::<Vec<_>>();
+                answered.into_iter().for_each(|(shard, position)| lowest.raise(shard, position));
+            }
+            match self.survey_to(Cut::latest(feeds, &lowest, cap)?, with_snapshots, &feeds.world().grid) {
+                Err(Lack::Shards(more)) => joining = more,
+                done => return done,
+            }
+        }
+    }
+
+    fn found(&self) -> impl Iterator<Item = (ShardId, Position)> {
+        self.searches.values().filter_map(|search| match search {
+            Search::Found { shard, position, .. } => Some((*shard, *position)),
+            _ => None,
+        })
+    }
+
+    /// Whether history reaches back to the stream's frontier.
+    fn check_mirrors(&self, feeds: &Feeds) -> Result<(), Lack> {
+        for (shard, position) in self.frontier.iter() {
+            let Some(mirror) = feeds.mirror(shard) else {
+                let all =
+                    self.frontier.iter().map(|(shard, position)| (shard, Some(Since::Position(position))));
+                return Err(Lack::Shards(all.collect()));
+            };
+            if position < mirror.history.oldest() {
+                return Err(Lack::Past(shard, Since::Position(position)));
+            }
+        }
+        Ok(())
+    }
+
+    fn survey_to<'a>(&self, end: Cut<'a>, with_snapshots: bool, grid: &Grid) -> Result<Survey<'a>, Lack> {
+        let mut survey = Survey {
+            start: end.back_to(&self.frontier),
+            frontier: end.frontier.clone(),
+            end,
+            may_shrink: false,
+            anchors: self.anchors.clone(),
+            paths: SmallVec::new(),
+            belongings: Vec::new(),
+        };
+        for anchor in &mut survey.anchors {
+            let trace = Trace::from(&self.frontier, anchor.row, anchor.whereabouts, grid);
+            survey.paths.push(advance(anchor, trace, &survey.end, grid)?);
+        }
+        if with_snapshots {
+            self.add_anchors(&mut survey, grid)?;
+        }
+        for selection in self.live.iter().flat_map(|query| &query.plan.selections) {
+            let Scope::OwnedBy(row) = selection.scope else { continue };
+            let (owner, path) = (Owner { row, selection }, &survey.paths[index_of(&self.anchors, row)]);
+            let has_travelled = path.iter().any(|event| !self.frontier.contains(event.at.shard));
+            if self.may_shrink || has_travelled || owner.is_touched(&survey.start, &survey.end) {
+                survey.belongings.push((selection, owner.follow(&survey.start, &survey.end, path, grid)?));
+            }
+        }
+        let is_settled = survey.anchors == self.anchors
+            && survey.belongings.is_empty()
+            && survey.frontier.len() == self.frontier.len();
+        if with_snapshots || self.may_shrink || !is_settled {
+            let starting = if with_snapshots { &self.starting[..] } else { &[] };
+            survey.choose_shards(self.live.iter().chain(starting), grid)?;
+        }
+        Ok(survey)
+    }
+
+    /// Follows each new anchor from where it was found.
+    fn add_anchors(&self, survey: &mut Survey, grid: &Grid) -> Result<(), Lack> {
+        for (&row, search) in &self.searches {
+            let Search::Found { shard, position, exists } = *search else {
+                unreachable!("snapshots wait for searches")
+            };
+            let Err(index) = survey.anchors.binary_search_by_key(&row, |anchor| anchor.row) else { continue };
+            let mirror = survey.end.at(shard).0;
+            if position < mirror.history.oldest() {
+                rare!("gateway: a search went stale");
+                return Err(Lack::Search(row));
+            }
+            let whereabouts = if exists { Whereabouts::Held(shard) } else { Whereabouts::Gone(shard) };
+            let mut anchor = Anchor { row, whereabouts, point: point_of(mirror.row_at(position, row)) };
+            let trace = Trace::from(&[(shard, position)].into_iter().collect(), row, whereabouts, grid);
+            advance(&mut anchor, trace, &survey.end, grid).map_err(|lack| match lack {
+                Lack::Past(..) => Lack::Search(row),
+                other => other,
+            })?;
+            survey.anchors.insert(index, anchor);
+        }
+        Ok(())
+    }
+
+    /// The stamp at which a frame would pass `limit` changes from some shard, if it would.
+    pub(super) fn cap(&self, feeds: &Feeds, limit: usize) -> Option<Stamp> {
+        let caps = self.frontier.iter().filter_map(|(shard, after)| {
+            let history = &feeds.mirror(shard)?.history;
+            if after < history.oldest() || history.count(after, history.head()) <= limit {
+                return None;
+            }
+            let lenses: Vec<_> =
+                self.live.iter().flat_map(|query| query.lenses(&self.anchors, &feeds.world().grid)).collect();
+            let may_concern = |mark: &Mark| {
+                lenses.iter().any(|lens| lens.may_see(mark))
+                    || self
+                        .anchors
+                        .iter()
+                        .any(|anchor| mark.id == anchor.row || mark.to == Spot::with(anchor.row))
+            };
+            history.events(after, history.head(), may_concern).nth(limit).map(|event| event.stamp)
+        });
+        caps.min()
+    }
+
+    /// The zones that a view could soon reach, if it goes on moving.
+    pub fn zones_ahead(&self, grid: &Grid) -> impl Iterator<Item = ShardId> {
+        let selections = self.live.iter().flat_map(|query| &query.plan.selections);
+        let areas = selections.filter_map(|selection| {
+            let Scope::Within { centre: crate::plan::Centre::Row(row), radius, .. } = selection.scope else {
+                return None;
+            };
+            let centre = self.anchors[index_of(&self.anchors, row)].point?;
+            Some(zonedb_model::Rect::around(centre, radius + grid.zone_mm / 16))
+        });
+        areas.flat_map(|area| grid.shards_in(area))
+    }
+}
+
+fn advance<'a>(anchor: &mut Anchor, trace: Trace, end: &Cut<'a>, grid: &Grid) -> Result<Path<'a>, Lack> {
+    let mut path = Path::new();
+    anchor.whereabouts = trace.follow(end, grid, |event| {
+        path.push(event);
+        ControlFlow::Continue(())
+    })?;
+    if let Some(last) = path.last() {
+        anchor.point = point_of(last.new.as_ref());
+    }
+    Ok(path)
+}
+
+impl Query {
+    pub(super) fn lenses<'s>(
+        &'s self,
+        anchors: &'s [Anchor],
+        grid: &'s Grid,
+    ) -> impl Iterator<Item = Lens<'s>> {
+        let selections = self.plan.selections.iter().zip(&self.reaches);
+        selections.filter_map(|(selection, reach)| Lens::new(selection, anchors, *reach, grid))
+    }
+}
+
+impl<'a> Survey<'a> {
+    pub fn belongings_of(&self, selection: &Selection) -> Option<&Belongings<'a>> {
+        self.belongings
+            .iter()
+            .find(|(other, _)| std::ptr::eq(*other, selection))
+            .map(|(_, belongings)| belongings)
+    }
+
+    fn choose_shards<'q>(
+        &mut self,
+        queries: impl Iterator<Item = &'q Query> + Clone,
+        grid: &Grid,
+    ) -> Result<(), Lack> {
+        let selections = queries.flat_map(|query| &query.plan.selections);
+        let lenses: SmallVec<[_; 4]> =
+            selections.filter_map(|selection| Lens::new(selection, &self.anchors, None, grid)).collect();
+        let mut needed = Frontier::default();
+        let mut missing = Vec::new();
+        let mut need = |needed: &mut Frontier, shard| match self.end.frontier.get(shard) {
+            Some(position) => needed.set(shard, position),
+            None => missing.push((shard, None)),
+        };
+        lenses.iter().flat_map(|lens| lens.zones(grid)).for_each(|shard| need(&mut needed, shard));
+        let anchored = self.anchors.iter().flat_map(|anchor| anchor.whereabouts.shards(anchor.row, grid));
+        anchored.for_each(|shard| need(&mut needed, shard));
+
+        let lasting = needed.len();
+        let owned = self.belongings.iter().flat_map(|(_, belongings)| &belongings.rows);
+        owned
+            .flat_map(|(row, whereabouts)| whereabouts.shards(*row, grid))
+            .for_each(|shard| need(&mut needed, shard));
+        for source in self.end.frontier.shards() {
+            let is_seen = |row: &zonedb_model::Row| lenses.iter().any(|lens| lens.sees(row.id, &row.cells));
+            if !needed.contains(source) && self.end.transits_from(source).any(|transit| is_seen(&transit.row))
+            {
+                rare!("gateway: a shard is kept for a row in transit");
+                need(&mut needed, source);
+            }
+        }
+        if !missing.is_empty() {
+            return Err(Lack::Shards(missing));
+        }
+        let is_with_an_anchor =
+            |at: &Whereabouts| self.anchors.iter().any(|anchor| anchor.whereabouts == *at);
+        let has_strays = self
+            .belongings
+            .iter()
+            .flat_map(|(_, belongings)| belongings.rows.values())
+            .any(|at| !is_with_an_anchor(at));
+        (self.may_shrink, self.frontier) = (has_strays || needed.len() > lasting, needed);
+        Ok(())
+    }
+}
