@@ -2,22 +2,35 @@
 //!
 //! A [`Record`] is the committed logs and a [`Transcript`] of each client's messages. [`check`] replays
 //! the logs into a [`History`], audits that against itself and the game's rules, and then follows each
-//! client through it, working out by brute force what every frame had to hold.
+//! client through it, working out from the true state what every frame had to hold.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `truth` | every version of every row, the true state at a frontier, and what a query matches |
+//! | `stream`, `calls` | one client's transcript, read as steps between frontiers and as calls |
+//! | `promises` | a function for each promise, named after it |
+//! | `driftmere`, `ledger` | the game's rules, and the sums that must come out across shards |
 //!
 //! This crate shares no query or frontier code with the gateway, and must never depend on it. It was
 //! written from `docs/guarantees.md`. It does not believe the needs that the logs state: it works them
 //! out from the moves. It does no I/O but to save and load records.
 
+mod calls;
 mod deliveries;
-mod history;
+mod driftmere;
+mod ledger;
+mod promises;
 mod record;
+mod stream;
 mod transcript;
+mod truth;
 mod verdict;
 
 pub use deliveries::{Deed, Delivery, Owed};
-pub use history::History;
+pub use ledger::Stock;
 pub use record::{Outage, Picture, Record, Rules, Setting, ShardLog};
 pub use transcript::{Detail, Event, Transcript};
+pub use truth::History;
 pub use verdict::{Counts, Promise, Verdict, Violation};
 
 /// Checks a whole record, on all cores.

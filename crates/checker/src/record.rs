@@ -77,6 +77,11 @@ impl Setting {
     pub(crate) fn wall(&self, moment: Moment) -> Timestamp {
         Timestamp(self.epoch.0 + moment.0)
     }
+
+    /// A transaction of this time or earlier was made before the moment, however its writer's clock was off.
+    pub(crate) fn surely_before(&self, moment: Moment) -> Timestamp {
+        Timestamp(self.wall(moment).0.saturating_sub(self.clock_error.as_micros() as u64))
+    }
 }
 
 /// The game that the logs are held against.

@@ -1,8 +1,14 @@
-//! What was broken, and how much was looked at.
+//! What was broken, and how much was looked at. Verdicts on the parts of a run can be merged.
 
+use crate::ledger::{Ledger, Stock};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fmt;
-use zonedb_model::{Key, Position, RowId, ShardId};
+use zonedb_model::{Frontier, Key, Position, RowId, ShardId};
+use zonedb_protocol::At;
+
+/// How many violations of each promise are spelt out. The rest are only counted.
+const KEPT_FOR_EACH_PROMISE: usize = 10;
 
 #[rustfmt::skip]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -18,54 +24,148 @@ pub struct Violation {
     pub promise: Promise,
     pub client: Option<Key>,
     pub row: Option<RowId>,
+    /// The transaction, or the frontier, at which it shows.
     pub positions: Vec<(ShardId, Position)>,
     pub what: String,
 }
 
-impl fmt::Display for Violation {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}: {}", self.promise, self.what)
+impl Promise {
+    pub(crate) fn broken(self, what: impl Into<String>) -> Violation {
+        Violation { promise: self, client: None, row: None, positions: Vec::new(), what: what.into() }
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Counts {
-    pub transactions: u64,
-    pub moves: u64,
-    pub letters: u64,
-    pub clients: u64,
-    pub clients_in_full: u64,
-    pub calls: u64,
-    pub frames: u64,
-    pub changes: u64,
-    pub rows: u64,
-    pub resumes: u64,
-    pub resets: u64,
-    pub skipped: u64,
+impl Violation {
+    pub(crate) fn row(self, row: RowId) -> Self {
+        Self { row: Some(row), ..self }
+    }
+
+    pub(crate) fn at(mut self, at: At) -> Self {
+        self.positions.push((at.shard, at.position));
+        self
+    }
+
+    pub(crate) fn frontier(mut self, frontier: &Frontier) -> Self {
+        self.positions.extend(frontier.iter());
+        self
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}", self.promise)?;
+        if let Some(client) = self.client {
+            write!(f, ", client {client}")?;
+        }
+        if let Some(row) = self.row {
+            write!(f, ", row {row:?}")?;
+        }
+        for (index, (shard, position)) in self.positions.iter().enumerate() {
+            write!(f, "{} {shard}@{position}", if index == 0 { ", at" } else { "" })?;
+        }
+        write!(f, ": {}", self.what)
+    }
+}
+
+macro_rules! counts {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+        pub struct Counts {
+            $($(#[$doc])* pub $name: u64,)*
+        }
+
+        impl Counts {
+            fn add(&mut self, other: Self) {
+                $(self.$name += other.$name;)*
+            }
+        }
+
+        impl fmt::Display for Counts {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                let each = [$(format!("{} {}", self.$name, stringify!($name).replace('_', " "))),*];
+                f.write_str(&each.join(", "))
+            }
+        }
+    };
+}
+
+counts! {
+    transactions,
+    /// Departures of rows.
+    moves,
+    letters,
+    clients,
+    /// Those whose every row was checked in every frame.
+    clients_in_full,
+    calls,
+    frames,
+    /// Changes that frames had to bring.
+    changes,
+    /// Rows of results that were compared with the true state.
+    rows,
+    /// Rows among those that were in transit.
+    rows_in_transit,
+    resumes,
+    resets,
+    /// Calls and frames that rest on a part of the logs that was not recorded.
+    skipped,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
+    /// The first few of each promise.
     pub violations: Vec<Violation>,
+    /// How often each promise was broken.
+    pub broken: BTreeMap<Promise, u64>,
     pub counts: Counts,
+    pub gold: Stock,
+    pub items: Stock,
+    pub(crate) ledger: Ledger,
 }
 
 impl Verdict {
     pub fn held(&self) -> bool {
-        self.violations.is_empty()
+        self.broken.is_empty()
     }
 
-    pub fn merge(self, _other: Self) -> Self {
+    pub fn merge(mut self, other: Self) -> Self {
+        other.violations.into_iter().for_each(|violation| self.keep(violation));
+        for (promise, times) in other.broken {
+            *self.broken.entry(promise).or_default() += times;
+        }
+        self.counts.add(other.counts);
+        self.gold.add(other.gold);
+        self.items.add(other.items);
+        self.ledger.merge(other.ledger);
         self
     }
 
-    pub fn conclude(self) -> Self {
+    /// Checks what can be judged only over all shards. Call it once, when all parts have been merged.
+    pub fn conclude(mut self) -> Self {
+        crate::promises::conclude(&mut self);
+        self.violations.sort_by_key(|violation| violation.promise);
         self
+    }
+
+    pub(crate) fn add(&mut self, violation: Violation) {
+        *self.broken.entry(violation.promise).or_default() += 1;
+        self.keep(violation);
+    }
+
+    fn keep(&mut self, violation: Violation) {
+        let alike = self.violations.iter().filter(|kept| kept.promise == violation.promise);
+        if alike.count() < KEPT_FOR_EACH_PROMISE {
+            self.violations.push(violation);
+        }
     }
 }
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{self:?}")
+        if self.held() {
+            return write!(f, "every promise held over {}", self.counts);
+        }
+        write!(f, "broken: {:?}, over {}", self.broken, self.counts)?;
+        self.violations.iter().try_for_each(|violation| write!(f, "\n  {violation}"))
     }
 }

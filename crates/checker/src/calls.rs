@@ -1,0 +1,87 @@
+//! One client's transcript, read as calls: each with its attempts, its answers and its runs in the logs.
+
+use crate::truth::{History, Run, digest};
+use crate::{Event, Transcript};
+use std::collections::BTreeMap;
+use zonedb_model::{Key, Moment, RowId};
+use zonedb_protocol::{Answer, At, Call, ClientMessage, ServerMessage};
+
+#[derive(Default)]
+pub struct CallStory<'h> {
+    pub number: u64,
+    /// A digest of its name and arguments.
+    pub asked: u64,
+    /// The row that it is addressed to, if the game as first published has such a call.
+    pub row: Option<RowId>,
+    pub attempts: Vec<Moment>,
+    pub answers: Vec<(Moment, Answer)>,
+    pub reported: Option<Answer>,
+    /// The client was slow or away at some time while it was unanswered.
+    pub hindered: bool,
+    pub runs: &'h [Run],
+}
+
+impl CallStory<'_> {
+    /// The answers that name a transaction.
+    pub fn acknowledgements(&self) -> impl Iterator<Item = (Moment, At, &Answer)> {
+        self.answers.iter().filter_map(|(when, answer)| Some((*when, acknowledged_at(answer)?, answer)))
+    }
+
+    pub fn was_always_refused(&self) -> bool {
+        let refusals = self.answers.iter().filter(|(_, answer)| matches!(answer, Answer::Refused(_))).count();
+        refusals > 0 && refusals >= self.attempts.len()
+    }
+}
+
+pub fn acknowledged_at(answer: &Answer) -> Option<At> {
+    match *answer {
+        Answer::Committed { shard, position, .. } | Answer::Rejected { shard, position, .. } => {
+            Some(At { shard, position })
+        }
+        Answer::Refused(_) | Answer::Unknown => None,
+    }
+}
+
+/// In the order of their numbers. A call that only the logs know of has no attempts.
+pub fn read<'h>(history: &'h History, client: &Transcript) -> Vec<CallStory<'h>> {
+    let mut calls = BTreeMap::<u64, CallStory>::new();
+    let mut slow = false;
+    for (now, event) in client.events() {
+        match event {
+            Event::Sent(message) => {
+                if let ClientMessage::Call(call) = &*message {
+                    let story = calls.entry(call.number).or_default();
+                    story.asked = digest(&(&call.name, &call.args));
+                    story.row = addressee(history, client.caller, call);
+                    story.attempts.push(now);
+                    story.hindered |= slow;
+                }
+            }
+            Event::Received(message) => {
+                if let ServerMessage::Answer { number, answer } = message.into_owned() {
+                    calls.entry(number).or_default().answers.push((now, answer));
+                }
+            }
+            Event::Reported { number, answer } => calls.entry(number).or_default().reported = Some(answer),
+            Event::Slow(false) => slow = false,
+            Event::Away | Event::Slow(true) => {
+                slow |= event != Event::Away;
+                calls.values_mut().for_each(|call| call.hindered |= call.answers.is_empty());
+            }
+            Event::Skimmed(..) | Event::Holds(..) => {}
+        }
+    }
+    for runs in history.runs_of(client.caller, client.session).chunk_by(|one, other| one.call == other.call) {
+        calls.entry(runs[0].call.number).or_default().runs = runs;
+    }
+    calls.into_iter().map(|(number, call)| CallStory { number, ..call }).collect()
+}
+
+fn addressee(history: &History, caller: Key, call: &Call) -> Option<RowId> {
+    let declared = history.setting.schema.call_named(&call.name)?;
+    let key = match declared.key {
+        Some(param) => Key(u64::try_from(call.args.get(param)?.as_int()?).ok()?),
+        None => caller,
+    };
+    Some(RowId::new(declared.table, key))
+}

@@ -1,0 +1,193 @@
+//! Driftmere's rules, written a second time, so that the logs can be held against them.
+//!
+//! For a transaction's cause and the rows that stood before it, [`Driftmere::foresee`] says exactly which
+//! values change and which letter is sent. Where rows then travel is the database's business, not the game's.
+
+use zonedb_model::log::{Cause, Fate, Letter};
+use zonedb_model::schema::Schema;
+use zonedb_model::{Cells, ColumnId, Grid, Key, Point, Row, RowId, TableId, Value};
+
+/// The reasons that the game itself gives. It may also be stopped by the runtime's limits.
+pub const REJECTIONS: [&str; 8] = [
+    "join the game first",
+    "out of range",
+    "only players and npcs can be attacked",
+    "that is you",
+    "it is gone",
+    "you are not carrying that",
+    "there is no such player",
+    "not enough gold",
+];
+
+const AT: ColumnId = ColumnId::PLACE;
+const HP: ColumnId = ColumnId(1);
+const GOLD: ColumnId = ColumnId(2);
+const CHAT_FROM: ColumnId = ColumnId(1);
+const CHAT_PAYLOAD: ColumnId = ColumnId(2);
+
+#[derive(Debug)]
+pub enum Effect {
+    Set(RowId, ColumnId, Value),
+    /// A row of this table, with at least these cells. Its key is minted unless one is given.
+    Create(TableId, Option<Key>, Cells),
+    Delete(RowId),
+    Send {
+        to: RowId,
+        handler: &'static str,
+        args: Cells,
+    },
+}
+
+pub struct Driftmere<'a> {
+    schema: &'a Schema,
+    grid: Grid,
+    player: TableId,
+    npc: TableId,
+    item: TableId,
+    chat: TableId,
+}
+
+/// The rows of one shard, just before a transaction.
+type Before<'a> = &'a dyn Fn(RowId) -> Option<Cells>;
+
+impl<'a> Driftmere<'a> {
+    pub fn new(schema: &'a Schema, grid: Grid) -> Self {
+        let table = |name| schema.table_named(name).expect("the game is Driftmere").id;
+        Self {
+            schema,
+            grid,
+            player: table("player"),
+            npc: table("npc"),
+            item: table("item"),
+            chat: table("chat"),
+        }
+    }
+
+    /// A column's value, or its default.
+    pub fn read(&self, id: RowId, cells: &Cells, column: ColumnId) -> Value {
+        let field = self.schema.table(id.table()).and_then(|table| table.column(column));
+        field.map_or(Value::Null, |field| field.read(cells))
+    }
+
+    /// The gold and the number of items in a row.
+    pub fn worth(&self, id: RowId, cells: &Cells) -> (i64, i64) {
+        let gold = (id.table() == self.player).then(|| self.read(id, cells, GOLD).as_int()).flatten();
+        (gold.unwrap_or(0), i64::from(id.table() == self.item))
+    }
+
+    pub fn gold_in(&self, letter: &Letter) -> i64 {
+        let amount = letter.args.get(ColumnId(0)).filter(|_| letter.handler == "receive");
+        amount.and_then(|amount| amount.as_int()).unwrap_or(0)
+    }
+
+    /// Whether this may bring gold and items into the world.
+    pub fn creates(cause: &Cause) -> bool {
+        matches!(cause, Cause::Load) || matches!(cause, Cause::Call { name, .. } if name == "join")
+    }
+
+    /// `None` if the rules say no.
+    pub fn foresee(&self, cause: &Cause, before: Before) -> Option<Vec<Effect>> {
+        match cause {
+            Cause::Call { id, name, args, .. } => self.call(id.caller, name, args, before),
+            Cause::Message { fate: Fate::Forwarded, .. } => Some(Vec::new()),
+            Cause::Message { letter, .. } => self.letter(letter, before),
+            Cause::Timer { row, handler } => (handler == "fade").then(|| vec![Effect::Delete(*row)]),
+            _ => Some(Vec::new()),
+        }
+    }
+
+    fn call(&self, caller: Key, name: &str, args: &Cells, before: Before) -> Option<Vec<Effect>> {
+        let params = &self.schema.call_named(name)?.params;
+        let arg = |index: usize| params.get(index).map_or(Value::Null, |param| param.read(args));
+        let row = |table, index| Some(RowId::new(table, Key(u64::try_from(arg(index).as_int()?).ok()?)));
+        let in_world = |index| {
+            arg(index).as_point().filter(|point| self.grid.world().contains(*point)).map(Value::Point)
+        };
+        let me = RowId::new(self.player, caller);
+        let Some(mine) = before(me) else {
+            let cells = Cells::new([(AT, in_world(0).filter(|_| name == "join")?)]);
+            return Some(vec![Effect::Create(self.player, Some(caller), cells)]);
+        };
+        let here = mine.get(AT)?;
+        Some(match name {
+            "join" => Vec::new(),
+            "move" | "teleport" => vec![Effect::Set(me, AT, in_world(0)?)],
+            "say" => {
+                let line = [(AT, here), (CHAT_FROM, Value::Int(caller.0 as i64)), (CHAT_PAYLOAD, arg(0))];
+                vec![Effect::Create(self.chat, None, Cells::new(line))]
+            }
+            "attack" => {
+                let kinds = [("player", self.player), ("npc", self.npc)];
+                let (_, table) = kinds.into_iter().find(|(kind, _)| arg(0) == Value::Text((*kind).into()))?;
+                let target = row(table, 1).filter(|target| *target != me)?;
+                vec![self.at_once_or_by_letter(caller, target, "hit", [arg(0), here, arg(2)], before)?]
+            }
+            "pick_up" => {
+                vec![self.at_once_or_by_letter(caller, row(self.item, 0)?, "take", [here, arg(1)], before)?]
+            }
+            "drop" => {
+                let item = row(self.item, 0)?;
+                (before(item)?.get(AT)? == Value::Row(me)).then(|| vec![Effect::Set(item, AT, here)])?
+            }
+            "give" => {
+                let to = row(self.player, 0).filter(|to| *to != me)?;
+                let left = self
+                    .read(me, &mine, GOLD)
+                    .as_int()?
+                    .checked_sub(arg(1).as_int()?)
+                    .filter(|left| *left >= 0)?;
+                let gift = self.at_once_or_by_letter(caller, to, "receive", [arg(1)], before)?;
+                vec![Effect::Set(me, GOLD, Value::Int(left)), gift]
+            }
+            _ => return None,
+        })
+    }
+
+    fn at_once_or_by_letter(
+        &self,
+        caller: Key,
+        to: RowId,
+        handler: &'static str,
+        args: impl IntoIterator<Item = Value>,
+        before: Before,
+    ) -> Option<Effect> {
+        let args = Cells::numbered(args);
+        match before(to) {
+            Some(cells) => self.handle(caller, handler, &args, Row { id: to, cells }),
+            None => Some(Effect::Send { to, handler, args }),
+        }
+    }
+
+    fn letter(&self, letter: &Letter, before: Before) -> Option<Vec<Effect>> {
+        let id = if letter.returning { letter.from } else { letter.to };
+        let row = Row { id, cells: before(id)? };
+        if letter.returning && letter.handler != "receive" {
+            return Some(Vec::new());
+        }
+        Some(vec![self.handle(letter.origin?.caller, &letter.handler, &letter.args, row)?])
+    }
+
+    fn handle(&self, caller: Key, handler: &str, args: &Cells, row: Row) -> Option<Effect> {
+        let arg = |index| args.get(ColumnId(index));
+        let int = |column| self.read(row.id, &row.cells, column).as_int();
+        let reached = |from: u8| {
+            let reached =
+                reaches(arg(from)?.as_point()?, arg(from + 1)?.as_number()?, row.cells.get(AT)?.as_point()?);
+            reached.then_some(())
+        };
+        let (column, value) = match handler {
+            "hit" => (HP, Value::Int(reached(1).and(int(HP)).map(|hp| if hp > 1 { hp - 1 } else { 100 })?)),
+            "take" => (AT, reached(0).map(|()| Value::Row(RowId::new(self.player, caller)))?),
+            "receive" => {
+                let gold = int(GOLD)? + arg(0)?.as_int()?;
+                (GOLD, Value::Int(u32::try_from(gold).ok()?.into()))
+            }
+            _ => return None,
+        };
+        Some(Effect::Set(row.id, column, value))
+    }
+}
+
+fn reaches(from: Point, range: f64, to: Point) -> bool {
+    (from.distance_squared(to) as f64).sqrt() / 1000.0 <= range + 0.0005
+}

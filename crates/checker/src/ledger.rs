@@ -1,0 +1,95 @@
+//! What passes between shards, and the world's stock of gold and items, as sums that can be merged.
+//!
+//! A shard's audit enters each move and letter that it sent as plus one, and each that it took as minus
+//! one. When all shards' ledgers have been merged, what is left is under way, lost or doubled.
+
+use serde::{Deserialize, Serialize};
+use std::collections::hash_map::Entry;
+use zonedb_model::log::LetterId;
+use zonedb_model::{FastMap, Position, RowId, Seq, ShardId};
+
+/// How much there is of something that the game conserves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stock {
+    /// In the starting pictures, loaded, or given to players who joined.
+    pub created: i64,
+    /// In the shards' rows at the end.
+    pub held: i64,
+    /// In moves and letters that were sent and not taken.
+    pub under_way: i64,
+    pub in_dead_letters: i64,
+}
+
+impl Stock {
+    pub fn is_conserved(&self) -> bool {
+        self.created == self.held + self.under_way + self.in_dead_letters
+    }
+
+    pub(crate) fn add(&mut self, other: Self) {
+        self.created += other.created;
+        self.held += other.held;
+        self.under_way += other.under_way;
+        self.in_dead_letters += other.in_dead_letters;
+    }
+}
+
+/// One hop of a row or a letter. The digest is of all its content, so one that is altered on the way
+/// does not cancel out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Parcel {
+    pub from: ShardId,
+    pub to: ShardId,
+    pub content: Content,
+    pub digest: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Content {
+    Row(RowId, Seq),
+    Letter(LetterId),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Balance {
+    /// Times sent, less times taken.
+    pub count: i32,
+    /// One of the transactions that did so.
+    pub at: (ShardId, Position),
+    /// It was last sent before `Setting::due`.
+    pub overdue: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    pub open: FastMap<Parcel, Balance>,
+    pub audited: Vec<ShardId>,
+    /// For two shards: the last envelope from the first that the second had taken at its start and at its end.
+    pub taken: FastMap<(ShardId, ShardId), (Seq, Seq)>,
+}
+
+impl Ledger {
+    pub fn enter(&mut self, parcel: Parcel, balance: Balance) {
+        match self.open.entry(parcel) {
+            Entry::Vacant(vacant) => _ = vacant.insert(balance),
+            Entry::Occupied(mut open) => {
+                let before = *open.get();
+                let (count, overdue) = (before.count + balance.count, before.overdue && balance.overdue);
+                let at = if before.count.signum() == count.signum() { before.at } else { balance.at };
+                if count == 0 {
+                    open.remove();
+                } else {
+                    open.insert(Balance { count, at, overdue });
+                }
+            }
+        }
+    }
+
+    pub fn merge(&mut self, mut other: Self) {
+        if self.open.len() < other.open.len() {
+            std::mem::swap(&mut self.open, &mut other.open);
+        }
+        other.open.into_iter().for_each(|(parcel, balance)| self.enter(parcel, balance));
+        self.audited.append(&mut other.audited);
+        self.taken.extend(other.taken);
+    }
+}

@@ -1,0 +1,250 @@
+//! Applies a frame as a client would, and lists every way in which it differs from what was owed.
+//!
+//! Which promise a flaw breaks is for the promises' functions to say. After a flaw the cache is put right,
+//! so that one wrong frame is not reported again in all that follow.
+
+use crate::Counts;
+use crate::stream::{Part, Presented, Step, Watch};
+use crate::truth::{Aim, Cut, Due, Held, Verb};
+use zonedb_model::{Cells, CellsRef, ColumnSet, FastMap, Frontier, Position, RowId, Stamp};
+use zonedb_protocol::{At, Op, SubscriptionId};
+
+#[derive(Debug)]
+pub struct Flaw {
+    pub subscription: SubscriptionId,
+    pub row: Option<RowId>,
+    pub at: Option<At>,
+    pub kind: Fault,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fault {
+    /// A change that was owed did not come. `in_part` if another of its transaction did.
+    Missed {
+        in_part: bool,
+    },
+    /// A section whose ops were not kept had this many changes, and not that many.
+    Miscounted {
+        sent: u32,
+        owed: usize,
+    },
+    /// A change came that this frame, or an earlier one, had already covered.
+    Repeated,
+    /// A change came after a later one of its shard, or after the queries were aimed anew.
+    OutOfOrder,
+    /// A change came after a later one of its row.
+    Backwards,
+    /// The log has no such change.
+    Invented,
+    /// A change came that does not match, or with the wrong content.
+    Wrong(String),
+    Malformed,
+    /// An op was for a row that the client lacks.
+    Lacked,
+    /// An op added a row that the client has.
+    Twice,
+    /// After the frame, the result lacks a true row. `moving` if that is in transit, or is followed.
+    Absent {
+        moving: bool,
+    },
+    /// After the frame, the result has a row that the true one has not.
+    Extra,
+    Stale(String),
+}
+
+/// Each row with the stamp of the transaction that made it so.
+pub type Cache = FastMap<RowId, (Cells, Stamp)>;
+
+#[derive(Default)]
+pub struct Caches(pub FastMap<SubscriptionId, Cache>);
+
+impl Caches {
+    pub fn apply(&mut self, step: &Step, counts: &mut Counts) -> Vec<Flaw> {
+        let mut flaws = Vec::new();
+        self.0.retain(|id, _| step.parts.iter().any(|part| part.id() == *id));
+        if matches!(step.stream.presented, Presented::Good { older: true } | Presented::Outdated) {
+            self.0.clear();
+        }
+        for part in &step.parts {
+            let dues = part.debt.as_ref().filter(|_| !part.is_fresh()).map(|debt| &debt.dues[..]);
+            counts.changes += dues.map_or(0, <[_]>::len) as u64;
+            let mut reading = Reading { step, part, flaws: &mut flaws };
+            if let Some(sent) = part.skimmed_changes {
+                if let Some(owed) = dues.map(<[_]>::len).filter(|owed| *owed != sent as usize) {
+                    reading.flaw(None, None, Fault::Miscounted { sent, owed });
+                }
+            } else if let Some(mut cache) = self.take(step, part) {
+                reading.apply(&mut cache, dues);
+                if let Some(cut) = step.to {
+                    reading.compare(&mut cache, cut, counts);
+                }
+                self.0.insert(part.id(), cache);
+            }
+        }
+        flaws
+    }
+
+    /// A client that went back to an older token has the results that it had then: the true ones.
+    fn take(&mut self, step: &Step, part: &Part) -> Option<Cache> {
+        if part.is_fresh() {
+            return Some(Cache::default());
+        }
+        self.0.remove(&part.id()).or_else(|| {
+            let (watch, aims) = step.stream.watches.get(&part.id())?;
+            Some(true_rows(watch, aims, step.stream.cut.as_ref()?).into_iter().map(entry).collect())
+        })
+    }
+}
+
+fn true_rows<'h>(watch: &Watch, aims: &[Aim], cut: &Cut<'h>) -> Vec<(Held<'h>, ColumnSet)> {
+    let (mut all, mut rows) = (Vec::new(), Vec::new());
+    for (lens, aim) in watch.lenses().iter().zip(aims) {
+        lens.rows(cut, aim, &mut rows);
+        all.extend(
+            rows.drain(..).map(|held| (held, lens.columns(held.version.id.table()).unwrap_or_default())),
+        );
+    }
+    all
+}
+
+fn entry((held, columns): (Held, ColumnSet)) -> (RowId, (Cells, Stamp)) {
+    (held.version.id, (held.version.cells.view().only(columns), held.stamp()))
+}
+
+fn is_part_of(whole: &Cells, columns: ColumnSet, part: CellsRef, scratch: &mut Vec<u8>) -> bool {
+    scratch.clear();
+    whole.view().pack_only(columns, scratch);
+    scratch == part.bytes()
+}
+
+/// One section of one frame.
+struct Reading<'r, 's, 'h> {
+    step: &'r Step<'s, 'h>,
+    part: &'r Part<'s, 'h>,
+    flaws: &'r mut Vec<Flaw>,
+}
+
+impl<'h> Reading<'_, '_, 'h> {
+    fn flaw(&mut self, row: Option<RowId>, at: Option<At>, kind: Fault) {
+        self.flaws.push(Flaw { subscription: self.part.id(), row, at, kind });
+    }
+
+    /// `dues` is `None` for a snapshot, and where the record does not reach.
+    fn apply(&mut self, cache: &mut Cache, dues: Option<&[Due<'h>]>) {
+        let mut owed: FastMap<_, _> =
+            dues.into_iter().flatten().map(|due| ((due.at(), due.id()), Some(due))).collect();
+        let (mut reached, mut aimed_anew, mut scratch) =
+            (Frontier::default(), self.part.is_fresh(), Vec::new());
+        for op in self.part.section.into_iter().flat_map(|section| section.ops.iter()) {
+            let Ok(op) = op else {
+                self.flaw(None, None, Fault::Malformed);
+                break;
+            };
+            let (at, id, verb, cells) = parts_of(op);
+            self.change(cache, at, id, verb, cells);
+            let Some(at) = at else {
+                aimed_anew = true;
+                continue;
+            };
+            if aimed_anew || reached.get(at.shard) > Some(at.position) {
+                self.flaw(Some(id), Some(at), Fault::OutOfOrder);
+            }
+            reached.raise(at.shard, at.position);
+            let fault = match owed.get_mut(&(at, id)).map(Option::take) {
+                Some(Some(due)) => mismatch(due, verb, cells, &mut scratch),
+                Some(None) => Some(Fault::Repeated),
+                None => dues.map(|_| self.not_owed(at, id)),
+            };
+            fault.into_iter().for_each(|fault| self.flaw(Some(id), Some(at), fault));
+        }
+        for due in dues.into_iter().flatten().filter(|due| owed[&(due.at(), due.id())].is_some()) {
+            let in_part = owed.iter().any(|((at, _), still_owed)| *at == due.at() && still_owed.is_none());
+            self.flaw(Some(due.id()), Some(due.at()), Fault::Missed { in_part });
+            if self.flaws.len() > 100 {
+                break;
+            }
+        }
+    }
+
+    fn change(&mut self, cache: &mut Cache, at: Option<At>, id: RowId, verb: Verb, cells: Option<CellsRef>) {
+        let stamp = at.map_or(Stamp(0), |at| self.step.stream.history.stamp(at));
+        let old = match (verb, cells, cache.get_mut(&id)) {
+            (Verb::Update, Some(patch), Some(row)) => {
+                Some(std::mem::replace(row, (row.0.view().patch(patch), stamp)))
+            }
+            (Verb::Insert, Some(cells), _) => cache.insert(id, (cells.to_cells(), stamp)),
+            _ => cache.remove(&id),
+        };
+        if old.is_some() == (verb == Verb::Insert) {
+            self.flaw(Some(id), at, if old.is_some() { Fault::Twice } else { Fault::Lacked });
+        }
+        if old.is_some_and(|(_, had)| Stamp(0) < stamp && stamp < had) {
+            self.flaw(Some(id), at, Fault::Backwards);
+        }
+    }
+
+    fn not_owed(&self, at: At, id: RowId) -> Fault {
+        let stream = self.step.stream;
+        let is_logged = stream.history.timeline(at.shard).is_some_and(|timeline| {
+            let before = Position(at.position.0.saturating_sub(1));
+            timeline.edits_between(before, at.position).any(|index| timeline.edit(index).id == id)
+        });
+        match stream.frontier.get(at.shard) {
+            Some(had) if at.position <= had => Fault::Repeated,
+            _ if is_logged => Fault::Wrong("it was not owed".into()),
+            _ => Fault::Invented,
+        }
+    }
+
+    fn compare(&mut self, cache: &mut Cache, cut: &Cut<'h>, counts: &mut Counts) {
+        let rows = true_rows(&self.part.watch, &self.part.aims, cut);
+        let (flaws_before, mut found, mut scratch) = (self.flaws.len(), 0, Vec::new());
+        for (held, columns) in &rows {
+            let (id, in_transit) = (held.version.id, held.version.bound.is_some());
+            counts.rows_in_transit += u64::from(in_transit);
+            let Some((cells, stamp)) = cache.get_mut(&id) else {
+                let followed =
+                    self.part.debt.iter().flat_map(|debt| &debt.followed).any(|held| held.version.id == id);
+                self.flaw(Some(id), Some(held.at()), Fault::Absent { moving: in_transit || followed });
+                continue;
+            };
+            found += 1;
+            if *stamp == Stamp(0) {
+                *stamp = held.stamp();
+            }
+            if !is_part_of(&held.version.cells, *columns, cells.view(), &mut scratch) {
+                let what =
+                    format!("it is {cells:?}, and should be {:?}", held.version.cells.view().only(*columns));
+                self.flaw(Some(id), Some(held.at()), Fault::Stale(what));
+            }
+        }
+        counts.rows += rows.len() as u64;
+        if found < cache.len() || self.flaws.len() > flaws_before {
+            let shown = std::mem::replace(cache, rows.into_iter().map(entry).collect());
+            shown
+                .keys()
+                .filter(|id| !cache.contains_key(id))
+                .for_each(|id| self.flaw(Some(*id), None, Fault::Extra));
+        }
+    }
+}
+
+fn parts_of(op: Op<'_>) -> (Option<At>, RowId, Verb, Option<CellsRef<'_>>) {
+    match op {
+        Op::Insert { at, id, cells } => (Some(at), id, Verb::Insert, Some(cells)),
+        Op::Update { at, id, cells } => (Some(at), id, Verb::Update, Some(cells)),
+        Op::Remove { at, id } => (Some(at), id, Verb::Remove, None),
+        Op::Enter { id, cells } => (None, id, Verb::Insert, Some(cells)),
+        Op::Leave { id } => (None, id, Verb::Remove, None),
+    }
+}
+
+fn mismatch(due: &Due, verb: Verb, cells: Option<CellsRef>, scratch: &mut Vec<u8>) -> Option<Fault> {
+    let owed = due.new_version().filter(|_| due.verb != Verb::Remove).map(|version| &version.cells);
+    let same_cells =
+        owed.zip(cells).is_none_or(|(owed, cells)| is_part_of(owed, due.columns, cells, scratch));
+    (verb != due.verb || !same_cells).then(|| {
+        let owed = owed.map(|cells| cells.view().only(due.columns));
+        Fault::Wrong(format!("it came as {verb:?} {cells:?}, and should be {:?} {owed:?}", due.verb))
+    })
+}

@@ -1,0 +1,126 @@
+//! A function for each promise, named after it. A promise that shows in more than one kind of evidence
+//! has a function for each kind.
+//!
+//! | File | Evidence | Promises |
+//! |---|---|---|
+//! | `logs` | a shard's transactions and pictures | C2, C3, C4, C6 |
+//! | `post` | what shards sent each other | C7, L1 |
+//! | `answers` | a client's calls | C1, C2, C3, C5, C8 |
+//! | `streams` | the changes in a frame | S1 to S7, C2, C4 |
+//! | `results` | the results after a frame | R1 to R5 |
+//! | `progress` | what was late or never came | L1 to L3 |
+
+mod answers;
+mod flaws;
+mod logs;
+mod post;
+mod progress;
+mod results;
+mod streams;
+
+use crate::stream::{Presented, Sight, Step, Stream};
+use crate::truth::{Timeline, transactions};
+use crate::{Detail, History, Rules, Transcript, Verdict, calls, driftmere::Driftmere};
+use flaws::Caches;
+use logs::Transaction;
+use rayon::prelude::*;
+
+impl History {
+    /// Audits the logs and checks these clients. Merge the verdicts of all parts of a run, and then `conclude`.
+    pub fn check(&self, clients: &[Transcript]) -> Verdict {
+        let of_clients = || clients.par_iter().with_max_len(1).map(|client| self.check_client(client));
+        let (logs, clients) =
+            rayon::join(|| self.audit(), || of_clients().reduce(Verdict::default, Verdict::merge));
+        logs.merge(clients)
+    }
+
+    /// Holds the logs against themselves and the game's rules.
+    pub fn audit(&self) -> Verdict {
+        let is_mine = |timeline: &&Timeline| {
+            self.setting.audited.as_ref().is_none_or(|mine| mine.contains(&timeline.shard))
+        };
+        let timelines: Vec<_> = self.timelines().filter(is_mine).collect();
+        let audits = timelines.par_iter().with_max_len(1).map(|timeline| self.audit_shard(timeline));
+        let mut verdict = audits.reduce(Verdict::default, Verdict::merge);
+        answers::c5_once_in_order(self, &mut verdict);
+        progress::l2_bounded_memory(&self.setting, &mut verdict);
+        verdict
+    }
+
+    fn audit_shard(&self, timeline: &Timeline) -> Verdict {
+        let mut verdict = Verdict::default();
+        let setting = &self.setting;
+        let game = (setting.rules == Rules::Driftmere).then(|| Driftmere::new(&setting.schema, setting.grid));
+        logs::c2_one_history_in_logs(timeline, &mut verdict);
+        logs::c3_durable_in_pictures(timeline, &mut verdict);
+        post::open_books(self, timeline, game.as_ref(), &mut verdict);
+        for (position, txn, story) in transactions(&timeline.log) {
+            let transaction =
+                Transaction { history: self, timeline, game: game.as_ref(), position, txn, story };
+            logs::c4_whole(&transaction, &mut verdict);
+            logs::c6_owned(&transaction, &mut verdict);
+            post::c7_across_shards(&transaction, &mut verdict);
+            verdict.counts.transactions += 1;
+        }
+        verdict
+    }
+
+    /// Holds one client's calls and frames against the logs.
+    pub fn check_client(&self, client: &Transcript) -> Verdict {
+        let mut verdict = Verdict::default();
+        for call in calls::read(self, client) {
+            answers::c1_answers(&call, &mut verdict);
+            answers::c2_one_history(self, &call, &mut verdict);
+            answers::c3_durable(self, &call, &mut verdict);
+            answers::c5_first_answer(&call, &mut verdict);
+            answers::c8_refusal(self, &call, &mut verdict);
+            progress::call_was_prompt(self, &call, &mut verdict);
+            verdict.counts.calls += 1;
+        }
+        if client.detail > Detail::Calls {
+            self.check_stream(client, &mut verdict);
+        }
+        verdict.counts.clients = 1;
+        verdict.counts.clients_in_full = u64::from(client.detail == Detail::Everything);
+        verdict.violations.iter_mut().for_each(|violation| violation.client = Some(client.caller));
+        verdict
+    }
+
+    fn check_stream(&self, client: &Transcript, verdict: &mut Verdict) {
+        let mut caches = Caches::default();
+        let stream = Stream::walk(self, client, |sight| match sight {
+            Sight::Step(step) => check_step(step, &mut caches, verdict),
+            Sight::Holds(id, rows) => results::r1_true_in_cache(&caches, id, &rows, verdict),
+        });
+        streams::s5_own_writes_are_passed(&stream, verdict);
+        progress::l1_converges(&stream, verdict);
+    }
+}
+
+fn check_step(step: &Step, caches: &mut Caches, verdict: &mut Verdict) {
+    let flaws = caches.apply(step, &mut verdict.counts);
+    streams::c2_one_history_in_frames(step, &flaws, verdict);
+    streams::c4_whole_in_frames(step, &flaws, verdict);
+    streams::s1_ordered(step, &flaws, verdict);
+    streams::s2_no_gaps(step, &flaws, verdict);
+    streams::s3_no_duplicates(step, &flaws, verdict);
+    streams::s4_resumable(step, &flaws, verdict);
+    streams::s5_own_writes(step, &flaws, verdict);
+    streams::s6_explicit_cuts(step, verdict);
+    streams::s7_bad_tokens(step, &flaws, verdict);
+    results::r1_true(step, &flaws, verdict);
+    results::r2_one_frontier(step, verdict);
+    results::r3_never_twice(step, &flaws, verdict);
+    results::r4_never_nowhere(step, &flaws, verdict);
+    results::r5_forward(step, &flaws, verdict);
+    progress::frame_was_prompt(step, verdict);
+    let counts = &mut verdict.counts;
+    counts.frames += 1;
+    counts.skipped += u64::from(!step.stream.history.covers(&step.end));
+    counts.resumes += u64::from(step.frame.reset.is_none() && step.stream.presented != Presented::Nothing);
+    counts.resets += u64::from(step.frame.reset.is_some());
+}
+
+pub fn conclude(verdict: &mut Verdict) {
+    post::c7_all_is_accounted_for(verdict);
+}

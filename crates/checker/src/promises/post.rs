@@ -1,0 +1,191 @@
+//! What shards send each other: every move and letter takes effect exactly once, and nothing of worth
+//! is made or lost on the way.
+
+use super::logs::Transaction;
+use super::progress;
+use crate::driftmere::Driftmere;
+use crate::ledger::{Balance, Content, Parcel};
+use crate::truth::{Held, History, Timeline, digest};
+use crate::{Promise, Verdict};
+use zonedb_model::log::{Cause, Change, Fate, Letter, Receipt};
+use zonedb_model::{Cells, FastSet, Position, RowId, Seq, ShardId};
+use zonedb_protocol::At;
+
+/// Enters what a shard held at its start and at its end.
+pub fn open_books(history: &History, timeline: &Timeline, game: Option<&Driftmere>, verdict: &mut Verdict) {
+    let here = timeline.shard;
+    verdict.ledger.audited.push(here);
+    for from in history.setting.grid.shards() {
+        let taken = (timeline.reached(from, timeline.base), timeline.reached(from, timeline.last()));
+        if taken.1 > Seq(0) {
+            verdict.ledger.taken.insert((from, here), taken);
+        }
+    }
+    for version in &timeline.versions {
+        let (is_first, is_last) = (version.made_by.is_none(), version.is_resident_at(timeline.last()));
+        let (gold, items) = game
+            .filter(|_| is_first || is_last)
+            .map_or((0, 0), |game| game.worth(version.id, &version.cells));
+        if is_first {
+            verdict.gold.created += gold;
+            verdict.items.created += items;
+        }
+        if let Some((to, seq)) = version.bound.filter(|_| is_first) {
+            let parcel = of_row(here, to, seq, version.id, &version.cells);
+            verdict.ledger.enter(parcel, Balance { count: 1, at: (here, timeline.base), overdue: true });
+            verdict.gold.under_way += gold;
+            verdict.items.under_way += items;
+        }
+        if is_last {
+            verdict.gold.held += gold;
+            verdict.items.held += items;
+        }
+    }
+}
+
+/// C7, for one transaction. It takes the next envelope of its queue, deals with a letter in one way
+/// only, and conserves gold and items. What it sends and takes goes into the ledger.
+pub fn c7_across_shards(transaction: &Transaction, verdict: &mut Verdict) {
+    let Transaction { timeline, position, txn, .. } = transaction;
+    if let Some(Receipt { from, seq }) = txn.received
+        && timeline.reached(from, position.previous()).0 + 1 != seq.0
+    {
+        verdict.add(
+            transaction.breaks(Promise::C7, format!("envelope {seq} from shard {from} is not the next")),
+        );
+    }
+    if txn.stamp <= timeline.stamp(position.previous()) {
+        verdict.add(transaction.breaks(Promise::C7, "its stamp does not rise"));
+    }
+    enter_moves(transaction, verdict);
+    let gold_posted = enter_letters(transaction, verdict);
+    let Some(game) = transaction.game else { return };
+    let (mut gold, mut items) = (gold_posted, 0);
+    for rewrite in transaction.rewrites() {
+        let [old, new] = [rewrite.old, rewrite.new]
+            .map(|cells| cells.map_or((0, 0), |cells| game.worth(rewrite.id, cells)));
+        (gold, items) = (gold + new.0 - old.0, items + new.1 - old.1);
+    }
+    if Driftmere::creates(&transaction.story.cause) {
+        verdict.gold.created += gold;
+        verdict.items.created += items;
+    } else if (gold, items) != (0, 0) {
+        verdict.add(
+            transaction.breaks(Promise::C7, format!("it made {gold} gold and {items} items out of nothing")),
+        );
+    }
+}
+
+fn enter_moves(transaction: &Transaction, verdict: &mut Verdict) {
+    let (history, timeline, here) = (transaction.history, transaction.timeline, transaction.timeline.shard);
+    for change in &transaction.txn.changes {
+        let (row, from, to, seq, count) = match (change, transaction.txn.received) {
+            (Change::Depart { transit, .. }, _) => (&transit.row, here, transit.to, transit.seq, 1),
+            (Change::Arrive(row), Some(Receipt { from, seq })) => (row, from, here, seq, -1),
+            (Change::Arrive(row), None) => (row, here, here, Seq(0), -1),
+            _ => continue,
+        };
+        enter(transaction, of_row(from, to, seq, row.id, &row.cells), count, verdict);
+        let (gold, items) = transaction.game.map_or((0, 0), |game| game.worth(row.id, &row.cells));
+        verdict.gold.under_way += gold * i64::from(count);
+        verdict.items.under_way += items * i64::from(count);
+        if count > 0 {
+            verdict.counts.moves += 1;
+            let departed = timeline
+                .versions_between(row.id, transaction.position.previous(), transaction.position)
+                .last();
+            let landed = departed.and_then(|version| history.landing(Held { timeline, version }));
+            if let Some(landed) = landed.filter(|landed| landed.stamp() <= transaction.txn.stamp) {
+                verdict.add(
+                    transaction.breaks(Promise::C7, "it arrived before it left").row(row.id).at(landed.at()),
+                );
+            }
+        }
+    }
+}
+
+/// Returns the gold that it put into letters, less what it took out of them.
+fn enter_letters(transaction: &Transaction, verdict: &mut Verdict) -> i64 {
+    let here = transaction.timeline.shard;
+    let gold_in = |letter| transaction.game.map_or(0, |game| game.gold_in(letter));
+    let (mut under_way, mut dead, mut passed_on) = (0, 0, Vec::new());
+    for sent in &transaction.story.sent {
+        enter(transaction, of_letter(here, sent.via, &sent.letter), 1, verdict);
+        under_way += gold_in(&sent.letter);
+        if (sent.letter.id.shard, sent.letter.id.position) == (here, transaction.position) {
+            verdict.counts.letters += 1;
+        } else {
+            passed_on.push(&sent.letter);
+        }
+    }
+    let mut to_pass_on = None;
+    if let Cause::Message { letter, fate } = &transaction.story.cause {
+        let from = transaction.txn.received.map_or(here, |receipt| receipt.from);
+        enter(transaction, of_letter(from, here, letter), -1, verdict);
+        under_way -= gold_in(letter);
+        match fate {
+            Fate::Handled => {}
+            Fate::Forwarded => to_pass_on = Some(letter.clone()),
+            Fate::Returned { .. } => to_pass_on = Some(Letter { returning: true, ..letter.clone() }),
+            Fate::Dead { .. } => dead = gold_in(letter),
+        }
+    }
+    if !passed_on.iter().copied().eq(&to_pass_on) {
+        verdict.add(
+            transaction.breaks(Promise::C7, format!("it passed on {passed_on:?} instead of {to_pass_on:?}")),
+        );
+    }
+    verdict.gold.under_way += under_way;
+    verdict.gold.in_dead_letters += dead;
+    under_way + dead
+}
+
+fn enter(transaction: &Transaction, parcel: Parcel, count: i32, verdict: &mut Verdict) {
+    let overdue = count < 0
+        || progress::due(&transaction.history.setting).is_some_and(|due| transaction.story.time <= due);
+    verdict
+        .ledger
+        .enter(parcel, Balance { count, at: (transaction.timeline.shard, transaction.position), overdue });
+}
+
+fn of_row(from: ShardId, to: ShardId, seq: Seq, id: RowId, cells: &Cells) -> Parcel {
+    Parcel { from, to, content: Content::Row(id, seq), digest: digest(cells) }
+}
+
+fn of_letter(from: ShardId, to: ShardId, letter: &Letter) -> Parcel {
+    Parcel { from, to, content: Content::Letter(letter.id), digest: digest(letter) }
+}
+
+/// C7 and L1, over all shards. Nothing was taken more often than it was sent, no queue passed a move by,
+/// all that was due has landed, and the stocks add up.
+pub fn c7_all_is_accounted_for(verdict: &mut Verdict) {
+    let ledger = std::mem::take(&mut verdict.ledger);
+    let audited: FastSet<_> = ledger.audited.iter().collect();
+    let mut open: Vec<_> = ledger.open.iter().collect();
+    open.sort_unstable_by_key(|(parcel, _)| *parcel);
+    for (parcel, balance) in open {
+        let Parcel { from, to, content, .. } = parcel;
+        let (first, last) = ledger.taken.get(&(*from, *to)).copied().unwrap_or_default();
+        let (promise, what) = match content {
+            _ if !audited.contains(from) || !audited.contains(to) => continue,
+            _ if balance.count < 0 => (Promise::C7, "was taken more often than it was sent"),
+            Content::Row(_, seq) if *seq <= first => continue,
+            Content::Row(_, seq) if *seq <= last => (Promise::C7, "is not in the envelope that was taken"),
+            _ if balance.overdue => (Promise::L1, "never landed"),
+            _ => continue,
+        };
+        let (shard, position): (ShardId, Position) = balance.at;
+        let mut violation = promise
+            .broken(format!("{content:?} from shard {from} to {to} {what}"))
+            .at(At { shard, position });
+        if let Content::Row(id, _) = content {
+            violation = violation.row(*id);
+        }
+        verdict.add(violation);
+    }
+    for (name, stock) in [("gold", verdict.gold), ("items", verdict.items)] {
+        if !stock.is_conserved() {
+            verdict.add(Promise::C7.broken(format!("the world's {name} does not add up: {stock:?}")));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! What came late, or never. Nothing here is judged unless the record's `Setting` says what was due.
+
+use crate::calls::CallStory;
+use crate::stream::{Step, Stream};
+use crate::truth::{Due, History, Shape};
+use crate::{Promise, Setting, Verdict, Violation};
+use zonedb_model::{Frontier, Moment, ShardId, Timestamp};
+
+/// Transactions of this time or earlier are due, whichever way their writers' clocks were off.
+pub fn due(setting: &Setting) -> Option<Timestamp> {
+    setting.due.map(|due| setting.surely_before(due))
+}
+
+/// How far a client's stream had to get in each shard, if anything is due to it.
+pub fn due_to(stream: &Stream) -> Option<Frontier> {
+    let wants_more =
+        stream.watches.keys().chain(stream.asked.keys()).any(|id| !stream.unsubscribed.contains(id));
+    let is_there = !stream.away && stream.fast_since.is_some();
+    due(&stream.history.setting).filter(|_| wants_more && is_there).map(|due| stream.history.frontier_at(due))
+}
+
+/// L1. In the end every subscription has its snapshot, every change that it covers, and its true centre.
+/// That every move lands is checked with the ledger.
+pub fn l1_converges(stream: &Stream, verdict: &mut Verdict) {
+    let Some(mut end) = due_to(stream) else { return };
+    stream.frontier.iter().for_each(|(shard, position)| end.raise(shard, position));
+    let mut stuck = |violation: Violation| verdict.add(violation.frontier(&stream.frontier));
+    for (id, asked) in &stream.asked {
+        if Some(asked.when) < stream.history.setting.due && !stream.unsubscribed.contains(id) {
+            stuck(Promise::L1.broken(format!("subscription {} never got its snapshot", id.0)));
+        }
+    }
+    for (watch, debt) in stream.debts(&end) {
+        let id = watch.subscription.id.0;
+        if let Some(first) = debt.dues.first() {
+            let what = format!("subscription {id} went quiet, still owed {} changes", debt.dues.len());
+            stuck(Promise::L1.broken(what).row(first.id()).at(first.at()));
+        }
+        let around = watch.lenses().iter().filter(|lens| matches!(lens.shape, Shape::Around { .. }));
+        for centre in around.flat_map(|lens| lens.anchors()).filter_map(|id| stream.cut.as_ref()?.row(*id)) {
+            let (timeline, version) = (centre.timeline, centre.version);
+            let mut later = timeline.versions_between(
+                version.id,
+                version.from,
+                end.get(timeline.shard).unwrap_or_default(),
+            );
+            if version.bound.is_none() && later.any(|later| later.place != version.place) {
+                stuck(
+                    Promise::L1
+                        .broken(format!("subscription {id} never followed its centre"))
+                        .row(version.id),
+                );
+            }
+        }
+    }
+}
+
+/// L2. Slow clients cost bounded memory.
+pub fn l2_bounded_memory(setting: &Setting, verdict: &mut Verdict) {
+    if let Some((peak, limit)) = setting.memory_peak_and_limit_bytes.filter(|(peak, limit)| peak > limit) {
+        verdict.add(Promise::L2.broken(format!("a server used {peak} bytes, and may use {limit}")));
+    }
+}
+
+/// How long a client with a good link waited for something, and which shards that rested on.
+struct Wait<'a> {
+    from: Moment,
+    until: Moment,
+    touches: &'a dyn Fn(ShardId) -> bool,
+}
+
+impl Wait<'_> {
+    fn is_long(&self, setting: &Setting) -> bool {
+        setting.patience.is_some_and(|patience| self.until - self.from > patience)
+    }
+
+    /// The shards that were out meanwhile, or so shortly before that they may not have recovered.
+    fn outages<'a>(&'a self, setting: &'a Setting) -> impl Iterator<Item = Option<ShardId>> + 'a {
+        let recovery = setting.patience.unwrap_or_default();
+        let overlapping = setting
+            .outages
+            .iter()
+            .filter(move |outage| outage.from <= self.until && self.from <= outage.until + recovery);
+        overlapping.map(|outage| outage.shard)
+    }
+}
+
+/// L2. While nothing is out, nobody with a good link waits long, however slow others are.
+fn l2_slow_clients(setting: &Setting, wait: &Wait) -> bool {
+    !wait.is_long(setting) || wait.outages(setting).next().is_some()
+}
+
+/// L3. While a shard or the directory is out, nobody who does not touch it waits long.
+fn l3_contained(setting: &Setting, wait: &Wait) -> bool {
+    let mut outages = wait.outages(setting).peekable();
+    !wait.is_long(setting) || outages.peek().is_none() || outages.flatten().any(wait.touches)
+}
+
+fn broken_by(setting: &Setting, wait: &Wait) -> Option<Promise> {
+    let kept = [(Promise::L2, l2_slow_clients(setting, wait)), (Promise::L3, l3_contained(setting, wait))];
+    kept.into_iter().find(|(_, kept)| !kept).map(|(promise, _)| promise)
+}
+
+pub fn call_was_prompt(history: &History, call: &CallStory, verdict: &mut Verdict) {
+    let setting = &history.setting;
+    let answered = call.answers.first().map(|(when, _)| *when).or(setting.due);
+    let (Some(&from), Some(until), false) = (call.attempts.last(), answered, call.hindered) else { return };
+    // Finding a row may mean asking its home, or a shard where it once was.
+    let touches = |shard| {
+        call.row.is_none_or(|row| {
+            let has_held =
+                history.timeline(shard).is_none_or(|timeline| timeline.versions_of(row).next().is_some());
+            has_held || setting.grid.home(row.key()) == shard
+        })
+    };
+    if let Some(promise) = broken_by(setting, &Wait { from, until, touches: &touches }) {
+        verdict.add(call.breaks(promise, &format!("waited {:?} for an answer", until - from)));
+    }
+}
+
+pub fn frame_was_prompt(step: &Step, verdict: &mut Verdict) {
+    let (stream, setting) = (step.stream, &step.stream.history.setting);
+    let (Some(_), Some(fast_since)) = (setting.patience, stream.fast_since) else { return };
+    let made = |due: &Due| {
+        let time = stream.history.time(due.at())? + setting.clock_error;
+        Some(Moment(time.0.saturating_sub(setting.epoch.0)))
+            .filter(|made| *made >= fast_since.max(stream.connected_at))
+    };
+    let dues = step.parts.iter().flat_map(|part| &part.debt).flat_map(|debt| &debt.dues);
+    let Some(from) = dues.filter_map(made).min() else { return };
+    let touches = |shard| step.end.contains(shard) || stream.frontier.contains(shard);
+    if let Some(promise) = broken_by(setting, &Wait { from, until: step.now, touches: &touches }) {
+        verdict.add(step.breaks(promise, format!("a change took {:?} to come", step.now - from)));
+    }
+}

@@ -1,0 +1,155 @@
+//! The results and the frontier after each frame, held against the true state.
+
+use super::flaws::{Caches, Fault, Flaw};
+use crate::stream::{Part, Step};
+use crate::truth::{Cut, Held, Kind, Reason};
+use crate::{Promise, Verdict, Violation};
+use zonedb_model::{Row, RowId, ShardId};
+use zonedb_protocol::{At, SubscriptionId};
+
+/// R1. Each result equals its query over the true state, and no change shows anything else on the way.
+pub fn r1_true(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
+    step.report(Promise::R1, flaws, verdict, |flaw| match &flaw.kind {
+        Fault::Absent { .. } => Some("the result lacks this row".into()),
+        Fault::Extra => Some("the result should not have this row".into()),
+        Fault::Stale(what) => Some(format!("a row is wrong: {what}")),
+        Fault::Wrong(what) => Some(format!("a change is wrong: {what}")),
+        _ => None,
+    });
+}
+
+/// R1. The client's own cache is what its frames add up to.
+pub fn r1_true_in_cache(caches: &Caches, id: SubscriptionId, rows: &[Row], verdict: &mut Verdict) {
+    let Some(cache) = caches.0.get(&id) else { return };
+    let wrong = rows
+        .iter()
+        .find(|row| cache.get(&row.id).is_none_or(|(cells, _)| *cells != row.cells))
+        .map(|row| row.id);
+    if wrong.is_some() || rows.len() != cache.len() {
+        let what = format!(
+            "subscription {}: the client holds {} rows that are not the {} it was sent",
+            id.0,
+            rows.len(),
+            cache.len()
+        );
+        verdict.add(Violation { row: wrong, ..Promise::R1.broken(what) });
+    }
+}
+
+/// R2. The frontier has every shard that the queries touch, and no letter in it was sent beyond it.
+pub fn r2_one_frontier(step: &Step, verdict: &mut Verdict) {
+    let (stream, frontier) = (step.stream, &step.frame.frontier);
+    if step.frame.reset.is_none() {
+        for shard in stream.frontier.shards().filter(|shard| !step.end.contains(*shard)) {
+            verdict.add(step.breaks(Promise::R2, format!("it does not say where it left shard {shard}")));
+        }
+    }
+    unmet_needs(step, Promise::R2, |reason| matches!(reason, Reason::Letter | Reason::Picture), verdict);
+    let Some(cut) = step.to else { return };
+    for part in &step.parts {
+        for (row, shard) in touched(step, part).filter(|(_, shard)| !frontier.contains(*shard)) {
+            let what =
+                format!("subscription {} touches shard {shard}, which the frontier lacks", part.id().0);
+            verdict.add(Violation { row, ..step.breaks(Promise::R2, what) });
+        }
+        let anchors = part.watch.lenses().iter().flat_map(|lens| lens.anchors());
+        for id in anchors.filter(|id| cut.row(**id).is_none() && !is_known_absent(step, part, cut, **id)) {
+            verdict.add(
+                step.breaks(Promise::R2, "the frontier lacks the shard that holds this row, or its home")
+                    .row(*id),
+            );
+        }
+    }
+}
+
+/// The zones of its areas, and the shards of the rows that it followed into this frame.
+fn touched<'a>(step: &'a Step, part: &'a Part) -> impl Iterator<Item = (Option<RowId>, ShardId)> {
+    let aims = part.watch.lenses().iter().zip(&part.aims).filter(|(lens, _)| !lens.is_blind());
+    let zones =
+        aims.flat_map(|(_, aim)| aim.zones(&step.stream.history.setting.grid)).map(|zone| (None, zone));
+    let followed = part.debt.iter().filter(|_| !part.is_fresh()).flat_map(|debt| {
+        let ends = debt.followed.iter().flat_map(|Held { timeline, version }| {
+            [Some(timeline.shard), version.bound.map(|(to, _)| to)]
+                .into_iter()
+                .flatten()
+                .map(|shard| (version.id, shard))
+        });
+        ends.chain(debt.unread.iter().copied())
+    });
+    zones.chain(followed.map(|(id, shard)| (Some(id), shard)))
+}
+
+/// Whether a frontier at which a row is nowhere to be seen has good reason to say that there is none.
+fn is_known_absent(step: &Step, part: &Part, cut: &Cut, id: RowId) -> bool {
+    let (history, setting) = (cut.history, &cut.history.setting);
+    if !id.key().is_minted() && !cut.frontier.contains(setting.grid.home(id.key())) {
+        return false;
+    }
+    let happened = |at: At, by| match cut.frontier.get(at.shard) {
+        Some(reached) => at.position <= reached,
+        None => history.time(at).is_none_or(|time| time <= by),
+    };
+    let (mut pictured, mut births, mut deaths) = (0, 0, 0);
+    for Held { timeline, version } in history.life(id) {
+        match version.made_by.map(|edit| timeline.edit(edit)) {
+            None => pictured = 1,
+            Some(edit) if edit.old.is_none() && !matches!(edit.kind, Kind::Arrive(_)) => {
+                births +=
+                    u32::from(happened(timeline.at(edit.position), setting.surely_before(part.watch.asked)));
+            }
+            Some(_) => {}
+        }
+        if version.ended_by.is_some_and(|edit| timeline.edit(edit).new.is_none()) {
+            deaths +=
+                u32::from(happened(timeline.at(version.until), setting.wall(step.now) + setting.clock_error));
+        }
+    }
+    pictured + births <= deaths || !history.is_whole()
+}
+
+/// R3. No row is added to a result that has it, and no arrival is shown before the row's earlier departures.
+pub fn r3_never_twice(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
+    step.report(Promise::R3, flaws, verdict, |flaw| {
+        (flaw.kind == Fault::Twice).then(|| "the client already has this row".into())
+    });
+    unmet_needs(step, Promise::R3, |reason| matches!(reason, Reason::Arrival(_)), verdict);
+}
+
+/// R4. A row is shown while it is in transit, its source stays in the frontier meanwhile, and no release
+/// is shown before its arrival.
+pub fn r4_never_nowhere(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
+    step.report(Promise::R4, flaws, verdict, |flaw| {
+        (flaw.kind == Fault::Absent { moving: true }).then(|| "this row blinked".into())
+    });
+    unmet_needs(step, Promise::R4, |reason| matches!(reason, Reason::Release(_)), verdict);
+    let Some(end) = step.stream.history.cut(&step.end).filter(|_| !step.frame.left.is_empty()) else {
+        return;
+    };
+    let is_dropped = |held: &&Held| !step.frame.frontier.contains(held.timeline.shard);
+    for held in end.transits().iter().filter(is_dropped) {
+        let mut aimed = step.parts.iter().flat_map(|part| part.watch.lenses().iter().zip(&part.aims));
+        if held.version.point().is_some() && aimed.any(|(lens, aim)| lens.matches(aim, held.version)) {
+            let what = "a shard left the frontier while this row was in transit from it";
+            verdict.add(step.breaks(Promise::R4, what).row(held.version.id));
+        }
+    }
+}
+
+/// R5. A row's changes come in the order that they happened, in whichever shards.
+pub fn r5_forward(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
+    step.report(Promise::R5, flaws, verdict, |flaw| {
+        (flaw.kind == Fault::Backwards).then(|| "this row went back to an older version".into())
+    });
+}
+
+fn unmet_needs(step: &Step, promise: Promise, is_its: impl Fn(Reason) -> bool, verdict: &mut Verdict) {
+    for need in step.unmet.iter().filter(|need| is_its(need.reason)) {
+        let (since, of) = (need.since, need.of);
+        let what = format!(
+            "it shows {}@{} without {}@{}, which that needs for {:?}",
+            since.shard, since.position, of.shard, of.position, need.reason
+        );
+        let row = if let Reason::Arrival(id) | Reason::Release(id) = need.reason { Some(id) } else { None };
+        verdict.add(Violation { row, ..step.breaks(promise, what) });
+    }
+}

@@ -1,0 +1,245 @@
+//! The changes that each frame brought, held against those that it owed.
+
+use super::flaws::{Fault, Flaw};
+use super::progress;
+use crate::stream::{Presented, Step, Stream};
+use crate::{Promise, Verdict, Violation};
+use zonedb_model::{Frontier, Position, ShardId};
+use zonedb_protocol::{At, Reset};
+
+impl Flaw {
+    pub fn breaks(&self, promise: Promise, what: &str) -> Violation {
+        let violation = Violation {
+            row: self.row,
+            ..promise.broken(format!("subscription {}: {what}", self.subscription.0))
+        };
+        self.at.into_iter().fold(violation, Violation::at)
+    }
+}
+
+impl Step<'_, '_> {
+    pub fn breaks(&self, promise: Promise, what: impl Into<String>) -> Violation {
+        promise.broken(format!("{} {}", what.into(), self.named())).frontier(&self.end)
+    }
+
+    /// Says which frame this is.
+    pub fn named(&self) -> String {
+        let list = |frontier: &Frontier| {
+            frontier
+                .iter()
+                .map(|(shard, position)| format!("{shard}@{position}"))
+                .collect::<Vec<_>>()
+                .join(" ")
+        };
+        let (from, to, left) =
+            (list(&self.stream.frontier), list(&self.frame.frontier), list(&self.frame.left));
+        format!("(the frame at {} ms, from [{from}] to [{to}], leaving [{left}])", self.now.0 / 1000)
+    }
+
+    /// Reports each flaw that `describe` has words for.
+    pub fn report(
+        &self,
+        promise: Promise,
+        flaws: &[Flaw],
+        verdict: &mut Verdict,
+        describe: impl Fn(&Flaw) -> Option<String>,
+    ) {
+        for (flaw, what) in flaws.iter().filter_map(|flaw| Some((flaw, describe(flaw)?))) {
+            verdict.add(flaw.breaks(promise, &format!("{what} {}", self.named())));
+        }
+    }
+
+    fn behind<'a>(&'a self, floor: &'a Frontier) -> impl Iterator<Item = At> + 'a {
+        let is_above =
+            |(shard, position): &(ShardId, Position)| self.end.get(*shard).is_some_and(|end| end < *position);
+        floor.iter().filter(is_above).map(|(shard, position)| At { shard, position })
+    }
+}
+
+/// C2. All that a frame shows is in the logs at the end of the run.
+pub fn c2_one_history_in_frames(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
+    for (shard, position) in step.end.iter() {
+        if step.stream.history.timeline(shard).is_some_and(|timeline| timeline.last() < position) {
+            verdict
+                .add(step.breaks(Promise::C2, format!("shard {shard} was shown beyond the end of its log")));
+        }
+    }
+    step.report(Promise::C2, flaws, verdict, |flaw| {
+        (flaw.kind == Fault::Invented).then(|| "the log has no such change".into())
+    });
+}
+
+/// C4. A frame has all that matches of a transaction, or none of it.
+pub fn c4_whole_in_frames(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
+    step.report(Promise::C4, flaws, verdict, |flaw| {
+        (flaw.kind == Fault::Missed { in_part: true }).then(|| "only part of a transaction came".into())
+    });
+}
+
+/// S1. Each shard's changes come in log order, and no position goes back, also in a shard that had left.
+pub fn s1_ordered(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
+    for had in step.behind(&step.stream.seen) {
+        verdict.add(step.breaks(Promise::S1, format!("shard {} went back from {}", had.shard, had.position)));
+    }
+    step.report(Promise::S1, flaws, verdict, |flaw| {
+        (flaw.kind == Fault::OutOfOrder).then(|| "a change came out of order".into())
+    });
+}
+
+/// S2. Every change that is owed comes, by itself, and no subscription ends unasked.
+pub fn s2_no_gaps(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
+    step.report(Promise::S2, flaws, verdict, |flaw| match flaw.kind {
+        Fault::Missed { .. } => Some("a change never came".into()),
+        Fault::Miscounted { sent, owed } => Some(format!("{sent} changes came, and {owed} were owed")),
+        Fault::Malformed => Some("its ops are malformed".into()),
+        _ => None,
+    });
+    let stream = step.stream;
+    for id in step
+        .frame
+        .ended
+        .iter()
+        .filter(|id| stream.watches.contains_key(id) && !stream.unsubscribed.contains(id))
+    {
+        verdict.add(step.breaks(Promise::S2, format!("subscription {} was ended unasked", id.0)));
+    }
+}
+
+/// S3. No change comes twice, and none but an insert comes for a row that the client lacks.
+pub fn s3_no_duplicates(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
+    step.report(Promise::S3, flaws, verdict, |flaw| match flaw.kind {
+        Fault::Repeated => Some("a change came twice".into()),
+        Fault::Lacked => Some("the client lacks this row".into()),
+        _ => None,
+    });
+}
+
+/// S4. A good token yields just what is missing. Whether it may have expired is for S6 to say.
+pub fn s4_resumable(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
+    if !matches!(step.stream.presented, Presented::Good { .. }) {
+        return;
+    }
+    step.report(Promise::S4, flaws, verdict, |flaw| Some(format!("a resume went wrong: {:?}", flaw.kind)));
+    if step.behind(&step.stream.seen).next().is_some() {
+        verdict.add(step.breaks(Promise::S4, "a resume went back"));
+    }
+    if let Some(why) = needless_snapshot(step) {
+        verdict.add(step.breaks(Promise::S4, format!("a good token got a snapshot, though {why}")));
+    }
+}
+
+/// S5. A client's own write is not skipped, and a snapshot is no older than the answers it had when it asked.
+pub fn s5_own_writes(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
+    let stream = step.stream;
+    let is_own =
+        |at| stream.history.runs_of(stream.caller, stream.session).iter().any(|run| Some(run.at) == at);
+    step.report(Promise::S5, flaws, verdict, |flaw| {
+        (matches!(flaw.kind, Fault::Missed { .. }) && is_own(flaw.at))
+            .then(|| "its own write was passed over".into())
+    });
+    for part in step.parts.iter().filter(|part| part.is_fresh()) {
+        let answered =
+            stream.asked.get(&part.id()).map_or(&stream.answered_at_hello, |asked| &asked.answered);
+        for write in step.behind(answered).filter(|write| step.frame.frontier.contains(write.shard)) {
+            verdict.add(
+                step.breaks(
+                    Promise::S5,
+                    "a snapshot is older than a write acknowledged before it was asked for",
+                )
+                .at(write),
+            );
+        }
+    }
+}
+
+/// S5. In the end a frontier passes the client's writes in its shards, also those that match no query.
+pub fn s5_own_writes_are_passed(stream: &Stream, verdict: &mut Verdict) {
+    let Some(due) = progress::due_to(stream) else { return };
+    for (shard, position) in stream.frontier.iter() {
+        let written = stream
+            .answered
+            .get(shard)
+            .filter(|written| position < *written && Some(*written) <= due.get(shard));
+        if let Some(written) = written {
+            let what = format!("its frontier never passed its own write at {shard}@{written}");
+            verdict.add(Promise::S5.broken(what).frontier(&stream.frontier));
+        }
+    }
+}
+
+/// S6. A cut is told as one, has a cause, and brings a whole snapshot that is no older than what the client had.
+pub fn s6_explicit_cuts(step: &Step, verdict: &mut Verdict) {
+    if let Some(why) = needless_snapshot(step) {
+        verdict.add(
+            step.breaks(Promise::S6, format!("it got a snapshot that it did not ask for, though {why}")),
+        );
+    }
+    if step.frame.reset.is_none() {
+        return;
+    }
+    for part in step.parts.iter().filter(|part| !part.is_fresh()) {
+        verdict
+            .add(step.breaks(Promise::S6, format!("a cut has no snapshot for subscription {}", part.id().0)));
+    }
+    for had in step.behind(&step.stream.seen) {
+        verdict.add(step.breaks(Promise::S6, "a snapshot is older than what the client had").at(had));
+    }
+}
+
+fn needless_snapshot(step: &Step) -> Option<&'static str> {
+    let stream = step.stream;
+    match step.frame.reset {
+        None => {
+            let is_renewed =
+                step.parts.iter().any(|part| part.is_fresh() && stream.watches.contains_key(&part.id()));
+            is_renewed.then_some("it was not told of a cut")
+        }
+        Some(_)
+            if matches!(stream.presented, Presented::Bad | Presented::Outdated) || stream.is_redefined() =>
+        {
+            None
+        }
+        Some(Reset::Expired) => {
+            (!may_have_expired(step)).then_some("all that it lacked was within retention")
+        }
+        Some(Reset::BadToken) => Some("it presented no bad token"),
+        Some(Reset::Redefined) => Some("none of its queries was redefined"),
+    }
+}
+
+/// Whether some transaction that the client lacked was older than the retention when the snapshot came.
+fn may_have_expired(step: &Step) -> bool {
+    let history = step.stream.history;
+    let latest = history.setting.wall(step.now) + history.setting.clock_error;
+    let is_old = |(shard, had): (ShardId, Position)| {
+        history
+            .time(At { shard, position: had.next() })
+            .is_some_and(|time| time + history.setting.retention <= latest)
+    };
+    !history.covers(&step.stream.frontier) || step.stream.frontier.iter().any(is_old)
+}
+
+/// S7. A bad token gets a snapshot, of queries that the client could have subscribed to, or nothing.
+pub fn s7_bad_tokens(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
+    if step.stream.presented == Presented::Bad {
+        if step.frame.reset.is_none() {
+            verdict.add(step.breaks(Promise::S7, "a bad token was taken for a good one"));
+        }
+        step.report(Promise::S7, flaws, verdict, |flaw| {
+            Some(format!("a bad token got wrong rows: {:?}", flaw.kind))
+        });
+    }
+    let is_sound = |id| step.parts.iter().any(|part| part.id() == id && part.watch.lenses.is_some());
+    let is_ending = |id| step.frame.ended.contains(&id) && step.stream.unsubscribed.contains(&id);
+    for id in step
+        .frame
+        .sections
+        .iter()
+        .map(|section| section.subscription)
+        .filter(|id| !is_sound(*id) && !is_ending(*id))
+    {
+        verdict.add(
+            step.breaks(Promise::S7, format!("rows came for subscription {}, which it does not have", id.0)),
+        );
+    }
+}

@@ -1,0 +1,334 @@
+//! One client's transcript, read as steps from frontier to frontier, each with the changes it was owed.
+//!
+//! This only keeps track of what the client had asked for and been given. The promises judge the steps.
+
+use crate::truth::{Aim, Cut, Debt, History, Lens, Need};
+use crate::{Event, Transcript};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use zonedb_model::query::QueryDef;
+use zonedb_model::schema::Schema;
+use zonedb_model::{Frontier, Key, Moment, Row, SessionId};
+use zonedb_protocol::{
+    Answer, ClientMessage, Frame, Hello, Section, ServerMessage, Subscription, SubscriptionId, Token,
+};
+
+/// A subscription that has had its snapshot.
+pub struct Watch {
+    pub subscription: Subscription,
+    pub asked: Moment,
+    /// `None` if it should never have begun.
+    pub lenses: Option<Vec<Lens>>,
+    query: Option<QueryDef>,
+}
+
+impl Watch {
+    pub fn lenses(&self) -> &[Lens] {
+        self.lenses.as_deref().unwrap_or_default()
+    }
+
+    pub fn aims(&self, cut: &Cut) -> Vec<Aim> {
+        self.lenses().iter().map(|lens| lens.aim(cut)).collect()
+    }
+}
+
+/// The token that a connection began with, until its first frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presented {
+    Nothing,
+    /// One that this client was given. `older` if it had gone on from there before.
+    Good {
+        older: bool,
+    },
+    /// A good one, but one of its subscriptions has failed since.
+    Outdated,
+    Bad,
+}
+
+/// One frame.
+pub struct Step<'s, 'h> {
+    pub stream: &'s Stream<'h>,
+    pub now: Moment,
+    pub frame: &'s Frame,
+    /// The frame's frontier and where it left other shards.
+    pub end: Frontier,
+    /// The needs that its end does not meet.
+    pub unmet: Vec<Need>,
+    /// The true state after it, if the record has that.
+    pub to: Option<&'s Cut<'h>>,
+    /// One for each subscription that goes on after it.
+    pub parts: Vec<Part<'s, 'h>>,
+}
+
+pub struct Part<'s, 'h> {
+    pub watch: Rc<Watch>,
+    pub section: Option<&'s Section>,
+    /// How many changes the section had, if its ops were not kept.
+    pub skimmed_changes: Option<u32>,
+    /// `None` for a new subscription, and where the record does not reach. At a reset, it is what the
+    /// snapshot stands in for.
+    pub debt: Option<Debt<'h>>,
+    /// As aimed anew. Empty where the record does not reach.
+    pub aims: Vec<Aim>,
+}
+
+impl Part<'_, '_> {
+    pub fn id(&self) -> SubscriptionId {
+        self.watch.subscription.id
+    }
+
+    pub fn is_fresh(&self) -> bool {
+        self.section.is_some_and(|section| section.fresh)
+    }
+}
+
+pub enum Sight<'s, 'h> {
+    Step(&'s Step<'s, 'h>),
+    Holds(SubscriptionId, Vec<Row>),
+}
+
+/// A subscription that is waiting for its snapshot.
+pub struct Asked {
+    pub subscription: Subscription,
+    pub when: Moment,
+    /// The positions at which calls had been answered by then.
+    pub answered: Frontier,
+}
+
+/// What a token stands for.
+struct Mark {
+    frontier: Frontier,
+    seal: Bytes,
+    watches: Vec<Rc<Watch>>,
+}
+
+/// The state of a client's stream between frames.
+pub struct Stream<'h> {
+    pub history: &'h History,
+    pub caller: Key,
+    pub session: SessionId,
+    pub frontier: Frontier,
+    pub cut: Option<Cut<'h>>,
+    /// The highest position that it has been shown of each shard.
+    pub seen: Frontier,
+    pub answered: Frontier,
+    pub answered_at_hello: Frontier,
+    pub presented: Presented,
+    /// Each with its aims at `frontier`, if there is a `cut`.
+    pub watches: BTreeMap<SubscriptionId, (Rc<Watch>, Vec<Aim>)>,
+    pub asked: BTreeMap<SubscriptionId, Asked>,
+    pub unsubscribed: Vec<SubscriptionId>,
+    pub connected_at: Moment,
+    pub away: bool,
+    /// When its link last became good, or `None` while it is slow.
+    pub fast_since: Option<Moment>,
+    failed: Vec<SubscriptionId>,
+    schema: Option<Arc<Schema>>,
+    marks: Vec<Mark>,
+}
+
+impl<'h> Stream<'h> {
+    /// Shows each frame to `look`, and returns the stream as it was at the end.
+    pub fn walk(history: &'h History, client: &Transcript, mut look: impl FnMut(Sight<'_, 'h>)) -> Self {
+        let mut stream = Self::new(history, client);
+        for (now, event) in client.events() {
+            match event {
+                Event::Sent(message) => stream.on_sent(now, message.into_owned()),
+                Event::Received(message) => match message.into_owned() {
+                    ServerMessage::Frame(frame) => stream.on_frame(now, &frame, None, &mut look),
+                    other => stream.on_received(other),
+                },
+                Event::Skimmed(frame, changes) => stream.on_frame(now, &frame, Some(&changes), &mut look),
+                Event::Holds(id, rows) => look(Sight::Holds(id, rows)),
+                Event::Away => stream.away = true,
+                Event::Slow(slow) => stream.fast_since = (!slow).then(|| stream.fast_since.unwrap_or(now)),
+                Event::Reported { .. } => {}
+            }
+        }
+        stream
+    }
+
+    fn new(history: &'h History, client: &Transcript) -> Self {
+        Self {
+            history,
+            caller: client.caller,
+            session: client.session,
+            frontier: Frontier::default(),
+            cut: None,
+            seen: Frontier::default(),
+            answered: Frontier::default(),
+            answered_at_hello: Frontier::default(),
+            presented: Presented::Nothing,
+            watches: BTreeMap::new(),
+            asked: BTreeMap::new(),
+            unsubscribed: Vec::new(),
+            connected_at: Moment(0),
+            away: false,
+            fast_since: Some(Moment(0)),
+            failed: Vec::new(),
+            schema: None,
+            marks: Vec::new(),
+        }
+    }
+
+    fn schema(&self) -> &Schema {
+        self.schema.as_deref().unwrap_or(&self.history.setting.schema)
+    }
+
+    /// Whether the game now defines one of its queries otherwise than at its snapshot.
+    pub fn is_redefined(&self) -> bool {
+        let differs =
+            |watch: &Watch| self.schema().query_named(&watch.subscription.query) != watch.query.as_ref();
+        self.watches.values().any(|(watch, _)| differs(watch))
+    }
+
+    /// What each subscription that it still wants is owed, from its frontier to `end`.
+    pub fn debts<'s>(&'s self, end: &'s Frontier) -> impl Iterator<Item = (&'s Watch, Debt<'h>)> {
+        let wanted = self.watches.iter().filter(|(id, _)| !self.unsubscribed.contains(id));
+        wanted.filter_map(|(id, (watch, _))| Some((&**watch, self.debt(*id, end)?)))
+    }
+
+    fn debt(&self, id: SubscriptionId, end: &Frontier) -> Option<Debt<'h>> {
+        let (cut, (watch, aims)) = (self.cut.as_ref()?, self.watches.get(&id)?);
+        let mut debt = Debt::default();
+        watch.lenses().iter().zip(aims).for_each(|(lens, aim)| debt.add(lens, aim, cut, end));
+        Some(debt)
+    }
+
+    fn on_sent(&mut self, now: Moment, message: ClientMessage) {
+        match message {
+            ClientMessage::Hello(hello) => self.on_hello(now, *hello),
+            ClientMessage::Subscribe(subscription) => self.ask(now, subscription),
+            ClientMessage::Unsubscribe(id) => self.unsubscribed.push(id),
+            ClientMessage::Call(_) | ClientMessage::Ping => {}
+        }
+    }
+
+    fn ask(&mut self, when: Moment, subscription: Subscription) {
+        self.asked.insert(subscription.id, Asked { subscription, when, answered: self.answered.clone() });
+    }
+
+    fn on_hello(&mut self, now: Moment, hello: Hello) {
+        (self.connected_at, self.away, self.answered_at_hello) = (now, false, self.answered.clone());
+        self.asked.clear();
+        self.unsubscribed.clear();
+        let Some(token) = hello.token else {
+            self.go_back_to(Frontier::default(), &[], hello.floors);
+            self.presented = Presented::Nothing;
+            return;
+        };
+        let Some(index) = self.marks.iter().rposition(|mark| self.is_for(mark, &token)) else {
+            self.go_back_to(Frontier::default(), &[], Frontier::default());
+            token.subscriptions.into_iter().for_each(|subscription| self.ask(now, subscription));
+            self.presented = Presented::Bad;
+            return;
+        };
+        let mut watches = self.marks[index].watches.clone();
+        let count = watches.len();
+        watches.retain(|watch| token.subscriptions.contains(&watch.subscription));
+        let is_current = token.frontier == self.frontier
+            && self.watches.keys().copied().eq(watches.iter().map(|watch| watch.subscription.id));
+        let older = !is_current || matches!(self.presented, Presented::Good { older: true });
+        self.presented = if watches.len() < count { Presented::Outdated } else { Presented::Good { older } };
+        if !is_current {
+            let seen = hello.floors.iter().chain(token.frontier.iter()).collect();
+            self.go_back_to(token.frontier, &watches, seen);
+        }
+    }
+
+    fn is_for(&self, mark: &Mark, token: &Token) -> bool {
+        let standing = |subscription: &&Subscription| !self.failed.contains(&subscription.id);
+        let given = mark.watches.iter().map(|watch| &watch.subscription).filter(standing);
+        mark.frontier == token.frontier
+            && (mark.seal.is_empty() || mark.seal == token.seal)
+            && given.eq(token.subscriptions.iter().filter(standing))
+    }
+
+    fn go_back_to(&mut self, frontier: Frontier, watches: &[Rc<Watch>], seen: Frontier) {
+        let cut = self.history.cut(&frontier);
+        let aimed =
+            |watch: &Rc<Watch>| (watch.clone(), cut.as_ref().map(|cut| watch.aims(cut)).unwrap_or_default());
+        self.watches = watches.iter().map(|watch| (watch.subscription.id, aimed(watch))).collect();
+        (self.frontier, self.cut, self.seen) = (frontier, cut, seen);
+    }
+
+    fn on_received(&mut self, message: ServerMessage) {
+        match message {
+            ServerMessage::Answer {
+                answer: Answer::Committed { shard, position, .. } | Answer::Rejected { shard, position, .. },
+                ..
+            } => self.answered.raise(shard, position),
+            ServerMessage::Welcome(welcome) => self.schema = welcome.schema.or(self.schema.take()),
+            ServerMessage::Game { schema, .. } => self.schema = Some(schema),
+            ServerMessage::SubscriptionFailed { id, .. } => {
+                self.asked.remove(&id);
+                self.watches.remove(&id);
+                self.failed.push(id);
+            }
+            _ => {}
+        }
+    }
+
+    fn on_frame(
+        &mut self,
+        now: Moment,
+        frame: &Frame,
+        skimmed: Option<&[u32]>,
+        look: &mut impl FnMut(Sight<'_, 'h>),
+    ) {
+        let end: Frontier = frame.frontier.iter().chain(frame.left.iter()).collect();
+        let to = self.history.cut(&frame.frontier);
+        let reach = self.reach(now, frame, &end);
+        let part = |watch: Rc<Watch>| {
+            let id = watch.subscription.id;
+            let index = frame.sections.iter().position(|section| section.subscription == id);
+            Part {
+                section: index.map(|index| &frame.sections[index]),
+                skimmed_changes: skimmed.map(|changes| index.map_or(0, |index| changes[index])),
+                debt: reach.as_ref().and_then(|reach| self.debt(id, reach)),
+                aims: to.as_ref().map(|cut| watch.aims(cut)).unwrap_or_default(),
+                watch,
+            }
+        };
+        let parts = self.watches_after(frame).into_iter().map(part).collect();
+        let unmet = self.history.unmet_needs(&end).copied().collect();
+        let step = Step { stream: self, now, frame, end, unmet, to: to.as_ref(), parts };
+        look(Sight::Step(&step));
+
+        let Step { end, parts, .. } = step;
+        self.watches = parts.into_iter().map(|part| (part.id(), (part.watch, part.aims))).collect();
+        self.asked.retain(|id, _| !self.watches.contains_key(id) && !frame.ended.contains(id));
+        end.iter().for_each(|(shard, position)| self.seen.raise(shard, position));
+        (self.frontier, self.cut, self.presented) = (frame.frontier.clone(), to, Presented::Nothing);
+        let watches = self.watches.values().map(|(watch, _)| watch.clone()).collect();
+        self.marks.push(Mark { frontier: frame.frontier.clone(), seal: frame.seal.clone(), watches });
+    }
+
+    /// How far a frame's debts run. A snapshot stands in for all that happened until it came.
+    fn reach(&self, now: Moment, frame: &Frame, end: &Frontier) -> Option<Frontier> {
+        if frame.reset.is_none() {
+            return self.history.covers(end).then(|| end.clone());
+        }
+        let mut reach = self.history.frontier_at(self.history.setting.wall(now));
+        end.iter().for_each(|(shard, position)| reach.set(shard, position));
+        Some(reach)
+    }
+
+    fn watches_after(&self, frame: &Frame) -> Vec<Rc<Watch>> {
+        let mut watches: BTreeMap<_, _> =
+            self.watches.iter().map(|(id, (watch, _))| (*id, watch.clone())).collect();
+        for id in frame.sections.iter().filter(|section| section.fresh).map(|section| section.subscription) {
+            let going_on = watches.get(&id).map(|watch| (&watch.subscription, watch.asked));
+            let waiting = self.asked.get(&id).map(|asked| (&asked.subscription, asked.when));
+            if let Some((subscription, asked)) = going_on.or(waiting) {
+                let lenses = Lens::of(self.schema(), self.caller, subscription);
+                let query = self.schema().query_named(&subscription.query).cloned();
+                watches
+                    .insert(id, Rc::new(Watch { subscription: subscription.clone(), asked, lenses, query }));
+            }
+        }
+        watches.into_values().filter(|watch| !frame.ended.contains(&watch.subscription.id)).collect()
+    }
+}

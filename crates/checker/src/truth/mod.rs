@@ -1,0 +1,103 @@
+//! The logs, replayed into every version of every row, and what follows from them.
+//!
+//! Nothing here looks at a transcript, and nothing here judges: a log that makes no sense is replayed
+//! as well as it can be, and left to the audit.
+
+mod cut;
+mod lens;
+mod needs;
+mod owed;
+mod plots;
+mod timeline;
+
+pub(crate) use cut::{Cut, Held};
+pub(crate) use lens::{Aim, Lens, Shape};
+pub(crate) use needs::{Need, Reason};
+pub(crate) use owed::{Debt, Due, Verb};
+pub(crate) use timeline::{Kind, Run, Timeline, Version, digest, transactions};
+
+use crate::deliveries::Deeds;
+use crate::{Setting, ShardLog};
+use needs::Needs;
+use rayon::prelude::*;
+use std::sync::OnceLock;
+use zonedb_model::{CallId, Frontier, Key, RowId, SessionId, ShardId, Stamp, Timestamp};
+use zonedb_protocol::At;
+
+/// The true history of some shards, indexed. Any number of threads may read it.
+pub struct History {
+    pub(crate) setting: Setting,
+    /// By shard.
+    timelines: Vec<Option<Timeline>>,
+    needs: Vec<Needs>,
+    /// Sorted by call, and then by stamp.
+    pub(crate) runs: Vec<Run>,
+    pub(crate) deeds: OnceLock<Deeds>,
+}
+
+impl History {
+    pub fn new(setting: &Setting, logs: &[ShardLog]) -> Self {
+        let replayed: Vec<_> = logs.par_iter().map(|log| Timeline::replay(log, &setting.grid)).collect();
+        let mut timelines: Vec<_> = setting.grid.shards().map(|_| None).collect();
+        let mut runs = Vec::new();
+        for (timeline, mut its_runs) in replayed {
+            runs.append(&mut its_runs);
+            let slot = &mut timelines[usize::from(timeline.shard.0)];
+            assert!(slot.replace(timeline).is_none(), "a record has one log for each shard");
+        }
+        runs.par_sort_unstable_by_key(|run| (run.call, run.stamp));
+        let mut history =
+            Self { setting: setting.clone(), timelines, needs: Vec::new(), runs, deeds: OnceLock::new() };
+        history.needs = needs::work_out(&history);
+        history
+    }
+
+    pub(crate) fn timeline(&self, shard: ShardId) -> Option<&Timeline> {
+        self.timelines.get(usize::from(shard.0))?.as_ref()
+    }
+
+    pub(crate) fn timelines(&self) -> impl Iterator<Item = &Timeline> {
+        self.timelines.iter().flatten()
+    }
+
+    /// Whether there is a log of every shard.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.timelines.iter().all(Option::is_some)
+    }
+
+    /// Whether each of these positions is within a recorded log.
+    pub(crate) fn covers(&self, frontier: &Frontier) -> bool {
+        frontier.iter().all(|(shard, position)| {
+            self.timeline(shard).is_some_and(|timeline| (timeline.base..=timeline.last()).contains(&position))
+        })
+    }
+
+    /// How far each shard had got by a time, as its writers' clocks told it.
+    pub(crate) fn frontier_at(&self, time: Timestamp) -> Frontier {
+        self.timelines().map(|timeline| (timeline.shard, timeline.position_at(time))).collect()
+    }
+
+    pub(crate) fn stamp(&self, at: At) -> Stamp {
+        self.timeline(at.shard).map_or(Stamp(0), |timeline| timeline.stamp(at.position))
+    }
+
+    pub(crate) fn time(&self, at: At) -> Option<Timestamp> {
+        self.timeline(at.shard)?.time(at.position)
+    }
+
+    /// The runs of a session's calls, by number.
+    pub(crate) fn runs_of(&self, caller: Key, session: SessionId) -> &[Run] {
+        let before = |number| self.runs.partition_point(|run| run.call < CallId { caller, session, number });
+        &self.runs[before(0)..before(u64::MAX)]
+    }
+
+    /// Every recorded version of a row, in all shards, oldest first. It looks in every log.
+    pub(crate) fn life(&self, id: RowId) -> Vec<Held<'_>> {
+        let in_each = self
+            .timelines()
+            .flat_map(|timeline| timeline.versions_of(id).map(move |version| Held { timeline, version }));
+        let mut life: Vec<_> = in_each.collect();
+        life.sort_by_key(Held::stamp);
+        life
+    }
+}

@@ -1,0 +1,200 @@
+//! The changes that a frame must hold, by "What a frame holds" in `docs/guarantees.md`.
+
+use super::timeline::Edit;
+use super::{Aim, Cut, Held, Kind, Lens, Shape, Timeline, Version};
+use zonedb_model::{ColumnSet, Frontier, Place, Point, Position, RowId, ShardId};
+use zonedb_protocol::At;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    Insert,
+    Update,
+    Remove,
+}
+
+/// A change that a subscription is owed.
+#[derive(Clone, Copy)]
+pub struct Due<'a> {
+    pub timeline: &'a Timeline,
+    /// Its index among the shard's edits.
+    pub edit: u32,
+    pub verb: Verb,
+    /// Those that must be sent.
+    pub columns: ColumnSet,
+}
+
+impl<'a> Due<'a> {
+    pub fn id(&self) -> RowId {
+        self.timeline.edit(self.edit).id
+    }
+
+    pub fn at(&self) -> At {
+        self.timeline.at(self.timeline.edit(self.edit).position)
+    }
+
+    pub fn new_version(&self) -> Option<&'a Version> {
+        self.timeline.edit(self.edit).new.map(|index| self.timeline.version(index))
+    }
+}
+
+/// What a subscription is owed from one frontier to a frame's end.
+#[derive(Default)]
+pub struct Debt<'a> {
+    pub dues: Vec<Due<'a>>,
+    /// Where each row that is followed, by key or owner, had got to by the end.
+    pub followed: Vec<Held<'a>>,
+    /// Shards that a followed row went to, and that the end lacks.
+    pub unread: Vec<(RowId, ShardId)>,
+}
+
+impl<'a> Debt<'a> {
+    pub fn add(&mut self, lens: &Lens, aim: &Aim, from: &Cut<'a>, end: &Frontier) {
+        let mut reckoning = Reckoning { debt: self, lens, aim, from, end, passed: Vec::new() };
+        match &lens.shape {
+            Shape::Around { nearest: Some(0), .. } => {}
+            Shape::Around { .. } | Shape::Rect(_) => reckoning.area(),
+            Shape::Rows(ids) => ids.iter().for_each(|id| reckoning.key(*id)),
+            Shape::OwnedBy(owner) => reckoning.owner(*owner),
+        }
+    }
+}
+
+struct Reckoning<'a, 'b> {
+    debt: &'b mut Debt<'a>,
+    lens: &'b Lens,
+    aim: &'b Aim,
+    from: &'b Cut<'a>,
+    end: &'b Frontier,
+    /// The versions that a followed row has been seen to pass through.
+    passed: Vec<(RowId, At)>,
+}
+
+/// The positions of a shard after the first, up to and including the second.
+type Span<'a> = (&'a Timeline, Position, Position);
+
+impl<'a> Reckoning<'a, '_> {
+    fn spans(&self) -> Vec<Span<'a>> {
+        let span = |&(timeline, after): &(&'a Timeline, Position)| {
+            (timeline, after, self.end.get(timeline.shard).unwrap_or(after))
+        };
+        self.from.shards().iter().map(span).collect()
+    }
+
+    fn area(&mut self) {
+        for (timeline, after, last) in self.spans() {
+            for index in timeline.edits_between(after, last) {
+                let edit = timeline.edit(index);
+                let inside =
+                    |point: Option<Point>| point.is_some_and(|point| self.aim.covers(edit.id, point));
+                let was_in_transit =
+                    matches!(edit.kind, Kind::Arrive(source) if self.from.frontier.contains(source));
+                if (inside(edit.old_point) || inside(edit.new_point)) && !was_in_transit {
+                    self.owe(timeline, index, edit.old);
+                }
+            }
+        }
+    }
+
+    fn key(&mut self, id: RowId) {
+        if let Some(held) = self.from.row(id) {
+            self.follow(held);
+        }
+        for (timeline, after, last) in self.spans() {
+            for version in timeline.versions_between(id, after, last) {
+                let is_birth = |edit: &Edit| edit.old.is_none() && !matches!(edit.kind, Kind::Arrive(_));
+                if version.made_by.is_some_and(|edit| is_birth(timeline.edit(edit))) {
+                    self.begin(Held { timeline, version });
+                }
+            }
+        }
+    }
+
+    fn owner(&mut self, owner: RowId) {
+        let from = self.from;
+        from.owned_by(owner).for_each(|held| self.follow(held));
+        let mut shown = Vec::new();
+        for (timeline, after, last) in self.spans().into_iter().chain(self.stays_elsewhere(owner)) {
+            let made =
+                timeline.owned_by(owner).filter(|version| after < version.from && version.from <= last);
+            let near = made.filter(|version| version.bound.is_none_or(|(to, _)| from.frontier.contains(to)));
+            shown.extend(near.map(|version| Held { timeline, version }));
+        }
+        shown.sort_by_key(Held::stamp);
+        for held in shown {
+            if !self.passed.contains(&(held.version.id, held.at())) {
+                self.begin(held);
+            }
+        }
+    }
+
+    /// Where the owner was, from its arrival to its departure, outside the first frontier.
+    fn stays_elsewhere(&self, owner: RowId) -> Vec<Span<'a>> {
+        let mut stays = Vec::new();
+        let mut next = self.from.row(owner);
+        while let Some(Held { timeline, version }) = next {
+            if version.bound.is_none() && !self.from.frontier.contains(timeline.shard) {
+                let last = self.end.get(timeline.shard).unwrap_or_default().min(version.until);
+                stays.push((timeline, version.from.previous(), last));
+            }
+            next = self.next(Held { timeline, version }).and_then(|(timeline, edit)| {
+                Some(Held { timeline, version: timeline.version(timeline.edit(edit).new?) })
+            });
+        }
+        stays
+    }
+
+    fn begin(&mut self, held: Held<'a>) {
+        if let Some(edit) = held.version.made_by {
+            self.owe(held.timeline, edit, None);
+        }
+        self.follow(held);
+    }
+
+    /// Goes through a row's life from a version, to the end or until it is no longer the owner's.
+    fn follow(&mut self, mut held: Held<'a>) {
+        loop {
+            self.passed.push((held.version.id, held.at()));
+            let Some((timeline, index)) = self.next(held) else { break };
+            let edit = timeline.edit(index);
+            if !matches!(edit.kind, Kind::Arrive(_)) {
+                self.owe(timeline, index, edit.old);
+            }
+            let Some(version) = edit.new.map(|index| timeline.version(index)) else { return };
+            if matches!(self.lens.shape, Shape::OwnedBy(owner) if version.place != Place::With(owner)) {
+                return;
+            }
+            held = Held { timeline, version };
+        }
+        match held.version.bound.filter(|(to, _)| !self.end.contains(*to)) {
+            Some((to, _)) => self.debt.unread.push((held.version.id, to)),
+            None => self.debt.followed.push(held),
+        }
+    }
+
+    /// The edit that comes next in a row's life, unless that is beyond the end.
+    fn next(&self, held: Held<'a>) -> Option<(&'a Timeline, u32)> {
+        let (timeline, edit) = if held.version.bound.is_some() {
+            let landed = self.from.history.landing(held)?;
+            (landed.timeline, landed.version.made_by?)
+        } else {
+            (held.timeline, held.version.ended_by?)
+        };
+        (timeline.edit(edit).position <= self.end.get(timeline.shard)?).then_some((timeline, edit))
+    }
+
+    #[inline]
+    fn owe(&mut self, timeline: &'a Timeline, index: u32, old: Option<u32>) {
+        let edit = timeline.edit(index);
+        let Some(shown) = self.lens.columns(edit.id.table()) else { return };
+        let matches = |version: Option<u32>| {
+            version.is_some_and(|index| self.lens.matches(self.aim, timeline.version(index)))
+        };
+        let (verb, columns) = match (matches(old), matches(edit.new)) {
+            (false, true) => (Verb::Insert, shown),
+            (true, false) => (Verb::Remove, ColumnSet::NONE),
+            (true, true) if !(edit.altered & shown).is_empty() => (Verb::Update, edit.altered & shown),
+            _ => return,
+        };
+        self.debt.dues.push(Due { timeline, edit: index, verb, columns });
+    }
+}

@@ -1,0 +1,348 @@
+//! One shard's log as versions of rows, each with the span of positions in which it stood.
+
+use super::plots::Plots;
+use crate::ShardLog;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use zonedb_model::log::{Cause, Change, LetterId, Receipt, Story, Transit, Txn};
+use zonedb_model::request::Outcome;
+use zonedb_model::{
+    CallId, Cells, ColumnSet, FastMap, Grid, Place, Point, Position, Row, RowId, Seq, ShardId, Stamp,
+    Timestamp, codec,
+};
+use zonedb_protocol::At;
+
+const NEVER: Position = Position(u64::MAX);
+
+pub struct Version {
+    pub id: RowId,
+    pub cells: Cells,
+    pub place: Place,
+    pub from: Position,
+    /// The first position without it. For a row in transit, that is its release.
+    pub until: Position,
+    /// Its index among the edits. Rows of the starting picture have none.
+    pub made_by: Option<u32>,
+    pub ended_by: Option<u32>,
+    /// For a row in transit: where to, and in which envelope.
+    pub bound: Option<(ShardId, Seq)>,
+}
+
+impl Version {
+    pub fn point(&self) -> Option<Point> {
+        if let Place::At(point) = self.place { Some(point) } else { None }
+    }
+
+    pub fn is_resident_at(&self, position: Position) -> bool {
+        self.bound.is_none() && (self.from..self.until).contains(&position)
+    }
+}
+
+/// A step from one version to the next. It repeats their points, so that most can be passed over quickly.
+pub struct Edit {
+    pub position: Position,
+    pub id: RowId,
+    pub kind: Kind,
+    pub old: Option<u32>,
+    pub new: Option<u32>,
+    pub old_point: Option<Point>,
+    pub new_point: Option<Point>,
+    pub altered: ColumnSet,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// An insert, an update or a delete.
+    Local,
+    Depart(ShardId),
+    Arrive(ShardId),
+}
+
+/// A call that is in a log.
+pub struct Run {
+    pub call: CallId,
+    pub at: At,
+    pub stamp: Stamp,
+    pub row: RowId,
+    /// A digest of its name and arguments.
+    pub asked: u64,
+    pub outcome: Outcome,
+}
+
+#[derive(Default)]
+pub struct Timeline {
+    pub shard: ShardId,
+    /// The position of the starting picture.
+    pub base: Position,
+    pub log: ShardLog,
+    /// In the order made.
+    pub versions: Vec<Version>,
+    pub edits: Vec<Edit>,
+    pub plots: Plots,
+    /// For each transaction. Times are raised so that they never go back.
+    stamps_and_times: Vec<(Stamp, Timestamp)>,
+    by_row: Vec<(RowId, u32)>,
+    by_owner: Vec<(RowId, u32)>,
+    /// The versions in transit to each shard, in order.
+    departures: FastMap<ShardId, Vec<u32>>,
+    /// The edit by which each row of an envelope arrived.
+    arrivals: FastMap<(Receipt, RowId), u32>,
+    /// From each shard: where each envelope was taken.
+    receipts: FastMap<ShardId, Vec<(Position, Seq)>>,
+    /// Where each letter was sent to each other shard, and where letters from other shards were taken.
+    pub letters_sent: FastMap<(LetterId, ShardId), Vec<Position>>,
+    pub letters_taken: Vec<(LetterId, ShardId, Position)>,
+}
+
+/// A log's transactions after its starting picture, each once, up to the first that is missing or malformed.
+pub fn transactions(log: &ShardLog) -> impl Iterator<Item = (Position, Txn, Story)> + '_ {
+    let mut last = log.start.outline.position;
+    let all = log.batches.iter().flat_map(|batch| {
+        let told = batch.txns().flatten().zip(batch.stories().flatten());
+        (batch.first.0..).zip(told).map(|(position, (txn, story))| (Position(position), txn, story))
+    });
+    all.filter(move |(position, ..)| {
+        let is_next = *position == last.next();
+        last = if is_next { *position } else { last };
+        is_next
+    })
+}
+
+/// The same on every machine that runs the same build.
+pub fn digest(value: &impl serde::Serialize) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    codec::encode(value).hash(&mut hasher);
+    hasher.finish()
+}
+
+impl Timeline {
+    pub fn replay(log: &ShardLog, grid: &Grid) -> (Self, Vec<Run>) {
+        let outline = &log.start.outline;
+        let timeline = Self { shard: log.shard, base: outline.position, log: log.clone(), ..Self::default() };
+        let mut replay = Replay { timeline, resident: FastMap::default(), runs: Vec::new() };
+        replay.begin(log);
+        for (position, txn, story) in transactions(log) {
+            replay.take(position, txn, story);
+        }
+        let Replay { mut timeline, runs, .. } = replay;
+        timeline.by_row.sort_unstable();
+        timeline.by_owner.sort_unstable();
+        timeline.plots = Plots::new(&timeline.versions, grid);
+        (timeline, runs)
+    }
+
+    pub fn last(&self) -> Position {
+        Position(self.base.0 + self.stamps_and_times.len() as u64)
+    }
+
+    pub fn at(&self, position: Position) -> At {
+        At { shard: self.shard, position }
+    }
+
+    /// Zero for the starting picture, whose rows may be of any age.
+    pub fn stamp(&self, position: Position) -> Stamp {
+        self.stamp_and_time(position).map_or(Stamp(0), |(stamp, _)| stamp)
+    }
+
+    pub fn time(&self, position: Position) -> Option<Timestamp> {
+        self.stamp_and_time(position).map(|(_, time)| time)
+    }
+
+    fn stamp_and_time(&self, position: Position) -> Option<(Stamp, Timestamp)> {
+        self.stamps_and_times.get(position.0.checked_sub(self.base.0 + 1)? as usize).copied()
+    }
+
+    pub fn position_at(&self, time: Timestamp) -> Position {
+        Position(self.base.0 + self.stamps_and_times.partition_point(|(_, other)| *other <= time) as u64)
+    }
+
+    pub fn version(&self, index: u32) -> &Version {
+        &self.versions[index as usize]
+    }
+
+    pub fn edit(&self, index: u32) -> &Edit {
+        &self.edits[index as usize]
+    }
+
+    /// The indexes of the edits after one position, up to and including another.
+    pub fn edits_between(&self, after: Position, last: Position) -> std::ops::Range<u32> {
+        let beyond = |position| self.edits.partition_point(|edit| edit.position <= position) as u32;
+        beyond(after)..beyond(last.max(after))
+    }
+
+    pub fn versions_of(&self, id: RowId) -> impl Iterator<Item = &Version> {
+        entries_of(&self.by_row, id).iter().map(|(_, index)| self.version(*index))
+    }
+
+    /// A row's versions that were made after one position, up to and including another.
+    pub fn versions_between(
+        &self,
+        id: RowId,
+        after: Position,
+        last: Position,
+    ) -> impl Iterator<Item = &Version> {
+        let all = entries_of(&self.by_row, id);
+        let first = all.partition_point(|(_, index)| self.version(*index).from <= after);
+        let later = all[first..].iter().map(|(_, index)| self.version(*index));
+        later.take_while(move |version| version.from <= last)
+    }
+
+    pub fn resident(&self, id: RowId, position: Position) -> Option<&Version> {
+        let all = entries_of(&self.by_row, id);
+        let made = all.partition_point(|(_, index)| self.version(*index).from <= position);
+        Some(self.version(all[..made].last()?.1)).filter(|version| version.is_resident_at(position))
+    }
+
+    /// Every version that ever had this owner here.
+    pub fn owned_by(&self, owner: RowId) -> impl Iterator<Item = &Version> {
+        entries_of(&self.by_owner, owner).iter().map(|(_, index)| self.version(*index))
+    }
+
+    /// The rows that had left for `to` by a position, in envelopes later than `after`.
+    pub fn departed(&self, to: ShardId, after: Seq, position: Position) -> impl Iterator<Item = &Version> {
+        let all = self.departures.get(&to).map_or(&[][..], Vec::as_slice);
+        let landed = all.partition_point(|index| self.version(*index).bound <= Some((to, after)));
+        let rest = all[landed..].iter().map(|index| self.version(*index));
+        rest.take_while(move |version| version.from <= position)
+    }
+
+    /// The last envelope that had been taken from a shard by a position.
+    pub fn reached(&self, from: ShardId, position: Position) -> Seq {
+        let all = self.receipts.get(&from).map_or(&[][..], Vec::as_slice);
+        all[..all.partition_point(|(taken, _)| *taken <= position)].last().map_or(Seq(0), |(_, seq)| *seq)
+    }
+
+    pub fn arrival(&self, receipt: Receipt, id: RowId) -> Option<u32> {
+        self.arrivals.get(&(receipt, id)).copied()
+    }
+}
+
+fn entries_of(sorted: &[(RowId, u32)], id: RowId) -> &[(RowId, u32)] {
+    let rest = &sorted[sorted.partition_point(|(other, _)| *other < id)..];
+    &rest[..rest.partition_point(|(other, _)| *other == id)]
+}
+
+struct Replay {
+    timeline: Timeline,
+    resident: FastMap<RowId, u32>,
+    runs: Vec<Run>,
+}
+
+impl Replay {
+    fn begin(&mut self, log: &ShardLog) {
+        let outline = &log.start.outline;
+        let mut transits = outline.transits.clone();
+        transits.sort_by_key(|transit| transit.seq);
+        for Transit { row, to, seq } in transits {
+            self.make(outline.position, row, None, Some((to, seq)));
+        }
+        for row in &log.start.rows {
+            self.make(outline.position, row.clone(), None, None);
+        }
+        for &(from, seq) in &outline.received {
+            self.timeline.receipts.insert(from, vec![(outline.position, seq)]);
+        }
+    }
+
+    fn take(&mut self, position: Position, txn: Txn, story: Story) {
+        let timeline = &mut self.timeline;
+        let time = timeline.stamps_and_times.last().map_or(story.time, |(_, time)| story.time.max(*time));
+        timeline.stamps_and_times.push((txn.stamp, time));
+        if let Some(Receipt { from, seq }) = txn.received {
+            timeline.receipts.entry(from).or_default().push((position, seq));
+        }
+        for sent in story.sent.iter().filter(|sent| sent.via != timeline.shard) {
+            timeline.letters_sent.entry((sent.letter.id, sent.via)).or_default().push(position);
+        }
+        match (story.cause, txn.received) {
+            (Cause::Call { id: call, row, name, args, outcome }, _) => {
+                let (at, asked) = (timeline.at(position), digest(&(name, args)));
+                self.runs.push(Run { call, at, stamp: txn.stamp, row, asked, outcome });
+            }
+            (Cause::Message { letter, .. }, Some(receipt)) => {
+                timeline.letters_taken.push((letter.id, receipt.from, position));
+            }
+            _ => {}
+        }
+        txn.changes.into_iter().for_each(|change| self.apply(position, change, txn.received));
+    }
+
+    fn apply(&mut self, position: Position, change: Change, received: Option<Receipt>) {
+        match change {
+            Change::Insert(row) => self.step(position, row.id, Kind::Local, Some(row.cells), None),
+            Change::Delete(row) => self.step(position, row.id, Kind::Local, None, None),
+            Change::Update { id, old, new } => {
+                let before =
+                    self.resident.get(&id).map_or(&old, |index| &self.timeline.version(*index).cells);
+                let cells = before.view().replace(old.view().columns(), new.view());
+                self.step(position, id, Kind::Local, Some(cells), None);
+            }
+            Change::Depart { transit: Transit { row, to, seq }, .. } => {
+                self.step(position, row.id, Kind::Depart(to), Some(row.cells), Some((to, seq)));
+            }
+            Change::Arrive(row) => {
+                let receipt = received.unwrap_or(Receipt { from: self.timeline.shard, seq: Seq(0) });
+                self.timeline.arrivals.insert((receipt, row.id), self.timeline.edits.len() as u32);
+                self.step(position, row.id, Kind::Arrive(receipt.from), Some(row.cells), None);
+            }
+            Change::Release(transit) => self.release(position, &transit),
+        }
+    }
+
+    fn step(
+        &mut self,
+        position: Position,
+        id: RowId,
+        kind: Kind,
+        cells: Option<Cells>,
+        bound: Option<(ShardId, Seq)>,
+    ) {
+        let edit = Some(self.timeline.edits.len() as u32);
+        let old = self.resident.remove(&id);
+        if let Some(old) = old {
+            let version = &mut self.timeline.versions[old as usize];
+            (version.until, version.ended_by) = (position, edit);
+        }
+        let new = cells.map(|cells| self.make(position, Row { id, cells }, edit, bound));
+        let [before, after] = [old, new].map(|index| index.map(|index| self.timeline.version(index)));
+        let both = before.zip(after);
+        let altered =
+            both.map_or(ColumnSet::ALL, |(old, new)| old.cells.view().differences(new.cells.view()));
+        let [old_point, new_point] = [before, after].map(|version| version.and_then(Version::point));
+        self.timeline.edits.push(Edit { position, id, kind, old, new, old_point, new_point, altered });
+    }
+
+    fn make(&mut self, from: Position, row: Row, made_by: Option<u32>, bound: Option<(ShardId, Seq)>) -> u32 {
+        let timeline = &mut self.timeline;
+        let (index, id, place) = (timeline.versions.len() as u32, row.id, row.cells.place());
+        timeline.versions.push(Version {
+            id,
+            cells: row.cells,
+            place,
+            from,
+            until: NEVER,
+            made_by,
+            ended_by: None,
+            bound,
+        });
+        timeline.by_row.push((id, index));
+        if let Place::With(owner) = place {
+            timeline.by_owner.push((owner, index));
+        }
+        match bound {
+            Some((to, _)) => timeline.departures.entry(to).or_default().push(index),
+            None => _ = self.resident.insert(id, index),
+        }
+        index
+    }
+
+    fn release(&mut self, position: Position, transit: &Transit) {
+        let Timeline { departures, versions, .. } = &mut self.timeline;
+        let all = departures.get(&transit.to).map_or(&[][..], Vec::as_slice);
+        let first =
+            all.partition_point(|index| versions[*index as usize].bound < Some((transit.to, transit.seq)));
+        if let Some(index) = all[first..].iter().find(|index| versions[**index as usize].id == transit.row.id)
+        {
+            versions[*index as usize].until = position;
+        }
+    }
+}
