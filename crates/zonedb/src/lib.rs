@@ -5,6 +5,7 @@
 pub mod access;
 pub mod clock;
 mod config;
+mod dev;
 pub mod disk;
 mod logging;
 pub mod monitor;
@@ -30,6 +31,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Verb {
+    /// Run a whole cluster on this machine, with a game that is published again on every save.
+    Dev(dev::Args),
     /// Hold replicas of shards and of the directory.
     Node(node::Args),
 }
@@ -37,6 +40,7 @@ enum Verb {
 impl Verb {
     async fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Dev(args) => dev::run(args).await,
             Self::Node(args) => node::run(args).await,
         }
     }

@@ -1,0 +1,79 @@
+//! The game of a development cluster: published at the start, and again whenever its files change.
+
+use super::scenery;
+use anyhow::{Error, Result};
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use zonedb_operator::Operator;
+use zonedb_script::{DRIFTMERE, Sources};
+
+/// A game is a few small files. Reading them is simpler than watching them, and works on every file system.
+const READ_EVERY: Duration = Duration::from_millis(250);
+
+pub struct Source {
+    /// `None` for Driftmere.
+    path: Option<PathBuf>,
+    sources: Sources,
+}
+
+impl Source {
+    pub fn choose(given: Option<PathBuf>) -> Result<Self> {
+        let path = given.or_else(|| Path::new("index.ts").exists().then(|| "index.ts".into()));
+        let sources = path.as_deref().map_or_else(|| Ok(Sources::single(DRIFTMERE)), Sources::read)?;
+        Ok(Self { path, sources })
+    }
+
+    /// A game with a mistake does not stop the cluster, since its developer is about to mend it.
+    pub async fn publish_first(&mut self, operator: &Operator) -> Result<()> {
+        match (self.publish(operator).await, &self.path) {
+            (Ok(Some(1)), None) => _ = operator.load(scenery::rows(&*operator.latest_map().await?)).await?,
+            (Ok(_), _) => {}
+            (Err(error), Some(_)) => self.complain(&error),
+            (Err(error), None) => {
+                return Err(
+                    error.context("this world has another game: name that game, or choose another --data")
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn follow(mut self, operator: &Operator) -> Result<()> {
+        let Some(path) = self.path.clone() else { return std::future::pending().await };
+        loop {
+            tokio::time::sleep(READ_EVERY).await;
+            // An editor may take a file away for a moment as it saves it.
+            let Some(sources) = Sources::read(&path).ok().filter(|read| *read != self.sources) else {
+                continue;
+            };
+            self.sources = sources;
+            match self.publish(operator).await {
+                Ok(Some(version)) => println!("Published version {version} of {self}."),
+                Ok(None) => println!("{self} is as it was published."),
+                Err(error) => self.complain(&error),
+            }
+        }
+    }
+
+    /// Returns the new version, or `None` if the cluster has this very game.
+    async fn publish(&self, operator: &Operator) -> Result<Option<u64>> {
+        let map = operator.latest_map().await?;
+        let previous = (map.game_version > 0).then_some(&map.game.schema);
+        let game = zonedb_script::compile(&self.sources, previous).map_err(Error::msg)?;
+        if game == *map.game {
+            return Ok(None);
+        }
+        Ok(Some(operator.publish(game, map.game_version).await?))
+    }
+
+    fn complain(&self, error: &Error) {
+        eprintln!("\n{self} was not published: {error:#}\nThe world goes on as it was. Save to try again.");
+    }
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.path.as_deref().unwrap_or(Path::new("Driftmere")).display().fmt(f)
+    }
+}

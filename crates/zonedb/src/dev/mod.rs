@@ -1,0 +1,87 @@
+//! `zonedb dev`: a whole cluster on this machine, with a game that follows its files.
+//!
+//! The nodes and gateways are the real ones, each a process of its own. They listen on loopback only.
+
+mod game;
+mod scenery;
+mod servers;
+mod settings;
+
+use crate::config::{DEV_CONFIG, DEV_DATA};
+use crate::disk::Folder;
+use crate::signals::Stop;
+use anyhow::Result;
+use game::Source;
+use servers::Servers;
+use settings::Settings;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use zonedb_model::map::{Holds, Member, World};
+use zonedb_model::{Grid, HistoryId, Key, NodeId};
+use zonedb_operator::{Error, Operator};
+
+const NODES: usize = 3;
+const GATEWAYS: usize = 2;
+const GRID: Grid = Grid { columns: 4, rows: 4, zone_mm: 64_000 };
+const RETENTION: Duration = Duration::from_secs(60);
+const READY_WITHIN: Duration = Duration::from_secs(120);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A game's folder or .ts file [default: this folder if it has an index.ts, or else Driftmere]
+    game: Option<PathBuf>,
+    /// Where the cluster keeps its data and its secrets.
+    #[arg(long, env = "ZONEDB_DATA", default_value = DEV_DATA, value_name = "DIR")]
+    data: PathBuf,
+    /// The port that clients connect to [default: the last one used, or the first free one from 7420]
+    #[arg(long, env = "ZONEDB_PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    port: Option<u16>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut stop = Stop::watch()?;
+    let source = Source::choose(args.game)?;
+    let _lock = Folder::lock(&args.data)?;
+    let settings = Settings::prepare(&args.data, args.port)?;
+    let mut servers = Servers::start(&args.data, &settings)?;
+    let result = tokio::select! {
+        () = stop.requested() => Ok(()),
+        result = servers.supervise() => result,
+        result = serve(&args.data, &settings, source) => result,
+    };
+    servers.stop().await;
+    result.inspect(|()| println!("\nStopped. The world is kept in {}.", args.data.display()))
+}
+
+async fn serve(data: &Path, settings: &Settings, mut source: Source) -> Result<()> {
+    let operator = Operator::new(settings.join.clone(), &settings.admin_token);
+    if !Settings::is_founded(data) {
+        found(&operator, settings).await?;
+        Settings::mark_founded(data)?;
+    }
+    let ready = operator.wait_until(READY_WITHIN, |status| status.unreadiness()).await?;
+    source.publish_first(&operator).await?;
+    servers::wait_for_gateways(settings, READY_WITHIN).await?;
+
+    let Grid { columns, rows, zone_mm } = ready.map.world.grid;
+    println!("\nzonedb is running {source} on {NODES} nodes and {GATEWAYS} gateways.\n");
+    println!("  Open      http://{}/", settings.gateways[0]);
+    println!("  Connect   ws://{}/  or  ws://{}/", settings.gateways[0], settings.gateways[1]);
+    println!("  World     {columns} by {rows} zones of {} m, kept in {}", zone_mm / 1000, data.display());
+    let config = format!(" --config {}", data.join(DEV_CONFIG).display());
+    println!("  Inspect   zonedb status{}", if data == Path::new(DEV_DATA) { "" } else { &config });
+    println!("\nPress Ctrl-C to stop.");
+    source.follow(&operator).await
+}
+
+/// An earlier run may have been stopped halfway through this, so one node with a map is enough.
+async fn found(operator: &Operator, settings: &Settings) -> Result<()> {
+    let member = |(address, id)| (NodeId(id), Member::new(address, servers::node_name(id), Holds::Both));
+    let members = settings.join.iter().zip(1..).map(member).collect();
+    let history = HistoryId(zonedb_net::random() % Key::LIMIT);
+    let world = World { history, grid: GRID, replicas: NODES as u8, retention: RETENTION };
+    match operator.found(zonedb_directory::found(world, members)?).await {
+        Err(Error::Failed(_)) if operator.map().await.is_ok() => Ok(()),
+        other => Ok(other?),
+    }
+}

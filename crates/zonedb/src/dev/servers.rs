@@ -1,0 +1,164 @@
+//! The processes of a development cluster. One that dies is started again.
+
+use super::Settings;
+use anyhow::{Context, Result, ensure};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::process::{Child, ChildStderr, Command};
+use tokio::time::{Instant, sleep, timeout};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Long enough to see the world carry on without it.
+const RESTART_AFTER: Duration = Duration::from_secs(2);
+/// Servers log their troubles and the game's lines, unless `ZONEDB_LOG_LEVEL` says otherwise.
+const LOG_LEVEL: &str = "warn,game=info";
+
+pub struct Servers(Vec<Server>);
+
+struct Server {
+    name: String,
+    command: Command,
+    /// Holds the id of the process while it runs.
+    pid_file: PathBuf,
+    state: State,
+}
+
+enum State {
+    Running(Child),
+    Down { until: Instant },
+}
+
+pub fn node_name(id: u32) -> String {
+    format!("node-{id}")
+}
+
+impl Servers {
+    pub fn start(data: &Path, settings: &Settings) -> Result<Self> {
+        let mut servers = Vec::new();
+        for (address, id) in settings.join.iter().zip(1..) {
+            let name = node_name(id);
+            let mut command = command("node", address, settings)?;
+            command.args(["--id", &id.to_string(), "--machine", &name, "--data"]).arg(data.join(&name));
+            servers.push(Server::start(name, command, data)?);
+        }
+        for (address, number) in settings.gateways.iter().zip(1..) {
+            let mut command = command("gateway", &address.to_string(), settings)?;
+            command.env("ZONEDB_JWT_SECRET", &settings.jwt_secret);
+            servers.push(Server::start(format!("gateway-{number}"), command, data)?);
+        }
+        Ok(Self(servers))
+    }
+
+    /// It returns only if a server refuses to run.
+    pub async fn supervise(&mut self) -> Result<()> {
+        loop {
+            sleep(LOOK_EVERY).await;
+            self.0.iter_mut().try_for_each(Server::look)?;
+        }
+    }
+
+    /// There is nobody to hand over to, and all that was acknowledged is on disk, so they are just killed.
+    pub async fn stop(self) {
+        for server in self.0.into_iter().rev() {
+            if let State::Running(mut child) = server.state {
+                let _ = std::fs::remove_file(server.pid_file);
+                let _ = child.kill().await;
+            }
+        }
+    }
+}
+
+impl Server {
+    fn start(name: String, command: Command, data: &Path) -> Result<Self> {
+        let pid_file = data.join(format!("{name}.pid"));
+        let mut server = Self { name, command, pid_file, state: State::Down { until: Instant::now() } };
+        server.look()?;
+        Ok(server)
+    }
+
+    fn look(&mut self) -> Result<()> {
+        let name = &self.name;
+        match &mut self.state {
+            State::Running(child) => {
+                let Some(status) = child.try_wait()? else { return Ok(()) };
+                let _ = std::fs::remove_file(&self.pid_file);
+                ensure!(status.code() != Some(1), "{name} cannot run, for the reason above");
+                println!("{name} has stopped ({status}), and will be started again");
+                self.state = State::Down { until: Instant::now() + RESTART_AFTER };
+            }
+            State::Down { until } if *until <= Instant::now() => {
+                let mut child = self.command.spawn().with_context(|| format!("cannot start {name}"))?;
+                std::fs::write(&self.pid_file, child.id().unwrap_or_default().to_string())?;
+                tokio::spawn(relay(name.clone(), child.stderr.take().expect("it is piped")));
+                self.state = State::Running(child);
+            }
+            State::Down { .. } => {}
+        }
+        Ok(())
+    }
+}
+
+/// Secrets go by the environment, where other users cannot read them.
+fn command(verb: &str, listen: &str, settings: &Settings) -> Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    let ours = std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("ZONEDB_"));
+    for (name, _) in ours {
+        command.env_remove(name);
+    }
+    command
+        .args([verb, "--listen", listen, "--join", &settings.join.join(","), "--log-json"])
+        .env("ZONEDB_LOG_LEVEL", std::env::var("ZONEDB_LOG_LEVEL").as_deref().unwrap_or(LOG_LEVEL))
+        .env("ZONEDB_SECRET", &settings.secret)
+        .env("ZONEDB_ADMIN_TOKEN", &settings.admin_token)
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .stderr(Stdio::piped())
+        // Ctrl-C is for us alone.
+        .process_group(0)
+        .kill_on_drop(true);
+    #[cfg(target_os = "linux")]
+    // SAFETY: `prctl` is safe to call between `fork` and `exec`. It ends the child even if we are killed.
+    unsafe {
+        command.pre_exec(|| {
+            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
+            Ok(())
+        });
+    }
+    Ok(command)
+}
+
+async fn relay(name: String, log: ChildStderr) {
+    let mut lines = BufReader::new(log).lines();
+    while let Ok(Some(line)) = lines.next_line().await {
+        let event: serde_json::Value = serde_json::from_str(&line).unwrap_or_default();
+        let message = event["message"].as_str().unwrap_or(&line);
+        match event["shard"].as_str() {
+            Some(shard) if event["target"] == "game" => println!("[zone {shard}] {message}"),
+            _ => eprintln!("[{name}] {message}"),
+        }
+    }
+}
+
+pub async fn wait_for_gateways(settings: &Settings, limit: Duration) -> Result<()> {
+    for &gateway in &settings.gateways {
+        let ready = async {
+            while !is_ready(gateway).await.unwrap_or(false) {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        timeout(limit, ready).await.with_context(|| format!("the gateway at {gateway} is not ready"))?;
+    }
+    Ok(())
+}
+
+async fn is_ready(gateway: SocketAddr) -> std::io::Result<bool> {
+    let mut socket = TcpStream::connect(gateway).await?;
+    socket.write_all(format!("GET /ready HTTP/1.1\r\nHost: {gateway}\r\n\r\n").as_bytes()).await?;
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).await?;
+    Ok(status.ends_with(b" 200"))
+}

@@ -1,0 +1,97 @@
+//! The addresses and secrets of a development cluster. They are kept in its folder as a config file,
+//! which is how the other verbs find the cluster with no flags.
+
+use super::{GATEWAYS, NODES};
+use crate::config::DEV_CONFIG;
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use zonedb_net::{random, random_secret};
+
+const DEFAULT_PORT: u16 = 7420;
+/// Below the ports that the system hands out, so that no outgoing connection takes one while we are away.
+const QUIET_PORTS: std::ops::Range<u16> = 20_000..32_000;
+const FOUNDED: &str = "founded";
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct Settings {
+    /// The nodes' addresses. They are on the cluster's map, so they stay the same.
+    pub join: Vec<String>,
+    url: String,
+    pub secret: String,
+    pub admin_token: String,
+    pub jwt_secret: String,
+    #[serde(skip)]
+    pub gateways: Vec<SocketAddr>,
+}
+
+impl Settings {
+    pub fn prepare(data: &Path, port: Option<u16>) -> Result<Self> {
+        let path = data.join(DEV_CONFIG);
+        let mut settings = if path.exists() {
+            let damaged = || format!("cannot read {}: mend it, or choose another --data", path.display());
+            toml::from_str(&fs::read_to_string(&path).with_context(damaged)?).with_context(damaged)?
+        } else {
+            Self::new(port)
+        };
+        let last = settings.url.trim_end_matches('/').rsplit(':').next().and_then(|port| port.parse().ok());
+        let wanted = port.or(last).unwrap_or(DEFAULT_PORT);
+        ensure!(
+            port.is_none_or(is_free),
+            "port {wanted} is in use: stop what has it, or choose another --port"
+        );
+        let free =
+            (wanted..=u16::MAX).chain(DEFAULT_PORT..wanted).filter(|&port| is_free(port)).map(loopback);
+        settings.gateways =
+            free.filter(|it| !settings.join.contains(&it.to_string())).take(GATEWAYS).collect();
+        ensure!(settings.gateways.len() == GATEWAYS, "no port can be listened on at {}", Ipv4Addr::LOCALHOST);
+        settings.url = format!("ws://{}/", settings.gateways[0]);
+        settings.save(&path).with_context(|| format!("cannot write {}", path.display()))?;
+        fs::write(data.join(".gitignore"), "*\n")?;
+        Ok(settings)
+    }
+
+    /// A cluster is founded once. Nodes that have lost their data since must not be given a new history.
+    pub fn is_founded(data: &Path) -> bool {
+        data.join(FOUNDED).exists()
+    }
+
+    pub fn mark_founded(data: &Path) -> Result<()> {
+        Ok(fs::write(data.join(FOUNDED), "")?)
+    }
+
+    fn new(taken: Option<u16>) -> Self {
+        let ports = QUIET_PORTS.cycle().skip(random() as usize % QUIET_PORTS.len()).take(QUIET_PORTS.len());
+        let ports = ports.filter(|&port| Some(port) != taken && is_free(port)).take(NODES);
+        Self {
+            join: ports.map(|port| loopback(port).to_string()).collect(),
+            url: String::new(),
+            secret: random_secret(),
+            admin_token: random_secret(),
+            jwt_secret: random_secret(),
+            gateways: Vec::new(),
+        }
+    }
+
+    fn save(&self, path: &Path) -> Result<()> {
+        let temporary = path.with_extension("tmp");
+        let mut file =
+            OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&temporary)?;
+        write!(file, "# Written by `zonedb dev` at each start.\n{}", toml::to_string(self)?)?;
+        file.sync_all()?;
+        Ok(fs::rename(temporary, path)?)
+    }
+}
+
+fn loopback(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
+}
+
+fn is_free(port: u16) -> bool {
+    TcpListener::bind(loopback(port)).is_ok()
+}

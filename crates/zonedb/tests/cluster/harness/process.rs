@@ -1,0 +1,205 @@
+//! One `zonedb` server, and all that can be done to it. It never outlives its test.
+
+use super::{PATIENCE, eventually};
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+pub fn zonedb() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_zonedb"));
+    command.env("RUST_BACKTRACE", "1");
+    command
+}
+
+/// A free port that no other test will choose, even while its server is down: they all hold the UDP
+/// port of the same number. It is below those that the system gives to outgoing connections.
+pub struct Port {
+    pub address: SocketAddr,
+    _held: UdpSocket,
+}
+
+impl Port {
+    pub fn reserve() -> Self {
+        loop {
+            let address = (Ipv4Addr::LOCALHOST, 10_000 + (zonedb_net::random() % 10_000) as u16).into();
+            if let Ok(held) = UdpSocket::bind(address)
+                && TcpListener::bind(address).is_ok()
+            {
+                return Self { address, _held: held };
+            }
+        }
+    }
+}
+
+pub struct Process {
+    pub name: String,
+    /// Those of its next start.
+    pub args: Vec<String>,
+    pub address: SocketAddr,
+    /// Where `/metrics` and `/ready` are.
+    pub http: SocketAddr,
+    /// A node's data folder.
+    pub data: PathBuf,
+    log: PathBuf,
+    child: Option<Child>,
+    _ports: [Port; 2],
+}
+
+impl Process {
+    /// It is not started. `verb` is `node` or `gateway`.
+    pub fn new(verb: &str, name: String, folder: &Path) -> Self {
+        let ports = [Port::reserve(), Port::reserve()];
+        let (address, data) = (ports[0].address, folder.join(&name));
+        let http = if verb == "node" { ports[1].address } else { address };
+        let log = folder.join(format!("{name}.log"));
+        let args = vec![verb.to_owned(), "--testing".to_owned()];
+        let mut process = Self { name, args, address, http, data, log, child: None, _ports: ports };
+        process.set("--listen", address);
+        if verb == "node" {
+            process.set("--http", http);
+            process.set("--data", process.data.clone().display());
+        }
+        process
+    }
+
+    /// Gives a flag a value from the next start on.
+    pub fn set(&mut self, flag: &str, value: impl ToString) {
+        match self.args.iter().position(|arg| arg == flag) {
+            Some(at) => self.args[at + 1] = value.to_string(),
+            None => self.args.extend([flag.to_owned(), value.to_string()]),
+        }
+    }
+
+    pub fn start(&mut self) {
+        assert!(self.child.is_none(), "{} is running already", self.name);
+        let log = File::options().create(true).append(true).open(&self.log).unwrap();
+        let mut command = zonedb();
+        command.args(&self.args).stdin(Stdio::piped()).stdout(log.try_clone().unwrap()).stderr(log);
+        self.child = Some(command.spawn().unwrap());
+    }
+
+    /// SIGKILL. It fails if the process had ended by itself.
+    pub fn kill(&mut self) {
+        assert_eq!(self.exit_status(), None, "{} had ended by itself", self.name);
+        let mut child = self.child.take().expect("it is running");
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+
+    /// SIGTERM, after which it must exit cleanly.
+    pub async fn terminate(&mut self) {
+        self.signal(libc::SIGTERM);
+        let status = self.wait().await;
+        assert!(status.success(), "{} ended with {status}", self.name);
+    }
+
+    /// Until it ends by itself.
+    pub async fn wait(&mut self) -> ExitStatus {
+        let status = eventually("a process to end", async || self.exit_status()).await;
+        self.child = None;
+        status
+    }
+
+    pub fn pause(&self) {
+        self.signal(libc::SIGSTOP);
+    }
+
+    pub fn resume(&self) {
+        self.signal(libc::SIGCONT);
+    }
+
+    /// Such as `isolate both`, `slow_net 50`, `slow_disk 200` or `disk_full on`.
+    pub fn switch(&mut self, line: &str) {
+        writeln!(
+            self.child.as_mut().and_then(|child| child.stdin.as_mut()).expect("it is running"),
+            "{line}"
+        )
+        .unwrap();
+    }
+
+    /// Returns once unsynced writes are gone. The process stays frozen, with its sockets open, until killed.
+    pub async fn power_loss(&mut self) {
+        let count = |process: &Self| process.log().matches("powerless\n").count();
+        let before = count(self);
+        self.switch("power_loss");
+        eventually("the power to go", async || (count(self) > before).then_some(())).await;
+    }
+
+    /// Kills it and erases its disk.
+    pub fn wipe(&mut self) {
+        self.kill();
+        fs::remove_dir_all(&self.data).unwrap();
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.child.is_some()
+    }
+
+    /// `Some` if it has ended by itself.
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.child.as_mut()?.try_wait().unwrap()
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.child.as_ref().expect("it is running").id()
+    }
+
+    /// All that it has printed, in all its runs.
+    pub fn log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned()
+    }
+
+    pub async fn wait_for_log(&self, text: &str) {
+        let what = format!("{} to say `{text}`", self.name);
+        eventually(&what, async || self.log().contains(text).then_some(())).await;
+    }
+
+    /// The status and the body, or `None` if it does not answer.
+    pub async fn get(&self, path: &str) -> Option<(u16, String)> {
+        get(self.http, path).await
+    }
+
+    pub async fn wait_ready(&self) {
+        let what = format!("{} to be ready", self.name);
+        eventually(&what, async || self.get("/ready").await.filter(|(status, _)| *status == 200)).await;
+    }
+
+    /// `name` is without its `zonedb_`.
+    pub async fn metric(&self, name: &str) -> Option<f64> {
+        let (text, prefix) = (self.get("/metrics").await?.1, format!("zonedb_{name} "));
+        text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
+    }
+
+    fn signal(&self, signal: i32) {
+        send_signal(self.pid(), signal);
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+}
+
+pub fn send_signal(pid: u32, signal: i32) {
+    // SAFETY: `kill` has no preconditions.
+    assert_eq!(unsafe { libc::kill(pid as i32, signal) }, 0);
+}
+
+pub async fn get(address: SocketAddr, path: &str) -> Option<(u16, String)> {
+    let exchange = async {
+        let mut socket = tokio::net::TcpStream::connect(address).await.ok()?;
+        let request = format!("GET {path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n");
+        socket.write_all(request.as_bytes()).await.ok()?;
+        let mut response = String::new();
+        socket.read_to_string(&mut response).await.ok()?;
+        Some((response.get(9..12)?.parse().ok()?, response.split_once("\r\n\r\n")?.1.to_owned()))
+    };
+    tokio::time::timeout(PATIENCE, exchange).await.ok()?
+}

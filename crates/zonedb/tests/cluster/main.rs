@@ -1,0 +1,4 @@
+//! Tests of real processes, sockets and files. They share one binary, since each would take long to link.
+
+mod harness;
+mod starting;
