@@ -15,12 +15,22 @@ pub struct Config {
     pub seal_key: [u8; 16],
     /// The longest that a change waits for its frame, as long as the gateway keeps up.
     pub longest_tick: Duration,
+    /// Whether clients are sent to the gateway of their region. They must be able to reach each by its `url`.
+    pub steers: bool,
     pub limits: Limits,
 }
 
 impl Config {
     pub fn new(id: GatewayId, url: String, seeds: u16, seal_key: [u8; 16]) -> Self {
-        Self { id, url, seeds, seal_key, longest_tick: Duration::from_millis(50), limits: Limits::default() }
+        Self {
+            id,
+            url,
+            seeds,
+            seal_key,
+            longest_tick: Duration::from_millis(50),
+            steers: true,
+            limits: Limits::default(),
+        }
     }
 }
 

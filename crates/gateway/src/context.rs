@@ -1,6 +1,7 @@
 //! What the parts of a gateway share.
 
 use crate::Config;
+use crate::allowance::Allowance;
 use crate::cluster::Cluster;
 use crate::effects::Effects;
 use crate::feeds::Feeds;
@@ -30,4 +31,7 @@ pub struct Services {
     pub feeds: Feeds,
     pub router: Router,
     pub workbench: Workbench,
+    pub hand_overs: Allowance,
+    /// The sweep has no time to spare.
+    pub is_full: bool,
 }

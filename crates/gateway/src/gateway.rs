@@ -1,8 +1,9 @@
 //! The gateway's inputs, and the order in which it does its work.
 
+use crate::allowance::Allowance;
 use crate::clients::Clients;
 use crate::cluster::Cluster;
-use crate::connection::{ClientId, Connection};
+use crate::connection::{ClientId, Connection, Farewell};
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId, Effect, Effects};
 use crate::feeds::Feeds;
@@ -21,6 +22,7 @@ const UPKEEP_EVERY: Duration = Duration::from_millis(50);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// Snapshots and catch-ups served in one `poll`, after a lane of live frames.
 const URGENT_A_POLL: usize = 8;
+const HAND_OVERS_A_SECOND: u32 = 1000;
 /// A gateway that is stopping waits this long for a client's answers before it sends the client away.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
 
@@ -89,6 +91,8 @@ impl Gateway {
             feeds: Feeds::new(map.world.clone()),
             router: Router::new(map.world.grid),
             workbench: Workbench::default(),
+            hand_overs: Allowance::new(HAND_OVERS_A_SECOND, 64),
+            is_full: false,
         });
         if schema.is_none() && (had_leases || !has_leases) {
             return;
@@ -116,30 +120,28 @@ impl Gateway {
     ) {
         self.cx.now = now;
         if !self.is_ready() {
-            return self.close(
-                id,
-                Some(unavailable("this gateway is starting, stopping or cut off from the cluster")),
-            );
+            return self
+                .close(id, unavailable("this gateway is starting, stopping or cut off from the cluster"));
         }
         let earlier = self
             .clients
             .of_session(admitted.caller, hello.session)
             .filter(|old| old.number < hello.connection);
         if let Some(earlier) = earlier.map(|old| old.id) {
-            self.close(earlier, Some(unavailable("this session has connected again")));
+            self.close(earlier, unavailable("this session has connected again"));
         }
         let client = self
             .clients
             .insert(|client| Connection::new(&self.cx, (id, client), wall, admitted.caller, &hello))
             .client;
-        self.with(client, |connection, cx, services| connection.greet(cx, services, admitted, hello));
+        self.with(client, |connection, cx, services| Ok(connection.greet(cx, services, admitted, hello)?));
     }
 
     /// Inputs for a connection that the core has closed are ignored.
     pub fn on_client(&mut self, now: Moment, id: ConnectionId, message: ClientMessage) {
         self.cx.now = now;
         if let Some(client) = self.clients.named(id).map(|connection| connection.client) {
-            self.with(client, |connection, cx, services| connection.on_message(cx, services, message));
+            self.with(client, |connection, cx, services| Ok(connection.on_message(cx, services, message)?));
         }
     }
 
@@ -204,6 +206,7 @@ impl Gateway {
         let (cx, services) = (&mut self.cx, self.services.as_mut().expect("it has a map"));
         let now = cx.now;
         self.next_upkeep = now + UPKEEP_EVERY;
+        services.is_full = self.clients.tick() >= cx.config.longest_tick;
         services.feeds.upkeep(cx);
         services.router.upkeep(cx);
         while let Some((_, client, presence)) = self.absent.pop_front_if(|(until, _, _)| *until <= now) {
@@ -261,14 +264,14 @@ impl Gateway {
     fn with(
         &mut self,
         client: ClientId,
-        work: impl FnOnce(&mut Connection, &mut Context, &mut Services) -> Result<(), Error>,
+        work: impl FnOnce(&mut Connection, &mut Context, &mut Services) -> Result<(), Farewell>,
     ) {
         let (Some(connection), Some(services)) = (self.clients.get(client), &mut self.services) else {
             return;
         };
         let (id, was_urgent) = (connection.id, connection.is_urgent);
         match work(connection, &mut self.cx, services) {
-            Err(error) => self.close(id, Some(error)),
+            Err(farewell) => self.close(id, farewell),
             Ok(()) if connection.is_urgent && !was_urgent => self.clients.hurry(client),
             Ok(()) => {}
         }
@@ -281,11 +284,16 @@ impl Gateway {
             .filter(|connection| which(connection))
             .map(|connection| connection.id)
             .collect();
-        ids.into_iter().for_each(|id| self.close(id, Some(unavailable(why))));
+        ids.into_iter().for_each(|id| self.close(id, unavailable(why)));
     }
 
-    fn close(&mut self, id: ConnectionId, error: Option<Error>) {
-        error.into_iter().for_each(|error| self.cx.effects.tell(id, ServerMessage::Goodbye(error)));
+    fn close(&mut self, id: ConnectionId, farewell: Farewell) {
+        self.cx.metrics.redirects += u64::from(matches!(farewell, Farewell::Redirect(_)));
+        let last_word = match farewell {
+            Farewell::Goodbye(error) => ServerMessage::Goodbye(error),
+            Farewell::Redirect(url) => ServerMessage::Redirect { url },
+        };
+        self.cx.effects.tell(id, last_word);
         self.cx.effects.0.push(Effect::Close(id));
         self.forget(id);
     }
@@ -332,6 +340,6 @@ impl Gateway {
     }
 }
 
-fn unavailable(why: &str) -> Error {
-    Error::new(ErrorCode::Unavailable, why)
+fn unavailable(why: &str) -> Farewell {
+    Error::new(ErrorCode::Unavailable, why).into()
 }

@@ -8,6 +8,7 @@
 //! A gateway keeps nothing that it cannot fetch again, and runs none of the game's script. It does no I/O:
 //! its driver owns the sockets, checks credentials, and tells it the time.
 
+mod allowance;
 mod clients;
 mod cluster;
 mod config;

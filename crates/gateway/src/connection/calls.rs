@@ -1,7 +1,7 @@
 //! A client's calls: which are let in, and what they are answered.
 
 use super::Connection;
-use super::allowance::Allowance;
+use crate::allowance::Allowance;
 use crate::context::{Context, Services};
 use crate::router::{Finished, Refusal};
 use crate::{Limits, plan};

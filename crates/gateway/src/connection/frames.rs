@@ -1,6 +1,6 @@
 //! A connection's turn: its next frame if there can be one, and otherwise whatever would make one possible.
 
-use super::Connection;
+use super::{Connection, Farewell};
 use crate::context::{Context, Services};
 use crate::feeds::Feeds;
 use crate::stream::{Lack, Progress, Request, Sealer};
@@ -34,7 +34,7 @@ impl Pace {
     pub fn new(now: Moment) -> Self {
         Self {
             beat: now,
-            next_upkeep: now,
+            next_upkeep: now + UPKEEP_EVERY,
             is_ahead_of_client: false,
             pins_history: false,
             waiting: None,
@@ -49,7 +49,7 @@ impl Connection {
     }
 
     /// On `Err` the connection is to be closed.
-    pub fn take_turn(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Error> {
+    pub fn take_turn(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         self.is_urgent = false;
         if cx.now >= self.pace.next_upkeep {
             self.upkeep(cx, services)?;
@@ -60,16 +60,21 @@ impl Connection {
         let is_beat_due = |pace: &Pace, now: Moment| now - pace.beat >= HEARTBEAT_EVERY - HEARTBEAT_MARGIN;
         let even_if_empty = is_beat_due(&self.pace, cx.now);
         if (even_if_empty && self.pace.is_ahead_of_client) || !self.stream.is_current(&services.feeds) {
-            self.advance(cx, services, even_if_empty);
+            self.advance(cx, services, even_if_empty)?;
         }
         if is_beat_due(&self.pace, cx.now) {
             self.pace.beat = cx.now;
             cx.effects.tell(self.id, ServerMessage::Heartbeat);
         }
-        Ok(())
+        if self.pace.beat == cx.now { self.hand_over(cx, services) } else { Ok(()) }
     }
 
-    fn advance(&mut self, cx: &mut Context, services: &mut Services, even_if_empty: bool) {
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        even_if_empty: bool,
+    ) -> Result<(), Farewell> {
         for row in self.stream.take_searches() {
             services.router.start(cx, self.client, row, Ask::Locate(row));
         }
@@ -102,12 +107,18 @@ impl Connection {
                     self.deliver(cx, services, progress, oldest);
                     break;
                 }
-                Err(lack) => waiting_for = self.mend(cx, services, lack).or(waiting_for),
+                Err(lack) => {
+                    if matches!(lack, Lack::Shards(_) | Lack::Past(..)) {
+                        self.bounce(cx)?;
+                    }
+                    waiting_for = self.mend(cx, services, lack).or(waiting_for);
+                }
             }
         }
         let head = |shard| services.feeds.mirror(shard).map(|mirror| mirror.head());
         let waiting = self.pace.waiting.filter(|(shard, _, _)| Some(*shard) == waiting_for);
         self.pace.waiting = waiting.or_else(|| waiting_for.map(|shard| (shard, cx.now, head(shard))));
+        Ok(())
     }
 
     fn deliver(
@@ -136,6 +147,7 @@ impl Connection {
         }
         let Some(frame) = frame else { return };
         self.pace.beat = cx.now;
+        self.steering.note_frame();
         self.pace.pins_history |= frame.sections.iter().any(|section| section.fresh);
         count(cx, &frame, age);
         cx.effects.tell(self.id, ServerMessage::Frame(frame));
@@ -177,6 +189,7 @@ impl Connection {
     }
 
     fn upkeep(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Error> {
+        self.note_whether_astray(cx, services);
         let (now, feeds) = (cx.now, &mut services.feeds);
         self.pace.next_upkeep = now + UPKEEP_EVERY;
         self.check_idle(now)?;

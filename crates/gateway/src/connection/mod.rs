@@ -1,14 +1,14 @@
 //! One client: what it may ask for, and what it is told.
 
-mod allowance;
 mod calls;
 mod frames;
+mod steering;
 mod subscriptions;
 
+use crate::allowance::Allowance;
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId};
 use crate::stream::Stream;
-use allowance::Allowance;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::request::{Ask, Presence};
@@ -22,6 +22,19 @@ const IDLE_AFTER: Duration = PING_EVERY.saturating_mul(6);
 pub struct ClientId {
     pub slot: u32,
     pub serial: u32,
+}
+
+/// Why a connection is closed.
+pub enum Farewell {
+    Goodbye(Error),
+    /// To this address.
+    Redirect(String),
+}
+
+impl From<Error> for Farewell {
+    fn from(error: Error) -> Self {
+        Self::Goodbye(error)
+    }
 }
 
 pub struct Connection {
@@ -40,6 +53,7 @@ pub struct Connection {
     heard: Moment,
     calls: calls::Calls,
     pace: frames::Pace,
+    steering: steering::Steering,
     subscribing: Allowance,
 }
 
@@ -72,6 +86,7 @@ impl Connection {
             heard: cx.now,
             calls: calls::Calls::new(limits),
             pace: frames::Pace::new(cx.now),
+            steering: steering::Steering::new(hello.redirected),
             subscribing: Allowance::new(limits.subscriptions_a_second, 2 * limits.subscriptions),
         }
     }
@@ -139,7 +154,8 @@ impl Connection {
 
     /// The zone that this client's own row is in, or else the first that it watches.
     pub fn zone(&self) -> Option<ShardId> {
-        let own = self.stream.anchors().find(|(row, _)| row.key() == self.caller);
+        let own =
+            self.stream.anchors().chain(self.stream.sightings()).find(|(row, _)| row.key() == self.caller);
         own.map(|(_, shard)| shard).or_else(|| self.stream.frontier().shards().next())
     }
 

@@ -104,6 +104,18 @@ impl Stream {
         self.anchors.iter().map(|anchor| (anchor.row, anchor.whereabouts.shard()))
     }
 
+    /// Where the anchors of the subscriptions that are starting have been found.
+    pub fn sightings(&self) -> impl Iterator<Item = (RowId, ShardId)> {
+        self.found().map(|(row, shard, _)| (row, shard))
+    }
+
+    fn found(&self) -> impl Iterator<Item = (RowId, ShardId, Position)> {
+        self.searches.iter().filter_map(|(row, search)| match search {
+            Search::Found { shard, position, .. } => Some((*row, *shard, *position)),
+            _ => None,
+        })
+    }
+
     /// Whether the client has been shown, or answered from, beyond this position.
     pub fn has_seen_beyond(&self, shard: ShardId, position: Position) -> bool {
         [&self.frontier, &self.floors, &self.answered].iter().any(|seen| seen.get(shard) > Some(position))

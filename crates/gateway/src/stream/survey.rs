@@ -11,7 +11,7 @@ use crate::plan::{Scope, Selection};
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
-use zonedb_model::{Frontier, Grid, Position, RowId, ShardId, Stamp, rare};
+use zonedb_model::{Frontier, Grid, RowId, ShardId, Stamp, rare};
 
 /// An anchor's changes within a frame.
 type Path<'a> = SmallVec<[&'a Event; 2]>;
@@ -46,7 +46,7 @@ impl Stream {
         let mut lowest = self.frontier.clone();
         let mut joining = Vec::new();
         if with_snapshots {
-            for (shard, position) in self.found() {
+            for (_, shard, position) in self.found() {
                 lowest.raise(shard, position);
                 joining.push((shard, Some(Since::Position(position))));
             }
@@ -69,13 +69,6 @@ impl Stream {
                 done => return done,
             }
         }
-    }
-
-    fn found(&self) -> impl Iterator<Item = (ShardId, Position)> {
-        self.searches.values().filter_map(|search| match search {
-            Search::Found { shard, position, .. } => Some((*shard, *position)),
-            _ => None,
-        })
     }
 
     /// Whether history reaches back to the stream's frontier.
