@@ -1,0 +1,122 @@
+//! Calls that are sent again (C5), and leases.
+
+use crate::game::{MARKS, int, player};
+use crate::world::{SHARDS, World, key_at, middle};
+use std::time::Duration;
+use zonedb_model::request::{Answer, Ask, Call, Decline, Presence};
+use zonedb_model::{CallId, GatewayId, SessionId, ShardId, Value};
+use zonedb_shard::Limits;
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+
+fn marks(world: &World, key: u64) -> i64 {
+    int(&world.find(player(key)).unwrap().1, MARKS)
+}
+
+fn mark(world: &mut World, key: u64, session: u64) -> Call {
+    let call = world.new_call(key, "mark", &[Value::Int(1)]);
+    Call { id: CallId { session: SessionId(session), ..call.id }, ..call }
+}
+
+#[test]
+fn a_call_gets_its_first_answer_after_a_failover_a_move_and_its_row_s_deletion() {
+    let mut world = World::default();
+    let key = world.join(A, A);
+    let call = mark(&mut world, key, 1);
+    let first = world.send(&call);
+    world.fail_over(A);
+    assert_eq!(world.send(&call), first);
+    world.call(key, "move", &[middle(B)]).unwrap();
+    assert_eq!((world.send(&call), marks(&world, key)), (first.clone(), 1));
+    world.call(key, "quit", &[]).unwrap();
+    assert_eq!(world.send(&call), first);
+}
+
+#[test]
+fn a_call_waits_for_the_one_before_it_and_never_runs_after_a_later_one() {
+    let mut world = World::default();
+    let key = world.join(A, A);
+    let [lost, first, second] = [(); 3].map(|()| mark(&mut world, key, 1));
+    let second = Call { after: Some(first.id.number), settled_below: second.id.number, ..second };
+    assert_eq!(world.ask(A, Ask::Call(second.clone())), Err(Decline::Early));
+    world.send(&first);
+    world.send(&second);
+    assert_eq!([world.send(&lost), world.send(&first)], [Answer::Unknown, Answer::Unknown]);
+    assert_eq!(marks(&world, key), 2);
+}
+
+#[test]
+fn a_forgotten_session_s_calls_do_not_run_again_but_its_new_ones_run() {
+    let mut world = World::new(Limits { sessions_per_row: 4, ..Limits::default() });
+    let key = world.join(A, A);
+    let calls: Vec<_> = (10..20).map(|session| mark(&mut world, key, session)).collect();
+    calls.iter().for_each(|call| _ = world.send(call));
+    assert_eq!(world.send(&calls[0]), Answer::Unknown);
+    calls.iter().for_each(|call| _ = world.send(call));
+    let fresh = mark(&mut world, key, 10);
+    world.send(&fresh);
+    assert_eq!(marks(&world, key), 11);
+}
+
+#[test]
+fn sessions_born_in_the_future_cannot_shut_others_out() {
+    let mut world = World::new(Limits { sessions_per_row: 8, ..Limits::default() });
+    let key = world.join(A, A);
+    for session in 10..30 {
+        let call = Call { born: world.wall + Duration::from_secs(86_400), ..mark(&mut world, key, session) };
+        _ = world.ask(A, Ask::Call(call));
+    }
+    for session in 30..50 {
+        let call = mark(&mut world, key, session);
+        assert!(matches!(world.send(&call), Answer::Done { .. }));
+    }
+}
+
+#[test]
+fn a_call_whose_record_was_swept_while_the_row_was_absent_does_not_run_on_the_key_s_next_row() {
+    let mut world = World::new(Limits { session_life: Duration::from_secs(5), ..Limits::default() });
+    let key = key_at(A, 0);
+    let rejected = mark(&mut world, key, 7);
+    world.send(&rejected);
+    world.wait(20);
+    _ = world.ask(A, Ask::Locate(player(key)));
+    world.join(A, B);
+    assert_eq!((world.send(&rejected), marks(&world, key)), (Answer::Unknown, 0));
+}
+
+fn presence(world: &mut World, key: u64, connection: u64, gateway: u64, online: bool) {
+    let (row, gateway) = (player(key), GatewayId(gateway));
+    world.pursue(row, Ask::Presence(Presence { row, session: SessionId(1), connection, gateway, online }));
+}
+
+#[test]
+fn a_lease_outlasts_a_resume_a_move_and_late_news_but_not_its_gateway() {
+    let mut world = World::default();
+    world.gateways = vec![GatewayId(1), GatewayId(2)];
+    let key = world.join(A, A);
+    presence(&mut world, key, 1, 1, true);
+    presence(&mut world, key, 1, 1, false);
+    world.wait(5);
+    presence(&mut world, key, 2, 2, true);
+    presence(&mut world, key, 1, 1, false);
+    world.call(key, "move", &[middle(B)]).unwrap();
+    world.wait(30);
+    assert_eq!(marks(&world, key), 1);
+    world.gateways.pop();
+    world.wait(5);
+    assert_eq!(marks(&world, key), 101);
+}
+
+#[test]
+fn a_closed_connection_disconnects_its_player_once_the_lease_has_run_out() {
+    let mut world = World::default();
+    world.gateways = vec![GatewayId(1)];
+    let key = world.join(A, A);
+    presence(&mut world, key, 1, 1, true);
+    presence(&mut world, key, 1, 1, false);
+    world.wait(9);
+    assert_eq!(marks(&world, key), 1);
+    world.wait(2);
+    assert_eq!((marks(&world, key), world.zone(A).writer.next_deadline()), (101, None));
+}

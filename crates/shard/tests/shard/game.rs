@@ -1,0 +1,127 @@
+//! A small game, written against `Host` directly, that uses everything a shard offers.
+
+use std::time::Duration;
+use zonedb_model::logic::{Entry, Host, Logic};
+use zonedb_model::schema::{CallDef, Field, Schema, Table, Type};
+use zonedb_model::{Cells, ColumnId, Key, Point, Row, RowId, TableId, Value};
+
+pub const PLAYER: TableId = TableId(0);
+pub const ITEM: TableId = TableId(1);
+pub const GOLD: ColumnId = ColumnId(1);
+/// Counts timers and hooks. It has a default, like a column that a later version of the game added.
+pub const MARKS: ColumnId = ColumnId(2);
+pub const STARTING_GOLD: i64 = 100;
+
+pub fn player(key: u64) -> RowId {
+    RowId::new(PLAYER, Key(key))
+}
+
+pub fn int(cells: &Cells, column: ColumnId) -> i64 {
+    cells.get(column).and_then(|value| value.as_int()).unwrap_or(0)
+}
+
+pub fn schema() -> Schema {
+    let field = |id, kind, default| Field { id, name: format!("column{id}"), kind, optional: false, default };
+    let place = |owner| field(ColumnId::PLACE, Type::Place { position: true, owner }, None);
+    let number = |id, default| field(id, Type::Int { min: 0, max: i64::MAX }, default);
+    let table = |id, name: &str, columns, indexes| Table {
+        id,
+        name: name.into(),
+        key_name: "id".into(),
+        columns,
+        indexes,
+    };
+    let player_columns = vec![place(None), number(GOLD, None), number(MARKS, Some(Value::Int(0)))];
+    let calls = "join move quit give make pass wait stumble wander near rich mark".split(' ');
+    Schema {
+        tables: vec![
+            table(PLAYER, "player", player_columns, vec![GOLD]),
+            table(ITEM, "item", vec![place(Some(PLAYER))], vec![]),
+        ],
+        calls: calls
+            .map(|name| CallDef { name: name.into(), params: vec![], table: PLAYER, key: None })
+            .collect(),
+        queries: vec![],
+        presence: Some(PLAYER),
+    }
+}
+
+pub struct Game;
+
+impl Logic for Game {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+        let (me, first, second) =
+            (host.row(), args.get(ColumnId(0)).unwrap_or_default(), int(args, ColumnId(1)));
+        let number = first.as_int().unwrap_or(0);
+        let place = Cells::numbered([first.clone()]);
+        match entry {
+            Entry::Call("join") => {
+                _ =
+                    host.insert(PLAYER, Some(me.key()), Cells::numbered([first, Value::Int(STARTING_GOLD)]))?
+            }
+            Entry::Call("move") => host.update(me, &place)?,
+            Entry::Call("quit") => {
+                let gold = int(&host.get(me).ok_or("not here")?, GOLD);
+                let items = host.owned_by(ITEM, me).len() as i64;
+                host.delete(me)?;
+                return Ok(Value::List(vec![Value::Int(gold), Value::Int(items)]));
+            }
+            Entry::Call("give") => {
+                add(host, GOLD, -second)?;
+                host.send(player(number as u64), "receive", Cells::numbered([Value::Int(second)]))?;
+            }
+            Entry::Handler("receive") | Entry::Returned("receive") => add(host, GOLD, number)?,
+            Entry::Call("make") => return Ok(Value::Int(host.insert(ITEM, None, place)?.0 as i64)),
+            Entry::Call("pass") => {
+                let item = host.owned_by(ITEM, me).first().ok_or("no item")?.id;
+                host.update(item, &place)?;
+            }
+            Entry::Call("wait") => {
+                host.set_timer(me, "ring", Duration::from_millis(number as u64), Cells::default())?
+            }
+            Entry::Handler("ring") | Entry::Connect => add(host, MARKS, 1)?,
+            Entry::Disconnect => add(host, MARKS, 100)?,
+            Entry::Call("mark") => add(host, MARKS, number)?,
+            Entry::Call("stumble") => return stumble(host, &place),
+            Entry::Call("wander") => {
+                let start = host.get(me).ok_or("not here")?;
+                host.update(me, &place)?;
+                let item = host.insert(ITEM, None, place)?;
+                host.delete(RowId::new(ITEM, item))?;
+                host.update(me, &start)?;
+            }
+            Entry::Call("near") => {
+                return Ok(keys(host.within(
+                    PLAYER,
+                    first.as_point().unwrap_or(Point::default()),
+                    second as i32,
+                )));
+            }
+            Entry::Call("rich") => return host.between(PLAYER, GOLD, &first, &Value::Int(second)).map(keys),
+            other => return Err(format!("no such entry: {other:?}")),
+        }
+        Ok(Value::Null)
+    }
+}
+
+/// Does a little of everything, and fails.
+fn stumble(host: &mut dyn Host, place: &Cells) -> Result<Value, String> {
+    let me = host.row();
+    host.update(me, place)?;
+    host.insert(ITEM, None, place.clone())?;
+    host.send(me, "receive", Cells::numbered([Value::Int(1000)]))?;
+    host.set_timer(me, "ring", Duration::ZERO, Cells::default())?;
+    Err("stumbled".into())
+}
+
+fn add(host: &mut dyn Host, column: ColumnId, amount: i64) -> Result<(), String> {
+    let sum = int(&host.get(host.row()).ok_or("not here")?, column) + amount;
+    if sum < 0 {
+        return Err("not enough".into());
+    }
+    host.update(host.row(), &Cells::new([(column, Value::Int(sum))]))
+}
+
+fn keys(rows: Vec<Row>) -> Value {
+    Value::List(rows.iter().map(|row| Value::Int(row.id.key().0 as i64)).collect())
+}

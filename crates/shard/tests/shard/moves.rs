@@ -1,0 +1,168 @@
+//! Moves, letters, and keys' homes.
+
+use crate::game::{GOLD, ITEM, MARKS, STARTING_GOLD, int, player};
+use crate::world::{SHARDS, World, key_at, middle};
+use zonedb_model::log::{Cause, Change, Fate, Receipt};
+use zonedb_model::request::{Answer, Ask, Decline, Outcome, Request};
+use zonedb_model::{Key, Position, RowId, Seq, ShardId, Value};
+use zonedb_shard::Limits;
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+const C: ShardId = SHARDS[2];
+const D: ShardId = SHARDS[3];
+
+fn make_item(world: &mut World, key: u64, place: Value) -> RowId {
+    RowId::new(ITEM, Key(world.call(key, "make", &[place]).unwrap().as_int().unwrap() as u64))
+}
+
+fn need(world: &mut World, of: ShardId, on: ShardId) -> Option<Position> {
+    world.zone(of).writer.image().outline().needs.get(on)
+}
+
+fn last_departure(world: &mut World, shard: ShardId) -> Option<Position> {
+    let departs = |change: &Change| matches!(change, Change::Depart { .. } | Change::Delete(_));
+    let index = world.history(shard).iter().rposition(|(txn, _)| txn.changes.iter().any(departs));
+    index.map(|index| Position(index as u64 + 1))
+}
+
+#[test]
+fn a_move_departs_arrives_and_is_released_and_nothing_leaves_before_it_commits() {
+    let mut world = World::default();
+    let key = world.join(A, A);
+    let ask = Ask::Call(world.new_call(key, "move", &[middle(B)]));
+    let departed = world.request(&Request { ticket: 0, shard: A, awaiting: None, ask }).until;
+    assert_eq!(world.zone(A).writer.envelopes(B, Seq(0)).count(), 0);
+
+    let awaiting = Some(Receipt { from: A, seq: Seq(1) });
+    let locate = |shard| Request {
+        ticket: 0,
+        shard,
+        awaiting: awaiting.filter(|_| shard == B),
+        ask: Ask::Locate(player(key)),
+    };
+    let held = world.request(&locate(A));
+    assert_eq!((held.until, held.result), (departed, Err(Decline::Elsewhere { shard: B, awaiting })));
+    assert_eq!(world.request(&locate(B)).result, Err(Decline::NotArrived));
+
+    world.commit(A);
+    assert_eq!(world.zone(A).writer.image().outline().transits.len(), 1);
+    world.carry(A, B);
+    assert_eq!(world.zone(B).writer.ack(A), None);
+    world.commit(B);
+    assert!(world.last_txn(B).stamp > world.last_txn(A).stamp);
+    assert_eq!(need(&mut world, B, A), Some(departed));
+
+    world.carry_ack(B, A);
+    world.commit(A);
+    assert!(matches!(world.last_txn(A).changes[..], [Change::Release(_)]));
+    assert!(world.last_txn(A).stamp > world.last_txn(B).stamp);
+    assert_eq!(need(&mut world, A, B), Some(Position(1)));
+    assert_eq!(world.zone(A).writer.image().outline().transits, []);
+}
+
+#[test]
+fn an_arrival_needs_every_shard_that_the_row_has_left() {
+    let mut world = World::default();
+    let key = world.join(A, A);
+    for zone in [B, C, D] {
+        world.call(key, "move", &[middle(zone)]).unwrap();
+    }
+    for left in [A, B, C] {
+        assert_eq!(need(&mut world, D, left), last_departure(&mut world, left));
+    }
+}
+
+#[test]
+fn a_player_takes_its_items_and_timers_along_in_one_transaction() {
+    let mut world = World::default();
+    let key = world.join(A, A);
+    let item = make_item(&mut world, key, Value::Row(player(key)));
+    world.call(key, "wait", &[Value::Int(1500)]).unwrap();
+    world.call(key, "move", &[middle(C)]).unwrap();
+    assert_eq!((world.holder(item), world.history(C)[0].0.changes.len()), (Some(C), 2));
+    world.fail_over(C);
+    world.wait(1);
+    assert_eq!(int(&world.find(player(key)).unwrap().1, MARKS), 0);
+    world.wait(3);
+    assert_eq!(int(&world.find(player(key)).unwrap().1, MARKS), 1);
+}
+
+#[test]
+fn an_item_chases_its_new_owner_or_waits_for_one_who_does_not_exist() {
+    let mut world = World::default();
+    let (giver, taker, unborn) = (world.join(A, A), world.join(B, C), key_at(D, 0));
+    let item = make_item(&mut world, giver, Value::Row(player(taker)));
+    assert_eq!(world.holder(item), Some(C));
+    world.call(taker, "pass", &[Value::Row(player(unborn))]).unwrap();
+    assert_eq!(world.holder(item), Some(D));
+    world.call(unborn, "join", &[middle(A)]).unwrap();
+    assert_eq!(world.holder(item), Some(A));
+}
+
+#[test]
+fn a_letter_goes_by_the_home_straight_to_the_holder_also_once_pointers_have_expired() {
+    let mut world = World::default();
+    let (giver, taker) = (world.join(B, B), world.join(A, B));
+    for zone in [C, D] {
+        world.call(taker, "move", &[middle(zone)]).unwrap();
+    }
+    for (wait, gold) in [(10, 7), (100, 14)] {
+        world.wait(wait);
+        world.call(giver, "give", &[Value::Int(taker as i64), Value::Int(7)]).unwrap();
+        assert_eq!(int(&world.find(player(taker)).unwrap().1, GOLD), STARTING_GOLD + gold);
+    }
+    assert!(world.history(C).iter().all(|(_, story)| !matches!(story.cause, Cause::Message { .. })));
+    assert_eq!(
+        world.ask(B, Ask::Locate(player(taker))),
+        Err(Decline::Elsewhere { shard: A, awaiting: None })
+    );
+}
+
+#[test]
+fn a_letter_to_nobody_comes_back_or_is_kept_dead_if_its_sender_has_gone_too() {
+    let mut world = World::default();
+    let (giver, nobody) = (world.join(A, B), key_at(C, 0));
+    let gift = [Value::Int(nobody as i64), Value::Int(7)];
+    world.call(giver, "give", &gift).unwrap();
+    assert_eq!(int(&world.find(player(giver)).unwrap().1, GOLD), STARTING_GOLD);
+
+    let call = world.new_call(giver, "give", &gift);
+    world.ask(B, Ask::Call(call)).unwrap();
+    let call = world.new_call(giver, "quit", &[]);
+    world.ask(B, Ask::Call(call)).unwrap();
+    world.settle();
+    world.fail_over(A);
+    assert!(matches!(
+        world.history(A).pop().unwrap().1.cause,
+        Cause::Message { fate: Fate::Dead { .. }, .. }
+    ));
+    assert_eq!(world.zone(A).writer.image().dead_letters().count(), 1);
+}
+
+#[test]
+fn a_key_is_created_again_only_after_its_home_has_heard_of_the_deletion_and_it_keeps_its_trail() {
+    let mut world = World::default();
+    let key = world.join(A, B);
+    assert!(world.call(key, "join", &[middle(C)]).is_err());
+    let (quit, join) = (world.new_call(key, "quit", &[]), world.new_call(key, "join", &[middle(C)]));
+    world.ask(B, Ask::Call(quit)).unwrap();
+    assert!(matches!(world.ask(A, Ask::Call(join.clone())), Err(Decline::Elsewhere { shard: B, .. })));
+    world.settle();
+    let deletion = last_departure(&mut world, B);
+    assert_eq!(need(&mut world, A, B), deletion);
+    assert!(matches!(world.send(&join), Answer::Done { shard: A, outcome: Outcome::Committed(_), .. }));
+    assert_eq!(need(&mut world, C, B), deletion);
+}
+
+#[test]
+fn a_full_queue_declines_only_the_calls_that_would_add_to_it() {
+    let mut world = World::new(Limits { queue_bytes: 1, ..Limits::default() });
+    let (first, second) = (world.join(A, A), world.join(A, A));
+    for (key, zone, declined) in
+        [(first, B, false), (second, B, true), (second, A, false), (second, C, false)]
+    {
+        let call = world.new_call(key, "move", &[middle(zone)]);
+        assert_eq!(world.ask(A, Ask::Call(call)) == Err(Decline::Overloaded), declined);
+    }
+}

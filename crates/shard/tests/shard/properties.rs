@@ -1,0 +1,187 @@
+//! Random calls, deliveries, commits and failovers. `World` itself checks at each commit that the follower
+//! equals the writer, and at each failover that undoing and restoring a checkpoint leave no trace.
+
+use crate::game::{GOLD, ITEM, PLAYER, STARTING_GOLD, int, player};
+use crate::world::{GRID, SHARDS, World, point};
+use proptest::prelude::*;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use zonedb_model::log::{Batch, Cause};
+use zonedb_model::request::{Answer, Ask, Call, Outcome, Request};
+use zonedb_model::{Cells, ColumnId, Place, Point, SessionId, ShardId, Value, codec};
+use zonedb_shard::{Envelope, Limits, Shard};
+
+const PLAYERS: u64 = 5;
+
+#[derive(Clone, Debug)]
+enum Step {
+    Call { key: u64, session: u64, name: &'static str, args: Vec<Value> },
+    Repeat(prop::sample::Index),
+    Commit(ShardId),
+    Carry(ShardId, ShardId),
+    Acknowledge(ShardId, ShardId),
+    Tick(ShardId),
+    FailOver(ShardId),
+    Wait(u64),
+}
+
+fn steps() -> impl Strategy<Value = Vec<Step>> {
+    let shard = || prop::sample::select(SHARDS.to_vec());
+    let spot = || (0..4000, 0..1000).prop_map(|(x, y)| point(x, y));
+    let place = || prop_oneof![spot(), (0..PLAYERS).prop_map(|key| Value::Row(player(key)))];
+    let call = prop_oneof![
+        6 => (prop::sample::select(vec!["join", "move", "move", "stumble"]), spot()).prop_map(|(name, at)| (name, vec![at])),
+        3 => (prop::sample::select(vec!["make", "pass"]), place()).prop_map(|(name, at)| (name, vec![at])),
+        2 => (0..=PLAYERS as i64, 1..60i64).prop_map(|(to, gold)| ("give", vec![Value::Int(to), Value::Int(gold)])),
+        1 => (prop::sample::select(vec!["quit", "wait"]), 0..2000i64).prop_map(|(name, ms)| (name, vec![Value::Int(ms)])),
+    ];
+    let step = prop_oneof![
+        6 => (0..PLAYERS, 0..4u64, call).prop_map(|(key, session, (name, args))| Step::Call { key, session, name, args }),
+        2 => any::<prop::sample::Index>().prop_map(Step::Repeat),
+        8 => shard().prop_map(Step::Commit),
+        10 => (shard(), shard()).prop_map(|(from, to)| Step::Carry(from, to)),
+        4 => (shard(), shard()).prop_map(|(from, to)| Step::Acknowledge(from, to)),
+        2 => shard().prop_map(Step::Tick),
+        1 => shard().prop_map(Step::FailOver),
+        1 => (0..3000u64).prop_map(Step::Wait),
+    ];
+    prop::collection::vec(step, 0..400)
+}
+
+fn play(steps: Vec<Step>) -> World {
+    let life = Duration::from_secs(2);
+    let limits = Limits {
+        queue_bytes: 600,
+        sessions_per_row: 3,
+        outcomes_per_session: 2,
+        session_life: life,
+        pointer_life: life,
+    };
+    let mut world = World::new(limits);
+    let mut calls: Vec<Call> = vec![];
+    // Every shard is offered each call, and only the one that speaks for its row may run it.
+    let offer = |world: &mut World, call: &Call| {
+        for shard in SHARDS {
+            world.request(&Request { ticket: 0, shard, awaiting: None, ask: Ask::Call(call.clone()) });
+        }
+    };
+    for step in steps {
+        match step {
+            Step::Call { key, session, name, args } => {
+                let mut call = world.new_call(key, name, &args);
+                call.id.session = SessionId(session);
+                offer(&mut world, &call);
+                calls.push(call);
+            }
+            Step::Repeat(index) if !calls.is_empty() => offer(&mut world, index.get(&calls)),
+            Step::Repeat(_) => {}
+            Step::Commit(shard) => world.commit(shard),
+            Step::Carry(from, to) => world.carry(from, to),
+            Step::Acknowledge(from, to) => world.carry_ack(from, to),
+            Step::Tick(shard) => world.tick(shard),
+            Step::FailOver(shard) => world.fail_over(shard),
+            Step::Wait(ms) => world.wall = world.wall + Duration::from_millis(ms),
+        }
+    }
+    world.settle();
+    world
+}
+
+/// The gold and the items that the committed calls have made and not destroyed.
+fn expected_wealth(world: &mut World) -> (i64, i64) {
+    let (mut gold, mut items, mut ran) = (0, 0, BTreeSet::new());
+    for (_, story) in SHARDS.into_iter().flat_map(|shard| world.history(shard)) {
+        let Cause::Call { id, name, outcome, .. } = story.cause else { continue };
+        assert!(ran.insert(id), "{id:?} ran twice");
+        match (&name[..], outcome) {
+            ("join", Outcome::Committed(_)) => gold += STARTING_GOLD,
+            ("make", Outcome::Committed(_)) => items += 1,
+            ("quit", Outcome::Committed(Value::List(lost))) => {
+                gold -= lost[0].as_int().unwrap();
+                items -= lost[1].as_int().unwrap();
+            }
+            _ => {}
+        }
+    }
+    (gold, items)
+}
+
+fn keys_where(world: &World, shard: ShardId, test: impl Fn(&Cells) -> bool) -> Value {
+    let rows = world
+        .rows()
+        .into_iter()
+        .filter(|(at, id, cells)| *at == shard && id.table() == PLAYER && test(cells));
+    let keys: BTreeSet<_> = rows.map(|(_, id, _)| id.key().0 as i64).collect();
+    Value::List(keys.into_iter().map(Value::Int).collect())
+}
+
+fn damage(bytes: &[u8], edits: &[(prop::sample::Index, u8)]) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    for (index, byte) in edits.iter().take(bytes.len()) {
+        *index.get_mut(&mut bytes) = *byte;
+    }
+    bytes
+}
+
+proptest! {
+    #[test]
+    fn calls_run_once_wealth_is_conserved_and_every_row_ends_where_it_belongs(steps in steps()) {
+        let mut world = play(steps);
+        let rows = world.rows();
+        let images: Vec<_> = world.zones.iter().map(|zone| zone.follower.image()).collect();
+        let dead = images.iter().flat_map(|image| image.dead_letters()).map(|dead| int(&dead.letter.args, ColumnId(0)));
+        let gold = rows.iter().map(|(.., cells)| int(cells, GOLD)).chain(dead).sum();
+        let items = rows.iter().filter(|(_, id, _)| id.table() == ITEM).count() as i64;
+        prop_assert_eq!((gold, items), expected_wealth(&mut world));
+
+        for (shard, id, cells) in rows {
+            let belongs = match cells.place() {
+                Place::At(point) => GRID.shard_at(point).unwrap(),
+                Place::With(owner) => world.holder(owner).unwrap_or(GRID.home(owner.key())),
+                Place::Home => GRID.home(id.key()),
+            };
+            prop_assert_eq!((shard, world.holder(id)), (belongs, Some(belongs)));
+            let found = world.pursue(id, Ask::Locate(id));
+            let is_here = matches!(found, Answer::Done { shard, .. } if shard == belongs);
+            prop_assert!(is_here);
+        }
+    }
+
+    #[test]
+    fn indexes_agree_with_a_scan(moves in prop::collection::vec((0..12u64, 0..1100, 0..1000, 0..600i32), 1..60)) {
+        let mut world = World::default();
+        for (key, x, y, radius) in moves {
+            let _ = world.call(key, "join", &[point(x, y)]);
+            world.call(key, "move", &[point(x, y)]).unwrap();
+            let _ = world.call(key, "give", &[Value::Int(i64::from(y % 12)), Value::Int(i64::from(x % 30))]);
+            let (shard, centre) = (world.holder(player(key)).unwrap(), Point { x: y, y: x });
+            let near = |cells: &Cells| matches!(cells.place(), Place::At(at) if at.distance_squared(centre) <= radius.pow(2) as u64);
+            let found = world.call(key, "near", &[Value::Point(centre), Value::Int(radius.into())]);
+            prop_assert_eq!(found, Ok(keys_where(&world, shard, near)));
+            let found = world.call(key, "rich", &[Value::Float(89.5), Value::Int(110)]);
+            prop_assert_eq!(found, Ok(keys_where(&world, shard, |cells| (90..=110).contains(&int(cells, GOLD)))));
+        }
+    }
+
+    #[test]
+    fn damaged_batches_checkpoints_and_envelopes_never_panic_a_decoder(
+        steps in steps(),
+        edits in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
+    ) {
+        for zone in play(steps).zones {
+            let id = zone.follower.id();
+            let mut replica = Shard::new(id, GRID);
+            for batch in &zone.log {
+                let checkpoint = replica.image().encode();
+                let _ = Shard::restore(id, GRID, &damage(&checkpoint, &edits));
+                if let Ok(damaged) = codec::decode::<Batch>(&damage(&codec::encode(batch), &edits)) {
+                    let _ = Shard::restore(id, GRID, &checkpoint).unwrap().apply(&damaged);
+                }
+                replica.apply(batch).unwrap();
+                for envelope in SHARDS.iter().flat_map(|&to| replica.envelopes(to, Default::default())) {
+                    let _ = codec::decode::<Envelope>(&damage(&codec::encode(envelope), &edits));
+                }
+            }
+        }
+    }
+}

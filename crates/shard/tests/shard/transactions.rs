@@ -1,0 +1,60 @@
+//! What one transaction may do, and what the log says of it.
+
+use crate::game::{ITEM, MARKS, PLAYER, player};
+use crate::world::{SHARDS, World, key_at, middle, point};
+use zonedb_model::log::Change;
+use zonedb_model::request::{Answer, Ask, Load, NewRow, Outcome};
+use zonedb_model::{Cells, Key, ShardId, Value};
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+
+#[test]
+fn nothing_stays_of_a_call_that_fails() {
+    let mut world = World::default();
+    let key = world.join(A, A);
+    let before = world.rows();
+    assert_eq!(world.call(key, "stumble", &[middle(B)]), Err("stumbled".into()));
+    assert!(world.call(key, "move", &[point(4000, 0)]).unwrap_err().contains("outside the world"));
+    assert!(world.call(key, "make", &[Value::Bytes(vec![0; 70_000])]).unwrap_err().contains("at most"));
+    assert!(world.call(key, "receive", &[Value::Int(5)]).unwrap_err().contains("no call named"));
+    world.wait(1);
+    assert_eq!(world.rows(), before);
+}
+
+#[test]
+fn the_log_has_each_row_s_net_change_and_only_the_columns_that_differ() {
+    let mut world = World::default();
+    let key = world.join(A, A);
+    for (name, argument) in [("wander", middle(B)), ("move", middle(A)), ("mark", Value::Int(0))] {
+        world.call(key, name, &[argument]).unwrap();
+        assert_eq!(world.last_txn(A).changes[..], []);
+    }
+    world.call(key, "mark", &[Value::Int(3)]).unwrap();
+    let new = Cells::new([(MARKS, Value::Int(3))]);
+    assert_eq!(
+        world.last_txn(A).changes[..],
+        [Change::Update { id: player(key), old: Cells::default(), new }]
+    );
+}
+
+#[test]
+fn a_load_is_taken_whole_and_once() {
+    let mut world = World::default();
+    let key = key_at(A, 0);
+    let owner =
+        NewRow { table: PLAYER, key: Some(Key(key)), cells: Cells::numbered([middle(B), Value::Int(5)]) };
+    let item = NewRow { table: ITEM, key: None, cells: Cells::numbered([Value::Row(player(key))]) };
+    let load = Load { id: 1, rows: vec![owner.clone(), item.clone()] };
+    let first = world.ask(A, Ask::Load(load.clone()));
+    world.fail_over(A);
+    assert_eq!(world.ask(A, Ask::Load(load)), first);
+
+    let goldless = NewRow { key: None, cells: Cells::numbered([middle(A)]), ..owner.clone() };
+    for (id, bad) in [(2, owner), (3, goldless)] {
+        let answer = world.ask(A, Ask::Load(Load { id, rows: vec![item.clone(), bad] }));
+        assert!(matches!(answer, Ok(Answer::Done { outcome: Outcome::Rejected(_), .. })));
+    }
+    world.settle();
+    assert_eq!(world.rows().iter().map(|(shard, ..)| *shard).collect::<Vec<_>>(), [B, B]);
+}

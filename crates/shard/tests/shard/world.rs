@@ -1,0 +1,229 @@
+//! Four zones, with the test in the place of Raft, the couriers and the gateways.
+
+use crate::game::{self, Game, player};
+use std::time::Duration;
+use zonedb_model::log::{Batch, Story, Txn};
+use zonedb_model::request::{Answer, Ask, Call, Decline, Outcome, Request};
+use zonedb_model::schema::Schema;
+use zonedb_model::{
+    CallId, Cells, GatewayId, Grid, Key, Point, RowId, Seq, SessionId, ShardId, Timestamp, Value,
+};
+use zonedb_shard::{Context, Held, Limits, Shard};
+
+pub const GRID: Grid = Grid { columns: 4, rows: 1, zone_mm: 1000 };
+pub const SHARDS: [ShardId; 4] = [ShardId(0), ShardId(1), ShardId(2), ShardId(3)];
+
+pub fn point(x: i32, y: i32) -> Value {
+    Value::Point(Point { x, y })
+}
+
+pub fn middle(zone: ShardId) -> Value {
+    point(i32::from(zone.0) * 1000 + 500, 500)
+}
+
+/// The n-th key whose home is `shard`.
+pub fn key_at(shard: ShardId, n: usize) -> u64 {
+    (1..).filter(|&key| GRID.home(Key(key)) == shard).nth(n).unwrap()
+}
+
+pub struct Zone {
+    pub writer: Shard,
+    pub follower: Shard,
+    /// What has committed.
+    pub log: Vec<Batch>,
+}
+
+pub struct World {
+    pub zones: Vec<Zone>,
+    pub wall: Timestamp,
+    pub gateways: Vec<GatewayId>,
+    schema: Schema,
+    limits: Limits,
+    calls: u64,
+}
+
+impl World {
+    pub fn new(limits: Limits) -> Self {
+        let zones = SHARDS.map(|id| {
+            let mut writer = Shard::new(id, GRID);
+            writer.lead(limits, 0);
+            Zone { writer, follower: Shard::new(id, GRID), log: vec![] }
+        });
+        let wall = Timestamp(1 << 50);
+        Self { zones: zones.into(), wall, gateways: vec![], schema: game::schema(), limits, calls: 0 }
+    }
+
+    pub fn zone(&mut self, shard: ShardId) -> &mut Zone {
+        &mut self.zones[usize::from(shard.0)]
+    }
+
+    fn lend(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard, &mut Context)) {
+        let mut context = Context { wall: self.wall, schema: &self.schema, logic: &mut Game };
+        input(&mut self.zones[usize::from(shard.0)].writer, &mut context);
+    }
+
+    pub fn request(&mut self, request: &Request) -> Held {
+        let mut context = Context { wall: self.wall, schema: &self.schema, logic: &mut Game };
+        self.zones[usize::from(request.shard.0)].writer.request(&mut context, request)
+    }
+
+    /// One attempt, committed.
+    pub fn ask(&mut self, shard: ShardId, ask: Ask) -> Result<Answer, Decline> {
+        let held = self.request(&Request { ticket: 0, shard, awaiting: None, ask });
+        self.commit(shard);
+        assert!(held.until <= self.zone(shard).writer.committed());
+        held.result
+    }
+
+    /// Asks from the key's home on, until there is an answer, and lets all that follows from it happen.
+    pub fn pursue(&mut self, row: RowId, ask: Ask) -> Answer {
+        let mut shard = GRID.home(row.key());
+        for _ in 0..10 {
+            let result = self.ask(shard, ask.clone());
+            self.settle();
+            match result {
+                Ok(answer) => return answer,
+                Err(Decline::Elsewhere { shard: next, .. }) => shard = next,
+                Err(other) => panic!("declined: {other:?}"),
+            }
+        }
+        panic!("{row:?} was not found")
+    }
+
+    pub fn new_call(&mut self, key: u64, name: &str, args: &[Value]) -> Call {
+        self.calls += 1;
+        self.wall = self.wall + Duration::from_micros(1);
+        Call {
+            id: CallId { caller: Key(key), session: SessionId(1), number: self.calls },
+            row: player(key),
+            name: name.into(),
+            args: Cells::numbered(args.iter().cloned()),
+            after: None,
+            settled_below: 0,
+            born: self.wall,
+        }
+    }
+
+    pub fn send(&mut self, call: &Call) -> Answer {
+        self.pursue(call.row, Ask::Call(call.clone()))
+    }
+
+    pub fn call(&mut self, key: u64, name: &str, args: &[Value]) -> Result<Value, String> {
+        let call = self.new_call(key, name, args);
+        match self.send(&call) {
+            Answer::Done { outcome: Outcome::Committed(value), .. } => Ok(value),
+            Answer::Done { outcome: Outcome::Rejected(reason), .. } => Err(reason),
+            Answer::Unknown => panic!("a new call was answered unknown"),
+        }
+    }
+
+    /// A new player whose home is `home`, standing in `zone`.
+    pub fn join(&mut self, home: ShardId, zone: ShardId) -> u64 {
+        let key = (0..).map(|n| key_at(home, n)).find(|&key| self.find(player(key)).is_none()).unwrap();
+        self.call(key, "join", &[middle(zone)]).unwrap();
+        key
+    }
+
+    pub fn commit(&mut self, shard: ShardId) {
+        let zone = self.zone(shard);
+        while let Some(batch) = zone.writer.seal() {
+            zone.follower.apply(&batch).unwrap();
+            zone.writer.commit(batch.last());
+            zone.log.push(batch);
+        }
+        assert_eq!(zone.writer.image(), zone.follower.image());
+    }
+
+    /// The writer is deposed, and a replica restored from its checkpoint follows it.
+    pub fn fail_over(&mut self, shard: ShardId) {
+        let limits = self.limits;
+        let zone = self.zone(shard);
+        zone.writer.step_down();
+        assert_eq!(zone.writer.image(), zone.follower.image(), "an undone tail left a trace");
+        let restored = Shard::restore(shard, GRID, &zone.writer.image().encode()).unwrap();
+        zone.writer = std::mem::replace(&mut zone.follower, restored);
+        zone.writer.lead(limits, 0);
+    }
+
+    pub fn carry(&mut self, from: ShardId, to: ShardId) {
+        for envelope in self.zone(from).writer.envelopes(to, Seq(0)).cloned().collect::<Vec<_>>() {
+            self.lend(to, |writer, context| _ = writer.receive(context, &envelope));
+        }
+    }
+
+    pub fn carry_ack(&mut self, from: ShardId, to: ShardId) {
+        if let Some(ack) = self.zone(from).writer.ack(to) {
+            self.lend(to, |writer, context| writer.acknowledge(context.wall, ack));
+        }
+    }
+
+    pub fn tick(&mut self, shard: ShardId) {
+        let gateways = self.gateways.clone();
+        self.lend(shard, |writer, context| {
+            if writer.next_deadline().is_some_and(|due| due <= context.wall) {
+                writer.tick(context, &|gateway| gateways.contains(&gateway));
+            }
+        });
+    }
+
+    pub fn settle(&mut self) {
+        for _ in 0..100 {
+            let mut quiet = true;
+            for from in SHARDS {
+                let before = self.zone(from).writer.committed();
+                self.tick(from);
+                self.commit(from);
+                quiet &= self.zone(from).writer.committed() == before;
+                for to in self.zone(from).writer.destinations() {
+                    quiet = false;
+                    self.carry(from, to);
+                    self.commit(to);
+                    self.carry_ack(to, from);
+                }
+            }
+            if quiet {
+                return;
+            }
+        }
+        panic!("the world does not come to rest");
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.wall = self.wall + Duration::from_secs(1);
+            self.settle();
+        }
+    }
+
+    /// Every committed row that is not in transit.
+    pub fn rows(&self) -> Vec<(ShardId, RowId, Cells)> {
+        let images = self.zones.iter().map(|zone| (zone.follower.id(), zone.follower.image()));
+        images.flat_map(|(id, image)| image.into_rows().map(move |row| (id, row.id, row.cells))).collect()
+    }
+
+    pub fn find(&self, row: RowId) -> Option<(ShardId, Cells)> {
+        let mut found = self.rows().into_iter().filter(|(_, id, _)| *id == row);
+        let first = found.next().map(|(shard, _, cells)| (shard, cells));
+        assert!(found.next().is_none(), "{row:?} is in two places");
+        first
+    }
+
+    pub fn holder(&self, row: RowId) -> Option<ShardId> {
+        self.find(row).map(|(shard, _)| shard)
+    }
+
+    pub fn history(&mut self, shard: ShardId) -> Vec<(Txn, Story)> {
+        let both = self.zone(shard).log.iter().flat_map(|batch| batch.txns().zip(batch.stories()));
+        both.map(|(txn, story)| (txn.unwrap(), story.unwrap())).collect()
+    }
+
+    pub fn last_txn(&mut self, shard: ShardId) -> Txn {
+        self.history(shard).pop().unwrap().0
+    }
+}
+
+impl Default for World {
+    fn default() -> Self {
+        Self::new(Limits::default())
+    }
+}
