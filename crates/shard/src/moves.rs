@@ -8,7 +8,7 @@ use crate::calls::Calls;
 use crate::draft::Effects;
 use crate::limits::BYTES_PER_TRANSACTION;
 use crate::mail::Content;
-use crate::papers::{Papers, Pointer};
+use crate::papers::{Papers, Pointer, Trail};
 use crate::state::{Note, State};
 use crate::transaction::Transaction;
 use std::collections::BTreeMap;
@@ -175,7 +175,7 @@ impl Transaction<'_> {
         let books = &self.state.books;
         let mut papers = Papers {
             id,
-            trail: books.trails.get(&id).cloned().unwrap_or_default(),
+            trail: books.trails.get(&id).map(|trail| Trail::clone(trail)).unwrap_or_default(),
             timers: books.timers.get(&id).cloned().unwrap_or_default(),
             calls: books.calls.get(&id).cloned(),
             leases: books.leases.get(&id).cloned(),
@@ -192,7 +192,7 @@ impl Transaction<'_> {
             self.note(Note::Calls(id, None));
         } else if forgotten > Timestamp(0) && schema.calls.iter().any(|call| call.table == id.table()) {
             // Its record may be one that this shard swept away while the key had no row.
-            papers.calls = Some(Calls::new(forgotten));
+            papers.calls = Some(Calls::new(forgotten).into());
         }
         papers.trail.departures.set(self.state.id, self.position());
         papers.trail.hops += 1;
@@ -211,11 +211,11 @@ impl Transaction<'_> {
             self.note(Note::Pointer(id, None));
         }
         if self.state.rows.contains_key(&id) || !id.key().is_minted() {
-            self.note(Note::Trail(id, Some(papers.trail.clone())));
+            self.note(Note::Trail(id, Some(papers.trail.clone().into())));
         }
         self.set_timers(id, papers.timers.clone());
         if let Some(calls) = &papers.calls {
-            self.note(Note::Calls(id, Some(Box::new(calls.clone()))));
+            self.note(Note::Calls(id, Some(calls.clone())));
         }
         if let Some(leases) = &papers.leases {
             self.note(Note::Leases(id, Some(leases.clone())));

@@ -6,6 +6,7 @@
 use crate::calls::Calls;
 use crate::leases::Leases;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use zonedb_model::{Cells, Frontier, RowId, Seq, ShardId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -13,7 +14,7 @@ pub struct Papers {
     pub id: RowId,
     pub trail: Trail,
     pub timers: Vec<Timer>,
-    pub calls: Option<Calls>,
+    pub calls: Option<Arc<Calls>>,
     pub leases: Option<Leases>,
 }
 

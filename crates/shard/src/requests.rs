@@ -67,7 +67,7 @@ impl Transaction<'_> {
     fn call(mut self, context: &mut Context, call: &Call) -> Held {
         let (limits, books) = (&self.writer.limits, &self.state.books);
         let none = Calls::new(books.forgotten);
-        let calls = books.calls.get(&call.row).unwrap_or(&none);
+        let calls = books.calls.get(&call.row).map_or(&none, |calls| calls);
         if let Some(result) = calls.screen(call, self.wall, limits) {
             return self.reply(result);
         }
@@ -85,7 +85,7 @@ impl Transaction<'_> {
 
         // The record is written first, so that it goes along if the call moves or deletes its row.
         if let Some(calls) = thinned {
-            self.note(Note::Calls(call.row, Some(Box::new(calls))));
+            self.note(Note::Calls(call.row, Some(calls.into())));
         }
         let id = call.id;
         let ran = Ran {

@@ -34,16 +34,17 @@ pub struct State {
 }
 
 /// What only replicas know. A row that has never moved, been called or had a timer takes no room here.
+/// The large values are shared, so that an image copies little.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Books {
     /// By destination. The rows in transit are those in these envelopes.
     pub outbox: FastMap<ShardId, Queue<Envelope>>,
     pub errands: Queue<Arc<Errand>>,
-    pub trails: FastMap<RowId, Trail>,
+    pub trails: FastMap<RowId, Arc<Trail>>,
     pub pointers: FastMap<RowId, Pointer>,
     pub timers: FastMap<RowId, Vec<Timer>>,
     pub leases: FastMap<RowId, Leases>,
-    pub calls: FastMap<RowId, Calls>,
+    pub calls: FastMap<RowId, Arc<Calls>>,
     /// Stands in for `Calls::forgotten` of every row that has no record.
     pub forgotten: Timestamp,
     pub minted: u64,
@@ -62,8 +63,8 @@ pub struct Loaded {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Note {
     Called(RowId, Called),
-    Calls(RowId, Option<Box<Calls>>),
-    Trail(RowId, Option<Trail>),
+    Calls(RowId, Option<Arc<Calls>>),
+    Trail(RowId, Option<Arc<Trail>>),
     Pointer(RowId, Option<Pointer>),
     Timers(RowId, Option<Vec<Timer>>),
     Leases(RowId, Option<Leases>),
@@ -201,7 +202,8 @@ impl State {
             Undo::Inbox(source, ack) => _ = put(&mut self.inbox, source, ack),
             Undo::Note(note) => _ = books.take(note).expect("replacing a value cannot fail"),
             Undo::Session { row, caller, id, was } => {
-                books.calls.get_mut(&row).expect("the call was recorded").revert(caller, id, was);
+                Arc::make_mut(books.calls.get_mut(&row).expect("the call was recorded"))
+                    .revert(caller, id, was);
             }
             Undo::Posted(to) => {
                 let queue = books.outbox.get_mut(&to).expect("an envelope was posted");
@@ -224,10 +226,7 @@ impl Books {
     pub fn take(&mut self, note: Note) -> Result<Undo, Malformed> {
         Ok(match note {
             Note::Called(row, called) => self.take_call(row, called),
-            Note::Calls(row, calls) => {
-                let was = put(&mut self.calls, row, calls.map(|calls| *calls));
-                Undo::Note(Note::Calls(row, was.map(Box::new)))
-            }
+            Note::Calls(row, calls) => Undo::Note(Note::Calls(row, put(&mut self.calls, row, calls))),
             Note::Trail(row, trail) => Undo::Note(Note::Trail(row, put(&mut self.trails, row, trail))),
             Note::Pointer(row, to) => Undo::Note(Note::Pointer(row, put(&mut self.pointers, row, to))),
             Note::Timers(row, timers) => Undo::Note(Note::Timers(row, put(&mut self.timers, row, timers))),
@@ -262,13 +261,13 @@ impl Books {
     fn take_call(&mut self, row: RowId, called: Called) -> Undo {
         match self.calls.entry(row) {
             Entry::Occupied(entry) => {
-                let (calls, caller, id) = (entry.into_mut(), called.caller, called.session);
+                let (calls, caller, id) = (Arc::make_mut(entry.into_mut()), called.caller, called.session);
                 let was = calls.session(caller, id).cloned();
                 calls.record(called);
                 Undo::Session { row, caller, id, was }
             }
             Entry::Vacant(entry) => {
-                entry.insert(Calls::new(self.forgotten)).record(called);
+                Arc::make_mut(entry.insert(Calls::new(self.forgotten).into())).record(called);
                 Undo::Note(Note::Calls(row, None))
             }
         }
