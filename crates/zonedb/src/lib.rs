@@ -7,6 +7,7 @@ pub mod clock;
 mod config;
 mod dev;
 pub mod disk;
+mod gateway;
 mod logging;
 pub mod monitor;
 mod node;
@@ -35,6 +36,8 @@ enum Verb {
     Dev(dev::Args),
     /// Hold replicas of shards and of the directory.
     Node(node::Args),
+    /// Serve clients: take their calls, and keep their queries live.
+    Gateway(gateway::Args),
 }
 
 impl Verb {
@@ -42,6 +45,7 @@ impl Verb {
         match self {
             Self::Dev(args) => dev::run(args).await,
             Self::Node(args) => node::run(args).await,
+            Self::Gateway(args) => gateway::run(args).await,
         }
     }
 }

@@ -1,0 +1,212 @@
+//! The gateway's one loop.
+//!
+//! A turn takes what nodes have sent, then a bounded share of what clients have sent, and then lets the
+//! core work for a bounded time. So none of the three can starve another, and nothing waits for a task.
+
+use super::metrics::Metrics;
+use super::sign_in::SignIn;
+use super::sockets::{Input, Sockets};
+use crate::clock::Clock;
+use crate::signals::Stop;
+use crate::switches::{Switch, Switches, freeze};
+use anyhow::Result;
+use std::net::IpAddr;
+use std::time::Duration;
+use zonedb_gateway::{ConnectionId, Effect, Gateway};
+use zonedb_model::{Moment, Peer};
+use zonedb_net::{Event, Net};
+use zonedb_protocol::{Error, ErrorCode, Hello};
+
+/// How long the core makes frames before calls and feeds are looked at again.
+const CORE_SHARE: Duration = Duration::from_millis(1);
+const SWEEP_EVERY: Duration = Duration::from_millis(100);
+/// A gateway that is asked to stop does so by then, whatever is unanswered.
+const SHUTDOWN_LIMIT: Duration = Duration::from_secs(10);
+/// The time that clients get to read their last message, once all have been sent one.
+const FAREWELL: Duration = Duration::from_millis(500);
+
+pub struct Driver {
+    core: Gateway,
+    net: Net,
+    sockets: Sockets,
+    sign_in: SignIn,
+    metrics: Metrics,
+    clock: Clock,
+    map_version: u64,
+    next_sweep: Moment,
+    exit_by: Option<Moment>,
+}
+
+impl Driver {
+    pub fn new(
+        core: Gateway,
+        net: Net,
+        sockets: Sockets,
+        sign_in: SignIn,
+        metrics: Metrics,
+        clock: Clock,
+    ) -> Self {
+        Self {
+            core,
+            net,
+            sockets,
+            sign_in,
+            metrics,
+            clock,
+            map_version: 0,
+            next_sweep: Moment(0),
+            exit_by: None,
+        }
+    }
+
+    pub async fn run(mut self, mut stop: Stop, mut switches: Switches) -> Result<()> {
+        let mut events = Vec::new();
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        while !self.is_done() {
+            let due = self.turn(&mut events).map(|due| self.clock.instant(due))?;
+            let busy = due <= tokio::time::Instant::now();
+            if busy {
+                // Only so does the runtime find out what nodes have sent.
+                tokio::task::yield_now().await;
+            } else if timer.deadline() != due {
+                timer.as_mut().reset(due);
+            }
+            tokio::select! {
+                biased;
+                () = stop.requested() => self.begin_shutdown(),
+                switch = switches.next() => self.on_switch(switch),
+                () = self.net.receive(&mut events) => {}
+                () = self.sockets.woken() => {}
+                () = std::future::ready(()), if busy => {}
+                () = &mut timer => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns when the next turn is due at the latest.
+    fn turn(&mut self, events: &mut Vec<Event>) -> Result<Moment> {
+        let start = self.clock.now();
+        events.drain(..).for_each(|event| self.on_event(start, event));
+        self.follow_map();
+        self.sockets.read(start, self.clock.wall())?;
+        if start >= self.next_sweep {
+            self.sweep(start);
+        }
+        let mut now = self.clock.now();
+        let share_ends = now + CORE_SHARE;
+        let due = loop {
+            while let Some(input) = self.sockets.next_input() {
+                self.on_input(now, input);
+            }
+            let due = self.core.poll(now);
+            self.carry_out(now);
+            now = self.clock.now();
+            if due > now || now >= share_ends {
+                break due;
+            }
+        };
+        self.metrics.turn_took(now - start);
+        Ok(if self.sockets.has_work() { now } else { due.min(self.next_sweep) })
+    }
+
+    fn on_event(&mut self, now: Moment, event: Event) {
+        match event {
+            Event::Message(from, message) => self.core.on_message(now, from, message),
+            Event::Broken(Peer::Node(node)) => self.core.on_link_down(now, node),
+            Event::Broken(_) => {}
+            Event::Refused(peer, refusal) => tracing::warn!(?peer, "cannot join a node: {refusal}"),
+        }
+    }
+
+    fn follow_map(&mut self) {
+        if let Some(map) = self.core.map().filter(|map| map.version != self.map_version) {
+            self.map_version = map.version;
+            self.net.set_map(map);
+            self.sockets.set_game(map.game.clone());
+        }
+    }
+
+    fn on_input(&mut self, now: Moment, input: Input) {
+        match input {
+            Input::Hello(id, address, hello) => self.on_hello(now, id, address, *hello),
+            Input::Message(id, message) => self.core.on_client(now, id, message),
+            Input::Blocked(id) => self.core.on_blocked(id),
+            Input::Drained(id) => self.core.on_drained(now, id),
+            Input::Gone(id) => {
+                self.sign_in.forget(id);
+                self.core.on_disconnect(now, id);
+            }
+        }
+    }
+
+    fn on_hello(&mut self, now: Moment, id: ConnectionId, address: IpAddr, hello: Hello) {
+        match self.sign_in.admit(now, address, &hello.credential) {
+            Ok(admitted) => {
+                if let Some(oldest) = self.sign_in.remember(id, admitted.caller) {
+                    let error = Error::new(ErrorCode::Limit, "this identity has too many connections");
+                    self.sockets.dismiss(now, oldest, error);
+                }
+                self.core.on_connect(now, self.clock.wall(), id, admitted, hello);
+            }
+            Err(error) => {
+                tracing::debug!(%address, "refused a sign-in: {error}");
+                self.metrics.refused_sign_ins += 1;
+                self.sockets.dismiss(now, id, error);
+            }
+        }
+    }
+
+    /// Nodes go first: a call that is on its way costs nobody a wait for frames.
+    fn carry_out(&mut self, now: Moment) {
+        for effect in self.core.effects() {
+            match effect {
+                Effect::Send(to, message) => self.net.send(to, &message),
+                Effect::Tell(id, message) => self.sockets.tell(id, &message),
+                Effect::Close(id) => self.sockets.close(now, id),
+            }
+        }
+        self.net.flush();
+        self.sockets.flush();
+    }
+
+    fn sweep(&mut self, now: Moment) {
+        self.next_sweep = now + SWEEP_EVERY;
+        self.sockets.sweep(now);
+        let readiness = match self.exit_by {
+            Some(_) => Err("stopping"),
+            None if self.core.is_ready() => Ok(()),
+            None => Err("out of touch with the cluster"),
+        };
+        self.metrics.publish(readiness, &self.core.metrics(), self.sockets.counts(), self.net.traffic());
+    }
+
+    fn on_switch(&mut self, switch: Switch) {
+        match switch {
+            Switch::Net(fault) => self.net.inject(fault),
+            Switch::PowerLoss => freeze(),
+            Switch::SlowDisk(_) | Switch::DiskFull(_) => tracing::debug!("a gateway has no disk"),
+        }
+    }
+
+    /// A second request stops it at once.
+    fn begin_shutdown(&mut self) {
+        let now = self.clock.now();
+        if self.exit_by.is_some() {
+            self.exit_by = Some(now);
+        } else {
+            tracing::info!("sending clients elsewhere, and stopping");
+            self.exit_by = Some(now + SHUTDOWN_LIMIT);
+            self.core.begin_shutdown(now);
+        }
+    }
+
+    fn is_done(&mut self) -> bool {
+        let Some(exit_by) = &mut self.exit_by else { return false };
+        let (now, finished) = (self.clock.now(), self.core.is_finished());
+        if finished {
+            *exit_by = (now + FAREWELL).min(*exit_by);
+        }
+        now >= *exit_by || (finished && self.sockets.counts().open == 0)
+    }
+}

@@ -1,0 +1,89 @@
+//! Checks JWTs. A token's header picks among our keys, but never how a key is used: a public key is
+//! not tried as a shared secret, and nothing unsigned is taken.
+
+use super::key_set::KeySet;
+use super::{Args, unauthorized};
+use anyhow::{Context, Result};
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use serde::Deserialize;
+use std::path::Path;
+use zonedb_protocol::Error;
+
+/// For clocks that disagree.
+const LEEWAY_SECONDS: u64 = 30;
+
+pub struct Verifier {
+    secret: Option<DecodingKey>,
+    public_key: Option<DecodingKey>,
+    key_set: Option<KeySet>,
+    validation: Validation,
+}
+
+#[derive(Deserialize)]
+struct Claims {
+    sub: String,
+}
+
+impl Verifier {
+    pub fn new(args: &Args) -> Result<Self> {
+        let mut validation = Validation::default();
+        (validation.leeway, validation.validate_nbf) = (LEEWAY_SECONDS, true);
+        if let Some(audience) = &args.jwt_audience {
+            validation.set_audience(&[audience]);
+            validation.required_spec_claims.insert("aud".into());
+        }
+        if let Some(issuer) = &args.jwt_issuer {
+            validation.set_issuer(&[issuer]);
+            validation.required_spec_claims.insert("iss".into());
+        }
+        let secret = args.jwt_secret.as_ref().filter(|secret| !secret.is_empty());
+        Ok(Self {
+            secret: secret.map(|secret| DecodingKey::from_secret(secret.as_bytes())),
+            public_key: args.jwt_public_key.as_deref().map(read_public_key).transpose()?,
+            key_set: args.jwt_key_set.clone().map(KeySet::follow).transpose()?,
+            validation,
+        })
+    }
+
+    pub fn subject(&mut self, token: &str) -> Result<String, Error> {
+        let header = jsonwebtoken::decode_header(token);
+        let header = header.map_err(|_| unauthorized("the credential is not a signed JWT"))?;
+        self.validation.algorithms = vec![header.alg];
+        let shared = matches!(header.alg, Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512);
+        let own_key = if shared { &self.secret } else { &self.public_key };
+        let outcome = own_key.as_ref().map(|key| self.check(token, key));
+        match (outcome, &self.key_set) {
+            (Some(Ok(subject)), _) => Ok(subject),
+            (_, Some(key_set)) if !shared => self.check(token, &key_set.key(header.kid.as_deref())?),
+            (Some(refusal), _) => refusal,
+            (None, _) => Err(unauthorized(format!("this gateway has no key for {:?} JWTs", header.alg))),
+        }
+    }
+
+    fn check(&self, token: &str, key: &DecodingKey) -> Result<String, Error> {
+        let why = match jsonwebtoken::decode::<Claims>(token, key, &self.validation) {
+            Ok(token) if token.claims.sub.is_empty() => "has an empty `sub`",
+            Ok(token) => return Ok(token.claims.sub),
+            Err(error) => match error.kind() {
+                ErrorKind::ExpiredSignature => "has expired",
+                ErrorKind::ImmatureSignature => "is not valid yet",
+                ErrorKind::InvalidAudience => "is for another audience",
+                ErrorKind::InvalidIssuer => "is from another issuer",
+                ErrorKind::MissingRequiredClaim(_) | ErrorKind::Json(_) => {
+                    "lacks `sub`, `exp`, `aud` or `iss`"
+                }
+                _ => "has a wrong signature",
+            },
+        };
+        Err(unauthorized(format!("the JWT {why}")))
+    }
+}
+
+fn read_public_key(path: &Path) -> Result<DecodingKey> {
+    let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    DecodingKey::from_rsa_pem(&pem)
+        .or_else(|_| DecodingKey::from_ec_pem(&pem))
+        .or_else(|_| DecodingKey::from_ed_pem(&pem))
+        .with_context(|| format!("{} is not an RSA, ECDSA or Ed25519 public key in PEM", path.display()))
+}

@@ -1,0 +1,98 @@
+//! An OIDC provider's keys, kept fresh by a thread of their own, so that no sign-in waits for the web.
+//!
+//! While the provider cannot be reached, the last keys stay in use.
+
+use super::unauthorized;
+use crate::gateway::sockets::is_loopback;
+use anyhow::{Context, Result, ensure};
+use axum::http::Uri;
+use jsonwebtoken::DecodingKey;
+use jsonwebtoken::jwk::{AlgorithmParameters, Jwk};
+use serde_json::Value;
+use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use zonedb_protocol::{Error, ErrorCode};
+
+const REFRESH_EVERY: Duration = Duration::from_secs(600);
+/// However many tokens name unknown keys, the provider is asked no more often.
+const REFRESH_AT_MOST_EVERY: Duration = Duration::from_secs(5);
+const FETCH_LIMIT: Duration = Duration::from_secs(10);
+
+pub struct KeySet {
+    fetched: Arc<Mutex<Option<Fetched>>>,
+    refresh: SyncSender<()>,
+}
+
+struct Fetched {
+    at: Instant,
+    keys: Vec<(Option<String>, DecodingKey)>,
+}
+
+impl KeySet {
+    pub fn follow(url: String) -> Result<Self> {
+        check_url(&url)?;
+        let (fetched, (refresh, asked)) = (Arc::new(Mutex::new(None)), mpsc::sync_channel(1));
+        let shared = fetched.clone();
+        std::thread::spawn(move || {
+            loop {
+                match fetch(&url) {
+                    Ok(keys) => *shared.lock().expect("no holder of this lock panics") = Some(keys),
+                    Err(error) => tracing::warn!(url, "cannot fetch the key set: {error:#}"),
+                }
+                std::thread::sleep(REFRESH_AT_MOST_EVERY);
+                if asked.recv_timeout(REFRESH_EVERY) == Err(RecvTimeoutError::Disconnected) {
+                    return;
+                }
+            }
+        });
+        Ok(Self { fetched, refresh })
+    }
+
+    /// An unknown key may be one that the provider has just begun to use. Unless we have just looked, the
+    /// client is told to try again.
+    pub fn key(&self, id: Option<&str>) -> Result<DecodingKey, Error> {
+        let fetched = self.fetched.lock().expect("no holder of this lock panics");
+        let mut keys = fetched.iter().flat_map(|fetched| &fetched.keys);
+        if let Some((_, key)) = keys.find(|(other, _)| other.as_deref() == id) {
+            return Ok(key.clone());
+        }
+        if fetched.as_ref().is_some_and(|fetched| fetched.at.elapsed() < REFRESH_AT_MOST_EVERY) {
+            return Err(unauthorized("the JWT is signed with a key that its provider does not list"));
+        }
+        let _ = self.refresh.try_send(());
+        Err(Error::new(ErrorCode::Unavailable, "the gateway is fetching the provider's keys"))
+    }
+}
+
+fn fetch(url: &str) -> Result<Fetched> {
+    let mut document = get(url)?;
+    if let Some(url) = document["jwks_uri"].as_str() {
+        document = get(url)?;
+    }
+    let listed = document["keys"].as_array().context("it lists no `keys`")?;
+    // A set may hold kinds of key that are of no use here, and a secret that is published is none.
+    let keys = listed.iter().filter_map(|key| {
+        let key: Jwk = serde_json::from_value(key.clone()).ok()?;
+        let public = !matches!(key.algorithm, AlgorithmParameters::OctetKey(_));
+        Some((key.common.key_id.clone(), DecodingKey::from_jwk(&key).ok().filter(|_| public)?))
+    });
+    Ok(Fetched { at: Instant::now(), keys: keys.collect() })
+}
+
+fn get(url: &str) -> Result<Value> {
+    let https = check_url(url)?;
+    let request = ureq::get(url).config().timeout_global(Some(FETCH_LIMIT)).https_only(https).build();
+    Ok(serde_json::from_slice(&request.call()?.body_mut().read_to_vec()?)?)
+}
+
+/// Returns whether it is https.
+fn check_url(url: &str) -> Result<bool> {
+    let uri: Uri = url.parse().with_context(|| format!("`{url}` is not a URL"))?;
+    let https = uri.scheme_str() == Some("https");
+    ensure!(
+        https || uri.host().is_some_and(is_loopback),
+        "a key set must come by https, and `{url}` does not"
+    );
+    Ok(https)
+}

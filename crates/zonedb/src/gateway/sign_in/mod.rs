@@ -1,0 +1,204 @@
+//! Who a client is, and how much one identity or address may have.
+//!
+//! A caller's key comes only from here. Chosen keys are in three ranges that cannot meet: numbers that a
+//! JWT's subject spells out, hashes of other subjects, and guests.
+
+mod jwt;
+mod key_set;
+
+use anyhow::{Result, ensure};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use jwt::Verifier;
+use ring::{digest, hmac};
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+use zonedb_gateway::{Admitted, ConnectionId};
+use zonedb_model::{FastMap, Key, Moment};
+use zonedb_protocol::{Error, ErrorCode};
+
+const FIRST_HASHED: u64 = 1 << 51;
+const RANGE: u64 = 1 << 50;
+const FIRST_GUEST: u64 = FIRST_HASHED + RANGE;
+const GUEST_PREFIX: &str = "guest.";
+const JWT_SECRET_BYTES_MIN: usize = 16;
+
+#[derive(clap::Args)]
+#[group(id = "sign_in")]
+#[command(next_help_heading = "Signing in")]
+pub struct Args {
+    /// Whether a client without a credential gets a new identity.
+    #[arg(long, env = "ZONEDB_GUESTS", default_value = "on", value_parser = ["on", "off"])]
+    guests: String,
+    /// Take JWTs that are signed with this secret (HS256, HS384 or HS512).
+    #[arg(long, env = "ZONEDB_JWT_SECRET", hide_env_values = true, value_name = "SECRET")]
+    jwt_secret: Option<String>,
+    /// Take JWTs that this RSA, ECDSA or Ed25519 public key in PEM verifies.
+    #[arg(long, env = "ZONEDB_JWT_PUBLIC_KEY", value_name = "FILE")]
+    jwt_public_key: Option<PathBuf>,
+    /// Take an OIDC provider's JWTs: the URL of its key set, or of its /.well-known/openid-configuration.
+    #[arg(long, env = "ZONEDB_JWT_KEY_SET", requires = "jwt_audience", value_name = "URL")]
+    jwt_key_set: Option<String>,
+    /// What a JWT's `aud` must name. Without this, a provider's tokens for any other app would do.
+    #[arg(long, env = "ZONEDB_JWT_AUDIENCE", value_name = "AUD")]
+    jwt_audience: Option<String>,
+    /// What a JWT's `iss` must be.
+    #[arg(long, env = "ZONEDB_JWT_ISSUER", value_name = "ISS")]
+    jwt_issuer: Option<String>,
+    /// One more connection of an identity closes its oldest.
+    #[arg(long, env = "ZONEDB_CONNECTIONS_EACH", default_value_t = 32, value_name = "COUNT")]
+    connections_each: usize,
+    /// New guests that one address, other than loopback, may ask for in a minute.
+    #[arg(long, env = "ZONEDB_GUESTS_A_MINUTE", default_value_t = 120, value_name = "COUNT")]
+    guests_a_minute: u32,
+}
+
+impl Args {
+    pub fn check_for_listening(&self, address: SocketAddr) -> Result<()> {
+        let weak = self.jwt_secret.as_ref().is_some_and(|secret| secret.len() < JWT_SECRET_BYTES_MIN);
+        ensure!(
+            address.ip().is_loopback() || !weak,
+            "other machines can reach {address}, so --jwt-secret needs {JWT_SECRET_BYTES_MIN} characters or more"
+        );
+        Ok(())
+    }
+}
+
+pub struct SignIn {
+    args: Args,
+    verifier: Verifier,
+    guest_key: hmac::Key,
+    /// New guests by address since `minute_began`.
+    new_guests: HashMap<IpAddr, u32>,
+    minute_began: Moment,
+    callers: FastMap<ConnectionId, Key>,
+    /// Oldest first.
+    connections: FastMap<Key, Vec<ConnectionId>>,
+}
+
+impl SignIn {
+    pub fn new(args: Args, guest_key: &[u8]) -> Result<Self> {
+        Ok(Self {
+            verifier: Verifier::new(&args)?,
+            args,
+            guest_key: hmac::Key::new(hmac::HMAC_SHA256, guest_key),
+            new_guests: HashMap::new(),
+            minute_began: Moment(0),
+            callers: FastMap::default(),
+            connections: FastMap::default(),
+        })
+    }
+
+    pub fn admit(&mut self, now: Moment, address: IpAddr, credential: &str) -> Result<Admitted, Error> {
+        let caller = match credential.strip_prefix(GUEST_PREFIX) {
+            None if !credential.is_empty() => key_of_subject(&self.verifier.subject(credential)?),
+            _ if self.args.guests == "off" => {
+                return Err(unauthorized("guests are not allowed: bring a JWT"));
+            }
+            None => return self.new_guest(now, address),
+            Some(signed) => self.old_guest(signed).ok_or_else(|| {
+                unauthorized("this guest's credential is not from this cluster: leave it out to get another")
+            })?,
+        };
+        Ok(Admitted { caller, credential: None })
+    }
+
+    /// Returns a connection of that caller to close, if it now has too many. The newest is kept, since
+    /// the others may be dead without our knowing.
+    pub fn remember(&mut self, id: ConnectionId, caller: Key) -> Option<ConnectionId> {
+        self.callers.insert(id, caller);
+        let connections = self.connections.entry(caller).or_default();
+        connections.push(id);
+        (connections.len() > self.args.connections_each).then(|| connections.remove(0))
+    }
+
+    pub fn forget(&mut self, id: ConnectionId) {
+        let Some(caller) = self.callers.remove(&id) else { return };
+        let connections = self.connections.entry(caller).or_default();
+        connections.retain(|other| *other != id);
+        if connections.is_empty() {
+            self.connections.remove(&caller);
+        }
+    }
+
+    fn new_guest(&mut self, now: Moment, address: IpAddr) -> Result<Admitted, Error> {
+        if now - self.minute_began > Duration::from_secs(60) {
+            (self.minute_began, self.new_guests) = (now, HashMap::new());
+        }
+        let count = self.new_guests.entry(household(address)).or_default();
+        if *count >= self.args.guests_a_minute && !address.to_canonical().is_loopback() {
+            return Err(Error::new(ErrorCode::Limit, "too many new guests from this address"));
+        }
+        *count += 1;
+        let caller = Key(FIRST_GUEST + zonedb_net::random() % RANGE);
+        let signature = BASE64_URL_SAFE_NO_PAD.encode(hmac::sign(&self.guest_key, &caller.0.to_le_bytes()));
+        Ok(Admitted { caller, credential: Some(format!("{GUEST_PREFIX}{caller}.{signature}")) })
+    }
+
+    fn old_guest(&self, signed: &str) -> Option<Key> {
+        let (key, signature) = signed.split_once('.')?;
+        let key = key.parse().ok().filter(|key| (FIRST_GUEST..FIRST_GUEST + RANGE).contains(key))?;
+        hmac::verify(
+            &self.guest_key,
+            &u64::to_le_bytes(key),
+            &BASE64_URL_SAFE_NO_PAD.decode(signature).ok()?,
+        )
+        .ok()?;
+        Some(Key(key))
+    }
+}
+
+/// One subscriber has a whole /64 of IPv6.
+fn household(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+fn key_of_subject(subject: &str) -> Key {
+    let spelt =
+        subject.parse().ok().filter(|number: &u64| *number < FIRST_HASHED && number.to_string() == subject);
+    Key(spelt.unwrap_or_else(|| {
+        let hash = digest::digest(&digest::SHA256, subject.as_bytes());
+        FIRST_HASHED + u64::from_be_bytes(*hash.as_ref().first_chunk().expect("a hash is 32 bytes")) % RANGE
+    }))
+}
+
+fn unauthorized(why: impl Into<String>) -> Error {
+    Error::new(ErrorCode::Unauthorized, why)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use clap::Parser;
+
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        args: Args,
+    }
+
+    #[test]
+    fn only_the_plain_spelling_of_a_number_is_that_key() {
+        assert_eq!(key_of_subject("7"), Key(7));
+        for subject in ["07", "+7", "7 ", "alice", &FIRST_HASHED.to_string(), &FIRST_GUEST.to_string()] {
+            assert!((FIRST_HASHED..FIRST_GUEST).contains(&key_of_subject(subject).0), "{subject}");
+        }
+    }
+
+    #[test]
+    fn an_address_gets_only_so_many_guests_a_minute() {
+        let mut sign_in = SignIn::new(Flags::parse_from(["", "--guests-a-minute=2"]).args, b"key").unwrap();
+        let mut ask = |seconds: u64, address: &str| {
+            sign_in.admit(Moment(seconds * 1_000_000), address.parse().unwrap(), "").is_ok()
+        };
+        assert!(ask(0, "2001:db8::1") && ask(1, "2001:db8::2"));
+        assert!(!ask(2, "2001:db8::3"));
+        assert!(ask(3, "2001:db8:1::3"));
+        assert!(ask(61, "2001:db8::3"));
+    }
+}

@@ -1,0 +1,136 @@
+//! What a socket's first HTTP request asks for, and whether the page that made it may ask.
+
+use axum::http::Uri;
+use std::net::{IpAddr, SocketAddr};
+use zonedb_protocol::{binary, json, websocket};
+
+const REQUEST_BYTES_MAX: usize = 16 << 10;
+const HEADERS_MAX: usize = 64;
+
+#[derive(Debug, PartialEq)]
+pub enum Request {
+    Incomplete,
+    /// It took the first `length` bytes.
+    WebSocket {
+        response: String,
+        json: bool,
+        length: usize,
+    },
+    Http,
+    Refused {
+        response: String,
+    },
+}
+
+pub fn parse(bytes: &[u8], origins: &Origins) -> Request {
+    let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
+    let mut request = httparse::Request::new(&mut headers);
+    let length = match request.parse(bytes) {
+        Ok(httparse::Status::Complete(length)) => length,
+        Ok(_) if bytes.len() < REQUEST_BYTES_MAX => return Request::Incomplete,
+        Ok(_) => return refuse("431 Request Header Fields Too Large", "the request is too long"),
+        Err(_) => return refuse("400 Bad Request", "this is not an HTTP request"),
+    };
+    let all = |name: &'static str| {
+        let named = request.headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name));
+        named.map(|header| str::from_utf8(header.value).unwrap_or_default())
+    };
+    let first = |name| all(name).next();
+    if first("origin").is_some_and(|origin| !origins.admit(origin, first("host").unwrap_or_default())) {
+        return refuse(
+            "403 Forbidden",
+            "pages of this origin may not connect: see the gateway's --allow-origin",
+        );
+    }
+    if !first("upgrade").is_some_and(|upgrade| upgrade.eq_ignore_ascii_case("websocket")) {
+        return Request::Http;
+    }
+    let version = (request.method, first("sec-websocket-version"));
+    let (Some(key), (Some("GET"), Some("13"))) = (first("sec-websocket-key"), version) else {
+        return refuse("400 Bad Request", "this is not a handshake of WebSocket version 13");
+    };
+    let mut offered = all("sec-websocket-protocol").flat_map(|list| list.split(',')).map(str::trim);
+    let Some(name) = offered.find(|name| [binary::SUBPROTOCOL, json::SUBPROTOCOL].contains(name)) else {
+        let why = format!("ask for the subprotocol {} or {}", binary::SUBPROTOCOL, json::SUBPROTOCOL);
+        return refuse("400 Bad Request", &why);
+    };
+    Request::WebSocket { response: websocket::response(key, name), json: name == json::SUBPROTOCOL, length }
+}
+
+pub fn refuse(status: &str, why: &str) -> Request {
+    let length = why.len() + 1;
+    Request::Refused {
+        response: format!(
+            "HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{why}\n"
+        ),
+    }
+}
+
+/// The pages that may use a gateway. A request with no origin is not a page's, and is not checked.
+pub struct Origins {
+    listed: Vec<String>,
+    own_host: Option<String>,
+    loopback: bool,
+}
+
+impl Origins {
+    pub fn new(listed: Vec<String>, listening: SocketAddr, url: &str) -> Self {
+        Self { listed, own_host: host_of(url), loopback: listening.ip().is_loopback() }
+    }
+
+    fn admit(&self, origin: &str, host_header: &str) -> bool {
+        let listed =
+            |allowed: &String| allowed == "*" || allowed.trim_end_matches('/').eq_ignore_ascii_case(origin);
+        if self.listed.iter().any(listed) {
+            return true;
+        }
+        let Some(host) = host_of(origin) else { return false };
+        // Any site can point a name of its own at 127.0.0.1, so there the `Host` header proves nothing.
+        let own =
+            if self.loopback { is_loopback(&host) } else { host_of(host_header).as_ref() == Some(&host) };
+        own || self.own_host == Some(host)
+    }
+}
+
+fn host_of(url: &str) -> Option<String> {
+    Some(url.parse::<Uri>().ok()?.host()?.to_ascii_lowercase())
+}
+
+pub fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn origins(listed: &[&str], listening: &str, url: &str) -> Origins {
+        Origins::new(
+            listed.iter().map(|origin| origin.to_string()).collect(),
+            listening.parse().unwrap(),
+            url,
+        )
+    }
+
+    #[test]
+    fn on_loopback_only_local_pages_may_connect() {
+        let origins = origins(&[], "127.0.0.1:7400", "ws://127.0.0.1:7400");
+        for origin in ["http://localhost:5173", "http://127.0.0.1:7400", "http://[::1]:80"] {
+            assert!(origins.admit(origin, "127.0.0.1:7400"), "{origin}");
+        }
+        for origin in ["http://evil.example:7400", "http://localhost.evil.example", "null", ""] {
+            assert!(!origins.admit(origin, "evil.example:7400"), "{origin}");
+        }
+    }
+
+    #[test]
+    fn elsewhere_the_hosts_own_pages_and_those_listed_may() {
+        let origins = origins(&["https://play.example/"], "0.0.0.0:443", "wss://g1.example");
+        for origin in ["https://play.example", "https://g1.example", "https://all.example"] {
+            assert!(origins.admit(origin, "all.example"), "{origin}");
+        }
+        for origin in ["http://play.example", "https://evil.example", "http://localhost"] {
+            assert!(!origins.admit(origin, "all.example"), "{origin}");
+        }
+    }
+}

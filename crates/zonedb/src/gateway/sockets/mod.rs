@@ -1,0 +1,315 @@
+//! Clients' sockets: bytes in and messages out, and the other way.
+//!
+//! All of them share one `epoll` and one buffer to read into. A message costs one `read`, and all that a
+//! client is told between two flushes costs one `write`. What a client can make us hold is bounded for
+//! it alone and for all together, and a socket that is opening or closing has a deadline.
+//!
+//! For each connection the inputs are a `Hello`, then any others, then one `Gone`.
+
+mod handshake;
+mod outbox;
+mod reading;
+mod table;
+mod transport;
+mod writing;
+
+pub use handshake::{Origins, is_loopback};
+pub use transport::{Transport, listen, tls_config};
+
+use super::http::Http;
+use mio::net::TcpListener;
+use mio::{Events, Interest, Poll, Token};
+use outbox::{Outbox, Pool};
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use table::Table;
+use tokio::io::unix::AsyncFd;
+use tokio_rustls::rustls::ServerConfig;
+use zonedb_gateway::ConnectionId;
+use zonedb_model::schema::Game;
+use zonedb_model::{Moment, Timestamp};
+use zonedb_protocol::json::Translator;
+use zonedb_protocol::{ClientMessage, Error, ErrorCode, Hello, websocket};
+
+/// For a new socket to get as far as its `Hello`, and for a closing one to read its last words.
+const PATIENCE: Duration = Duration::from_secs(5);
+const EVENTS_A_TURN: usize = 256;
+const ACCEPTS_A_TURN: usize = 64;
+/// Beyond this for all connections together, those that hold the most are dropped.
+const HELD_BYTES_MAX: usize = 512 << 20;
+const LISTENER: Token = Token(usize::MAX);
+
+pub struct Config {
+    pub tls: Option<Arc<ServerConfig>>,
+    pub origins: Origins,
+    pub connections_max: usize,
+}
+
+pub enum Input {
+    Hello(ConnectionId, IpAddr, Box<Hello>),
+    Message(ConnectionId, ClientMessage),
+    Blocked(ConnectionId),
+    Drained(ConnectionId),
+    Gone(ConnectionId),
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub open: usize,
+    pub held_bytes: usize,
+    pub accepted: u64,
+    pub dismissed: u64,
+    pub writes: u64,
+    pub blocked: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+pub struct Sockets {
+    config: Config,
+    http: Http,
+    poll: AsyncFd<Poll>,
+    events: Events,
+    more_events: bool,
+    listener: TcpListener,
+    more_to_accept: bool,
+    connections: Table<Connection>,
+    /// Each of these two has a connection at most once.
+    to_read: VecDeque<ConnectionId>,
+    to_write: Vec<ConnectionId>,
+    /// The deadlines of those that are opening or closing, in order. Some have since been lifted.
+    deadlines: VecDeque<(Moment, ConnectionId)>,
+    /// Bounded by what one turn reads.
+    inputs: VecDeque<Input>,
+    pool: Pool,
+    read_buffer: Vec<u8>,
+    encoded: Vec<u8>,
+    game: Option<Arc<Game>>,
+    counts: Counts,
+}
+
+struct Connection {
+    transport: Transport,
+    address: IpAddr,
+    stage: Stage,
+    deadline: Option<Moment>,
+    reader: websocket::Reader,
+    reading: Reading,
+    /// Its end has been announced, so a short read does not mean that there is no more to learn.
+    hung_up: bool,
+    outbox: Outbox,
+    in_to_write: bool,
+    json: Option<Box<Translator>>,
+}
+
+#[derive(PartialEq)]
+enum Stage {
+    /// With as much of the HTTP request as has come.
+    Request(Vec<u8>),
+    AwaitingHello,
+    Open,
+    /// It is read to its end, as closing with bytes unread could destroy our last words on their way.
+    Closing,
+}
+
+#[derive(PartialEq)]
+enum Reading {
+    Idle,
+    Queued,
+    /// It gets to say no more until it has taken its answers.
+    Paused,
+}
+
+impl Sockets {
+    pub fn new(mut listener: TcpListener, config: Config, http: Http) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        Ok(Self {
+            config,
+            http,
+            // SAFETY: a `Poll` owns its descriptor, and this one is never replaced.
+            poll: unsafe { AsyncFd::register_with_interest(poll, tokio::io::Interest::READABLE)? },
+            events: Events::with_capacity(EVENTS_A_TURN),
+            more_events: false,
+            listener,
+            more_to_accept: false,
+            connections: Table::new(),
+            to_read: VecDeque::new(),
+            to_write: Vec::new(),
+            deadlines: VecDeque::new(),
+            inputs: VecDeque::new(),
+            pool: Pool::default(),
+            read_buffer: vec![0; reading::BYTES_A_READ],
+            encoded: Vec::new(),
+            game: None,
+            counts: Counts::default(),
+        })
+    }
+
+    /// JSON names things, so its clients need the schema.
+    pub fn set_game(&mut self, game: Arc<Game>) {
+        self.game = Some(game);
+    }
+
+    pub fn counts(&self) -> Counts {
+        Counts { open: self.connections.len(), ..self.counts }
+    }
+
+    /// Waits until some socket may have news for `read`. Cancel safe.
+    pub async fn woken(&self) {
+        self.poll.readable().await.expect("the runtime outlives the sockets").clear_ready();
+    }
+
+    /// Whether there is more to do that `woken` will not announce.
+    pub fn has_work(&self) -> bool {
+        self.more_events || self.more_to_accept || !self.to_read.is_empty() || !self.inputs.is_empty()
+    }
+
+    pub fn next_input(&mut self) -> Option<Input> {
+        self.inputs.pop_front()
+    }
+
+    /// Accepts and reads one turn's share.
+    pub fn read(&mut self, now: Moment, wall: Timestamp) -> io::Result<()> {
+        self.take_events()?;
+        for _ in 0..ACCEPTS_A_TURN {
+            self.more_to_accept = self.more_to_accept && self.accept(now);
+        }
+        self.read_share(now, wall);
+        Ok(())
+    }
+
+    pub fn sweep(&mut self, now: Moment) {
+        // After an error, such as having no file to spare, the listener does not speak up again.
+        self.more_to_accept = true;
+        while let Some((deadline, id)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+            match self.connections.get(id).filter(|connection| connection.deadline == Some(deadline)) {
+                Some(Connection { stage: Stage::AwaitingHello, .. }) => {
+                    self.dismiss(now, id, Error::new(ErrorCode::Idle, "no hello came"));
+                }
+                Some(_) => self.drop_connection(id),
+                None => {}
+            }
+        }
+        self.counts.held_bytes = self.connections.iter().map(|(_, connection)| connection.held_bytes()).sum();
+        if self.counts.held_bytes > HELD_BYTES_MAX {
+            self.shed_memory();
+        }
+    }
+
+    fn take_events(&mut self) -> io::Result<()> {
+        match self.poll.get_mut().poll(&mut self.events, Some(Duration::ZERO)) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => self.more_events = true,
+            Err(error) => return Err(error),
+            Ok(()) => self.more_events = self.events.iter().count() == EVENTS_A_TURN,
+        }
+        for event in &self.events {
+            self.more_to_accept |= event.token() == LISTENER;
+            let id = ConnectionId(event.token().0 as u64);
+            let Some(connection) = self.connections.get(id) else { continue };
+            connection.hung_up |= event.is_read_closed() || event.is_error();
+            if (event.is_readable() || connection.hung_up) && connection.reading == Reading::Idle {
+                connection.reading = Reading::Queued;
+                self.to_read.push_back(id);
+            }
+            // TLS may have part of its handshake left to write.
+            let waiting = connection.outbox.is_blocked() || connection.transport.buffers();
+            if (event.is_writable() || connection.hung_up) && waiting {
+                connection.list(id, &mut self.to_write);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether there may be another.
+    fn accept(&mut self, now: Moment) -> bool {
+        let (socket, address) = match self.listener.accept() {
+            Ok(accepted) => accepted,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => return true,
+            Err(error) => {
+                tracing::warn!("cannot accept a client: {error}");
+                return self.drop_a_stranger();
+            }
+        };
+        self.counts.accepted += 1;
+        let room = self.connections.len() < self.config.connections_max || self.drop_a_stranger();
+        let (true, Ok(transport)) = (room, Transport::new(socket, self.config.tls.as_ref())) else {
+            return true;
+        };
+        let (id, connection) =
+            self.connections.insert(Connection::new(transport, address.ip(), now + PATIENCE));
+        self.deadlines.push_back((now + PATIENCE, id));
+        let (socket, interest) = (&mut connection.transport.socket, Interest::READABLE | Interest::WRITABLE);
+        if self.poll.get_ref().registry().register(socket, Token(id.0 as usize), interest).is_err() {
+            self.drop_connection(id);
+        }
+        true
+    }
+
+    /// Makes room at the cost of the oldest socket that is not open, so that such cannot keep players out.
+    fn drop_a_stranger(&mut self) -> bool {
+        while let Some((deadline, id)) = self.deadlines.pop_front() {
+            if self.connections.get(id).is_some_and(|connection| connection.deadline == Some(deadline)) {
+                self.drop_connection(id);
+                return true;
+            }
+        }
+        false
+    }
+
+    fn shed_memory(&mut self) {
+        let mut holders: Vec<_> =
+            self.connections.iter().map(|(id, holder)| (holder.held_bytes(), id)).collect();
+        holders.sort_unstable();
+        while self.counts.held_bytes > HELD_BYTES_MAX
+            && let Some((bytes, id)) = holders.pop()
+        {
+            tracing::warn!(bytes, "dropping a slow client, to save memory");
+            self.counts.held_bytes -= bytes;
+            self.counts.dismissed += 1;
+            self.drop_connection(id);
+        }
+    }
+
+    fn drop_connection(&mut self, id: ConnectionId) {
+        if self.connections.remove(id).is_some_and(|connection| connection.stage == Stage::Open) {
+            self.inputs.push_back(Input::Gone(id));
+        }
+    }
+}
+
+impl Connection {
+    fn new(transport: Transport, address: IpAddr, deadline: Moment) -> Self {
+        Self {
+            transport,
+            address,
+            stage: Stage::Request(Vec::new()),
+            deadline: Some(deadline),
+            reader: websocket::Reader::default(),
+            reading: Reading::Idle,
+            hung_up: false,
+            outbox: Outbox::default(),
+            in_to_write: false,
+            json: None,
+        }
+    }
+
+    fn is_websocket(&self) -> bool {
+        matches!(self.stage, Stage::AwaitingHello | Stage::Open)
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.reader.held_bytes() + self.outbox.held_bytes()
+    }
+
+    #[inline]
+    fn list(&mut self, id: ConnectionId, to_write: &mut Vec<ConnectionId>) {
+        if !std::mem::replace(&mut self.in_to_write, true) {
+            to_write.push(id);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! From a socket's bytes to `Input`s. Sockets take turns, one read each.
+
+use super::handshake::{self, Request};
+use super::{Input, Reading, Sockets, Stage};
+use std::io::ErrorKind;
+use zonedb_gateway::ConnectionId;
+use zonedb_model::{Key, Moment, SessionId, Timestamp};
+use zonedb_protocol::json::Translator;
+use zonedb_protocol::websocket::{Opcode, Sender};
+use zonedb_protocol::{CLIENT_MESSAGE_LIMIT_BYTES, ClientMessage, Error, ErrorCode, ServerMessage, binary};
+
+pub const BYTES_A_READ: usize = 16 << 10;
+/// A read counts as at least this many bytes, for its system call.
+const READ_COST_BYTES: usize = 256;
+const BYTES_A_TURN: usize = 64 << 10;
+/// A client that has left this much of its answers untaken is not read.
+const PILED_BYTES_PAUSE: usize = 16 << 10;
+const CLIENT: Sender = Sender { masks: true, message_limit_bytes: CLIENT_MESSAGE_LIMIT_BYTES };
+
+impl Sockets {
+    pub(super) fn read_share(&mut self, now: Moment, wall: Timestamp) {
+        let mut buffer = std::mem::take(&mut self.read_buffer);
+        let mut spent = 0;
+        while spent < BYTES_A_TURN
+            && let Some(id) = self.to_read.pop_front()
+        {
+            let count = self.read_once(id, &mut buffer);
+            if count > 0 {
+                self.on_bytes(now, wall, id, &mut buffer[..count]);
+            }
+            spent += count.max(READ_COST_BYTES);
+        }
+        self.read_buffer = buffer;
+    }
+
+    fn read_once(&mut self, id: ConnectionId, buffer: &mut [u8]) -> usize {
+        let Some(connection) = self.connections.get(id) else { return 0 };
+        if connection.outbox.piled_bytes() > PILED_BYTES_PAUSE {
+            connection.reading = Reading::Paused;
+            return 0;
+        }
+        connection.reading = Reading::Idle;
+        match connection.transport.read(buffer) {
+            Ok(count @ 1..) => {
+                if count == buffer.len() || connection.hung_up || connection.transport.buffers() {
+                    connection.reading = Reading::Queued;
+                    self.to_read.push_back(id);
+                }
+                self.counts.received_bytes += count as u64;
+                return count;
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Ok(0) | Err(_) => self.drop_connection(id),
+        }
+        0
+    }
+
+    fn on_bytes(&mut self, now: Moment, wall: Timestamp, id: ConnectionId, bytes: &mut [u8]) {
+        let Some(connection) = self.connections.get(id) else { return };
+        match &mut connection.stage {
+            Stage::Request(request) => {
+                let mut request = std::mem::take(request);
+                request.extend_from_slice(bytes);
+                self.on_request(now, wall, id, request);
+            }
+            Stage::AwaitingHello | Stage::Open => {
+                let mut reader = std::mem::take(&mut connection.reader);
+                match reader
+                    .read(bytes, CLIENT, |opcode, payload| self.on_frame(now, wall, id, opcode, payload))
+                {
+                    Ok(()) => {
+                        if let Some(connection) = self.connections.get(id) {
+                            connection.reader = reader;
+                        }
+                    }
+                    Err(invalid) => self.dismiss(now, id, Error::new(ErrorCode::Protocol, invalid.0)),
+                }
+            }
+            Stage::Closing => {}
+        }
+    }
+
+    fn on_request(&mut self, now: Moment, wall: Timestamp, id: ConnectionId, mut request: Vec<u8>) {
+        let Some(connection) = self.connections.get(id) else { return };
+        match handshake::parse(&request, &self.config.origins) {
+            Request::Incomplete => connection.stage = Stage::Request(request),
+            Request::WebSocket { response, json, length } => {
+                let session = || SessionId(zonedb_net::random() % Key::LIMIT);
+                connection.json = json.then(|| Box::new(Translator::new(session())));
+                connection.stage = Stage::AwaitingHello;
+                self.send_raw(id, |out| out.extend_from_slice(response.as_bytes()));
+                self.on_bytes(now, wall, id, &mut request[length..]);
+            }
+            Request::Refused { response } => {
+                connection.stage = Stage::Closing;
+                self.counts.dismissed += 1;
+                self.send_raw(id, |out| out.extend_from_slice(response.as_bytes()));
+            }
+            Request::Http => {
+                if self.poll.get_ref().registry().deregister(&mut connection.transport.socket).is_ok()
+                    && let Some(connection) = self.connections.remove(id)
+                {
+                    self.http.serve(connection.transport, request);
+                }
+            }
+        }
+    }
+
+    fn on_frame(&mut self, now: Moment, wall: Timestamp, id: ConnectionId, opcode: Opcode, payload: &[u8]) {
+        let Some(connection) = self.connections.get(id).filter(|connection| connection.is_websocket()) else {
+            return;
+        };
+        let schema = self.game.as_ref().map(|game| &game.schema);
+        let broke = |why| Box::new(ServerMessage::Goodbye(Error::new(ErrorCode::Protocol, why)));
+        let decoded = match (opcode, &mut connection.json) {
+            (Opcode::Binary, None) => {
+                binary::decode_client(payload).map_err(|_| broke("a message is malformed"))
+            }
+            (Opcode::Text, Some(json)) => json.decode(payload, schema, wall),
+            (Opcode::Ping, _) => return self.send_control(id, Opcode::Pong, payload),
+            (Opcode::Pong, _) => return,
+            (Opcode::Close, _) => return self.close(now, id),
+            _ => Err(broke("text and binary messages each have their own subprotocol")),
+        };
+        match (decoded.map_err(|reply| *reply), connection.stage == Stage::Open) {
+            (Ok(ClientMessage::Hello(hello)), false) => {
+                (connection.stage, connection.deadline) = (Stage::Open, None);
+                self.inputs.push_back(Input::Hello(id, connection.address, hello));
+                // The core could not be told before it knew the connection.
+                self.inputs.extend(connection.outbox.is_blocked().then_some(Input::Blocked(id)));
+            }
+            (Err(ServerMessage::Goodbye(error)), _) => self.dismiss(now, id, error),
+            (Ok(ClientMessage::Hello(_)), true) | (_, false) => {
+                self.dismiss(now, id, Error::new(ErrorCode::Protocol, "a hello comes first, and once"));
+            }
+            (Ok(message), true) => self.inputs.push_back(Input::Message(id, message)),
+            (Err(reply), true) => self.tell(id, &reply),
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! From messages to a socket's bytes, and how a connection ends.
+
+use super::{Input, PATIENCE, Reading, Sockets, Stage};
+use zonedb_gateway::ConnectionId;
+use zonedb_model::Moment;
+use zonedb_model::schema::Schema;
+use zonedb_protocol::binary::{self, PIECE_BYTES};
+use zonedb_protocol::websocket::{Opcode, put_frame};
+use zonedb_protocol::{Error, ServerMessage};
+
+/// A client that lets this much pile up behind a blocked socket is dropped.
+const PILED_BYTES_MAX: usize = 16 << 20;
+const KEPT_ENCODED_BYTES_MAX: usize = 1 << 20;
+const NORMAL_CLOSURE: u16 = 1000;
+const POLICY_VIOLATION: u16 = 1008;
+const CLOSE_REASON_BYTES_MAX: usize = 123;
+
+impl Sockets {
+    /// It is written at the next `flush`.
+    pub fn tell(&mut self, id: ConnectionId, message: &ServerMessage) {
+        let Some(connection) = self.connections.get(id).filter(|connection| connection.is_websocket()) else {
+            return;
+        };
+        connection.list(id, &mut self.to_write);
+        let (encoded, out) = (&mut self.encoded, connection.outbox.buffer(&mut self.pool));
+        if let Some(json) = &mut connection.json {
+            json.encode(message, self.game.as_ref().map_or(&Schema::default(), |game| &game.schema), encoded);
+            put_frame(Opcode::Text, None, encoded, out);
+        } else {
+            binary::encode(message, encoded);
+            put_in_pieces(encoded, out);
+        }
+        encoded.clear();
+        encoded.shrink_to(KEPT_ENCODED_BYTES_MAX);
+        if connection.outbox.piled_bytes() > PILED_BYTES_MAX {
+            self.counts.dismissed += 1;
+            self.drop_connection(id);
+        }
+    }
+
+    /// Says why, and closes.
+    pub fn dismiss(&mut self, now: Moment, id: ConnectionId, error: Error) {
+        self.counts.dismissed += 1;
+        self.tell(id, &ServerMessage::Goodbye(error.clone()));
+        let reason = &error.message[..error.message.floor_char_boundary(CLOSE_REASON_BYTES_MAX)];
+        self.close_with(now, id, &[&POLICY_VIOLATION.to_be_bytes(), reason.as_bytes()].concat());
+    }
+
+    /// What it was told still goes out, if it takes it soon.
+    pub fn close(&mut self, now: Moment, id: ConnectionId) {
+        self.close_with(now, id, &NORMAL_CLOSURE.to_be_bytes());
+    }
+
+    /// One write for each connection that was told something, or has room again.
+    pub fn flush(&mut self) {
+        let mut to_write = std::mem::take(&mut self.to_write);
+        to_write.drain(..).for_each(|id| self.write(id));
+        self.to_write = to_write;
+    }
+
+    pub(super) fn send_control(&mut self, id: ConnectionId, opcode: Opcode, payload: &[u8]) {
+        self.send_raw(id, |out| put_frame(opcode, None, payload, out));
+    }
+
+    pub(super) fn send_raw(&mut self, id: ConnectionId, append: impl FnOnce(&mut Vec<u8>)) {
+        if let Some(connection) = self.connections.get(id) {
+            connection.list(id, &mut self.to_write);
+            append(connection.outbox.buffer(&mut self.pool));
+        }
+    }
+
+    fn close_with(&mut self, now: Moment, id: ConnectionId, payload: &[u8]) {
+        let Some(connection) = self.connections.get(id).filter(|connection| connection.is_websocket()) else {
+            return;
+        };
+        if std::mem::replace(&mut connection.stage, Stage::Closing) == Stage::Open {
+            self.inputs.push_back(Input::Gone(id));
+        }
+        connection.deadline = Some(now + PATIENCE);
+        self.deadlines.push_back((now + PATIENCE, id));
+        self.send_control(id, Opcode::Close, payload);
+    }
+
+    fn write(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get(id) else { return };
+        connection.in_to_write = false;
+        let was_blocked = connection.outbox.is_blocked();
+        let Ok(count) = connection.outbox.write(&mut connection.transport, &mut self.pool) else {
+            return self.drop_connection(id);
+        };
+        self.counts.writes += u64::from(count > 0);
+        self.counts.sent_bytes += count as u64;
+        let blocked = connection.outbox.is_blocked();
+        match connection.stage {
+            Stage::Open if blocked && !was_blocked => {
+                self.counts.blocked += 1;
+                self.inputs.push_back(Input::Blocked(id));
+            }
+            Stage::Open if was_blocked && !blocked => self.inputs.push_back(Input::Drained(id)),
+            Stage::Closing if !blocked => _ = connection.transport.shutdown(),
+            _ => {}
+        }
+        if connection.reading == Reading::Paused && !blocked {
+            connection.reading = Reading::Queued;
+            self.to_read.push_back(id);
+        }
+    }
+}
+
+#[inline]
+fn put_in_pieces(message: &[u8], out: &mut Vec<u8>) {
+    if message.len() <= PIECE_BYTES {
+        return put_frame(Opcode::Binary, None, message, out);
+    }
+    out.reserve(message.len() + message.len() / 512);
+    let (count, mut piece) = (message.len().div_ceil(PIECE_BYTES), Vec::new());
+    for (index, bytes) in message.chunks(PIECE_BYTES).enumerate() {
+        piece.clear();
+        binary::encode_piece(bytes, index + 1 == count, &mut piece);
+        put_frame(Opcode::Binary, None, &piece, out);
+    }
+}
