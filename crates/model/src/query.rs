@@ -12,6 +12,14 @@ pub struct QueryDef {
     pub selects: Vec<Select>,
 }
 
+impl QueryDef {
+    /// Which of a table's columns the client gets.
+    pub fn columns(&self, table: TableId) -> ColumnSet {
+        let mut sources = self.selects.iter().flat_map(|select| &select.sources);
+        sources.find(|source| source.table == table).map_or(ColumnSet::NONE, |source| source.columns)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Select {
     pub sources: Vec<Source>,

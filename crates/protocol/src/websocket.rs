@@ -112,8 +112,13 @@ pub fn take_frame<'a>(bytes: &mut &'a [u8]) -> Result<Option<(Header, &'a [u8])>
 
 /// A client's half of the handshake. A gateway accepts frames straight after it.
 pub fn request(host: &str, subprotocol: &str, nonce: [u8; 16]) -> String {
+    request_for(host, "/", subprotocol, nonce)
+}
+
+/// A gateway takes any path, but a proxy in front of it may not.
+pub fn request_for(host: &str, path: &str, subprotocol: &str, nonce: [u8; 16]) -> String {
     format!(
-        "GET / HTTP/1.1\r\nHost: {host}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+        "GET {path} HTTP/1.1\r\nHost: {host}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
          Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {}\r\nSec-WebSocket-Protocol: {subprotocol}\r\n\r\n",
         BASE64_STANDARD.encode(nonce)
     )

@@ -11,6 +11,7 @@ mod gateway;
 mod logging;
 pub mod monitor;
 mod node;
+mod play;
 pub mod signals;
 pub mod switches;
 
@@ -38,6 +39,10 @@ enum Verb {
     Node(node::Args),
     /// Serve clients: take their calls, and keep their queries live.
     Gateway(gateway::Args),
+    /// Make one of the game's calls, as a player.
+    Call(play::CallArgs),
+    /// Watch one of the game's queries, as a player: a line of JSON for each row and each change.
+    Subscribe(play::SubscribeArgs),
 }
 
 impl Verb {
@@ -46,6 +51,8 @@ impl Verb {
             Self::Dev(args) => dev::run(args).await,
             Self::Node(args) => node::run(args).await,
             Self::Gateway(args) => gateway::run(args).await,
+            Self::Call(args) => play::call(args).await,
+            Self::Subscribe(args) => play::subscribe(args).await,
         }
     }
 }

@@ -147,6 +147,11 @@ impl Core {
         self.stream.results()
     }
 
+    /// `None` once it has been given up or has failed.
+    pub fn wanted(&self, id: SubscriptionId) -> Option<&Subscription> {
+        self.stream.wanted(id)
+    }
+
     /// Whether every wanted subscription has its result.
     pub fn is_ready(&self) -> bool {
         self.stream.is_ready()

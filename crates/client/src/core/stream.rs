@@ -64,6 +64,11 @@ impl Stream {
         self.entries.iter().filter_map(|entry| Some((&entry.subscription, entry.rows.as_ref()?)))
     }
 
+    pub fn wanted(&self, id: SubscriptionId) -> Option<&Subscription> {
+        let wanted = self.entries.iter().filter(|entry| entry.intent == Intent::Wanted);
+        wanted.map(|entry| &entry.subscription).find(|subscription| subscription.id == id)
+    }
+
     pub fn is_ready(&self) -> bool {
         self.entries.iter().all(|entry| entry.intent != Intent::Wanted || entry.rows.is_some())
     }

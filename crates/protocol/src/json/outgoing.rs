@@ -4,8 +4,9 @@ use super::{Translator, row_to_json, schema_to_json, table_name, value_to_json};
 use crate::{Answer, Error, Frame, Known, Op, Ops, Reset, ServerMessage, SubscriptionId, Welcome};
 use serde::{Serialize, Serializer};
 use serde_json::{Value as Json, json};
-use zonedb_model::Frontier;
+use zonedb_model::query::QueryDef;
 use zonedb_model::schema::Schema;
+use zonedb_model::{ColumnSet, Frontier};
 
 impl Translator {
     /// Appends a message's text. It must see all that the client is sent, in order.
@@ -49,10 +50,11 @@ impl Translator {
     }
 
     fn frame<'a>(&mut self, frame: &'a Frame, schema: &'a Schema) -> JsonFrame<'a> {
+        let query = |id| schema.query_named(&self.subscriptions.get(&id)?.0.query);
         let sections = frame.sections.iter().map(|section| JsonSection {
             subscription: section.subscription,
             fresh: section.fresh,
-            ops: JsonOps(&section.ops, schema),
+            ops: JsonOps { ops: &section.ops, schema, query: query(section.subscription) },
         });
         JsonFrame {
             reset: frame.reset.map(|reset| match reset {
@@ -97,15 +99,20 @@ struct JsonSection<'a> {
 }
 
 /// Written one op at a time, since a snapshot as a tree would take many times its size.
-struct JsonOps<'a>(&'a Ops, &'a Schema);
+struct JsonOps<'a> {
+    ops: &'a Ops,
+    schema: &'a Schema,
+    query: Option<&'a QueryDef>,
+}
 
 impl Serialize for JsonOps<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.0.iter().map(|op| op_to_json(self.1, op.expect("we packed these ops"))))
+        let ops = self.ops.iter().map(|op| op.expect("the gateway packed these ops"));
+        serializer.collect_seq(ops.map(|op| op_to_json(self.schema, self.query, op)))
     }
 }
 
-pub fn op_to_json(schema: &Schema, op: Op) -> Json {
+pub fn op_to_json(schema: &Schema, query: Option<&QueryDef>, op: Op) -> Json {
     let (kind, at, id, cells) = match op {
         Op::Insert { at, id, cells } => ("insert", Some(at), id, Some(cells)),
         Op::Update { at, id, cells } => ("update", Some(at), id, Some(cells)),
@@ -118,7 +125,9 @@ pub fn op_to_json(schema: &Schema, op: Op) -> Json {
         (json["shard"], json["position"]) = (json!(at.shard), json!(at.position));
     }
     if let Some(cells) = cells {
-        json["row"] = row_to_json(schema, id, cells).into();
+        let whole = query.filter(|_| !matches!(op, Op::Update { .. }));
+        let expected = whole.map_or(ColumnSet::NONE, |query| query.columns(id.table()));
+        json["row"] = row_to_json(schema, id, cells, expected).into();
     }
     json
 }

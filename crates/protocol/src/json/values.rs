@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde_json::{Map, Value as Json, json};
 use zonedb_model::schema::{self, Field, Schema, Type};
-use zonedb_model::{Cells, CellsRef, Key, Point, RowId, Value};
+use zonedb_model::{Cells, CellsRef, ColumnSet, Key, Point, RowId, Value};
 
 pub fn value_to_json(schema: &Schema, value: &Value) -> Json {
     match value {
@@ -24,12 +24,15 @@ pub fn table_name(schema: &Schema, id: RowId) -> &str {
     schema.table(id.table()).map_or("", |table| &table.name)
 }
 
-/// The key under the table's name for it, and each column that is present.
-pub fn row_to_json(schema: &Schema, id: RowId, cells: CellsRef) -> Map<String, Json> {
+/// The key under the table's name for it, each column that is present, and the defaults of those
+/// `expected` that are not.
+pub fn row_to_json(schema: &Schema, id: RowId, cells: CellsRef, expected: ColumnSet) -> Map<String, Json> {
     let Some(table) = schema.table(id.table()) else { return Map::new() };
     let named = |(column, value)| Some((table.column(column)?.name.clone(), value_to_json(schema, &value)));
     let key = (table.key_name.clone(), json!(id.key()));
-    std::iter::once(key).chain(cells.iter().filter_map(named)).collect()
+    let absent = table.columns.iter().filter(|column| (expected & !cells.columns()).contains(column.id));
+    let defaults = absent.map(|column| (column.id, column.default.clone().unwrap_or_default()));
+    std::iter::once(key).chain(cells.iter().chain(defaults).filter_map(named)).collect()
 }
 
 /// From an object with a member for each argument, or null for none. The error is a sentence for a person.

@@ -1,0 +1,110 @@
+//! A client's settings, and its first connection.
+
+use super::socket::Dialler;
+use super::task::Task;
+use super::{AbortOnDrop, Client, Error, Shared, State};
+use crate::{Config, Core, Event};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+use zonedb_protocol::{ClientMessage, ServerMessage};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Traffic<'a> {
+    Sent(&'a ClientMessage),
+    /// Put together, if it came in pieces.
+    Received(&'a ServerMessage),
+}
+
+pub struct Builder {
+    config: Config,
+    authorities: Vec<u8>,
+    patience: Duration,
+    hooks: Hooks,
+}
+
+pub(super) struct Hooks {
+    pub on_event: Box<dyn FnMut(&Event) + Send>,
+    pub tap: Box<dyn FnMut(Traffic) + Send>,
+}
+
+/// How the first connection is getting on.
+pub(super) enum Progress {
+    /// With what last went wrong.
+    Trying(String),
+    Connected,
+    Stopped(zonedb_protocol::Error),
+}
+
+impl Builder {
+    pub(super) fn new(gateways: Vec<String>) -> Self {
+        Self {
+            config: Config::new(gateways, u64::from_le_bytes(super::socket::random())),
+            authorities: Vec::new(),
+            patience: Duration::from_secs(30),
+            hooks: Hooks { on_event: Box::new(|_| {}), tap: Box::new(|_| {}) },
+        }
+    }
+
+    /// A JWT, or what [`Client::credential`] gave a guest. Without one, the client is a new guest.
+    pub fn credential(mut self, credential: impl Into<String>) -> Self {
+        self.config.credential = credential.into();
+        self
+    }
+
+    /// For backoff, resending and limits.
+    pub fn configure(mut self, change: impl FnOnce(&mut Config)) -> Self {
+        change(&mut self.config);
+        self
+    }
+
+    /// Certificates in PEM to trust for `wss`, besides the web's usual authorities.
+    pub fn trust(mut self, pem: impl AsRef<[u8]>) -> Self {
+        self.authorities.extend(pem.as_ref().iter().chain(b"\n"));
+        self
+    }
+
+    /// How long `connect` keeps trying. Once connected, a client never gives up.
+    pub fn patience(mut self, patience: Duration) -> Self {
+        self.patience = patience;
+        self
+    }
+
+    /// Is told of connections, resumes, resets, stalls and all else, in order.
+    pub fn on_event(mut self, callback: impl FnMut(&Event) + Send + 'static) -> Self {
+        self.hooks.on_event = Box::new(callback);
+        self
+    }
+
+    /// Is shown every message, for a recording or a debugger.
+    pub fn tap(mut self, callback: impl FnMut(Traffic) + Send + 'static) -> Self {
+        self.hooks.tap = Box::new(callback);
+        self
+    }
+
+    /// Returns once a gateway has welcomed the client.
+    pub async fn connect(self) -> Result<Client, Error> {
+        let dialler = Dialler::new(&self.config.gateways, &self.authorities).map_err(Error::Unreachable)?;
+        let state = State {
+            core: Core::new(self.config),
+            reading: true,
+            answers: Default::default(),
+            readiness: Default::default(),
+            callbacks: Vec::new(),
+        };
+        let shared =
+            Arc::new(Shared { state: Mutex::new(state), changed: Notify::new(), origin: Instant::now() });
+        let (reporter, mut progress) = watch::channel(Progress::Trying("no gateway answered".into()));
+        let task = tokio::spawn(Task::new(shared.clone(), dialler, self.hooks, reporter).run());
+        let client = Client { shared, _task: Arc::new(AbortOnDrop(task.abort_handle())) };
+        client.with_core(Core::go_online);
+        let settled = progress.wait_for(|progress| !matches!(progress, Progress::Trying(_)));
+        let _ = tokio::time::timeout(self.patience, settled).await;
+        match &*progress.borrow() {
+            Progress::Connected => Ok(client),
+            Progress::Trying(why) => Err(Error::Unreachable(why.clone())),
+            Progress::Stopped(error) => Err(Error::Refused(error.clone())),
+        }
+    }
+}

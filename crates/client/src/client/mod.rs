@@ -1,0 +1,254 @@
+//! The client for tokio: a handle to a [`Core`], and one task that gives that core a socket and a clock.
+//!
+//! Callbacks run on that task between frames, with no lock held. So they may use the client, and what
+//! they read from it is the result of a whole frame. One that is slow makes this a slow client.
+
+mod builder;
+mod row;
+mod socket;
+mod task;
+
+pub use builder::{Builder, Traffic};
+pub use row::{Change, Row};
+
+use crate::{Core, TooManyCalls};
+use serde_json::Value as Json;
+use std::sync::{Arc, Mutex, MutexGuard};
+use tokio::sync::{Notify, oneshot};
+use tokio::task::AbortHandle;
+use tokio::time::Instant;
+use zonedb_model::schema::{Field, Schema};
+use zonedb_model::{Cells, FastMap, Frontier, Key, Moment, Position, ShardId, Value};
+use zonedb_protocol::{Answer, ErrorCode, SubscriptionId, json};
+
+/// Clones share a session. It ends when the last clone, and the last [`Subscription`], is dropped.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    _task: Arc<AbortOnDrop>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Committed {
+    pub shard: ShardId,
+    pub position: Position,
+    /// What the game's logic returned.
+    pub value: Value,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Error {
+    /// The game said no, and nothing changed.
+    #[error("rejected: {reason}")]
+    Rejected { shard: ShardId, position: Position, reason: String },
+    /// The system said no, and nothing changed.
+    #[error("refused: {0}")]
+    Refused(zonedb_protocol::Error),
+    #[error("the call was not answered: it may have taken effect, or may yet")]
+    Unknown,
+    #[error("cannot connect: {0}")]
+    Unreachable(String),
+}
+
+/// A live result. Dropping it unsubscribes.
+pub struct Subscription {
+    client: Client,
+    id: SubscriptionId,
+}
+
+struct AbortOnDrop(AbortHandle);
+
+struct Shared {
+    state: Mutex<State>,
+    /// The core may have effects or events for the task.
+    changed: Notify,
+    origin: Instant,
+}
+
+type RowCallback = Box<dyn FnMut(&Change) + Send>;
+
+struct State {
+    core: Core,
+    reading: bool,
+    answers: FastMap<u64, oneshot::Sender<Answer>>,
+    readiness: FastMap<SubscriptionId, oneshot::Sender<Result<(), Error>>>,
+    /// On their way to the task.
+    callbacks: Vec<(SubscriptionId, RowCallback)>,
+}
+
+impl Client {
+    /// Takes the URLs of one or more gateways, such as `ws://127.0.0.1:7400`.
+    pub fn builder(gateways: impl IntoIterator<Item = impl Into<String>>) -> Builder {
+        Builder::new(gateways.into_iter().map(Into::into).collect())
+    }
+
+    /// Sends the call now, whether or not the result is awaited, so calls run in the order made.
+    /// `args` has a member for each argument, with points in metres: `json!({ "to": { "x": 1, "y": 2 } })`.
+    pub fn call(&self, name: &str, args: Json) -> impl Future<Output = Result<Committed, Error>> + use<> {
+        let args = self.pack(name, &args, |schema| Some(&schema.call_named(name)?.params));
+        let answer = args.map(|args| self.call_packed(name, args));
+        async move { answer?.await }
+    }
+
+    /// Like `call`, with arguments that are already packed. Only the gateway checks them.
+    pub fn call_packed(
+        &self,
+        name: &str,
+        args: Cells,
+    ) -> impl Future<Output = Result<Committed, Error>> + use<> {
+        let (sender, answer) = oneshot::channel();
+        let sent = self.change(|state, now| {
+            state.core.call(now, name, args).map(|number| drop(state.answers.insert(number, sender)))
+        });
+        async move {
+            sent.map_err(|full: TooManyCalls| refused(ErrorCode::Limit, full.to_string()))?;
+            match answer.await.unwrap_or(Answer::Unknown) {
+                Answer::Committed { shard, position, value } => Ok(Committed { shard, position, value }),
+                Answer::Rejected { shard, position, reason } => {
+                    Err(Error::Rejected { shard, position, reason })
+                }
+                Answer::Refused(error) => Err(Error::Refused(error)),
+                Answer::Unknown => Err(Error::Unknown),
+            }
+        }
+    }
+
+    /// Returns once the result is whole.
+    pub async fn subscribe(&self, query: &str, args: Json) -> Result<Subscription, Error> {
+        self.start(query, args, None).await
+    }
+
+    /// Like `subscribe`, and `on_change` is told of each row of the snapshot, and of every change after.
+    /// A reset shows as each old row's deletion, and then each new row's insertion.
+    pub async fn subscribe_with(
+        &self,
+        query: &str,
+        args: Json,
+        on_change: impl FnMut(&Change) + Send + 'static,
+    ) -> Result<Subscription, Error> {
+        self.start(query, args, Some(Box::new(on_change))).await
+    }
+
+    pub fn caller(&self) -> Key {
+        self.shared.lock().core.caller().expect(WELCOMED)
+    }
+
+    pub fn schema(&self) -> Arc<Schema> {
+        self.shared.lock().core.schema().expect(WELCOMED).clone()
+    }
+
+    /// A guest keeps this to be the same player next time.
+    pub fn credential(&self) -> String {
+        self.shared.lock().core.credential().to_owned()
+    }
+
+    /// The positions at which every result is true.
+    pub fn frontier(&self) -> Frontier {
+        self.shared.lock().core.frontier().clone()
+    }
+
+    /// For all the rest: the state of the connection, going offline and online, and saving, restoring or
+    /// discarding the token. No frame is applied meanwhile, and `work` must not use this client.
+    pub fn with_core<T>(&self, work: impl FnOnce(&mut Core, Moment) -> T) -> T {
+        self.change(|state, now| work(&mut state.core, now))
+    }
+
+    /// Stops or resumes reading from the socket. Calls still go out.
+    pub fn set_reading(&self, reading: bool) {
+        self.change(|state, now| {
+            state.reading = reading;
+            state.core.set_reading(now, reading);
+        });
+    }
+
+    async fn start(
+        &self,
+        query: &str,
+        args: Json,
+        callback: Option<RowCallback>,
+    ) -> Result<Subscription, Error> {
+        let args = self.pack(query, &args, |schema| Some(&schema.query_named(query)?.params))?;
+        let (sender, ready) = oneshot::channel();
+        let id = self.change(|state, _| {
+            let id = state.core.subscribe(query, args);
+            state.readiness.insert(id, sender);
+            state.callbacks.extend(callback.map(|callback| (id, callback)));
+            id
+        });
+        let subscription = Subscription { client: self.clone(), id };
+        ready.await.map_err(|_| Error::Unreachable("the client's task has ended".into()))??;
+        Ok(subscription)
+    }
+
+    fn pack(
+        &self,
+        name: &str,
+        args: &Json,
+        params: impl FnOnce(&Schema) -> Option<&Vec<Field>>,
+    ) -> Result<Cells, Error> {
+        let schema = self.schema();
+        let unknown = || {
+            let calls: Vec<_> = schema.calls.iter().map(|call| &call.name).collect();
+            let queries: Vec<_> = schema.queries.iter().map(|query| &query.name).collect();
+            format!("no `{name}` here: the game's calls are {calls:?}, and its queries {queries:?}")
+        };
+        let params = params(&schema).ok_or_else(|| refused(ErrorCode::UnknownName, unknown()))?;
+        json::arguments(&schema, params, args)
+            .map_err(|why| refused(ErrorCode::BadArguments, format!("`{name}`: {why}")))
+    }
+
+    fn change<T>(&self, work: impl FnOnce(&mut State, Moment) -> T) -> T {
+        let result = work(&mut self.shared.lock(), self.shared.now());
+        self.shared.changed.notify_one();
+        result
+    }
+}
+
+const WELCOMED: &str = "a client is handed out only once it has been welcomed";
+
+fn refused(code: ErrorCode, message: String) -> Error {
+    Error::Refused(zonedb_protocol::Error::new(code, message))
+}
+
+impl Subscription {
+    pub fn id(&self) -> SubscriptionId {
+        self.id
+    }
+
+    /// The result as of the last frame, by key. It is empty if the subscription has failed.
+    pub fn rows(&self) -> Vec<Row> {
+        let mut rows = row::all(&self.client.shared.lock().core, self.id);
+        rows.sort_unstable_by_key(Row::id);
+        rows
+    }
+
+    pub fn row(&self, table: &str, key: Key) -> Option<Row> {
+        row::one(&self.client.shared.lock().core, self.id, table, key)
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        self.client.change(|state, _| {
+            state.core.unsubscribe(self.id);
+            state.readiness.remove(&self.id);
+        });
+    }
+}
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Shared {
+    /// A panic in `with_core` leaves the core as sound as any return from it.
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+
+    fn now(&self) -> Moment {
+        Moment::default() + self.origin.elapsed()
+    }
+}

@@ -1,0 +1,118 @@
+//! Rows with their columns by name, and the changes that callbacks are told of.
+
+use crate::{Core, Observer};
+use serde::de::DeserializeOwned;
+use std::sync::Arc;
+use zonedb_model::schema::Schema;
+use zonedb_model::{Cells, CellsRef, ColumnSet, Key, RowId, Value};
+use zonedb_protocol::{SubscriptionId, json};
+
+/// A row as a query shows it.
+#[derive(Clone)]
+pub struct Row {
+    schema: Arc<Schema>,
+    id: RowId,
+    cells: Cells,
+    shown: ColumnSet,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Change {
+    /// The row is now in the result: it is new, or has come to match.
+    Insert(Row),
+    Update {
+        old: Row,
+        new: Row,
+    },
+    /// The row has left the result. It may still exist.
+    Delete(Row),
+}
+
+impl Row {
+    fn new(schema: &Arc<Schema>, query: &str, id: RowId, cells: CellsRef) -> Self {
+        let shown = schema.query_named(query).map_or(cells.columns(), |query| query.columns(id.table()));
+        Self { schema: schema.clone(), id, cells: cells.to_cells(), shown }
+    }
+
+    pub fn id(&self) -> RowId {
+        self.id
+    }
+
+    pub fn table(&self) -> &str {
+        json::table_name(&self.schema, self.id)
+    }
+
+    pub fn key(&self) -> Key {
+        self.id.key()
+    }
+
+    /// `None` if the query does not show such a column.
+    pub fn get(&self, column: &str) -> Option<Value> {
+        let column = self.schema.table(self.id.table())?.column_named(column)?;
+        (self.shown | self.cells.view().columns()).contains(column.id).then(|| column.read(&self.cells))
+    }
+
+    /// The key and the columns by name, with points in metres.
+    pub fn to_json(&self) -> serde_json::Value {
+        json::row_to_json(&self.schema, self.id, self.cells.view(), self.shown).into()
+    }
+
+    /// Into a struct of the caller's, by way of `to_json`.
+    pub fn parse<T: DeserializeOwned>(&self) -> serde_json::Result<T> {
+        serde_json::from_value(self.to_json())
+    }
+}
+
+impl PartialEq for Row {
+    fn eq(&self, other: &Self) -> bool {
+        (self.id, &self.cells) == (other.id, &other.cells)
+    }
+}
+
+impl std::fmt::Debug for Row {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} {}", self.table(), self.to_json())
+    }
+}
+
+pub(super) fn all(core: &Core, subscription: SubscriptionId) -> Vec<Row> {
+    let found = core.results().find(|(other, _)| other.id == subscription).zip(core.schema());
+    let Some(((subscription, rows), schema)) = found else { return Vec::new() };
+    rows.iter().map(|(id, cells)| Row::new(schema, &subscription.query, id, cells)).collect()
+}
+
+pub(super) fn one(core: &Core, subscription: SubscriptionId, table: &str, key: Key) -> Option<Row> {
+    let (subscription, rows) = core.results().find(|(other, _)| other.id == subscription)?;
+    let schema = core.schema()?;
+    let id = RowId::new(schema.table_named(table)?.id, key);
+    Some(Row::new(schema, &subscription.query, id, rows.get(id)?))
+}
+
+/// Keeps a frame's changes until it has been applied whole.
+#[derive(Default)]
+pub(super) struct Changes(Vec<(SubscriptionId, RowId, Option<Cells>, Option<Cells>)>);
+
+impl Observer for Changes {
+    const ROWS: bool = true;
+
+    fn row(&mut self, subscription: SubscriptionId, id: RowId, old: Option<CellsRef>, new: Option<CellsRef>) {
+        self.0.push((subscription, id, old.map(CellsRef::to_cells), new.map(CellsRef::to_cells)));
+    }
+}
+
+impl Changes {
+    pub fn of(
+        &self,
+        wanted: SubscriptionId,
+        schema: &Arc<Schema>,
+        query: &str,
+    ) -> impl Iterator<Item = Change> {
+        self.0.iter().filter(move |change| change.0 == wanted).filter_map(move |(_, id, old, new)| {
+            let row = |cells: &Cells| Row::new(schema, query, *id, cells.view());
+            match (old.as_ref().map(row), new.as_ref().map(row)) {
+                (Some(old), Some(new)) => Some(Change::Update { old, new }),
+                (old, new) => new.map(Change::Insert).or(old.map(Change::Delete)),
+            }
+        })
+    }
+}

@@ -1,0 +1,248 @@
+//! The task that carries out a core's effects and hands on its events.
+
+use super::builder::{Hooks, Progress};
+use super::row::Changes;
+use super::socket::{Dialler, Stream, random};
+use super::{Error, RowCallback, Shared, Traffic};
+use crate::{Disconnect, Effect, Event};
+use bytes::Bytes;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::watch;
+use zonedb_model::codec::Malformed;
+use zonedb_protocol::binary::{self, Pieces, SERVER_MESSAGE_LIMIT_BYTES};
+use zonedb_protocol::websocket::{Opcode, Reader, Sender, put_frame};
+use zonedb_protocol::{ServerMessage, SubscriptionId};
+
+const GATEWAY: Sender = Sender { masks: false, message_limit_bytes: SERVER_MESSAGE_LIMIT_BYTES };
+const READ_BYTES: usize = 32 << 10;
+const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+
+type Dialling = Pin<Box<dyn Future<Output = io::Result<Box<dyn Stream>>> + Send>>;
+
+pub(super) struct Task {
+    shared: Arc<Shared>,
+    dialler: Arc<Dialler>,
+    hooks: Hooks,
+    progress: watch::Sender<Progress>,
+    connection: Connection,
+    /// Counts the connections that have been closed.
+    closed: u64,
+    callbacks: Vec<(SubscriptionId, RowCallback)>,
+}
+
+#[derive(Default)]
+struct Connection {
+    dialling: Option<Dialling>,
+    incoming: Option<ReadHalf<Box<dyn Stream>>>,
+    outgoing: Option<WriteHalf<Box<dyn Stream>>>,
+    reader: Reader,
+    pieces: Pieces,
+    /// Bounded by the core's limit on unanswered calls.
+    unsent: Vec<u8>,
+    unflushed: bool,
+}
+
+enum Step {
+    Dialled(Box<dyn Stream>),
+    Read(usize),
+    Wrote(usize),
+    Woken,
+}
+
+impl Task {
+    pub fn new(
+        shared: Arc<Shared>,
+        dialler: Arc<Dialler>,
+        hooks: Hooks,
+        progress: watch::Sender<Progress>,
+    ) -> Self {
+        Self {
+            shared,
+            dialler,
+            hooks,
+            progress,
+            connection: Connection::default(),
+            closed: 0,
+            callbacks: Vec::new(),
+        }
+    }
+
+    pub async fn run(mut self) {
+        let mut buffer = vec![0; READ_BYTES];
+        loop {
+            self.settle();
+            let step = self.wait(&mut buffer).await;
+            if let Err(error) = step.and_then(|step| self.take(step, &mut buffer)) {
+                self.report_trouble(error.to_string());
+                self.shared.lock().core.on_closed(self.shared.now());
+            }
+            self.shared.lock().core.poll(self.shared.now());
+        }
+    }
+
+    async fn wait(&mut self, buffer: &mut [u8]) -> io::Result<Step> {
+        let (deadline, reading) = {
+            let state = self.shared.lock();
+            (state.core.deadline(), state.reading)
+        };
+        let Connection { dialling, incoming, outgoing, unsent, unflushed, .. } = &mut self.connection;
+        let write = async {
+            let outgoing = outgoing.as_mut().filter(|_| *unflushed)?;
+            Some(if unsent.is_empty() {
+                outgoing.flush().await.map(|()| 0)
+            } else {
+                outgoing.write(unsent).await
+            })
+        };
+        let read = async { Some(incoming.as_mut().filter(|_| reading)?.read(buffer).await) };
+        // Reading goes before the timer, so that our own lateness is not taken for silence.
+        tokio::select! {
+            biased;
+            Some(stream) = async { Some(dialling.as_mut()?.await) } => stream.map(Step::Dialled),
+            Some(count) = write => count.map(Step::Wrote),
+            Some(count) = read => count.map(Step::Read),
+            () = self.shared.changed.notified() => Ok(Step::Woken),
+            () = tokio::time::sleep((deadline - self.shared.now()).min(LONGEST_SLEEP)) => Ok(Step::Woken),
+        }
+    }
+
+    fn take(&mut self, step: Step, buffer: &mut [u8]) -> io::Result<()> {
+        let connection = &mut self.connection;
+        match step {
+            Step::Dialled(stream) => {
+                let (incoming, outgoing) = tokio::io::split(stream);
+                (connection.dialling, connection.incoming) = (None, Some(incoming));
+                connection.outgoing = Some(outgoing);
+                self.shared.lock().core.on_open(self.shared.now());
+            }
+            Step::Read(0) => return Err(io::Error::other("the gateway closed the connection")),
+            Step::Read(count) => self.on_bytes(&mut buffer[..count])?,
+            Step::Wrote(0) => connection.unflushed = !connection.unsent.is_empty(),
+            Step::Wrote(count) => drop(connection.unsent.drain(..count)),
+            Step::Woken => {}
+        }
+        Ok(())
+    }
+
+    fn on_bytes(&mut self, bytes: &mut [u8]) -> io::Result<()> {
+        let (mut frames, closed) = (Vec::new(), self.closed);
+        let keep = |opcode, payload: &[u8]| frames.push((opcode, Bytes::copy_from_slice(payload)));
+        self.connection.reader.read(bytes, GATEWAY, keep).map_err(io::Error::other)?;
+        for (opcode, payload) in frames {
+            match opcode {
+                Opcode::Binary => self.on_binary(&payload).map_err(io::Error::other)?,
+                Opcode::Ping => self.connection.send(Opcode::Pong, &payload),
+                Opcode::Pong => {}
+                _ => return Err(io::Error::other("the gateway closed the connection")),
+            }
+            if self.closed != closed {
+                return Ok(());
+            }
+        }
+        self.shared.lock().core.on_activity(self.shared.now());
+        Ok(())
+    }
+
+    fn on_binary(&mut self, payload: &Bytes) -> Result<(), Malformed> {
+        let message = match binary::decode_server(payload)? {
+            ServerMessage::Piece { bytes, last } => self.connection.pieces.add(&bytes, last)?,
+            whole => Some(whole),
+        };
+        if let Some(message) = message {
+            self.on_message(message);
+            self.settle();
+        }
+        Ok(())
+    }
+
+    fn on_message(&mut self, message: ServerMessage) {
+        (self.hooks.tap)(Traffic::Received(&message));
+        let (mut state, now) = (self.shared.lock(), self.shared.now());
+        self.callbacks.append(&mut state.callbacks);
+        if self.callbacks.is_empty() {
+            return state.core.on_message(now, message, &mut ());
+        }
+        let mut changes = Changes::default();
+        state.core.on_message(now, message, &mut changes);
+        // The callbacks of subscriptions that have been dropped hear no more.
+        self.callbacks.retain(|(id, _)| state.core.wanted(*id).is_some());
+        let Some(schema) = state.core.schema().cloned() else { return };
+        let query = |(id, _): &(_, _)| state.core.wanted(*id).map(|subscription| subscription.query.clone());
+        let queries: Vec<_> = self.callbacks.iter().filter_map(query).collect();
+        drop(state);
+        for ((id, callback), query) in self.callbacks.iter_mut().zip(&queries) {
+            changes.of(*id, &schema, query).for_each(|change| callback(&change));
+        }
+    }
+
+    fn settle(&mut self) {
+        loop {
+            let mut state = self.shared.lock();
+            if let Some(effect) = state.core.next_effect() {
+                drop(state);
+                self.carry_out(effect);
+            } else if let Some(event) = state.core.next_event() {
+                drop(state);
+                (self.hooks.on_event)(&event);
+                self.on_event(event);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Connect(url) => self.connection.dialling = Some(Box::pin(self.dialler.clone().dial(url))),
+            Effect::Send(message) => {
+                (self.hooks.tap)(Traffic::Sent(&message));
+                self.connection.send(Opcode::Binary, &zonedb_model::codec::encode(&message));
+            }
+            Effect::Close => (self.connection, self.closed) = (Connection::default(), self.closed + 1),
+        }
+    }
+
+    fn on_event(&mut self, event: Event) {
+        let mut state = self.shared.lock();
+        let mut tell = |id, outcome| drop(state.readiness.remove(&id).map(|waiter| waiter.send(outcome)));
+        match event {
+            Event::Ready(id) => tell(id, Ok(())),
+            Event::SubscriptionFailed { id, error } => tell(id, Err(Error::Refused(error))),
+            Event::Answer { number, answer } => {
+                drop(state.answers.remove(&number).map(|waiter| waiter.send(answer)))
+            }
+            Event::Connected => drop(self.progress.send(Progress::Connected)),
+            Event::Stopped(error) => {
+                for (_, waiter) in state.readiness.drain() {
+                    let _ = waiter.send(Err(Error::Refused(error.clone())));
+                }
+                let _ = self.progress.send(Progress::Stopped(error));
+            }
+            Event::Disconnected(Disconnect::Goodbye(error)) => {
+                drop(state);
+                self.report_trouble(error.message);
+            }
+            _ => {}
+        }
+    }
+
+    fn report_trouble(&self, why: String) {
+        let why = format!("{}: {why}", self.shared.lock().core.gateway());
+        self.progress.send_modify(|progress| {
+            if let Progress::Trying(last) = progress {
+                *last = why;
+            }
+        });
+    }
+}
+
+impl Connection {
+    fn send(&mut self, opcode: Opcode, payload: &[u8]) {
+        put_frame(opcode, Some(random()), payload, &mut self.unsent);
+        self.unflushed = true;
+    }
+}

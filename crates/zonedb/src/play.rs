@@ -1,0 +1,185 @@
+//! `zonedb call` and `zonedb subscribe`: a player at the command line, through the public protocol.
+
+use crate::signals::Stop;
+use anyhow::{Context, Result, bail};
+use serde_json::{Value as Json, json};
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use zonedb_client::{Builder, Client, Event, Traffic, sign_jwt};
+use zonedb_model::schema::Schema;
+use zonedb_protocol::{Frame, ServerMessage, json};
+
+/// How long to try for a gateway.
+const PATIENCE: Duration = Duration::from_secs(5);
+const JWT_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+
+#[derive(clap::Args)]
+pub struct CallArgs {
+    /// One of the calls that the game exports.
+    name: String,
+    /// Its arguments: each as NAME=VALUE, with the value in JSON or as bare text, or all as one JSON object.
+    args: Vec<String>,
+    #[command(flatten)]
+    player: Player,
+}
+
+#[derive(clap::Args)]
+pub struct SubscribeArgs {
+    /// One of the queries that the game exports.
+    query: String,
+    /// Its arguments: each as NAME=VALUE, with the value in JSON or as bare text, or all as one JSON object.
+    args: Vec<String>,
+    /// Print the result as it is now, and stop.
+    #[arg(long)]
+    once: bool,
+    #[command(flatten)]
+    player: Player,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Reaching a gateway")]
+struct Player {
+    /// The addresses of one or more gateways, separated by commas.
+    #[arg(long, env = "ZONEDB_URL", value_delimiter = ',', default_value = "ws://127.0.0.1:7400")]
+    url: Vec<String>,
+    /// Be this player, by a JWT that is signed with --jwt-secret [default: a new guest].
+    #[arg(long = "as", value_name = "SUBJECT", conflicts_with = "credential")]
+    subject: Option<String>,
+    /// The gateways' secret for JWTs.
+    #[arg(long, env = "ZONEDB_JWT_SECRET", hide_env_values = true, value_name = "SECRET")]
+    jwt_secret: Option<String>,
+    /// A JWT, or a guest's credential.
+    #[arg(long, env = "ZONEDB_CREDENTIAL", hide_env_values = true)]
+    credential: Option<String>,
+    /// A certificate in PEM to trust for wss, besides the web's usual authorities.
+    #[arg(long, value_name = "FILE")]
+    trust: Option<PathBuf>,
+}
+
+impl Player {
+    async fn connect(self, prepare: impl FnOnce(Builder) -> Builder) -> Result<Client> {
+        let credential = match (self.subject, self.jwt_secret) {
+            (Some(subject), Some(secret)) => sign_jwt(&secret, &subject, JWT_LIFETIME),
+            (Some(_), None) => bail!("--as needs the gateways' --jwt-secret"),
+            (None, _) => self.credential.unwrap_or_default(),
+        };
+        let mut builder = Client::builder(self.url).credential(&credential).patience(PATIENCE);
+        if let Some(path) = self.trust {
+            builder = builder
+                .trust(std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?);
+        }
+        let client = match prepare(builder).connect().await {
+            Err(error @ zonedb_client::Error::Unreachable(_)) => {
+                bail!("{error}\nIs `zonedb dev` running in this folder? If not, name a gateway with --url")
+            }
+            client => client?,
+        };
+        if credential.is_empty() {
+            eprintln!(
+                "You are a new guest, {}. To be the same player each time, add --as NAME.",
+                client.caller()
+            );
+        }
+        Ok(client)
+    }
+}
+
+/// Prints the answer as JSON. Anything but a commit is an error.
+pub async fn call(CallArgs { name, args, player }: CallArgs) -> Result<()> {
+    let args = parse_arguments(&args)?;
+    let client = player.connect(|builder| builder).await?;
+    let done = client.call(&name, args).await?;
+    let value = json::value_to_json(&client.schema(), &done.value);
+    let answer =
+        json!({ "outcome": "committed", "shard": done.shard, "position": done.position, "value": value });
+    Ok(writeln!(std::io::stdout(), "{answer}")?)
+}
+
+/// Prints ops as the JSON protocol has them. News of the connection goes to the standard error.
+pub async fn subscribe(SubscribeArgs { query, args, once, player }: SubscribeArgs) -> Result<()> {
+    let args = parse_arguments(&args)?;
+    let (end, mut ended) = mpsc::channel(1);
+    let mut printer = Printer { query: query.clone(), schema: Default::default(), end: end.clone() };
+    let prepare = |builder: Builder| match once {
+        true => builder,
+        false => builder.tap(move |traffic| printer.see(traffic)).on_event(move |event| comment(event, &end)),
+    };
+    let client = player.connect(prepare).await?;
+    let subscription = client.subscribe(&query, args).await?;
+    if once {
+        let lines =
+            subscription.rows().into_iter().map(|row| json!({ "table": row.table(), "row": row.to_json() }));
+        // Whoever reads may have read enough.
+        let _ = lines.into_iter().try_for_each(|line| writeln!(std::io::stdout(), "{line}"));
+        return Ok(());
+    }
+    let mut stop = Stop::watch()?;
+    tokio::select! {
+        () = stop.requested() => Ok(()),
+        Some(outcome) = ended.recv() => outcome,
+    }
+}
+
+struct Printer {
+    query: String,
+    schema: std::sync::Arc<Schema>,
+    end: mpsc::Sender<Result<()>>,
+}
+
+impl Printer {
+    fn see(&mut self, traffic: Traffic) {
+        match traffic {
+            Traffic::Received(ServerMessage::Welcome(welcome)) => {
+                self.schema = welcome.schema.as_ref().unwrap_or(&self.schema).clone();
+            }
+            Traffic::Received(ServerMessage::Game { schema, .. }) => self.schema = schema.clone(),
+            Traffic::Received(ServerMessage::Frame(frame)) if self.print(frame).is_err() => {
+                let _ = self.end.try_send(Ok(()));
+            }
+            _ => {}
+        }
+    }
+
+    fn print(&self, frame: &Frame) -> std::io::Result<()> {
+        let mut out = std::io::BufWriter::new(std::io::stdout().lock());
+        if frame.reset.is_some() {
+            writeln!(out, "{}", json!({ "op": "reset" }))?;
+        }
+        for op in frame.sections.iter().flat_map(|section| section.ops.iter().flatten()) {
+            writeln!(out, "{}", json::op_to_json(&self.schema, self.schema.query_named(&self.query), op))?;
+        }
+        if !frame.sections.is_empty() {
+            writeln!(out, "{}", json!({ "frontier": json::frontier_to_json(&frame.frontier) }))?;
+        }
+        out.flush()
+    }
+}
+
+fn comment(event: &Event, end: &mpsc::Sender<Result<()>>) {
+    match event {
+        Event::Resumed => eprintln!("resumed, with nothing missed"),
+        Event::Reset(why) => eprintln!("the stream was cut ({why:?}), and began again from a snapshot"),
+        Event::Stalled(shards) if shards.is_empty() => eprintln!("no longer waiting"),
+        Event::Stalled(shards) => eprintln!("waiting for the shards {}", json!(shards)),
+        Event::Stopped(error) | Event::SubscriptionFailed { error, .. } => {
+            drop(end.try_send(Err(error.clone().into())))
+        }
+        Event::Violation(violation) => drop(end.try_send(Err((*violation).into()))),
+        _ => {}
+    }
+}
+
+fn parse_arguments(words: &[String]) -> Result<Json> {
+    if let [object] = words
+        && object.trim_start().starts_with('{')
+    {
+        return serde_json::from_str(object).context("the arguments are not valid JSON");
+    }
+    let member = |word: &String| {
+        let (name, value) = word.split_once('=').with_context(|| format!("write `{word}` as NAME=VALUE"))?;
+        Ok((name.to_owned(), serde_json::from_str(value).unwrap_or_else(|_| json!(value))))
+    };
+    words.iter().map(member).collect()
+}
