@@ -1,6 +1,7 @@
 //! What a node is given, and what it asks for in return.
 
 use crate::disk::{CheckpointJob, GroupId, Write};
+use zonedb_model::map::Holds;
 use zonedb_model::{Message, NodeId, Peer, ShardId};
 
 #[derive(Clone, Debug)]
@@ -10,13 +11,46 @@ pub struct Config {
     /// Where other servers reach this node.
     pub address: String,
     pub machine: String,
-    /// Whether it may hold shards, and a replica of the directory. Read when it joins.
-    pub hosts_shards: bool,
-    pub hosts_directory: bool,
+    pub holds: Holds,
     /// How many `Peer::Seed` addresses the driver has. They are asked until one gives a map.
     pub seeds: u16,
     /// Must differ from start to start.
     pub random_seed: u64,
+    /// Used while this node is the directory's writer.
+    pub planning: zonedb_directory::Settings,
+    pub limits: Limits,
+}
+
+/// The sizes that a simulation makes small.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Limits {
+    pub shard: zonedb_shard::Limits,
+    /// A shard with more than this uncommitted declines calls.
+    pub uncommitted_bytes: usize,
+    /// So does a shard whose retained log is larger than this.
+    pub log_bytes: usize,
+    /// A node with more than this waiting for its disk declines calls, and drops what it is sent to store.
+    pub unsynced_bytes: usize,
+    /// A log is not worth a checkpoint until it has grown by this much.
+    pub checkpoint_bytes: usize,
+    /// The size of a snapshot's pieces and a picture's parts.
+    pub piece_bytes: usize,
+    /// What one shard may have on its way to another, unacknowledged.
+    pub courier_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            shard: zonedb_shard::Limits::default(),
+            uncommitted_bytes: 16 << 20,
+            log_bytes: 2 << 30,
+            unsynced_bytes: 256 << 20,
+            checkpoint_bytes: 16 << 10,
+            piece_bytes: 128 << 10,
+            courier_bytes: 512 << 10,
+        }
+    }
 }
 
 #[derive(Debug)]

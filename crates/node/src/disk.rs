@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 use zonedb_model::ShardId;
+use zonedb_model::map::Group;
 
-/// A Raft group: a shard, or the directory.
+/// A [`Group`] as a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u16);
 
@@ -26,12 +27,24 @@ impl From<ShardId> for GroupId {
     }
 }
 
+impl From<Group> for GroupId {
+    fn from(group: Group) -> Self {
+        match group {
+            Group::Directory => Self::DIRECTORY,
+            Group::Shard(shard) => shard.into(),
+        }
+    }
+}
+
+impl From<GroupId> for Group {
+    fn from(id: GroupId) -> Self {
+        id.shard().map_or(Self::Directory, Self::Shard)
+    }
+}
+
 impl fmt::Display for GroupId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.shard() {
-            Some(shard) => write!(f, "shard {shard}"),
-            None => f.write_str("the directory"),
-        }
+        Group::from(*self).fmt(f)
     }
 }
 

@@ -6,7 +6,7 @@
 mod api;
 mod disk;
 
-pub use api::{Config, Effect, Metrics};
+pub use api::{Config, Effect, Limits, Metrics};
 pub use disk::{CheckpointJob, DiskOp, GroupId, Recovered, RecoveredGroup, Write, WriteId};
 
 use bytes::Bytes;
