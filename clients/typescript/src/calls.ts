@@ -1,0 +1,82 @@
+// Calls from when they are made until their one answer.
+//
+// Every attempt at a call has the same number and `born`, and attempts go out in the order of their
+// numbers. A call ends as refused only if no attempt can have run.
+
+import type { Config, Effect, Event } from "./events.js";
+import { type Answer, raise, Refusal } from "./messages.js";
+
+interface Unanswered {
+  name: string;
+  args: Uint8Array;
+  born?: number;
+  attempts: number;
+  expires: number;
+}
+
+export class Calls {
+  /** By number, oldest first. */
+  readonly unanswered = new Map<number, Unanswered>();
+  /** The highest position at which each shard has answered. */
+  readonly answered = new Map<number, number>();
+  /** A gateway's clock in microseconds, and when it read so. */
+  clock?: { time: number; readAt: number };
+  private lastNumber = 0;
+  /** Those up to this number have been sent on the present connection. */
+  private sentThrough = 0;
+
+  constructor(
+    private readonly config: Config,
+    private readonly events: Event[],
+  ) {}
+
+  add(now: number, name: string, args: Uint8Array): number {
+    if (this.unanswered.size >= this.config.unansweredLimit) throw new Refusal("limit", "too many calls are unanswered");
+    this.unanswered.set(++this.lastNumber, { name, args, attempts: 0, expires: now + this.config.callLimit });
+    return this.lastNumber;
+  }
+
+  /** Sends those that this connection has not carried, once the gateway's time is known. */
+  send(now: number, effects: Effect[]): void {
+    const [settledBelow] = this.unanswered.keys();
+    if (!this.clock || settledBelow === undefined) return;
+    for (let number = Math.max(settledBelow, this.sentThrough + 1); number <= this.lastNumber; number++) {
+      const call = this.unanswered.get(number);
+      if (!call) continue;
+      call.attempts++;
+      const born = (call.born ??= this.clock.time + Math.round((now - this.clock.readAt) * 1000));
+      effects.push({ type: "send", message: { type: "call", number, name: call.name, args: call.args, settledBelow, born } });
+    }
+    this.sentThrough = this.lastNumber;
+  }
+
+  onAnswer(number: number, answer: Answer): void {
+    if ("position" in answer) raise(this.answered, answer.shard, answer.position);
+    const call = this.unanswered.get(number);
+    // A refusal ends a call, so any earlier attempt went unanswered, and may have run.
+    if (call) this.end(number, answer.outcome === "refused" && call.attempts > 1 ? { outcome: "unknown" } : answer);
+  }
+
+  onDisconnect(): void {
+    this.sentThrough = 0;
+    if (!this.config.resend) this.giveUp((call) => call.attempts > 0);
+  }
+
+  get deadline(): number {
+    return this.unanswered.values().next().value?.expires ?? Infinity;
+  }
+
+  /** Ends the oldest calls, for as long as they are `due`. */
+  giveUp(due: (call: Unanswered) => boolean): void {
+    for (const [number, call] of this.unanswered) {
+      if (!due(call)) break;
+      const error = new Refusal("unavailable", "no gateway could be reached");
+      this.end(number, call.attempts > 0 ? { outcome: "unknown" } : { outcome: "refused", error });
+    }
+  }
+
+  private end(number: number, answer: Answer): void {
+    this.unanswered.delete(number);
+    this.events.push({ type: "answer", number, answer });
+  }
+}

@@ -1,0 +1,209 @@
+// A client with no I/O: it takes messages, connection events and the time, and gives effects and events.
+//
+// It behaves as the Rust client's core does, byte for byte: both replay clients/vectors.json.
+// After each input a driver carries out every effect. It says nothing more of a connection once that is closed.
+
+import { Malformed } from "./bytes.js";
+import { Calls } from "./calls.js";
+import type { Config, Disconnect, Effect, Event } from "./events.js";
+import { Link } from "./link.js";
+import { type ClientMessage, decode, type Frame, type Refusal, type ServerMessage, type Welcome } from "./messages.js";
+import { Violation } from "./rows.js";
+import type { Schema } from "./schema.js";
+import { Stream } from "./stream.js";
+
+const MESSAGE_LIMIT_BYTES = 2 ** 30;
+
+export class Core {
+  readonly effects: Effect[] = [];
+  readonly events: Event[] = [];
+  readonly link: Link;
+  readonly calls: Calls;
+  readonly stream = new Stream(this.events);
+  /** What the last welcome said. */
+  world?: Welcome & { schema: Schema };
+  stalled: number[] = [];
+  /** This connection began with a token, and has had no frame yet. */
+  resuming = false;
+  private pieces = { parts: [] as Uint8Array[], length: 0 };
+
+  constructor(readonly config: Config) {
+    this.link = new Link(config);
+    this.calls = new Calls(config, this.events);
+  }
+
+  goOnline(now: number): void {
+    if (this.link.state === "offline") this.effects.push({ type: "connect", url: this.link.connect(now) });
+  }
+
+  /** Keeps the token, the results and the unanswered calls. */
+  goOffline(why: Disconnect = "asked"): void {
+    this.close(why);
+    this.link.state = "offline";
+  }
+
+  /** Returns the call's number, which exactly one answer will bear. */
+  call(now: number, name: string, args: Uint8Array): number {
+    const number = this.calls.add(now, name, args);
+    this.sendCalls(now);
+    return number;
+  }
+
+  subscribe(query: string, args: Uint8Array): number {
+    const request = this.stream.subscribe(query, args);
+    this.send({ type: "subscribe", ...request });
+    return request.id;
+  }
+
+  unsubscribe(id: number): void {
+    if (this.stream.unsubscribe(id)) this.send({ type: "unsubscribe", id });
+  }
+
+  onOpen(now: number): void {
+    const { link, stream, config } = this;
+    if (link.state !== "connecting") return;
+    link.onOpen(now);
+    const changes = stream.reconcile();
+    this.resuming = stream.token !== undefined;
+    this.send({
+      type: "hello",
+      credential: config.credential,
+      session: config.session,
+      connection: link.connections,
+      redirected: link.redirected,
+      known: this.world,
+      floors: stream.floors,
+      answered: this.calls.answered,
+      token: stream.token,
+    });
+    for (const change of changes) this.send(change);
+    this.sendCalls(now);
+  }
+
+  /** The connection failed, or could not be made. */
+  onClosed(now: number): void {
+    if (this.link.hasSocket) this.fail(now, "closed");
+  }
+
+  onBytes(now: number, bytes: Uint8Array): void {
+    if (!this.link.isOpen) return;
+    this.link.lastHeard = now;
+    const told = this.events.length;
+    try {
+      this.onMessage(now, decode(bytes));
+    } catch (error) {
+      if (!(error instanceof Violation || error instanceof Malformed)) throw error;
+      // The results can no longer be trusted, so they are fetched afresh.
+      this.events.splice(told, Infinity, { type: "violation", error });
+      this.stream.discard();
+      this.fail(now, "violation");
+    }
+  }
+
+  /** When `poll` next has something to do. Any input may change it. */
+  get deadline(): number {
+    return Math.min(this.link.deadline, this.calls.deadline);
+  }
+
+  poll(now: number): void {
+    const due = this.link.due(now);
+    if (due === "connect") this.effects.push({ type: "connect", url: this.link.connect(now) });
+    if (due === "ping") this.send({ type: "ping" });
+    if (due === "give up") this.fail(now, "silent");
+    this.calls.giveUp((call) => call.expires <= now);
+  }
+
+  private onMessage(now: number, message: ServerMessage): void {
+    switch (message.type) {
+      case "frame":
+        return this.onFrame(message);
+      case "answer":
+        return this.calls.onAnswer(message.number, message.answer);
+      case "welcome":
+        return this.onWelcome(now, message);
+      case "game":
+        if (!this.world) return;
+        this.world = { ...this.world, gameVersion: message.version, schema: message.schema };
+        return void this.events.push({ type: "game" });
+      case "failed":
+        return void (this.stream.onFailed(message.id) && this.events.push(message));
+      case "stalled":
+        this.stalled = message.shards;
+        return void this.events.push(message);
+      case "redirect":
+        this.close("redirected");
+        return void this.effects.push({ type: "connect", url: this.link.redirect(now, message.url) });
+      case "goodbye":
+        return this.onGoodbye(now, message.error);
+      case "piece":
+        return this.onPiece(now, message.bytes, message.last);
+    }
+  }
+
+  private onFrame(frame: Frame): void {
+    if (!this.world) throw new Malformed();
+    if (frame.reset) this.events.push({ type: "reset", why: frame.reset });
+    else if (this.resuming) this.events.push({ type: "resumed" });
+    this.resuming = false;
+    this.stream.apply(frame, this.world.schema);
+    this.events.push({ type: "frame" });
+  }
+
+  private onWelcome(now: number, welcome: Welcome): void {
+    const [before, schema] = [this.world, welcome.schema ?? this.world?.schema];
+    if (!schema) throw new Malformed();
+    this.world = { ...welcome, schema };
+    const otherHistory = before && before.history !== welcome.history;
+    if (otherHistory) {
+      this.stream.forgetPositions();
+      this.calls.answered.clear();
+    }
+    this.config.credential = welcome.credential ?? this.config.credential;
+    this.link.onWelcome();
+    this.calls.clock = { time: welcome.time, readAt: now };
+    this.events.push({ type: "connected" });
+    if (otherHistory || (before && before.gameVersion !== welcome.gameVersion)) this.events.push({ type: "game" });
+    this.sendCalls(now);
+  }
+
+  private onGoodbye(now: number, error: Refusal): void {
+    if (error.code !== "protocol" && error.code !== "unauthorized") return this.fail(now, "goodbye");
+    this.goOffline("goodbye");
+    this.events.push({ type: "stopped", error });
+  }
+
+  private onPiece(now: number, bytes: Uint8Array, last: boolean): void {
+    this.pieces.parts.push(bytes);
+    if ((this.pieces.length += bytes.length) > MESSAGE_LIMIT_BYTES) throw new Malformed();
+    if (!last) return;
+    const whole = new Uint8Array(this.pieces.length);
+    this.pieces.parts.reduce((at, part) => (whole.set(part, at), at + part.length), 0);
+    this.pieces = { parts: [], length: 0 };
+    const message = decode(whole);
+    if (message.type === "piece") throw new Malformed();
+    this.onMessage(now, message);
+  }
+
+  private send(message: ClientMessage): void {
+    if (this.link.isOpen) this.effects.push({ type: "send", message });
+  }
+
+  /** A call that may be sent again need not wait for the welcome, which saves a hand-over a round trip. */
+  private sendCalls(now: number): void {
+    if (this.link.state === "welcomed" || (this.link.isOpen && this.config.resend)) this.calls.send(now, this.effects);
+  }
+
+  private fail(now: number, why: Disconnect): void {
+    this.close(why);
+    this.link.backOff(now);
+  }
+
+  private close(why: Disconnect): void {
+    if (!this.link.hasSocket) return;
+    this.effects.push({ type: "close" });
+    this.events.push({ type: "disconnected", why });
+    this.calls.onDisconnect();
+    this.pieces = { parts: [], length: 0 };
+    this.stalled = [];
+  }
+}

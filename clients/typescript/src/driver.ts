@@ -1,0 +1,96 @@
+// Gives a core a WebSocket and a timer.
+
+import type { Core } from "./core.js";
+import type { Effect, Event } from "./events.js";
+import { encode, SUBPROTOCOL } from "./messages.js";
+
+/** The browser's `WebSocket`, or one like it, such as the `ws` package's. */
+export type WebSocketClass = new (url: string, protocol: string) => unknown;
+
+/** A timer this late means that the program was busy or asleep, with messages perhaps still unread. */
+const LATE_MS = 250;
+
+export class Driver {
+  private socket?: WebSocket;
+  /** Counts closes, so that a connection whose credential was slow to come can tell that it is not wanted. */
+  private closes = 0;
+  private timer?: { at: number; id: ReturnType<typeof setTimeout> };
+  private telling = false;
+  /** The last timer was late, and the gateway was not blamed for the silence. */
+  private excused = false;
+
+  constructor(
+    private readonly core: Core,
+    private readonly Socket: WebSocketClass,
+    private readonly renewCredential: (() => string | Promise<string>) | undefined,
+    private readonly tell: (event: Event) => void,
+  ) {}
+
+  /** Gives the core an input, and carries out what follows. Events are told later, never from inside. */
+  act<T>(input: (now: number) => T): T {
+    const result = input(performance.now());
+    for (const effect of this.core.effects.splice(0)) this.perform(effect);
+    this.wakeAt(this.core.deadline);
+    if (this.core.events.length && !this.telling) queueMicrotask(() => this.tellAll());
+    return result;
+  }
+
+  private react(input: (now: number) => void): void {
+    this.act(input);
+    this.tellAll();
+  }
+
+  private tellAll(): void {
+    this.telling = true;
+    for (let event; (event = this.core.events.shift()); ) this.tell(event);
+    this.telling = false;
+  }
+
+  private perform(effect: Effect): void {
+    if (effect.type === "send") return this.socket?.send(encode(effect.message));
+    if (effect.type === "connect") return void this.open(effect.url);
+    this.closes++;
+    this.socket?.close();
+    this.socket = undefined;
+  }
+
+  private async open(url: string): Promise<void> {
+    const closes = this.closes;
+    const unlessClosed = (input: (now: number) => void) => closes === this.closes && this.react(input);
+    const onClosed = () => unlessClosed((now) => this.core.onClosed(now));
+    try {
+      if (this.renewCredential) this.core.config.credential = await this.renewCredential();
+      if (closes !== this.closes) return;
+      const socket = (this.socket = new this.Socket(url, SUBPROTOCOL) as WebSocket);
+      socket.binaryType = "arraybuffer";
+      socket.onopen = () => unlessClosed((now) => this.core.onOpen(now));
+      socket.onclose = socket.onerror = onClosed;
+      socket.onmessage = ({ data }) =>
+        unlessClosed((now) => {
+          this.core.onBytes(now, new Uint8Array(data));
+          // A hidden tab's timers may run once a minute, but its heartbeats still come.
+          this.core.poll(now);
+        });
+    } catch (error) {
+      console.error(`zonedb: cannot connect to ${url}:`, error);
+      queueMicrotask(onClosed);
+    }
+  }
+
+  /** The deadline moves on with every message, so a timer is left to fire early rather than set again. */
+  private wakeAt(at: number): void {
+    if (this.timer && this.timer.at <= at && at !== Infinity) return;
+    clearTimeout(this.timer?.id);
+    this.timer = at === Infinity ? undefined : { at, id: setTimeout(() => this.wake(at), at - performance.now()) };
+  }
+
+  private wake(at: number): void {
+    this.timer = undefined;
+    // Only every other time, or a tab whose timers are always late would never give a gateway up.
+    this.excused = !this.excused && performance.now() - at > LATE_MS;
+    this.react((now) => {
+      if (this.excused) this.core.link.lastHeard = now;
+      this.core.poll(now);
+    });
+  }
+}

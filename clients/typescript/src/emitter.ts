@@ -1,0 +1,24 @@
+// Typed listeners. One that throws is reported, and disturbs neither the others nor the client.
+
+export class Emitter<Events extends Record<string, unknown[]>> {
+  private readonly listeners: { [Name in keyof Events]?: ((...args: Events[Name]) => void)[] } = {};
+
+  /** Returns the function that removes the listener. */
+  on<Name extends keyof Events>(name: Name, listener: (...args: Events[Name]) => void): () => void {
+    this.listeners[name] = [...(this.listeners[name] ?? []), listener];
+    return () => void (this.listeners[name] = this.listeners[name]?.filter((other) => other !== listener));
+  }
+
+  /** @internal */
+  emit<Name extends keyof Events>(name: Name, ...args: Events[Name]): void {
+    for (const listener of this.listeners[name] ?? []) {
+      try {
+        listener(...args);
+      } catch (error) {
+        queueMicrotask(() => {
+          throw error;
+        });
+      }
+    }
+  }
+}

@@ -1,0 +1,12 @@
+// A zonedb client for browsers and Node.
+
+export { CallError, Client } from "./client.js";
+export { connect } from "./connect.js";
+export { Refusal } from "./messages.js";
+export { Subscription } from "./subscription.js";
+
+export type { Committed, Game, Options, State } from "./client.js";
+export type { Answer, Frontier, Grid, Reset } from "./messages.js";
+export type { Field, Query, Schema, Signature, Table, Type } from "./schema.js";
+export type { Saved } from "./stream.js";
+export type { Key, Owned, Point, Value } from "./values.js";

@@ -1,0 +1,191 @@
+// The subscriptions that are wanted, and the token and results that the last frame left.
+//
+// The two differ while a request is on its way. The token names exactly the subscriptions that have a
+// result, and only a frame changes which those are, so that a token always fits its seal.
+
+import type { Change, Event, Result } from "./events.js";
+import { type ClientMessage, type Frame, type Frontier, raise, type Request, type Token } from "./messages.js";
+import { applySection, shownBy, Violation } from "./rows.js";
+import type { Schema } from "./schema.js";
+
+interface Entry {
+  request: Request;
+  /** An unwanted one lasts until a frame ends it. The next seal will not cover one that has failed. */
+  intent: "wanted" | "unwanted" | "failed";
+  result?: Result;
+}
+
+/** A token, with the results that it stands for. */
+export interface Saved {
+  entries: Entry[];
+  frontier: Frontier;
+  floors: Frontier;
+  seal: Uint8Array;
+}
+
+const NOTHING = { frontier: new Map(), left: new Map(), seal: new Uint8Array() };
+
+export class Stream {
+  frontier: Frontier = new Map();
+  /** The highest position seen of each shard outside the frontier. */
+  floors = new Map<number, number>();
+  /** By id. */
+  private entries: Entry[] = [];
+  private lastId = 0;
+  private seal: Uint8Array = new Uint8Array();
+
+  constructor(private readonly events: Event[]) {}
+
+  has(id: number): boolean {
+    return this.entry(id) !== undefined;
+  }
+
+  result(id: number): Result | undefined {
+    return this.entry(id)?.result;
+  }
+
+  get token(): Token | undefined {
+    const subscriptions = this.entries.filter((entry) => entry.result).map((entry) => entry.request);
+    return subscriptions.length ? { subscriptions, frontier: this.frontier, seal: this.seal } : undefined;
+  }
+
+  subscribe(query: string, args: Uint8Array): Request {
+    const request = { id: ++this.lastId, query, args };
+    this.entries.push({ request, intent: "wanted" });
+    return request;
+  }
+
+  /** Returns whether it was wanted. */
+  unsubscribe(id: number): boolean {
+    const entry = this.entry(id);
+    if (entry?.intent !== "wanted") return false;
+    entry.intent = "unwanted";
+    return true;
+  }
+
+  /** Returns whether it was wanted. */
+  onFailed(id: number): boolean {
+    const entry = this.entry(id);
+    const wanted = entry?.intent === "wanted";
+    if (entry) entry.intent = "failed";
+    this.entries = this.entries.filter((entry) => entry.intent !== "failed" || entry.result);
+    return wanted;
+  }
+
+  /** For a new connection: what leads from the token's subscriptions to those that are wanted. */
+  reconcile(): ClientMessage[] {
+    this.entries = this.entries.filter((entry) => entry.intent === "wanted" || entry.result);
+    if (!this.token) this.discard();
+    const unwanted = this.entries.filter((entry) => entry.intent !== "wanted");
+    for (const entry of unwanted) entry.intent = "unwanted";
+    return [
+      ...unwanted.map(({ request }) => ({ type: "unsubscribe" as const, id: request.id })),
+      ...this.entries.filter((entry) => !entry.result).map(({ request }) => ({ type: "subscribe" as const, ...request })),
+    ];
+  }
+
+  /** The positions that were seen stay, as floors. */
+  discard(): void {
+    this.report(this.entries.flatMap(dropResult));
+    this.advance(NOTHING);
+  }
+
+  /** The results stay until the reset that is sure to come. */
+  forgetPositions(): void {
+    this.frontier = new Map();
+    this.floors = new Map();
+  }
+
+  save(): Saved {
+    const entries = structuredClone(this.entries.filter((entry) => entry.result));
+    return { entries, frontier: this.frontier, floors: new Map(this.floors), seal: this.seal };
+  }
+
+  restore(saved: Saved): void {
+    this.discard();
+    [this.frontier, this.floors, this.seal] = [saved.frontier, new Map(saved.floors), saved.seal];
+    for (const old of structuredClone(saved.entries)) {
+      const entry = this.entry(old.request.id);
+      if (entry) entry.result = old.result;
+      else this.entries.push({ ...old, intent: "unwanted" });
+      this.lastId = Math.max(this.lastId, old.request.id);
+      this.report(rowsOf(old).map((found) => ({ ...found, old: undefined, row: found.old })));
+    }
+    this.entries.sort((a, b) => a.request.id - b.request.id);
+  }
+
+  /** After an error the rows are as they were, and the results must be discarded. */
+  apply(frame: Frame, schema: Schema): void {
+    this.checkEnd(frame);
+    const changes = frame.reset ? this.entries.flatMap(dropResult) : [];
+    try {
+      for (const section of frame.sections) {
+        const entry = this.entry(section.subscription);
+        if (!entry || !entry.result !== section.fresh) {
+          throw new Violation("S6: a snapshot came without a reset, or changes without a snapshot");
+        }
+        const shown = shownBy(schema, entry.request.query);
+        applySection((entry.result ??= {}), section, { from: this.frontier, frame }, shown, changes);
+      }
+    } catch (error) {
+      this.undo(changes);
+      throw error;
+    }
+
+    const ended = this.entries.filter((entry) => entry.intent === "failed" || frame.ended.includes(entry.request.id));
+    const ready = frame.sections.filter((section) => section.fresh && this.entry(section.subscription)?.intent === "wanted");
+    const news: Event[] = [
+      ...ready.map((section) => ({ type: "ready" as const, id: section.subscription })),
+      ...ended.filter((entry) => entry.result).map((entry) => ({ type: "ended" as const, id: entry.request.id })),
+    ];
+    this.report(changes.concat(ended.flatMap(dropResult)));
+    this.events.push(...news);
+    // One that is still wanted waits to be told why it failed.
+    this.entries = this.entries.filter((entry) => entry.intent === "wanted" || !ended.includes(entry));
+    this.advance(frame);
+  }
+
+  private undo(changes: Change[]): void {
+    for (const { subscription, table, key, old } of changes.reverse()) {
+      const rows = ((this.entry(subscription)!.result ??= {})[table] ??= new Map());
+      if (old) rows.set(key, old);
+      else rows.delete(key);
+    }
+  }
+
+  private checkEnd({ frontier, left, reset }: Frame): void {
+    for (const [shard, to] of [...frontier, ...left]) {
+      const from = this.frontier.get(shard) ?? this.floors.get(shard) ?? 0;
+      if (to < from) throw new Violation(`S1: shard ${shard} went back from ${from} to ${to}`);
+    }
+    const dropped = [...this.frontier.keys()].find((shard) => !frontier.has(shard) && !left.has(shard));
+    if (dropped !== undefined && !reset) throw new Violation(`S2: the frame does not say where it ended in shard ${dropped}`);
+  }
+
+  private advance({ frontier, left, seal }: Pick<Frame, "frontier" | "left" | "seal">): void {
+    for (const [shard, position] of [...this.frontier, ...left]) raise(this.floors, shard, position);
+    for (const shard of frontier.keys()) this.floors.delete(shard);
+    [this.frontier, this.seal] = [frontier, seal];
+  }
+
+  private report(changes: Change[]): void {
+    if (changes.length) this.events.push({ type: "changes", changes });
+  }
+
+  private entry(id: number): Entry | undefined {
+    return this.entries.find((entry) => entry.request.id === id);
+  }
+}
+
+/** Each row of a result, as the change that would take it away. */
+function rowsOf({ request, result }: Entry): Change[] {
+  return Object.entries(result ?? {}).flatMap(([table, rows]) =>
+    [...rows].map(([key, old]) => ({ subscription: request.id, table, key, old })),
+  );
+}
+
+function dropResult(entry: Entry): Change[] {
+  const changes = rowsOf(entry);
+  entry.result = undefined;
+  return changes;
+}

@@ -1,0 +1,45 @@
+// One live query, as an application holds it.
+
+import { Emitter } from "./emitter.js";
+import type { Result } from "./events.js";
+import type { Refusal } from "./messages.js";
+import type { Key } from "./values.js";
+
+type Inserted<Tables> = { [Name in keyof Tables]: [table: Name, row: Tables[Name]] }[keyof Tables];
+type Updated<Tables> = { [Name in keyof Tables]: [table: Name, row: Tables[Name], old: Tables[Name]] }[keyof Tables];
+
+/** Row listeners hear every change, in order, once the whole of its frame is in `rows`. */
+type Events<Tables> = {
+  insert: Inserted<Tables>;
+  update: Updated<Tables>;
+  delete: Inserted<Tables>;
+  /** The result is whole: at first, and again after a reset. */
+  ready: [];
+  /** It is over: the arguments were refused, or the game has dropped the query. */
+  failed: [error: Refusal];
+};
+
+const NO_ROWS = new Map<never, never>();
+
+export class Subscription<Tables> extends Emitter<Events<Tables>> {
+  /** Settles with the first whole result, or when it fails. */
+  readonly ready = new Promise<void>((resolve, reject) => {
+    this.on("ready", resolve);
+    this.on("failed", reject);
+  });
+
+  /** @internal */
+  constructor(
+    private readonly result: () => Result | undefined,
+    /** The rows stay, and stay true, until the gateway has ended it. Then each is deleted. */
+    readonly unsubscribe: () => void,
+  ) {
+    super();
+    this.ready.catch(() => {}); // An application may listen for "failed" instead.
+  }
+
+  /** A table's rows by key, as of the client's frontier. Ask again after each frame. */
+  rows<Name extends keyof Tables & string>(table: Name): ReadonlyMap<Key, Tables[Name]> {
+    return (this.result()?.[table] ?? NO_ROWS) as ReadonlyMap<Key, Tables[Name]>;
+  }
+}
