@@ -121,3 +121,61 @@ fn discard(buffer: &mut Vec<u8>, count: usize) {
         buffer.shrink_to(SPARE_BYTES_MAX);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    fn messages() -> impl Strategy<Value = Vec<Message>> {
+        let size = prop_oneof![9 => 0..300usize, 1 => 0..3 * FRAME_BYTES_FULL];
+        vec((size, any::<u8>()).prop_map(|(size, byte)| Message::Replication(vec![byte; size].into())), 1..12)
+    }
+
+    /// The socket takes `step` bytes after each message, and the rest at the end.
+    fn written(messages: &[Message], step: usize) -> Vec<u8> {
+        let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
+        for message in messages {
+            assert!(outbox.push(|out| codec::append(message, out)));
+            if step > 0 {
+                let count = step.min(outbox.len());
+                wire.extend_from_slice(&outbox.unwritten()[..count]);
+                outbox.advance(count);
+            }
+        }
+        wire.extend_from_slice(outbox.unwritten());
+        wire
+    }
+
+    proptest! {
+        #[test]
+        fn any_cutting_of_the_stream_gives_the_same_messages(
+            sent in messages(), write in 0..400usize, read in 1..5000usize,
+        ) {
+            let (mut inbox, mut got) = (Inbox::default(), Vec::new());
+            for piece in written(&sent, write).chunks(read) {
+                inbox.take(piece, |message| got.push(message)).unwrap();
+            }
+            prop_assert!(got == sent && !inbox.is_mid_frame());
+        }
+
+        #[test]
+        fn a_damaged_stream_gives_only_what_came_before_the_damage(
+            sent in messages(), write in 0..400usize, at: prop::sample::Index, flip in 1..=255u8,
+        ) {
+            let (mut wire, mut got) = (written(&sent, write), Vec::new());
+            *at.get_mut(&mut wire) ^= flip;
+            let _ = Inbox::default().take(&wire, |message| got.push(message));
+            prop_assert!(got.len() < sent.len() && sent.starts_with(&got));
+        }
+    }
+
+    #[test]
+    fn what_is_too_large_is_neither_sent_nor_waited_for() {
+        let mut outbox = Outbox::default();
+        assert!(!outbox.push(|out| out.resize(out.len() + MESSAGE_BYTES_MAX + 1, 0)));
+        assert_eq!(outbox.len(), HEADER_BYTES);
+        assert_eq!(Inbox::default().take(&[0xff; HEADER_BYTES], |_| {}), Err(Malformed));
+    }
+}

@@ -8,14 +8,19 @@ use super::medium::{make_folder, sync_folder};
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Config, Error, LogBatch, MessageExt, ReadableSize, Result};
 use std::collections::HashMap;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::{fs, io};
 use zonedb_model::codec;
 use zonedb_node::{DiskOp, GroupId, Recovered, RecoveredGroup};
 
 pub const FOLDER: &str = "log";
 const FILE_MIB: u64 = 16;
-const UNPURGED_MIB_MIN: u64 = 64;
+/// A log is left alone until it is twice this long.
+const KEPT_BYTES_MIN: usize = 48 << 20;
+/// A file begins with raft-engine's header, whose last eight bytes are an alignment. Ours is always 0.
+pub const HEADER_BYTES: usize = 69;
 
 /// raft-engine's group for what belongs to the node as a whole. Ours are numbered from 1.
 const NODE: u64 = 1 << 32;
@@ -47,12 +52,13 @@ pub struct Log {
 impl Log {
     pub fn open(folder: &Path, medium: &Medium) -> Result<(Self, Recovered)> {
         let folder = make_folder(folder.join(FOLDER))?;
+        mend_alignments(&folder)?;
         let config = Config {
             dir: folder.to_string_lossy().into_owned(),
             recovery_threads: 1,
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize::mb(FILE_MIB),
-            purge_threshold: ReadableSize::mb(UNPURGED_MIB_MIN),
+            purge_threshold: ReadableSize::mb(FILE_MIB),
             enable_log_recycle: false,
             ..Config::default()
         };
@@ -156,12 +162,24 @@ impl Purger {
     /// Every few times that it is asked, raft-engine copies the old records of busy groups, although they
     /// will be trimmed soon. Asking only when the log has doubled finds them trimmed already.
     pub fn purge(&mut self) -> Result<()> {
-        if self.engine.get_used_size() > self.kept_bytes * 2 {
+        if self.engine.get_used_size() > self.kept_bytes.max(KEPT_BYTES_MIN) * 2 {
             self.engine.purge_expired_files()?;
             self.kept_bytes = self.engine.get_used_size();
         }
         Ok(self.medium.check()?)
     }
+}
+
+/// No checksum covers a file's alignment, and raft-engine allocates as many bytes as a damaged one says.
+fn mend_alignments(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let file = fs::File::options().read(true).write(true).open(entry?.path())?;
+        let (mut alignment, offset) = ([0; 8], HEADER_BYTES as u64 - 8);
+        if file.read_exact_at(&mut alignment, offset).is_ok() && alignment != [0; 8] {
+            file.write_all_at(&[0; 8], offset)?;
+        }
+    }
+    Ok(())
 }
 
 fn number(group: GroupId) -> u64 {

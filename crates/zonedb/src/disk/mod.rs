@@ -11,6 +11,8 @@ mod checkpoints;
 mod folder;
 mod log;
 mod medium;
+#[cfg(test)]
+mod tests;
 
 pub use folder::Folder;
 pub use medium::Medium;

@@ -1,0 +1,253 @@
+//! Nets talking over loopback, some through a relay that can meddle.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, timeout};
+use zonedb_model::{GatewayId, HistoryId, Message, NodeId, Peer};
+use zonedb_net::{Config, Encryption, Event, Fault, Net, QUEUE_BYTES_MAX, Refusal, Secret};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const ONE: Peer = Peer::Node(NodeId(1));
+const TWO: Peer = Peer::Node(NodeId(2));
+const GATEWAY: Peer = Peer::Gateway(GatewayId(7));
+const OPERATOR: Peer = Peer::Operator(9);
+
+fn config(me: Peer) -> Config {
+    let (cluster_secret, admin_token) = (Secret::new("secret"), Secret::new("token"));
+    Config { me, seeds: Vec::new(), cluster_secret, admin_token, encryption: Encryption::Remote }
+}
+
+async fn bind() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+async fn node(config: Config) -> (Net, String) {
+    let ((listener, address), mut net) = (bind().await, Net::new(config));
+    net.listen(listener);
+    (net, address)
+}
+
+fn dialler(config: Config, address_of_one: &str) -> Net {
+    let mut net = Net::new(config);
+    net.set_address(NodeId(1), address_of_one);
+    net
+}
+
+fn numbered(have: u64) -> Message {
+    Message::MapWanted { have }
+}
+
+/// Drives both until the first has `count` events. Returns those of both.
+async fn hear(count: usize, net: &mut Net, other: &mut Net) -> (Vec<Event>, Vec<Event>) {
+    let (mut events, mut others) = (Vec::new(), Vec::new());
+    let both = async {
+        while events.len() < count {
+            tokio::select! {
+                () = net.receive(&mut events) => {}
+                () = other.receive(&mut others) => {}
+            }
+        }
+    };
+    timeout(PATIENCE, both).await.expect("the events come");
+    (events, others)
+}
+
+/// Passes one connection on, and records what the dialler sends.
+async fn eavesdrop(target: String) -> (String, Arc<Mutex<Vec<u8>>>) {
+    let ((listener, address), heard) = (bind().await, Arc::new(Mutex::new(Vec::new())));
+    let record = heard.clone();
+    tokio::spawn(async move {
+        let (mut from_dialler, mut to_dialler) = listener.accept().await.unwrap().0.into_split();
+        let (mut from_node, mut to_node) = TcpStream::connect(target).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_node, &mut to_dialler).await });
+        let mut buffer = [0; 4096];
+        while let Ok(count @ 1..) = from_dialler.read(&mut buffer).await {
+            record.lock().unwrap().extend_from_slice(&buffer[..count]);
+            to_node.write_all(&buffer[..count]).await.unwrap();
+        }
+    });
+    (address, heard)
+}
+
+#[tokio::test]
+async fn messages_keep_their_order_and_are_answered_on_the_same_connection() {
+    for encryption in [Encryption::Never, Encryption::Always] {
+        let (mut one, address) = node(Config { encryption, ..config(ONE) }).await;
+        let mut gateway = Net::new(Config { encryption, seeds: vec![address], ..config(GATEWAY) });
+        let large = Message::Replication(vec![5; 20 << 20].into());
+        let sent: Vec<_> = (0..50_000).map(numbered).chain([large, Message::Ping]).collect();
+        sent.iter().for_each(|message| gateway.send(Peer::Seed(0), message));
+        let (got, _) = hear(sent.len(), &mut one, &mut gateway).await;
+        assert!(got.into_iter().eq(sent.into_iter().map(|message| Event::Message(GATEWAY, message))));
+
+        one.send(GATEWAY, &numbered(1));
+        assert_eq!(hear(1, &mut gateway, &mut one).await.0, [Event::Message(ONE, numbered(1))]);
+        gateway.send(ONE, &numbered(2));
+        assert_eq!(hear(1, &mut one, &mut gateway).await.0, [Event::Message(GATEWAY, numbered(2))]);
+        assert_eq!(gateway.traffic().links, 1);
+    }
+}
+
+#[tokio::test]
+async fn two_nodes_that_dial_each_other_at_once_lose_and_double_nothing() {
+    let ((mut one, address_of_one), (mut two, address_of_two)) =
+        (node(config(ONE)).await, node(config(TWO)).await);
+    one.set_address(NodeId(2), &address_of_two);
+    two.set_address(NodeId(1), &address_of_one);
+    for round in 0..20 {
+        one.send(TWO, &numbered(round));
+        two.send(ONE, &numbered(round));
+        let (at_one, mut at_two) = hear(1, &mut one, &mut two).await;
+        at_two.extend(hear(1 - at_two.len(), &mut two, &mut one).await.0);
+        assert_eq!(at_one, [Event::Message(TWO, numbered(round))]);
+        assert_eq!(at_two, [Event::Message(ONE, numbered(round))]);
+    }
+}
+
+#[tokio::test]
+async fn each_kind_of_stranger_is_refused_unheard() {
+    let (secret, token) = (Secret::new("secret"), Secret::new("token"));
+    let strangers = [
+        (Config { cluster_secret: token, ..config(TWO) }, 5, Refusal::Secret),
+        (Config { cluster_secret: Secret::new(""), ..config(GATEWAY) }, 5, Refusal::Secret),
+        (Config { admin_token: secret, ..config(OPERATOR) }, 5, Refusal::AdminToken),
+        (config(TWO), 6, Refusal::OtherCluster),
+        (config(ONE), 5, Refusal::SameId),
+    ];
+    let (mut one, address) = node(config(ONE)).await;
+    one.set_history(HistoryId(5));
+    for (config, history, refusal) in strangers {
+        let mut stranger = dialler(config, &address);
+        stranger.set_history(HistoryId(history));
+        stranger.send(ONE, &Message::Ping);
+        assert_eq!(hear(1, &mut stranger, &mut one).await, (vec![Event::Refused(ONE, refusal)], vec![]));
+    }
+
+    let mut misled = Net::new(config(GATEWAY));
+    misled.set_address(NodeId(2), &address);
+    misled.send(TWO, &Message::Ping);
+    let refused = Event::Refused(TWO, Refusal::OtherNode(NodeId(1)));
+    assert_eq!(hear(1, &mut misled, &mut one).await, (vec![refused], vec![]));
+}
+
+#[tokio::test]
+async fn a_recorded_connection_cannot_be_replayed_and_with_tls_cannot_be_read() {
+    let words = b"the player's private words";
+    for (encryption, readable) in [(Encryption::Never, true), (Encryption::Always, false)] {
+        let (mut one, address) = node(config(ONE)).await;
+        let (relay, heard) = eavesdrop(address.clone()).await;
+        let mut gateway = dialler(Config { encryption, ..config(GATEWAY) }, &relay);
+        gateway.send(ONE, &Message::Replication(words[..].into()));
+        hear(1, &mut one, &mut gateway).await;
+        let heard = heard.lock().unwrap().clone();
+        assert_eq!(heard.windows(words.len()).any(|window| window == words), readable);
+        assert_unheard(&mut one, &address, &heard).await;
+    }
+}
+
+#[tokio::test]
+async fn damaged_handshakes_are_closed_unheard() {
+    let (mut one, address) = node(config(ONE)).await;
+    let (relay, heard) = eavesdrop(address.clone()).await;
+    let mut gateway = dialler(config(GATEWAY), &relay);
+    gateway.send(ONE, &Message::Ping);
+    hear(1, &mut one, &mut gateway).await;
+    let valid = heard.lock().unwrap().clone();
+    for (at, flip) in (0..valid.len()).flat_map(|at| [(at, 0x01), (at, 0x80), (at, 0x6c)]) {
+        let mut damaged = valid.clone();
+        damaged[at] ^= flip;
+        assert_unheard(&mut one, &address, &damaged).await;
+    }
+}
+
+async fn assert_unheard(net: &mut Net, address: &str, bytes: &[u8]) {
+    let mut events = Vec::new();
+    let attack = async {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        socket.write_all(bytes).await.unwrap();
+        let _ = socket.shutdown().await;
+        let _ = socket.read_to_end(&mut Vec::new()).await;
+    };
+    tokio::select! {
+        closed = timeout(PATIENCE, attack) => closed.expect("the node hangs up"),
+        () = net.receive(&mut events) => {}
+    }
+    assert_eq!(events, []);
+}
+
+#[tokio::test]
+async fn a_peer_that_falls_silent_is_given_up_and_one_that_only_listens_is_not() {
+    let (mut one, address) = node(config(ONE)).await;
+    let (mut two, address_of_two) = node(config(TWO)).await;
+    let mut gateway = dialler(config(GATEWAY), &address);
+    gateway.set_address(NodeId(2), &address_of_two);
+    gateway.send(TWO, &Message::Ping);
+    hear(1, &mut two, &mut gateway).await;
+    gateway.send(ONE, &numbered(1));
+    hear(1, &mut one, &mut gateway).await;
+
+    // Node 1 keeps its sockets and never runs again. Node 2, which was spoken to first, never says a word.
+    gateway.send(ONE, &numbered(2));
+    assert_eq!(hear(1, &mut gateway, &mut two).await.0, [Event::Broken(ONE)]);
+    assert_eq!(gateway.traffic().links, 1);
+
+    let (mut replacement, address) = node(config(ONE)).await;
+    gateway.set_address(NodeId(1), &address);
+    gateway.send(ONE, &numbered(3));
+    assert_eq!(hear(1, &mut replacement, &mut gateway).await.0, [Event::Message(GATEWAY, numbered(3))]);
+}
+
+#[tokio::test]
+async fn an_idle_link_is_closed_without_a_word() {
+    let (mut one, address) = node(config(ONE)).await;
+    let mut gateway = dialler(config(GATEWAY), &address);
+    gateway.send(ONE, &Message::Ping);
+    hear(1, &mut one, &mut gateway).await;
+    one.send(GATEWAY, &Message::Ping);
+    hear(1, &mut gateway, &mut one).await;
+
+    tokio::time::pause();
+    let (mut events, mut others) = (Vec::new(), Vec::new());
+    let both = async { tokio::join!(one.receive(&mut events), gateway.receive(&mut others)) };
+    timeout(Duration::from_secs(90), both).await.unwrap_err();
+    assert_eq!((events, others, one.traffic().links, gateway.traffic().links), (vec![], vec![], 0, 0));
+}
+
+#[tokio::test]
+async fn the_queue_to_a_peer_that_does_not_read_is_bounded() {
+    let (_never_driven, address) = node(config(ONE)).await;
+    let mut gateway = dialler(config(GATEWAY), &address);
+    let (message, fit) = (Message::Replication(vec![0; 1 << 20].into()), QUEUE_BYTES_MAX >> 20);
+    (0..fit + 10).for_each(|_| gateway.send(ONE, &message));
+    assert_eq!(gateway.traffic().dropped_messages, 10);
+}
+
+#[tokio::test]
+async fn faults_lose_or_delay_messages_but_spare_operators() {
+    let (mut one, address) = node(config(ONE)).await;
+    let (mut gateway, mut operator) =
+        (dialler(config(GATEWAY), &address), dialler(config(OPERATOR), &address));
+    gateway.inject(Fault::Isolate { inbound: false, outbound: true });
+    gateway.send(ONE, &numbered(1));
+    gateway.inject(Fault::Isolate { inbound: false, outbound: false });
+    gateway.inject(Fault::Delay(Duration::from_millis(200)));
+    let sent = Instant::now();
+    gateway.send(ONE, &numbered(2));
+    gateway.inject(Fault::Delay(Duration::ZERO));
+    gateway.send(ONE, &numbered(3));
+    let (got, _) = hear(2, &mut one, &mut gateway).await;
+    assert_eq!(got, [2, 3].map(|number| Event::Message(GATEWAY, numbered(number))));
+    assert!(sent.elapsed() >= Duration::from_millis(200));
+
+    one.inject(Fault::Isolate { inbound: true, outbound: true });
+    gateway.send(ONE, &numbered(4));
+    gateway.flush();
+    operator.send(ONE, &numbered(5));
+    assert_eq!(hear(1, &mut one, &mut operator).await.0, [Event::Message(OPERATOR, numbered(5))]);
+    one.send(OPERATOR, &numbered(6));
+    assert_eq!(hear(1, &mut operator, &mut one).await, (vec![Event::Message(ONE, numbered(6))], vec![]));
+}
