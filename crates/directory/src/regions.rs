@@ -2,7 +2,7 @@
 //!
 //! A gateway mirrors its zones and those around them, so its region should be compact. Every change hands clients
 //! over, so changes should be few and local. Regions are first cut from a curve, and from then on mended: borders
-//! shift, and the world is cut afresh only when mending would move much of it anyway.
+//! shift, and the world is cut afresh only when mending would fail, or would move more clients.
 
 mod territory;
 
@@ -10,7 +10,7 @@ use crate::news::{News, SILENT_AFTER};
 use std::time::Duration;
 use territory::Territory;
 use zonedb_model::map::{Edit, GatewayReport, Map};
-use zonedb_model::{Moment, rare};
+use zonedb_model::{GatewayId, Moment, rare};
 
 /// Regions are mended when a gateway has this much more than the mean, or less than half of it,
 const TOO_BUSY: f64 = 1.10;
@@ -18,10 +18,10 @@ const TOO_BUSY: f64 = 1.10;
 const SLACK_CLIENTS: f64 = 32.0;
 /// for this long. While clients are handed over, two gateways may both count them.
 const UNEVEN_FOR: Duration = Duration::from_millis(1400);
+/// Nothing is evened out while a report is this late. If that gateway is dead, others count its clients too.
+const LATE_AFTER: Duration = Duration::from_millis(1300);
 /// A new plan must take this part of the mean off the busiest gateway, or add it to the idlest.
 const WORTH_IT: f64 = 0.03;
-/// The world is cut afresh if more than this part of all clients must move.
-const CUT_AFRESH_ABOVE: f64 = 0.3;
 
 #[derive(Default)]
 pub struct Surveyor {
@@ -39,6 +39,7 @@ impl Surveyor {
             return Vec::new();
         }
         let mut territory = Territory::new(map, &serving, &crowds(map, news, open));
+        let is_late = |id: &GatewayId| news.gateway_silence(now, *id) > LATE_AFTER;
         let few_clients = territory.mean() <= SLACK_CLIENTS;
         if map.regions.is_empty() || few_clients && territory.has_idle_gateway() {
             territory.cut();
@@ -48,7 +49,7 @@ impl Surveyor {
         } else if !is_uneven(&territory) {
             self.uneven_since = None;
             return Vec::new();
-        } else if now - *self.uneven_since.get_or_insert(now) < UNEVEN_FOR {
+        } else if now - *self.uneven_since.get_or_insert(now) < UNEVEN_FOR || serving.iter().any(is_late) {
             return Vec::new();
         } else if !even_out(&mut territory) {
             self.uneven_since = None;
@@ -85,12 +86,15 @@ fn is_uneven(territory: &Territory) -> bool {
 /// Returns whether the result is worth its hand-overs.
 fn even_out(territory: &mut Territory) -> bool {
     let (least, most) = territory.extremes();
-    if territory.part_in_excess() > CUT_AFRESH_ABOVE {
+    let (mut shifted, mut cut) = (territory.clone(), territory.clone());
+    shifted.shift_borders();
+    cut.cut();
+    if is_uneven(&shifted) && !is_uneven(&cut) || cut.moved_from(territory) < shifted.moved_from(territory) {
         rare!("regions cut afresh");
-        territory.cut();
+        *territory = cut;
     } else {
         rare!("region borders shifted");
-        territory.shift_borders();
+        *territory = shifted;
     }
     let (new_least, new_most) = territory.extremes();
     let gain = WORTH_IT * territory.mean();

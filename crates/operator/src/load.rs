@@ -22,25 +22,35 @@ const LOADS_IN_FLIGHT_MAX: usize = 64;
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 
+type Parsed = std::result::Result<NewRow, String>;
+
 impl Operator {
     /// An owned row must follow its owner, or another row of that owner. Returns how many rows were loaded.
     ///
     /// It is not one transaction: after an error, some of the rows are there. A row with a chosen key is made in
     /// that key's home, so it may still be on its way to its zone when this returns.
     pub async fn load(&self, rows: impl IntoIterator<Item = NewRow>) -> Result<u64> {
+        self.try_load(rows.into_iter().map(Ok)).await
+    }
+
+    /// The same, from a source that may say why it has no next row.
+    pub async fn try_load(&self, rows: impl Iterator<Item = Parsed>) -> Result<u64> {
         let map = self.latest_map().await?;
-        let mut loader = Loader::new(self, &map);
-        let (mut count, mut owner) = (0, None);
-        for row in rows {
-            count += 1;
-            let (shard, is_owned) =
-                route(&map, &row, count, &mut owner).map_err(|why| Error::BadRow { number: count, why })?;
+        let (mut loader, mut count) = (Loader::new(self, &map), 0);
+        for routed in routed(&map, rows) {
+            let (shard, is_owned, row) = routed?;
             if !is_owned && loader.is_full(shard) {
                 loader.send(shard).await?;
             }
             loader.push(shard, row);
+            count += 1;
         }
         loader.finish().await.map(|()| count)
+    }
+
+    /// Finds what `try_load` would object to, but for keys that are taken, and loads nothing.
+    pub async fn check_rows(&self, rows: impl Iterator<Item = Parsed>) -> Result<()> {
+        routed(&*self.latest_map().await?, rows).try_for_each(|routed| routed.map(drop))
     }
 
     /// Sends one load until it has committed. `writer` is where to try first, and is left at where that was.
@@ -74,6 +84,19 @@ impl Operator {
         }
         Err(Error::TimedOut(format!("shard {shard} takes no rows: `zonedb status` says what it lacks")))
     }
+}
+
+fn routed(
+    map: &Map,
+    rows: impl Iterator<Item = Parsed>,
+) -> impl Iterator<Item = Result<(ShardId, bool, NewRow)>> {
+    let mut owner = None;
+    (1..).zip(rows).map(move |(number, row)| {
+        let routed = row.and_then(|row| {
+            route(map, &row, number, &mut owner).map(|(shard, is_owned)| (shard, is_owned, row))
+        });
+        routed.map_err(|why| Error::BadRow { number, why })
+    })
 }
 
 /// The shard that must create a row, and whether the row goes with `owner`: the last that could own any.

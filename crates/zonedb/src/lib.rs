@@ -12,6 +12,7 @@ mod logging;
 pub mod monitor;
 mod node;
 mod play;
+pub mod operate;
 pub mod signals;
 pub mod switches;
 
@@ -43,6 +44,20 @@ enum Verb {
     Call(play::CallArgs),
     /// Watch one of the game's queries, as a player: a line of JSON for each row and each change.
     Subscribe(play::SubscribeArgs),
+    /// Make a cluster of the running nodes that --join lists. It is done once.
+    Found(operate::found::Args),
+    /// Swap the game's logic, without dropping a player.
+    Publish(operate::publish::Args),
+    /// Load many rows from JSON lines.
+    Load(operate::load::Args),
+    /// Show the machines, the gateways, the hottest zones and whatever is wrong.
+    Status(operate::status::Args),
+    /// Print shards' committed transactions as JSON lines.
+    Log(operate::log::Args),
+    /// Move everything off a node, so that it can be taken away.
+    Drain(operate::drain::Args),
+    /// Let restarted replicas go on without nodes that are gone for good. It may lose data.
+    StopWaiting(operate::stop_waiting::Args),
 }
 
 impl Verb {
@@ -53,6 +68,13 @@ impl Verb {
             Self::Gateway(args) => gateway::run(args).await,
             Self::Call(args) => play::call(args).await,
             Self::Subscribe(args) => play::subscribe(args).await,
+            Self::Found(args) => operate::found::run(args).await,
+            Self::Publish(args) => operate::publish::run(args).await,
+            Self::Load(args) => operate::load::run(args).await,
+            Self::Status(args) => operate::status::run(args).await,
+            Self::Log(args) => operate::log::run(args).await,
+            Self::Drain(args) => operate::drain::run(args).await,
+            Self::StopWaiting(args) => operate::stop_waiting::run(args).await,
         }
     }
 }

@@ -19,6 +19,7 @@ const WHOLE: f64 = 1000.0;
 /// The part of each zone, up to 1, that one gateway serves.
 type Region = BTreeMap<ShardId, f64>;
 
+#[derive(Clone)]
 pub struct Territory {
     grid: Grid,
     zone_loads: Vec<f64>,
@@ -61,10 +62,13 @@ impl Territory {
         self.loads().values().fold((f64::MAX, 0.0), |(least, most), load| (load.min(least), load.max(most)))
     }
 
-    /// The part of all clients that must move, at the least, for the loads to be even.
-    pub fn part_in_excess(&self) -> f64 {
-        let excess: f64 = self.loads().values().map(|load| (load - self.mean).max(0.0)).sum();
-        excess / (self.mean * self.regions.len() as f64)
+    /// How many clients have another gateway here than in `earlier`.
+    pub fn moved_from(&self, earlier: &Self) -> f64 {
+        let gained = |(id, region): (&GatewayId, &Region)| {
+            let had = |zone| earlier.regions[id].get(zone).copied().unwrap_or(0.0);
+            self.load(&region.iter().map(|(zone, part)| (*zone, (part - had(zone)).max(0.0))).collect())
+        };
+        self.regions.iter().map(gained).sum()
     }
 
     /// Cuts the curve into equal loads. Gateways keep their order along it, and so much of what they had.
@@ -120,7 +124,9 @@ impl Territory {
             let untried = loads.iter().filter(|(id, load)| !tried.contains(*id) && **load > too_much);
             let Some((&busiest, &load)) = untried.max_by(|(_, a), (_, b)| a.total_cmp(b)) else { return };
             let path = self.path_to_room(busiest, &loads);
-            let amount = (load - self.mean).min(self.mean - loads[&path[path.len() - 1]]);
+            // Filling it a little over the mean makes room for a whole zone, where there might be none.
+            let room = self.mean * (1.0 + EVEN_ENOUGH) - loads[&path[path.len() - 1]];
+            let amount = room.min(load - self.mean);
             for hop in path.windows(2) {
                 let mut giver = std::mem::take(self.regions.get_mut(&hop[0]).expect("it is on the path"));
                 // Whole zones rarely add up to the amount, so each passes on just what it was given.

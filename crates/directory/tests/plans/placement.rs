@@ -1,0 +1,197 @@
+//! Replicas and writers: founding, repair, growth, draining and load.
+
+use crate::stage::{Stage, check, member, world};
+use std::collections::{BTreeMap, BTreeSet};
+use zonedb_directory::{FoundingError, found};
+use zonedb_model::map::{Edit, Holds, Map, Placement};
+use zonedb_model::operator::{DirectoryOrder, Disk, Response};
+use zonedb_model::{NodeId, ShardId};
+
+fn each_node(map: &Map, count: impl Fn(NodeId, &Placement) -> bool) -> BTreeMap<NodeId, usize> {
+    map.nodes
+        .keys()
+        .map(|node| (*node, map.placements.iter().filter(|it| count(*node, it)).count()))
+        .collect()
+}
+
+fn replicas(map: &Map) -> BTreeMap<NodeId, usize> {
+    each_node(map, |node, placement| placement.nodes().any(|held| held == node))
+}
+
+fn writers(map: &Map) -> BTreeMap<NodeId, usize> {
+    each_node(map, |node, placement| placement.writer == node)
+}
+
+fn range(counts: BTreeMap<NodeId, usize>) -> (usize, usize) {
+    (*counts.values().min().unwrap(), *counts.values().max().unwrap())
+}
+
+fn most_peers(map: &Map) -> usize {
+    let mut peers = BTreeMap::<_, BTreeSet<_>>::new();
+    for placement in &map.placements {
+        placement.nodes().for_each(|node| peers.entry(node).or_default().extend(placement.nodes()));
+    }
+    peers.values().map(|peers| peers.len() - 1).max().unwrap()
+}
+
+#[test]
+fn a_new_cluster_is_even_and_has_nothing_to_move() {
+    for (columns, rows, nodes, machines) in [
+        (1, 1, 3, 3),
+        (2, 2, 3, 3),
+        (2, 2, 5, 5),
+        (15, 10, 4, 4),
+        (8, 8, 9, 3),
+        (50, 40, 5, 5),
+        (50, 40, 100, 25),
+        (50, 40, 900, 900),
+    ] {
+        let founders = (1..=nodes).map(|node| member(node, (node - 1) * machines / nodes)).collect();
+        let map = found(world(columns, rows), founders).unwrap();
+        check(&map, &map);
+        let (fewest, most) = range(replicas(&map));
+        assert!(most - fewest <= 1 + most / 10, "{nodes} nodes have {fewest} to {most} replicas");
+        let (fewest, most) = range(writers(&map));
+        assert!(most - fewest <= 2, "{nodes} nodes have {fewest} to {most} writers");
+        assert!(most_peers(&map) <= 12);
+        assert_eq!(Stage::of(map).run(10), []);
+    }
+}
+
+#[test]
+fn founding_needs_enough_machines_and_prefers_the_directorys_own_nodes() {
+    let two_machines = (1..=6).map(|node| member(node, node % 2)).collect();
+    assert!(matches!(
+        found(world(2, 2), two_machines),
+        Err(FoundingError::TooFewMachines { machines: 2, .. })
+    ));
+
+    let mut founders: BTreeMap<_, _> = (1..=6).map(|node| member(node, node)).collect();
+    founders.values_mut().skip(3).for_each(|member| member.holds = Holds::Directory);
+    let map = found(world(4, 4), founders).unwrap();
+    assert!(map.directory.nodes().all(|node| node.0 > 3));
+    assert_eq!(replicas(&map).into_values().collect::<Vec<_>>(), [16, 16, 16, 0, 0, 0]);
+}
+
+#[test]
+fn a_short_absence_changes_nothing() {
+    let mut stage = Stage::new(10, 10, 5);
+    stage.run(5);
+    stage.silent.insert(NodeId(2));
+    assert_eq!(stage.run(25), []);
+    stage.silent.clear();
+    assert_eq!(stage.settle(), []);
+}
+
+#[test]
+fn a_lost_node_is_rebuilt_at_a_pace_and_gets_its_share_again() {
+    let mut stage = Stage::new(10, 10, 5);
+    stage.silent.insert(NodeId(1));
+    stage.run(30);
+    while stage.map().groups().any(|(_, placement)| placement.nodes().any(|node| node == NodeId(1))) {
+        stage.run(1);
+        assert!(
+            stage.map().placements.iter().filter(|placement| !placement.leaving.is_empty()).count() <= 16
+        );
+        assert!(stage.now.0 < 60_000_000, "60 replicas take under half a minute");
+    }
+    stage.silent.clear();
+    stage.settle();
+    assert!(replicas(stage.map())[&NodeId(1)] >= 54);
+    assert!(writers(stage.map())[&NodeId(1)] >= 19);
+}
+
+#[test]
+fn a_replacement_that_is_lost_in_its_turn_is_replaced() {
+    let mut stage = Stage::new(1, 1, 5);
+    stage.silent.insert(NodeId(3));
+    while stage.map().placements[0].leaving.is_empty() {
+        stage.run(1);
+    }
+    stage.silent.insert(stage.map().placements[0].replicas[2].1);
+    stage.settle();
+    assert!(stage.map().placements[0].nodes().all(|node| !stage.silent.contains(&node)));
+}
+
+#[test]
+fn a_planner_that_was_paused_or_is_new_blames_nobody() {
+    let mut stage = Stage::new(4, 4, 5);
+    stage.run(5);
+    stage.now.0 += 100_000_000;
+    stage.silent.insert(NodeId(2));
+    assert_eq!(stage.run(25), []);
+    stage.fail_over();
+    assert_eq!(stage.run(25), []);
+}
+
+#[test]
+fn a_large_cluster_keeps_few_peers_as_it_grows_and_loses_nodes() {
+    let mut stage = Stage::new(50, 40, 100);
+    (101..=125).for_each(|node| stage.join(member(node, node)));
+    let edits = stage.settle().len();
+    let (fewest, most) = range(replicas(stage.map()));
+    let (fewest_writers, most_writers) = range(writers(stage.map()));
+    println!(
+        "grown in {edits} edits: {fewest} to {most} replicas, {fewest_writers} to {most_writers} writers, {} peers",
+        most_peers(stage.map())
+    );
+    assert!(fewest >= 40 && most <= 56 && fewest_writers >= 13 && most_writers <= 19);
+    assert!(most_peers(stage.map()) <= 24);
+
+    stage.silent.extend((10..=100).step_by(10).map(NodeId));
+    let edits = stage.settle().len();
+    println!(
+        "repaired in {edits} edits: at most {} replicas, {} peers",
+        range(replicas(stage.map())).1,
+        most_peers(stage.map())
+    );
+    // A shard that has lost two of its three has no writer, and must wait.
+    let lost = |placement: &Placement| placement.nodes().filter(|node| stage.silent.contains(node)).count();
+    assert!(stage.map().placements.iter().all(|placement| lost(placement) != 1));
+    assert!(most_peers(stage.map()) <= 24);
+}
+
+#[test]
+fn a_drained_node_is_emptied_unless_too_few_would_be_left() {
+    let mut stage = Stage::new(6, 6, 4);
+    let drain = |node| DirectoryOrder::Drain { node: NodeId(node), draining: true };
+    assert!(matches!(stage.order(drain(1)), Response::Done { .. }));
+    assert!(matches!(stage.order(drain(2)), Response::Failed(why) if why.contains("add a node")));
+    stage.join(member(1, 1));
+    stage.settle();
+    assert!(stage.map().groups().all(|(_, placement)| placement.nodes().all(|node| node != NodeId(1))));
+    assert_eq!(writers(stage.map()).into_values().collect::<Vec<_>>(), [0, 12, 12, 12]);
+}
+
+#[test]
+fn writers_leave_a_sick_disk_and_come_back() {
+    let mut stage = Stage::new(6, 6, 4);
+    stage.run(5);
+    stage.disks.insert(NodeId(1), Disk::Slow);
+    stage.run(1);
+    assert_eq!(writers(stage.map())[&NodeId(1)], 0);
+    stage.settle();
+    assert_eq!(replicas(stage.map())[&NodeId(1)], 27);
+    stage.disks.clear();
+    stage.settle();
+    assert_eq!(range(writers(stage.map())), (9, 9));
+}
+
+#[test]
+fn busy_writers_are_moved_apart_and_then_left_alone() {
+    let mut stage = Stage::new(6, 6, 4);
+    let on_first = |shard: &ShardId| stage.map().placement(*shard).writer == NodeId(1);
+    let busy: Vec<_> = stage.map().world.grid.shards().filter(on_first).take(3).collect();
+    stage.loads.extend(busy.iter().map(|shard| (*shard, 5000)));
+    stage.settle();
+    assert_eq!(
+        busy.iter().map(|shard| stage.map().placement(*shard).writer).collect::<BTreeSet<_>>().len(),
+        3
+    );
+
+    for second in 0..120 {
+        let wobble = |(nth, shard): (u64, &ShardId)| (*shard, 4500 + (second * 7 + nth * 5) % 11 * 100);
+        stage.loads.extend((0..).zip(&busy).map(wobble));
+        assert!(!stage.run(1).iter().any(|edit| matches!(edit, Edit::Placement(..))), "a writer flapped");
+    }
+}

@@ -1,0 +1,148 @@
+//! Gateways' regions: even, compact, and still.
+
+use crate::stage::Stage;
+use std::collections::{BTreeMap, BTreeSet};
+use zonedb_model::map::Edit;
+use zonedb_model::{GatewayId, Rect, ShardId};
+
+/// `clients` stand in zones drawn with a mild skew towards the first.
+fn peopled(columns: u16, rows: u16, gateways: u64, clients: usize) -> Stage {
+    let mut stage = Stage::new(columns, rows, 3);
+    stage.gateways.extend((1..=gateways).map(GatewayId));
+    stage.run(2);
+    let zone = |nth: usize| (nth as f64 / clients as f64).powf(1.25) * f64::from(columns * rows);
+    stage.clients.extend((0..clients).map(|nth| ShardId(zone(nth) as u16)));
+    stage
+}
+
+/// The most clients on a gateway, over the mean.
+fn imbalance(stage: &Stage) -> f64 {
+    let mut counts = BTreeMap::<_, f64>::new();
+    stage.gateway_of_each_client().into_iter().for_each(|gateway| *counts.entry(gateway).or_default() += 1.0);
+    counts.into_values().fold(0.0, f64::max) * stage.gateways.len() as f64 / stage.clients.len() as f64
+}
+
+/// The zones that a gateway serves or has beside those, on average.
+fn mirrors(stage: &Stage) -> f64 {
+    let (grid, mut mirrored) = (stage.map().world.grid, BTreeSet::new());
+    for (zone, shares) in &stage.map().regions {
+        for near in grid.shards_in(Rect::around(grid.area(*zone).min, grid.zone_mm)) {
+            mirrored.extend(shares.iter().map(|share| (share.gateway, near)));
+        }
+    }
+    mirrored.len() as f64 / stage.gateways.len() as f64
+}
+
+/// Runs for some seconds, and returns how many times a client changed gateway, in gateways' worth.
+fn handed_over(stage: &mut Stage, seconds: u32) -> f64 {
+    let mut count = 0;
+    for _ in 0..seconds {
+        let before = stage.gateway_of_each_client();
+        stage.run(1);
+        count += before.iter().zip(stage.gateway_of_each_client()).filter(|(was, is)| *was != is).count();
+    }
+    count as f64 * stage.gateways.len() as f64 / stage.clients.len() as f64
+}
+
+fn tell(what: &str, stage: &Stage, moved: f64) {
+    println!(
+        "{what}: busiest {:.2} of the mean, {:.0} mirrors, {moved:.1} handed over",
+        imbalance(stage),
+        mirrors(stage)
+    );
+}
+
+#[test]
+fn regions_are_even_within_three_seconds_and_then_stay() {
+    let mut stage = peopled(15, 10, 8, 27_500);
+    stage.clients.extend([ShardId(82); 2500]);
+    let moved = handed_over(&mut stage, 3);
+    tell("a town", &stage, moved);
+    assert!(imbalance(&stage) < 1.10 && mirrors(&stage) < 45.0);
+
+    for second in 0..60 {
+        // Thirty a second walk to the next zone, and as many the other way.
+        for nth in (second..27_000).step_by(450) {
+            let step = if nth / 450 % 2 == 0 { 1 } else { -1 };
+            stage.clients[nth].0 = stage.clients[nth].0.saturating_add_signed(step).min(149);
+        }
+        assert_eq!(stage.run(1), []);
+    }
+    stage.fail_over();
+    assert_eq!(stage.run(15), []);
+}
+
+#[test]
+fn a_crowd_is_shared_by_as_many_gateways_as_it_needs() {
+    let mut stage = peopled(2, 2, 6, 0);
+    stage.clients.extend([ShardId(3); 30_000]);
+    stage.run(3);
+    assert_eq!(stage.map().regions[&ShardId(3)].len(), 6);
+    assert!(imbalance(&stage) < 1.05);
+}
+
+#[test]
+fn a_crowd_that_gathers_in_a_large_world_moves_borders_and_not_the_world() {
+    let mut stage = peopled(50, 40, 70, 100_000);
+    let moved = handed_over(&mut stage, 6);
+    tell("at first", &stage, moved);
+    let mut moved = 0.0;
+    for wave in 0..10 {
+        (wave..100_000).step_by(133).for_each(|nth| stage.clients[nth] = ShardId(1025));
+        moved += handed_over(&mut stage, 3);
+        assert!(imbalance(&stage) < 1.25);
+    }
+    tell("with the crowd", &stage, moved);
+    assert!((5..=8).contains(&stage.map().regions[&ShardId(1025)].len()));
+    assert!(moved < 35.0 && mirrors(&stage) < 80.0);
+}
+
+#[test]
+fn a_dead_gateways_zones_go_to_several_neighbours_and_its_successor_gets_a_share() {
+    let mut stage = peopled(50, 40, 70, 100_000);
+    stage.run(6);
+    let dead = stage.map().regions[&ShardId(1010)][0].gateway;
+    let zones: Vec<_> =
+        stage.map().world.grid.shards().filter(|zone| stage.map().serves(dead, *zone)).collect();
+    stage.gateways.remove(&dead);
+    let edits = stage.run(3);
+    assert_eq!(edits.len(), zones.len(), "only its own zones change");
+    let heirs = zones.iter().flat_map(|zone| &stage.map().regions[zone]).map(|share| share.gateway);
+    assert!(heirs.collect::<BTreeSet<_>>().len() >= 3);
+    assert!(stage.map().gateways.contains_key(&dead), "its players' leases run on");
+    tell("spread", &stage, 0.0);
+
+    let moved = handed_over(&mut stage, 8);
+    tell("evened", &stage, moved);
+    assert!(!stage.map().gateways.contains_key(&dead) && imbalance(&stage) < 1.15 && moved < 3.0);
+
+    stage.gateways.insert(GatewayId(71));
+    let moved = handed_over(&mut stage, 8);
+    tell("replaced", &stage, moved);
+    assert!(stage.gateway_of_each_client().iter().filter(|id| id.0 == 71).count() > 1000 && moved < 5.0);
+}
+
+#[test]
+fn regions_stay_compact_as_gateways_come_and_go() {
+    let mut stage = peopled(50, 40, 70, 50_000);
+    stage.run(6);
+    let (at_first, mut moved) = (mirrors(&stage), 0.0);
+    for turn in 0..30 {
+        stage.gateways.remove(&GatewayId(1 + turn * 2));
+        moved += handed_over(&mut stage, 5);
+        stage.gateways.insert(GatewayId(100 + turn));
+        moved += handed_over(&mut stage, 4);
+    }
+    tell("after 30 deaths", &stage, moved);
+    assert!(mirrors(&stage) < 1.3 * at_first, "{at_first} mirrors became {}", mirrors(&stage));
+}
+
+#[test]
+fn a_lease_outlasts_a_failover_of_the_directory() {
+    let mut stage = peopled(2, 2, 2, 10);
+    stage.gateways.remove(&GatewayId(1));
+    stage.run(8);
+    stage.fail_over();
+    assert_eq!(stage.run(10), []);
+    assert_eq!(stage.run(1), [Edit::Gateway(GatewayId(1), None)]);
+}

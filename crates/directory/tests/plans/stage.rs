@@ -1,0 +1,186 @@
+//! A directory, its planner, and the reports of a cluster that does what the map says.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use zonedb_directory::{Directory, Effect, Planner, Settings, found};
+use zonedb_model::map::{Delta, Edit, GatewayReport, Group, Holds, Map, Member, World};
+use zonedb_model::operator::{DirectoryOrder, Disk, NodeReport, ReplicaReport, Response, Role};
+use zonedb_model::{GatewayId, Grid, HistoryId, Moment, NodeId, Peer, Position, SessionId, ShardId};
+
+const STEP: Duration = Duration::from_millis(250);
+
+pub struct Stage {
+    pub now: Moment,
+    pub directory: Directory,
+    pub planner: Planner,
+    pub silent: BTreeSet<NodeId>,
+    pub disks: BTreeMap<NodeId, Disk>,
+    /// Transactions a second.
+    pub loads: BTreeMap<ShardId, u64>,
+    pub gateways: BTreeSet<GatewayId>,
+    /// The zone that each session stands in.
+    pub clients: Vec<ShardId>,
+    /// Every delta that was applied.
+    pub deltas: Vec<Delta>,
+    pub responses: Vec<(u64, Response)>,
+    positions: BTreeMap<ShardId, u64>,
+}
+
+pub fn world(columns: u16, rows: u16) -> World {
+    let grid = Grid { columns, rows, zone_mm: 512_000 };
+    World { history: HistoryId(1), grid, replicas: 3, retention: Duration::from_secs(60) }
+}
+
+pub fn member(node: u32, machine: u32) -> (NodeId, Member) {
+    (NodeId(node), Member::new(format!("node{node}:7400"), format!("machine{machine}"), Holds::Both))
+}
+
+impl Stage {
+    /// Each node is on a machine of its own.
+    pub fn new(columns: u16, rows: u16, nodes: u32) -> Self {
+        Self::of(found(world(columns, rows), (1..=nodes).map(|node| member(node, node)).collect()).unwrap())
+    }
+
+    pub fn of(map: Map) -> Self {
+        Self {
+            now: Moment(0),
+            directory: Directory::new(map),
+            planner: Planner::new(Settings::default(), Moment(0)),
+            silent: BTreeSet::new(),
+            disks: BTreeMap::new(),
+            loads: BTreeMap::new(),
+            gateways: BTreeSet::new(),
+            clients: Vec::new(),
+            deltas: Vec::new(),
+            responses: Vec::new(),
+            positions: BTreeMap::new(),
+        }
+    }
+
+    pub fn map(&self) -> &Map {
+        self.directory.map()
+    }
+
+    pub fn fail_over(&mut self) {
+        self.directory = Directory::restore(&self.directory.snapshot()).unwrap();
+        self.planner = Planner::new(Settings::default(), self.now);
+    }
+
+    pub fn order(&mut self, order: DirectoryOrder) -> Response {
+        self.planner.on_order(Peer::Operator(1), 0, order);
+        self.plan();
+        self.responses.pop().expect("an order is answered once its edit is applied").1
+    }
+
+    pub fn join(&mut self, (node, member): (NodeId, Member)) {
+        assert!(matches!(self.order(DirectoryOrder::Join(node, member)), Response::Done { .. }));
+    }
+
+    /// Returns the edits that were made meanwhile.
+    pub fn run(&mut self, seconds: u32) -> Vec<Edit> {
+        let before = self.deltas.len();
+        for step in 0..seconds * 4 {
+            self.now = self.now + STEP;
+            if step % 4 == 0 {
+                self.report_nodes();
+                self.report_gateways();
+            }
+            self.plan();
+        }
+        self.deltas[before..].iter().flat_map(|delta| delta.edits.clone()).collect()
+    }
+
+    /// Until nothing has changed for longer than any of the planner's delays. Returns the edits.
+    pub fn settle(&mut self) -> Vec<Edit> {
+        let mut edits = Vec::new();
+        for _ in 0..30 {
+            match self.run(35) {
+                none if none.is_empty() => return edits,
+                more => edits.extend(more),
+            }
+        }
+        panic!("the map never stops changing");
+    }
+
+    pub fn plan(&mut self) {
+        loop {
+            self.planner.poll(self.now, self.directory.map());
+            let version = self.map().version;
+            for effect in self.planner.effects().collect::<Vec<_>>() {
+                match effect {
+                    Effect::Respond { ticket, response, .. } => self.responses.push((ticket, response)),
+                    Effect::Propose(command) => {
+                        let before = self.map().clone();
+                        self.deltas.push(self.directory.apply(&command).unwrap());
+                        check(&before, self.map());
+                    }
+                }
+            }
+            if self.map().version == version {
+                return;
+            }
+        }
+    }
+
+    fn report_nodes(&mut self) {
+        self.loads.iter().for_each(|(shard, load)| *self.positions.entry(*shard).or_default() += load);
+        let map = self.directory.map();
+        let is_up = |node: &NodeId| !self.silent.contains(node);
+        let blank = |id| NodeReport {
+            id,
+            disk: self.disks.get(&id).copied().unwrap_or_default(),
+            ..Default::default()
+        };
+        let mut reports: BTreeMap<_, _> =
+            map.nodes.keys().copied().filter(is_up).map(|id| (id, blank(id))).collect();
+        for (group, placement) in map.groups().filter(|(_, it)| it.nodes().filter(is_up).count() >= 2) {
+            let writer = std::iter::once(placement.writer).chain(placement.nodes()).find(is_up).unwrap();
+            let arrived = placement.leaving.is_empty()
+                || placement.replicas.iter().max().is_some_and(|(_, it)| is_up(it));
+            let voters = placement.replicas.iter().map(|(replica, _)| *replica).filter(|_| arrived).collect();
+            let position = if let Group::Shard(shard) = group { self.positions.get(&shard) } else { None };
+            let position = Position(position.copied().unwrap_or(0));
+            let report = ReplicaReport { group, role: Role::Writer, term: self.now.0, position, voters };
+            reports.get_mut(&writer).unwrap().replicas.push(report);
+        }
+        reports.into_values().for_each(|report| self.planner.on_node_report(self.now, report));
+    }
+
+    /// A client with no gateway that is up goes to any.
+    pub fn gateway_of_each_client(&self) -> Vec<GatewayId> {
+        let up: Vec<_> = self.gateways.iter().copied().collect();
+        let steer = |(session, zone): (usize, &ShardId)| {
+            let usable = |gateway| self.gateways.contains(&gateway);
+            self.map()
+                .gateway_among(*zone, SessionId(session as u64), usable)
+                .unwrap_or(up[session % up.len()])
+        };
+        self.clients.iter().enumerate().map(steer).collect()
+    }
+
+    fn report_gateways(&mut self) {
+        let mut crowds: BTreeMap<_, BTreeMap<_, u32>> =
+            self.gateways.iter().map(|id| (*id, BTreeMap::new())).collect();
+        for (gateway, zone) in self.gateway_of_each_client().iter().zip(&self.clients) {
+            *crowds.get_mut(gateway).unwrap().entry(*zone).or_default() += 1;
+        }
+        for (id, crowds) in crowds {
+            let (url, clients) = (format!("ws://gateway{id}"), crowds.values().sum());
+            let report = GatewayReport { id, url, clients, mirrors: 0, crowds: crowds.into_iter().collect() };
+            self.planner.on_gateway_report(self.now, report);
+        }
+    }
+}
+
+/// What must hold of every map, and of every step from one to the next.
+pub fn check(before: &Map, after: &Map) {
+    for ((group, old), (_, new)) in before.groups().zip(after.groups()) {
+        let machines: BTreeSet<_> = new.replicas.iter().map(|(_, node)| &after.nodes[node].machine).collect();
+        assert_eq!(machines.len(), 3, "{group} has two replicas on one machine: {new:?}");
+        assert_eq!(new.nodes().collect::<BTreeSet<_>>().len(), new.nodes().count());
+        assert!(new.replicas.iter().any(|(_, node)| *node == new.writer));
+        let fresh: Vec<_> = new.replicas.iter().filter(|replica| !old.replicas.contains(replica)).collect();
+        assert!(fresh.len() <= 1 && fresh.iter().all(|(id, _)| *id > old.newest()), "{old:?} became {new:?}");
+        assert!(fresh.iter().all(|(_, node)| after.nodes[node].holds.admits(group)));
+    }
+}

@@ -1,0 +1,39 @@
+//! `zonedb drain`: empties nodes, so that they can be taken away.
+
+use crate::access::Access;
+use anyhow::Result;
+use indicatif::ProgressBar;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A node's id or address, or a machine's name for all of its nodes.
+    node: String,
+    /// Put it back in use instead.
+    #[arg(long)]
+    undo: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let operator = super::operator(&args.access)?;
+    let nodes = super::nodes_named(&*operator.latest_map().await?, &args.node)?;
+    // All are marked first, or one's replicas would move to the next.
+    for &node in &nodes {
+        operator.set_draining(node, !args.undo).await?;
+    }
+    for node in nodes {
+        if args.undo {
+            println!("Node {node} is in use again, and will be given its share.");
+            continue;
+        }
+        eprintln!("Draining node {node}. That goes on if you interrupt this, until `zonedb drain --undo`.");
+        let spinner = ProgressBar::new_spinner();
+        operator
+            .drain_with_progress(node, |left| spinner.set_message(format!("{left} replicas to go")))
+            .await?;
+        spinner.finish_and_clear();
+        println!("Node {node} is empty, and may be stopped for good.");
+    }
+    Ok(())
+}

@@ -1,0 +1,51 @@
+//! `zonedb found`: makes a cluster of running nodes. No node ever does that by itself.
+
+use crate::access::Access;
+use anyhow::{Context, Result};
+use std::time::Duration;
+use zonedb_model::map::World;
+use zonedb_model::{Grid, HistoryId, Key, Point};
+
+const READY_WITHIN: Duration = Duration::from_secs(120);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The world's size in zones. It cannot be changed later.
+    #[arg(long, value_name = "COLUMNSxROWS", value_parser = zones)]
+    zones: (u16, u16),
+    /// The side of a zone.
+    #[arg(long, default_value = "512", value_name = "METRES")]
+    zone_size: f64,
+    /// How many machines hold each shard.
+    #[arg(long, default_value = "3")]
+    replicas: u8,
+    /// How long a client may be away and still resume without a snapshot.
+    #[arg(long, default_value = "60", value_name = "SECONDS")]
+    retention: u32,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let operator = super::operator(&args.access)?;
+    let (columns, rows) = args.zones;
+    let zone_mm = Point::millimetres(args.zone_size).context("--zone-size is larger than any world")?;
+    let world = World {
+        history: HistoryId(zonedb_net::random() % Key::LIMIT),
+        grid: Grid { columns, rows, zone_mm },
+        replicas: args.replicas,
+        retention: Duration::from_secs(args.retention.into()),
+    };
+    operator.found(zonedb_directory::found(world, operator.founders().await?)?).await?;
+    let ready = operator.wait_ready(0, READY_WITHIN).await;
+    let map =
+        ready.context("the cluster is founded but not ready: does each node's --join name another?")?.map;
+    println!("Founded a world of {} zones on {} nodes.", map.placements.len(), map.nodes.len());
+    println!("Give it a game with `zonedb publish`.");
+    Ok(())
+}
+
+fn zones(text: &str) -> Result<(u16, u16)> {
+    let (columns, rows) = text.split_once('x').context("write it like 50x40")?;
+    Ok((columns.parse()?, rows.parse()?))
+}

@@ -1,0 +1,94 @@
+//! `zonedb log`: prints shards' committed transactions as JSON lines.
+
+use super::log_json;
+use crate::access::Access;
+use anyhow::{Context, Result};
+use std::collections::BTreeMap;
+use std::io::{ErrorKind, Write};
+use std::time::{Duration, Instant};
+use zonedb_model::{Position, ShardId};
+use zonedb_operator::{TailFrom, Tailed};
+
+/// A publish may add tables and columns, whose names are then looked up within this time.
+const SCHEMA_STALE_AFTER: Duration = Duration::from_secs(1);
+
+const FORMAT: &str = "\
+Each line is a transaction: its shard, position, cause and changes, the messages that it sent, and what it
+`needs` of other shards. A picture is a line for each row and each row in transit, and then one with its position.
+Each shard's lines are in order and have no gaps, through any failover. There is no order across shards.";
+
+#[derive(clap::Args)]
+#[command(after_help = FORMAT)]
+pub struct Args {
+    /// The shards to print: zone (x, y) is shard y * columns + x [default: all]
+    shards: Vec<u16>,
+    /// Start after this position, instead of at the beginning.
+    #[arg(long, default_value = "0", value_name = "POSITION")]
+    after: u64,
+    /// Start from a picture of each shard as it is now. An old log has been trimmed, so this is often the only way.
+    #[arg(long, conflicts_with = "after")]
+    picture: bool,
+    /// Go on printing transactions as they commit.
+    #[arg(long, short)]
+    follow: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    match print(args).await {
+        // As when piped into `head`.
+        Err(error)
+            if error
+                .downcast_ref::<std::io::Error>()
+                .is_some_and(|it| it.kind() == ErrorKind::BrokenPipe) =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+async fn print(args: Args) -> Result<()> {
+    let operator = super::operator(&args.access)?;
+    let status = operator.status().await?;
+    let mut shards: Vec<_> = args.shards.iter().copied().map(ShardId).collect();
+    if shards.is_empty() {
+        shards.extend(status.map.world.grid.shards());
+    }
+    let from = if args.picture { TailFrom::Picture } else { TailFrom::After(Position(args.after)) };
+    let mut ends = BTreeMap::new();
+    for &shard in &shards {
+        let end = status.position(shard).with_context(|| {
+            format!(
+                "no node that answers has shard {shard}: this world has 0 to {}",
+                status.map.placements.len() - 1
+            )
+        })?;
+        ends.extend((args.picture || end.0 > args.after).then_some((shard, end)));
+    }
+
+    let mut tail = operator.tail(shards.into_iter().map(|shard| (shard, from)));
+    let (mut game, mut looked) = (status.map.game.clone(), Instant::now());
+    let mut out = std::io::BufWriter::new(std::io::stdout().lock());
+    while args.follow || !ends.is_empty() {
+        let tailed = tail.next().await?;
+        if looked.elapsed() > SCHEMA_STALE_AFTER {
+            (game, looked) = (operator.map().await.map_or(game, |map| map.game.clone()), Instant::now());
+        }
+        let (shard, reached, lines) = match tailed {
+            Tailed::Picture { shard, rows, outline } => {
+                (shard, outline.position, log_json::picture(&game.schema, shard, &rows, &outline))
+            }
+            Tailed::Batch { shard, batch } => {
+                (shard, batch.last(), log_json::batch(&game.schema, shard, &batch)?)
+            }
+        };
+        lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;
+        out.flush()?;
+        if ends.get(&shard).is_some_and(|end| reached >= *end) {
+            ends.remove(&shard);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,135 @@
+//! A shard's log for people and scripts: tables and columns by name, and points in metres.
+
+use serde_json::{Value as Json, json};
+use zonedb_model::codec::Malformed;
+use zonedb_model::feed::Outline;
+use zonedb_model::log::{Batch, Cause, Change, Fate, Letter, Story, Transit, Txn};
+use zonedb_model::request::Outcome;
+use zonedb_model::schema::{Field, Schema};
+use zonedb_model::{Cells, Row, RowId, ShardId};
+use zonedb_protocol::json::{table_name, value_to_json};
+
+pub fn picture(schema: &Schema, shard: ShardId, rows: &[Row], outline: &Outline) -> Vec<Json> {
+    let rows = rows.iter().map(|it| json!({ "shard": shard, "row": row(schema, it.id, &it.cells) }));
+    let transits =
+        outline.transits.iter().map(|it| json!({ "shard": shard, "in_transit": transit(schema, it) }));
+    let needs: Json =
+        outline.needs.iter().map(|(shard, position)| (shard.to_string(), json!(position))).collect();
+    let received: Json = outline.received.iter().map(|(from, seq)| (from.to_string(), json!(seq))).collect();
+    let end = json!({ "shard": shard, "position": outline.position, "picture": { "needs": needs, "received": received } });
+    rows.chain(transits).chain([end]).collect()
+}
+
+pub fn batch(schema: &Schema, shard: ShardId, batch: &Batch) -> Result<Vec<Json>, Malformed> {
+    let line = |(position, (txn, story)): (u64, (Result<Txn, _>, Result<Story, _>))| {
+        let (txn, story) = (txn?, story?);
+        let changes: Json = txn.changes.iter().map(|it| change(schema, it)).collect();
+        let cause = cause(schema, &story.cause);
+        let mut line = json!({ "shard": shard, "position": position, "time": story.time, "cause": cause, "changes": changes });
+        if let Some(receipt) = txn.received {
+            line["received"] = json!(receipt);
+        }
+        if !txn.needs.is_empty() {
+            line["needs"] = txn.needs.iter().map(|need| (need.shard.to_string(), json!(need.now))).collect();
+        }
+        if !story.sent.is_empty() {
+            let sent =
+                story.sent.iter().map(|sent| with(letter(schema, &sent.letter), "via", json!(sent.via)));
+            line["sent"] = sent.collect();
+        }
+        Ok(line)
+    };
+    (batch.first.0..).zip(batch.txns().zip(batch.stories())).map(line).collect()
+}
+
+fn change(schema: &Schema, change: &Change) -> Json {
+    let (op, body) = match change {
+        Change::Insert(it) => ("insert", row(schema, it.id, &it.cells)),
+        Change::Delete(it) => ("delete", row(schema, it.id, &it.cells)),
+        Change::Arrive(it) => ("arrive", row(schema, it.id, &it.cells)),
+        Change::Release(it) => ("release", transit(schema, it)),
+        Change::Update { id, old, new } => {
+            ("update", with(row(schema, *id, new), "old", columns(schema, *id, old)))
+        }
+        Change::Depart { transit: it, old } => {
+            let old = old.as_ref().map_or(Json::Null, |old| columns(schema, it.row.id, old));
+            ("depart", with(transit(schema, it), "old", old))
+        }
+    };
+    with(body, "op", json!(op))
+}
+
+fn cause(schema: &Schema, cause: &Cause) -> Json {
+    match cause {
+        Cause::Call { id, row, name, args, outcome } => {
+            let args = named(schema, schema.call_named(name).map_or(&[], |call| &call.params), args);
+            let call =
+                json!({ "kind": "call", "name": name, "id": id, "row": row_id(schema, *row), "args": args });
+            match outcome {
+                Outcome::Committed(value) => with(call, "committed", value_to_json(schema, value)),
+                Outcome::Rejected(why) => with(call, "rejected", json!(why)),
+            }
+        }
+        Cause::Message { letter: it, fate } => {
+            let (fate, reason) = match fate {
+                Fate::Handled => ("handled", None),
+                Fate::Forwarded => ("forwarded", None),
+                Fate::Returned { reason } => ("returned", Some(reason)),
+                Fate::Dead { reason } => ("dead", Some(reason)),
+            };
+            json!({ "kind": "message", "message": letter(schema, it), "fate": fate, "reason": reason })
+        }
+        Cause::Arrival { origin } => json!({ "kind": "arrival", "origin": origin }),
+        Cause::Timer { row, handler } => {
+            json!({ "kind": "timer", "row": row_id(schema, *row), "handler": handler })
+        }
+        Cause::Connect(row) => json!({ "kind": "connect", "row": row_id(schema, *row) }),
+        Cause::Disconnect(row) => json!({ "kind": "disconnect", "row": row_id(schema, *row) }),
+        Cause::Release => json!({ "kind": "release" }),
+        Cause::Load => json!({ "kind": "load" }),
+        Cause::Upkeep => json!({ "kind": "upkeep" }),
+    }
+}
+
+/// The schema does not list handlers, so their arguments go by number.
+fn letter(schema: &Schema, letter: &Letter) -> Json {
+    json!({
+        "id": letter.id,
+        "from": row_id(schema, letter.from),
+        "to": row_id(schema, letter.to),
+        "handler": letter.handler,
+        "args": named(schema, &[], &letter.args),
+        "origin": letter.origin,
+        "returning": letter.returning,
+    })
+}
+
+fn transit(schema: &Schema, transit: &Transit) -> Json {
+    let moving = row(schema, transit.row.id, &transit.row.cells);
+    with(with(moving, "to", json!(transit.to)), "seq", json!(transit.seq))
+}
+
+fn row(schema: &Schema, id: RowId, cells: &Cells) -> Json {
+    with(row_id(schema, id), "columns", columns(schema, id, cells))
+}
+
+fn row_id(schema: &Schema, id: RowId) -> Json {
+    json!({ "table": table_name(schema, id), "key": id.key() })
+}
+
+fn columns(schema: &Schema, id: RowId, cells: &Cells) -> Json {
+    named(schema, schema.table(id.table()).map_or(&[], |table| &table.columns), cells)
+}
+
+/// A cell that no field names goes by its number, and is never left out.
+fn named(schema: &Schema, fields: &[Field], cells: &Cells) -> Json {
+    let name = |id| {
+        fields.iter().find(|field| field.id == id).map_or_else(|| id.to_string(), |field| field.name.clone())
+    };
+    cells.view().iter().map(|(id, value)| (name(id), value_to_json(schema, &value))).collect()
+}
+
+fn with(mut object: Json, name: &str, value: Json) -> Json {
+    object[name] = value;
+    object
+}

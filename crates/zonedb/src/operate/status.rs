@@ -1,0 +1,253 @@
+//! `zonedb status`: the machines, the hottest zones, and whatever is wrong.
+
+use crate::access::Access;
+use anyhow::{Result, ensure};
+use comfy_table::{Table, presets};
+use serde::Serialize;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::io::Write;
+use zonedb_model::map::Group;
+use zonedb_model::operator::{Disk, NodeReport, Role};
+use zonedb_model::{GatewayId, NodeId, Position, ShardId};
+use zonedb_operator::Status;
+
+/// Lists of zones are cut to this length. `--json` has them all.
+const LISTED_MAX: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print everything, as one JSON object.
+    #[arg(long)]
+    json: bool,
+    /// Fail unless every group has its writer and all its replicas, and none is moving.
+    #[arg(long)]
+    check: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let status = super::operator(&args.access)?.status().await?;
+    let summary = Summary::of(&status);
+    let text = if args.json { serde_json::to_string(&summary)? } else { summary.text() };
+    _ = writeln!(std::io::stdout(), "{text}");
+    let unready = status.unreadiness().filter(|_| args.check);
+    ensure!(unready.is_none(), "{}", unready.unwrap_or_default());
+    Ok(())
+}
+
+/// Loads and clients are known only while the directory is up.
+#[derive(Serialize)]
+pub struct Summary {
+    columns: u16,
+    rows: u16,
+    replicas: u8,
+    map_version: u64,
+    game_version: u64,
+    directory: Quorum,
+    nodes: Vec<Node>,
+    gateways: Vec<Gateway>,
+    zones: Vec<Zone>,
+}
+
+#[derive(Serialize)]
+struct Node {
+    id: NodeId,
+    machine: String,
+    address: String,
+    state: &'static str,
+    replicas: usize,
+    writers: usize,
+    load: u32,
+}
+
+#[derive(Serialize)]
+struct Gateway {
+    /// In hex, since it does not fit a JavaScript number.
+    id: String,
+    url: String,
+    zones: usize,
+    clients: Option<u32>,
+    mirrors: Option<u32>,
+}
+
+#[derive(Serialize)]
+struct Zone {
+    shard: ShardId,
+    x: u16,
+    y: u16,
+    position: Option<Position>,
+    /// Transactions a second.
+    load: u32,
+    /// In transactions, of the slowest replica.
+    lag: u64,
+    #[serde(flatten)]
+    quorum: Quorum,
+}
+
+#[derive(Serialize)]
+struct Quorum {
+    writer: Option<NodeId>,
+    followers: Vec<NodeId>,
+    /// Each replica that takes no part, and why.
+    trouble: Vec<String>,
+}
+
+impl Summary {
+    pub fn of(status: &Status) -> Self {
+        let (map, grid) = (&status.map, status.map.world.grid);
+        let loads: BTreeMap<_, _> = status.overview.iter().flat_map(|it| it.loads.iter().copied()).collect();
+        let zone = |shard| {
+            let ((x, y), load) = (grid.zone(shard), loads.get(&shard).copied().unwrap_or(0));
+            let (position, lag) = (status.position(shard), status.lag(shard));
+            Zone { shard, x, y, position, load, lag, quorum: quorum(status, shard.into()) }
+        };
+        let zones: Vec<_> = grid.shards().map(zone).collect();
+        let mut nodes: Vec<_> = map.nodes.keys().map(|id| node(status, *id, &zones)).collect();
+        nodes.sort_by(|a, b| a.machine.cmp(&b.machine));
+        Self {
+            columns: grid.columns,
+            rows: grid.rows,
+            replicas: map.world.replicas,
+            map_version: map.version,
+            game_version: map.game_version,
+            directory: quorum(status, Group::Directory),
+            nodes,
+            gateways: map.gateways.keys().map(|id| gateway(status, *id)).collect(),
+            zones,
+        }
+    }
+
+    fn text(&self) -> String {
+        let Self { columns, rows, replicas, game_version, .. } = self;
+        let directory = match self.directory.writer {
+            Some(writer) => format!("The directory is written by node {writer}."),
+            None => {
+                "The directory is DOWN: calls and streams go on, but nothing is repaired or measured.".into()
+            }
+        };
+        let mut parts = vec![format!(
+            "{columns}x{rows} zones, {replicas} replicas each, game version {game_version}. {directory}"
+        )];
+        let node = |it: &Node| {
+            cells(&[&it.machine, &it.id, &it.address, &it.state, &it.replicas, &it.writers, &it.load])
+        };
+        parts.push(table("machine node address state replicas writers txn/s", self.nodes.iter().map(node)));
+        let gateway =
+            |it: &Gateway| cells(&[&it.id, &it.url, &it.zones, &or_dash(it.clients), &or_dash(it.mirrors)]);
+        if self.gateways.is_empty() {
+            parts.push("No gateway has reported: start one with `zonedb gateway`.".into());
+        } else {
+            parts.push(table("gateway url zones clients mirrors", self.gateways.iter().map(gateway)));
+        }
+        let mut hottest: Vec<_> = self.zones.iter().collect();
+        hottest.sort_by_key(|zone| Reverse((zone.load, zone.lag)));
+        let zone = |it: &Zone| {
+            let (writer, at) = (or_dash(it.quorum.writer), format!("{},{}", it.x, it.y));
+            cells(&[&at, &it.shard, &writer, &or_dash(it.position), &it.load, &it.lag])
+        };
+        parts.push(table(
+            "zone shard writer position txn/s lag",
+            hottest.into_iter().take(LISTED_MAX).map(zone),
+        ));
+        parts.push(self.troubles());
+        parts.join("\n\n")
+    }
+
+    fn troubles(&self) -> String {
+        let shards = self.zones.iter().map(|zone| (Group::Shard(zone.shard), &zone.quorum));
+        let groups = std::iter::once((Group::Directory, &self.directory)).chain(shards);
+        let is_short =
+            |it: &Quorum| it.writer.is_none() || it.followers.len() + 1 < usize::from(self.replicas);
+        let mut short: Vec<_> = groups.filter(|(_, quorum)| is_short(quorum)).collect();
+        if short.is_empty() {
+            return "Every shard has its writer and all its replicas.".into();
+        }
+        short.sort_by_key(|(_, quorum)| quorum.writer.is_some());
+        let stopped = short.iter().filter(|(_, quorum)| quorum.writer.is_none()).count();
+        let line = |(group, quorum): &(Group, &Quorum)| {
+            let writer = if quorum.writer.is_none() { " has NO WRITER" } else { "" };
+            format!("\n  {group}{writer}: {}", quorum.trouble.join(", "))
+        };
+        let lines: String = short.iter().take(LISTED_MAX).map(line).collect();
+        format!("Short of a replica: {}, of which without a writer: {stopped}.{lines}", short.len())
+    }
+}
+
+fn node(status: &Status, id: NodeId, zones: &[Zone]) -> Node {
+    let (member, report) = (&status.map.nodes[&id], status.reports.get(&id));
+    let replicas =
+        status.map.placements.iter().filter(|placement| placement.nodes().any(|node| node == id)).count();
+    let is_empty = replicas == 0 && status.map.directory.nodes().all(|node| node != id);
+    let state = match report {
+        _ if member.draining && is_empty => "drained",
+        None => "SILENT",
+        Some(NodeReport { disk: Disk::Full, .. }) => "DISK FULL",
+        Some(NodeReport { disk: Disk::Slow, .. }) => "DISK SLOW",
+        Some(NodeReport { stopping: true, .. }) => "stopping",
+        Some(_) if member.draining => "draining",
+        Some(_) => "up",
+    };
+    let written = zones.iter().filter(|zone| zone.quorum.writer == Some(id));
+    let (writers, load) = (written.clone().count(), written.map(|zone| zone.load).sum());
+    Node {
+        id,
+        machine: member.machine.clone(),
+        address: member.address.clone(),
+        state,
+        replicas,
+        writers,
+        load,
+    }
+}
+
+fn gateway(status: &Status, id: GatewayId) -> Gateway {
+    let load = status.overview.iter().flat_map(|overview| &overview.gateways).find(|load| load.id == id);
+    Gateway {
+        id: format!("{:016x}", id.0),
+        url: status.map.gateways[&id].url.clone(),
+        zones: status.map.regions.values().flatten().filter(|share| share.gateway == id).count(),
+        clients: load.map(|load| load.clients),
+        mirrors: load.map(|load| load.mirrors),
+    }
+}
+
+fn quorum(status: &Status, group: Group) -> Quorum {
+    let trouble = |node: NodeId| {
+        let role = status
+            .replicas(group)
+            .iter()
+            .find(|(holder, _)| *holder == node)
+            .map(|(_, replica)| replica.role);
+        let what = match role {
+            Some(Role::Writer | Role::Follower) => return None,
+            Some(Role::Electing) => "knows no writer",
+            Some(Role::CatchingUp) => "is catching up",
+            Some(Role::Starting) => "has restarted and waits to hear from every other voter",
+            None if status.reports.contains_key(&node) => "has no replica yet",
+            None => "is silent",
+        };
+        Some(format!("node {node} {what}"))
+    };
+    let nodes = status.map.placement_of(group).into_iter().flat_map(|placement| placement.nodes());
+    Quorum {
+        writer: status.writer(group),
+        followers: status.followers(group),
+        trouble: nodes.filter_map(trouble).collect(),
+    }
+}
+
+fn table(header: &str, rows: impl Iterator<Item = Vec<String>>) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(header.to_uppercase().split(' ')).add_rows(rows);
+    table.trim_fmt()
+}
+
+fn cells(values: &[&dyn ToString]) -> Vec<String> {
+    values.iter().map(|value| value.to_string()).collect()
+}
+
+fn or_dash(value: Option<impl ToString>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
