@@ -22,6 +22,8 @@ const UNEVEN_FOR: Duration = Duration::from_millis(1400);
 const LATE_AFTER: Duration = Duration::from_millis(1300);
 /// A new plan must take this part of the mean off the busiest gateway, or add it to the idlest.
 const WORTH_IT: f64 = 0.03;
+/// A fresh cut is more even and more compact, so it may move this many times as many clients as shifting would.
+const CUT_PREMIUM: f64 = 1.25;
 
 #[derive(Default)]
 pub struct Surveyor {
@@ -89,7 +91,9 @@ fn even_out(territory: &mut Territory) -> bool {
     let (mut shifted, mut cut) = (territory.clone(), territory.clone());
     shifted.shift_borders();
     cut.cut();
-    if is_uneven(&shifted) && !is_uneven(&cut) || cut.moved_from(territory) < shifted.moved_from(territory) {
+    if is_uneven(&shifted) && !is_uneven(&cut)
+        || cut.moved_from(territory) < CUT_PREMIUM * shifted.moved_from(territory)
+    {
         rare!("regions cut afresh");
         *territory = cut;
     } else {

@@ -11,8 +11,8 @@ const EMPTY_ZONE_LOAD: f64 = 0.01;
 const CROWDED: f64 = 0.1;
 /// No gateway is given a sliver of a zone, smaller than this part of the mean load, to mirror it for.
 const SLIVER: f64 = 0.03;
-/// Borders stop shifting when every gateway is within this part of the mean.
-const EVEN_ENOUGH: f64 = 0.04;
+/// Borders stop shifting when no gateway is this part of the mean above it, or three times that below.
+const EVEN_ENOUGH: f64 = 0.06;
 /// What a zone's weights add up to.
 const WHOLE: f64 = 1000.0;
 
@@ -114,44 +114,56 @@ impl Territory {
         }
     }
 
-    /// Passes load from the busiest gateways, border by border, to the nearest that have room.
+    /// Passes load, border by border, from gateways that have too much and to those that have far too little.
     pub fn shift_borders(&mut self) {
-        let mut tried = BTreeSet::new();
+        let band = EVEN_ENOUGH * self.mean;
+        let mut stuck = BTreeSet::new();
         for _ in 0..2 * self.regions.len() {
             let loads = self.loads();
-            let lopsided = loads.values().any(|load| *load < self.mean * (1.0 - 4.0 * EVEN_ENOUGH));
-            let too_much = if lopsided { self.mean } else { self.mean * (1.0 + EVEN_ENOUGH) };
-            let untried = loads.iter().filter(|(id, load)| !tried.contains(*id) && **load > too_much);
-            let Some((&busiest, &load)) = untried.max_by(|(_, a), (_, b)| a.total_cmp(b)) else { return };
-            let path = self.path_to_room(busiest, &loads);
-            // Filling it a little over the mean makes room for a whole zone, where there might be none.
-            let room = self.mean * (1.0 + EVEN_ENOUGH) - loads[&path[path.len() - 1]];
-            let amount = room.min(load - self.mean);
+            let excess = |id: &GatewayId| loads[id] - self.mean;
+            let uneven =
+                loads.keys().filter(|id| !stuck.contains(*id) && !(-3.0 * band..=band).contains(&excess(id)));
+            let Some(&worst) = uneven.max_by(|a, b| excess(a).abs().total_cmp(&excess(b).abs())) else {
+                return;
+            };
+            // Its partner may be left on the other side of the mean, or there might never be room for a whole zone.
+            let room = |id: &GatewayId| band - excess(&worst).signum() * excess(id);
+            let mut path = self.path(worst, |id| room(id) - 0.8 * band);
+            let amount = room(&path[path.len() - 1]).min(excess(&worst).abs() - band / 2.0);
+            if excess(&worst) < 0.0 {
+                path.reverse();
+            }
             for hop in path.windows(2) {
                 let mut giver = std::mem::take(self.regions.get_mut(&hop[0]).expect("it is on the path"));
                 // Whole zones rarely add up to the amount, so each passes on just what it was given.
-                let surplus = if hop[0] == busiest { amount } else { self.load(&giver) - loads[&hop[0]] };
+                let surplus = if hop[0] == path[0] { amount } else { self.load(&giver) - loads[&hop[0]] };
                 self.give(&mut giver, hop[1], surplus);
                 self.regions.insert(hop[0], giver);
             }
-            if self.load(&self.regions[&busiest]) >= load {
-                tried.insert(busiest);
+            if self.load(&self.regions[&worst]) == loads[&worst] {
+                stuck.insert(worst);
             }
         }
     }
 
-    /// The shortest chain of neighbours that ends at a gateway with room, or just `from`.
-    fn path_to_room(&self, from: GatewayId, loads: &BTreeMap<GatewayId, f64>) -> Vec<GatewayId> {
+    /// The shortest chain of neighbours that ends at a gateway whose `merit` is above 0, or just `from`.
+    fn path(&self, from: GatewayId, merit: impl Fn(&GatewayId) -> f64) -> Vec<GatewayId> {
         let servers = self.servers();
         let mut seen = BTreeSet::from([from]);
         let mut paths = VecDeque::from([vec![from]]);
         while let Some(path) = paths.pop_front() {
             let last = path[path.len() - 1];
-            if loads[&last] < self.mean * (1.0 - EVEN_ENOUGH / 2.0) {
+            if merit(&last) > 0.0 {
                 return path;
             }
-            let mut next = self.neighbours(&self.regions[&last], &servers);
-            next.sort_by(|a, b| loads[a].total_cmp(&loads[b]));
+            // A gateway without a region may start one anywhere.
+            let region = &self.regions[&last];
+            let mut next = if region.is_empty() {
+                self.regions.keys().copied().collect()
+            } else {
+                self.neighbours(region, &servers)
+            };
+            next.sort_by(|a, b| merit(b).total_cmp(&merit(a)));
             paths
                 .extend(next.into_iter().filter(|id| seen.insert(*id)).map(|id| [&path[..], &[id]].concat()));
         }
