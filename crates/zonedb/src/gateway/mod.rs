@@ -48,8 +48,11 @@ pub struct Args {
     #[arg(long, env = "ZONEDB_CONNECTIONS", default_value_t = 19_000, value_name = "COUNT")]
     connections: usize,
     /// The longest that a change waits for its frame while the gateway keeps up.
-    #[arg(long, env = "ZONEDB_LONGEST_TICK_MS", value_name = "MS")]
-    longest_tick_ms: Option<u64>,
+    #[arg(long, env = "ZONEDB_LONGEST_TICK", value_name = "MS")]
+    longest_tick: Option<u64>,
+    /// Whether to send each client to the gateway of its region. Each must be reachable by its --url.
+    #[arg(long, env = "ZONEDB_STEER", default_value = "on", value_parser = ["on", "off"])]
+    steer: String,
     /// Take faults from the standard input, and end when it does.
     #[arg(long, hide = true)]
     testing: bool,
@@ -75,7 +78,8 @@ pub async fn run(args: Args) -> Result<()> {
     let (id, clock, monitor) = (GatewayId(zonedb_net::random()), Clock::start(), Monitor::default());
     let seal_key = derive_key(secret, "resume tokens").as_ref()[..16].try_into()?;
     let mut config = Config::new(id, url.clone(), args.access.join.len().try_into()?, seal_key);
-    config.longest_tick = args.longest_tick_ms.map_or(config.longest_tick, Duration::from_millis);
+    config.longest_tick = args.longest_tick.map_or(config.longest_tick, Duration::from_millis);
+    config.steers = args.steer == "on";
     let origins = Origins::new(args.allow_origin, address, &url);
     let http = http::Http::new(monitor.routes());
     let driver = Driver::new(

@@ -1,0 +1,86 @@
+//! Holds both encodings to `vectors.json`, which other clients test against too. It is one conversation,
+//! with each message in hexadecimal and in JSON. `UPDATE_VECTORS=1` rewrites it.
+
+mod examples;
+
+use serde_json::{Value, json};
+use zonedb_model::codec;
+use zonedb_protocol::binary::{self, Pieces};
+use zonedb_protocol::json::Translator;
+use zonedb_protocol::{ClientMessage, ServerMessage};
+
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/vectors.json");
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn client_vector(translator: &mut Translator, text: &Value, message: ClientMessage) -> Value {
+    let decoded = translator.decode(text.to_string().as_bytes(), Some(&examples::schema()), examples::TIME);
+    assert_eq!(decoded.as_ref(), Ok(&message));
+    let bytes = codec::encode(&message);
+    assert_eq!(binary::decode_client(&bytes), Ok(message));
+    json!({ "from": "client", "binary": hex(&bytes), "json": text })
+}
+
+fn gateway_vector(translator: &mut Translator, message: ServerMessage) -> Value {
+    let (bytes, mut text) = (codec::encode(&message), Vec::new());
+    translator.encode(&message, &examples::schema(), &mut text);
+    assert_eq!(binary::decode_server(&bytes.clone().into()), Ok(message));
+    json!({ "from": "gateway", "binary": hex(&bytes), "json": serde_json::from_slice::<Value>(&text).unwrap() })
+}
+
+#[test]
+fn a_conversation_is_encoded_as_published() {
+    let mut translator = Translator::new(examples::SESSION);
+    let args = json!({
+        "flag": true, "count": -300, "ratio": 0.5, "text": "héllo", "blob": "AAH/",
+        "to": { "x": 1.5, "y": -0.25 }, "friends": [7, (1u64 << 53) - 1], "note": null,
+    });
+    let texts = [
+        json!({ "type": "hello" }),
+        json!({ "type": "subscribe", "id": 1, "query": "near", "args": { "radius": 25 } }),
+        json!({ "type": "call", "number": 2, "name": "everything", "args": args }),
+        json!({ "type": "unsubscribe", "id": 2 }),
+        json!({ "type": "ping" }),
+    ];
+    let hello = ClientMessage::Hello(examples::first_hello().into());
+    let sent = texts.iter().zip(std::iter::once(hello).chain(examples::from_client()));
+    let mut vectors: Vec<_> =
+        sent.map(|(text, message)| client_vector(&mut translator, text, message)).collect();
+    vectors
+        .extend(examples::from_gateway().into_iter().map(|message| gateway_vector(&mut translator, message)));
+
+    let token = vectors.iter().rev().find_map(|vector| vector["json"].get("token")).unwrap();
+    let text = json!({
+        "type": "hello", "credential": "guest.3.signature", "session": examples::SESSION, "connection": 2,
+        "redirected": true, "token": token, "answered": { "3": 1000 },
+    });
+    let hello = ClientMessage::Hello(examples::resuming_hello().into());
+    vectors.push(client_vector(&mut Translator::new(examples::SESSION), &text, hello));
+
+    let lines: Vec<_> = vectors.iter().map(Value::to_string).collect();
+    let text = format!("[\n{}\n]\n", lines.join(",\n"));
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(PATH, &text).unwrap();
+    }
+    let published: Value = serde_json::from_slice(&std::fs::read(PATH).unwrap()).unwrap();
+    assert_eq!(Value::Array(vectors), published);
+    assert!(text.contains("19e807800c02e3"), "the op that docs/protocol.md spells out");
+}
+
+#[test]
+fn pieces_make_the_message_again() {
+    for message in examples::from_gateway() {
+        let (whole, mut pieces) = (codec::encode(&message), Pieces::default());
+        let count = whole.chunks(7).len();
+        for (index, chunk) in whole.chunks(7).enumerate() {
+            let mut piece = Vec::new();
+            binary::encode_piece(chunk, index + 1 == count, &mut piece);
+            let Ok(ServerMessage::Piece { bytes, last }) = binary::decode_server(&piece.into()) else {
+                panic!()
+            };
+            assert_eq!(pieces.add(&bytes, last).unwrap(), last.then(|| message.clone()));
+        }
+    }
+}
