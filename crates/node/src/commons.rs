@@ -1,0 +1,170 @@
+//! All that a node's replicas have in common: the time, the map, the game, the way out and the budgets.
+
+use crate::api::{Config, Effect, Metrics};
+use crate::disk::GroupId;
+use crate::log::Allowance;
+use crate::peers::Peers;
+use crate::wire::{Health, Item};
+use crate::writes::Writes;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::sync::Arc;
+use std::time::Duration;
+use zonedb_model::logic::Logic;
+use zonedb_model::map::{Atlas, Edit, Map, MapUpdate, Placement};
+use zonedb_model::schema::Game;
+use zonedb_model::{FastMap, FastSet, Message, Moment, NodeId, Peer, ReplicaId, ShardId, Timestamp};
+use zonedb_shard::Context;
+
+pub struct Loaded {
+    pub version: u64,
+    pub game: Arc<Game>,
+    pub logic: Box<dyn Logic>,
+}
+
+impl Loaded {
+    pub fn context(&mut self, wall: Timestamp) -> Context<'_> {
+        Context { wall, schema: &self.game.schema, logic: &mut *self.logic }
+    }
+}
+
+/// What is left for work that can wait, so that it never crowds out calls. The node refills them.
+#[derive(Default)]
+pub struct Budgets {
+    pub catch_up_bytes: Allowance,
+    /// For pictures, and feeds that are behind.
+    pub feed_bytes: usize,
+    /// Transactions that followers may apply in this poll.
+    pub applies: usize,
+    /// Writers that may be handed over for no better reason than balance.
+    pub handovers: usize,
+}
+
+pub struct Commons {
+    pub config: Config,
+    pub now: Moment,
+    pub wall: Timestamp,
+    pub random: SmallRng,
+    pub atlas: Atlas,
+    /// The map's nodes, placements or game have changed since the node last looked.
+    pub map_reshaped: bool,
+    pub game: Option<Loaded>,
+    pub peers: Peers,
+    pub writes: Writes,
+    pub effects: Vec<Effect>,
+    /// Items from this node to itself.
+    pub loopback: Vec<Item>,
+    /// Where each group's writer was last heard of.
+    pub writers: FastMap<GroupId, NodeId>,
+    /// The shards that this node has begun to write since the last poll.
+    pub began_writing: Vec<ShardId>,
+    pub budgets: Budgets,
+    /// Writers keep their batches open until then.
+    pub seal_at: Moment,
+    /// The node says that it is busy until then.
+    pub busy_until: Moment,
+    /// The groups that have a checkpoint with the driver.
+    pub checkpointing: FastSet<GroupId>,
+    /// The groups that are fetching a snapshot.
+    pub fetching: FastSet<GroupId>,
+    pub metrics: Metrics,
+}
+
+impl Commons {
+    pub fn new(config: Config, atlas: Atlas, now: Moment, wall: Timestamp) -> Self {
+        Self {
+            random: SmallRng::seed_from_u64(config.random_seed),
+            peers: Peers::new(config.id, now),
+            config,
+            now,
+            wall,
+            atlas,
+            map_reshaped: false,
+            game: None,
+            writes: Writes::default(),
+            effects: Vec::new(),
+            loopback: Vec::new(),
+            writers: FastMap::default(),
+            began_writing: Vec::new(),
+            budgets: Budgets::default(),
+            seal_at: now,
+            busy_until: now,
+            checkpointing: FastSet::default(),
+            fetching: FastSet::default(),
+            metrics: Metrics::default(),
+        }
+    }
+
+    /// The wall clock is carried forward until the next poll reads it again.
+    pub fn set_time(&mut self, now: Moment) {
+        self.wall = self.wall + (now - self.now);
+        self.now = now;
+        self.peers.advance_clock(now);
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.config.id
+    }
+
+    pub fn health(&self) -> Health {
+        self.peers.badge.health
+    }
+
+    pub fn map(&self) -> &Map {
+        self.atlas.map().expect("a node that has replicas has a map")
+    }
+
+    pub fn placement(&self, group: GroupId) -> &Placement {
+        self.map().placement_of(group.into()).expect("a replica's group is on the map")
+    }
+
+    /// Whether the map says that this replica has left its group for good.
+    pub fn is_retired(&self, group: GroupId, replica: ReplicaId) -> bool {
+        self.map().placement_of(group.into()).is_none_or(|placement| {
+            let listed = placement.replicas.iter().chain(&placement.leaving).any(|(id, _)| *id == replica);
+            !listed && replica <= placement.newest()
+        })
+    }
+
+    pub fn learn(&mut self, update: MapUpdate) {
+        let reshapes = |edit: &Edit| !matches!(edit, Edit::Gateway(..) | Edit::Region(..));
+        let reshaped = match &update {
+            MapUpdate::Whole(_) => true,
+            MapUpdate::Deltas(deltas) => deltas.iter().flat_map(|delta| &delta.edits).any(reshapes),
+        };
+        self.map_reshaped |= self.atlas.update(update) && reshaped;
+    }
+
+    /// The best guess at a group's writer.
+    pub fn writer_of(&self, group: GroupId) -> Option<NodeId> {
+        let placed = || Some(self.atlas.map()?.placement_of(group.into())?.writer);
+        self.writers.get(&group).copied().or_else(placed)
+    }
+
+    /// `tried` did not answer for the group, so the next guess is another of its nodes.
+    pub fn guess_again(&mut self, group: GroupId, tried: NodeId) {
+        if self.writer_of(group) == Some(tried) {
+            let nodes = self.placement(group).nodes();
+            let after = nodes.clone().skip_while(|node| *node != tried).skip(1);
+            let next = after.chain(nodes).find(|node| self.peers.is_up(*node));
+            self.writers.insert(group, next.unwrap_or(tried));
+        }
+    }
+
+    pub fn send(&mut self, to: Peer, message: Message) {
+        self.effects.push(Effect::Send(to, message));
+    }
+
+    pub fn post(&mut self, to: NodeId, item: Item) {
+        if to == self.me() {
+            self.loopback.push(item);
+        } else {
+            self.peers.push(to, &item, true, &mut self.effects);
+        }
+    }
+
+    /// From `span` to twice `span`.
+    pub fn jitter(&mut self, span: Duration) -> Duration {
+        span + span.mul_f32(self.random.random())
+    }
+}

@@ -1,0 +1,235 @@
+//! One replica's retained log, all in memory. It is Raft's storage, and what feeds are served from.
+//!
+//! It holds entries as soon as they are appended, synced or not. Everything up to `base` is committed, and
+//! covered by a durable checkpoint.
+
+use crate::members::Members;
+use crate::record::{self, Payload};
+use bytes::Bytes;
+use raft::eraftpb::{Entry, Snapshot};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+use serde::{Deserialize, Serialize};
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use zonedb_model::codec::Malformed;
+use zonedb_model::log::Batch;
+use zonedb_model::{Moment, Position, Stamp};
+
+/// Of two logs, the one that ends at the greater is the more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryId {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// The last entry that was trimmed, and how far the shard had come with it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Base {
+    pub id: EntryId,
+    pub position: Position,
+    pub stamp: Stamp,
+}
+
+pub struct Slot {
+    pub term: u64,
+    pub record: Bytes,
+    /// When this replica got it. Retention is counted from here, so no other machine's clock can shorten it.
+    pub at: Moment,
+    /// Of the last transaction in this entry or before it.
+    pub position: Position,
+    pub stamp: Stamp,
+}
+
+/// The bytes that a node may yet send to replicas that are catching up. All its logs share it.
+pub type Allowance = Rc<Cell<usize>>;
+
+pub struct Log {
+    base: Base,
+    slots: VecDeque<Slot>,
+    bytes: usize,
+    /// The newest membership known to be committed. After a snapshot it may be ahead of the entries.
+    settled: Members,
+    /// Those after it, oldest first.
+    proposed: Vec<Members>,
+    /// Reading from this index or below is catching up.
+    committed: u64,
+    allowance: Allowance,
+}
+
+impl Log {
+    pub fn new(base: Base, settled: Members, allowance: Allowance) -> Self {
+        let committed = base.id.index;
+        Self { base, slots: VecDeque::new(), bytes: 0, settled, proposed: Vec::new(), committed, allowance }
+    }
+
+    pub fn base(&self) -> Base {
+        self.base
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn end(&self) -> EntryId {
+        let term = self.slots.back().map_or(self.base.id.term, |slot| slot.term);
+        EntryId { term, index: self.base.id.index + self.slots.len() as u64 }
+    }
+
+    pub fn slot(&self, index: u64) -> Option<&Slot> {
+        self.slots.get(usize::try_from(index.checked_sub(self.base.id.index + 1)?).ok()?)
+    }
+
+    /// What the base would be if the log were trimmed through `index`.
+    pub fn base_at(&self, index: u64) -> Option<Base> {
+        if index == self.base.id.index {
+            return Some(self.base);
+        }
+        let Slot { term, position, stamp, .. } = *self.slot(index)?;
+        Some(Base { id: EntryId { term, index }, position, stamp })
+    }
+
+    pub fn id_at(&self, index: u64) -> Option<EntryId> {
+        self.base_at(index).map(|base| base.id)
+    }
+
+    pub fn holds(&self, id: EntryId) -> bool {
+        self.id_at(id.index) == Some(id)
+    }
+
+    pub fn payload(&self, index: u64) -> Option<Payload> {
+        let (_, payload) = record::decode(&self.slot(index)?.record).expect("it was read when appended");
+        Some(payload)
+    }
+
+    pub fn batch(&self, index: u64) -> Option<Batch> {
+        match self.payload(index)? {
+            Payload::Batch(batch) => Some(batch),
+            _ => None,
+        }
+    }
+
+    /// The index of the first entry that is not `before`, which must hold for a prefix of the log.
+    pub fn first_not(&self, before: impl Fn(&Slot) -> bool) -> u64 {
+        self.base.id.index + 1 + self.slots.partition_point(before) as u64
+    }
+
+    /// The membership in force.
+    pub fn members(&self) -> &Members {
+        self.proposed.last().unwrap_or(&self.settled)
+    }
+
+    pub fn settled_members(&self) -> &Members {
+        &self.settled
+    }
+
+    pub fn proposed_members(&self) -> &[Members] {
+        &self.proposed
+    }
+
+    /// Takes a membership that is known to be committed, if it is news.
+    pub fn settle(&mut self, members: Members) {
+        if members.index > self.settled.index {
+            self.proposed.retain(|later| later.index > members.index);
+            self.settled = members;
+        }
+    }
+
+    /// Returns whether that settled a membership.
+    pub fn commit(&mut self, index: u64) -> bool {
+        self.committed = index;
+        let newest = self.proposed.iter().rfind(|members| members.index <= index).cloned();
+        newest.map(|members| self.settle(members)).is_some()
+    }
+
+    pub fn push(&mut self, record: Bytes, now: Moment) -> Result<(), Malformed> {
+        let end = self.end();
+        let (term, payload) = record::decode(&record)?;
+        let Base { mut position, mut stamp, .. } = self.base_at(end.index).expect("a log holds its end");
+        match payload {
+            _ if term < end.term => return Err(Malformed),
+            Payload::Batch(batch) if batch.first.previous() != position => return Err(Malformed),
+            Payload::Batch(batch) => (position, stamp) = (batch.last(), batch.stamp),
+            Payload::Members(members) if members.index != end.index + 1 => return Err(Malformed),
+            Payload::Members(members) if members.index > self.settled.index => self.proposed.push(members),
+            _ => {}
+        }
+        self.bytes += record.len();
+        self.slots.push_back(Slot { term, record, at: now, position, stamp });
+        Ok(())
+    }
+
+    /// Drops the entries from `index` on.
+    pub fn truncate(&mut self, index: u64) {
+        assert!(index > self.committed, "a committed entry is never replaced");
+        let dropped = self.slots.drain((index - self.base.id.index - 1) as usize..);
+        self.bytes -= dropped.map(|slot| slot.record.len()).sum::<usize>();
+        self.proposed.retain(|members| members.index < index);
+    }
+
+    /// Drops the entries up to and including `index`.
+    pub fn trim(&mut self, index: u64) {
+        assert!(index <= self.committed, "only committed entries are trimmed");
+        let base = self.base_at(index).expect("a trim is within the log");
+        let dropped = self.slots.drain(..(index - self.base.id.index) as usize);
+        self.bytes -= dropped.map(|slot| slot.record.len()).sum::<usize>();
+        self.base = base;
+        if self.slots.len() < self.slots.capacity() / 4 {
+            self.slots.shrink_to(self.slots.len() * 2);
+        }
+    }
+}
+
+impl Storage for Log {
+    /// The replica sets the term, the vote and the members itself.
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::default())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        context: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        let catching_up = context.can_async() && low <= self.committed;
+        if catching_up && self.allowance.get() == 0 {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        }
+        let limit = max_size.into().unwrap_or(u64::MAX);
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for index in low..high {
+            let slot = self.slot(index).ok_or(StorageError::Compacted)?;
+            if !entries.is_empty() && (bytes + slot.record.len()) as u64 > limit {
+                break;
+            }
+            bytes += slot.record.len();
+            entries.push(Entry { term: slot.term, index, data: slot.record.clone(), ..Entry::default() });
+        }
+        if catching_up {
+            self.allowance.set(self.allowance.get().saturating_sub(bytes));
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        Ok(self.id_at(index).ok_or(StorageError::Compacted)?.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.id.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.end().index)
+    }
+
+    /// Only says where the log begins. The follower fetches the state itself.
+    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
+        let mut snapshot = Snapshot::default();
+        snapshot.mut_metadata().index = self.base.id.index;
+        snapshot.mut_metadata().term = self.base.id.term;
+        Ok(snapshot)
+    }
+}

@@ -1,0 +1,321 @@
+//! The node's part in the cluster: keeping its map fresh, hosting what the map gives it, joining, reporting to the
+//! directory and obeying operators.
+//!
+//! Nothing else waits for any of this. A node carries on with the map on its disk for as long as it must.
+
+use super::Node;
+use crate::commons::Loaded;
+use crate::disk::{DiskOp, GroupId, RecoveredGroup};
+use crate::replica::Replica;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_model::logic::LoadLogic;
+use zonedb_model::map::{GatewayReport, Holds, Map, MapUpdate, Member};
+use zonedb_model::operator::{DirectoryOrder, NodeReport, Order, REPORT_EVERY, Response};
+use zonedb_model::{Message, Moment, NodeId, Peer, codec, rare};
+
+/// How often a node asks for a map that it lacks.
+const ASK_EVERY: Duration = Duration::from_millis(50);
+/// How long it waits for the directory's writer before it tries another.
+const ANSWER_WITHIN: Duration = Duration::from_millis(300);
+/// How long a change that concerns only gateways may go unsaved.
+const SAVE_WITHIN: Duration = Duration::from_secs(5);
+
+pub struct Cluster {
+    load: LoadLogic,
+    /// The last game that it tried to load.
+    game_tried: u64,
+    saved_version: u64,
+    saved_at: Moment,
+    /// What the disk held, until there is a map to make sense of it.
+    unclaimed: BTreeMap<GroupId, RecoveredGroup>,
+    ask_at: Moment,
+    asked_seeds: u16,
+    report_at: Moment,
+    /// The node that has not answered the last report.
+    awaited: Option<NodeId>,
+}
+
+impl Cluster {
+    pub fn new(load: LoadLogic, saved_version: u64, unclaimed: BTreeMap<GroupId, RecoveredGroup>) -> Self {
+        let never = Moment::default();
+        let (saved_at, ask_at, report_at) = (never, never, never);
+        Self {
+            load,
+            game_tried: 0,
+            saved_version,
+            saved_at,
+            unclaimed,
+            ask_at,
+            asked_seeds: 0,
+            report_at,
+            awaited: None,
+        }
+    }
+}
+
+impl Node {
+    pub(super) fn take_first_map(&mut self, map: Map) -> bool {
+        if self.map().is_some() {
+            return false;
+        }
+        tracing::info!(history = %map.world.history, "founding a cluster");
+        let update = MapUpdate::Whole(Box::new(map));
+        self.commons.learn(update.clone());
+        self.follow_map();
+        // The rest hear of it from these, or from their seeds.
+        let keepers: Vec<NodeId> = self.commons.map().directory.nodes().collect();
+        for keeper in keepers.into_iter().filter(|keeper| *keeper != self.commons.config.id) {
+            self.commons.effects.push(crate::Effect::Send(Peer::Node(keeper), Message::Map(update.clone())));
+        }
+        true
+    }
+
+    pub(super) fn follow_map(&mut self) {
+        let Some(map) = self.commons.atlas.map() else { return };
+        let badge = &mut self.commons.peers.badge;
+        (badge.history, badge.map_version) = (map.world.history, map.version);
+        if std::mem::take(&mut self.commons.map_reshaped) {
+            // First, so that a replica is never deleted without the map that says why.
+            self.save_map();
+            self.load_game();
+            self.recover_replicas();
+            self.host_replicas();
+        }
+    }
+
+    fn save_map(&mut self) {
+        let version = self.commons.atlas.version();
+        if std::mem::replace(&mut self.cluster.saved_version, version) != version {
+            self.cluster.saved_at = self.commons.now;
+            self.commons.writes.push(DiskOp::Map(codec::encode(self.commons.map()).into()));
+        }
+    }
+
+    fn load_game(&mut self) {
+        let map = self.commons.map();
+        let (version, game) = (map.game_version, map.game.clone());
+        let is_new = std::mem::replace(&mut self.cluster.game_tried, version) != version;
+        if is_new && self.commons.config.holds != Holds::Directory {
+            match (self.cluster.load)(&game) {
+                Ok(logic) => self.commons.game = Some(Loaded { version, game, logic }),
+                Err(error) => {
+                    tracing::error!(version, error, "cannot load the game, so keeping the last one")
+                }
+            }
+        }
+    }
+
+    fn recover_replicas(&mut self) {
+        for (group, disk) in std::mem::take(&mut self.cluster.unclaimed) {
+            let was_erased = disk.state.is_none() && disk.records.is_empty() && !disk.corrupt;
+            let on_map = self.commons.map().placement_of(group.into()).is_some();
+            match on_map.then(|| Replica::recover(&mut self.commons, group, disk)) {
+                Some(Ok(replica)) => self.replicas.insert(group, replica),
+                _ => {
+                    if !was_erased {
+                        rare!("node: a damaged replica was erased");
+                        tracing::warn!(%group, "a replica is damaged, and will be mended from the others");
+                    }
+                    Replica::erase(&mut self.commons, group);
+                }
+            }
+        }
+    }
+
+    fn host_replicas(&mut self) {
+        let node = &mut self.commons;
+        for group in self.replicas.groups() {
+            if self.replicas.get(group).is_some_and(|replica| node.is_retired(group, replica.id)) {
+                self.replicas.remove(group).expect("it was there just now").delete(node);
+            }
+        }
+        let mut missing = Vec::new();
+        for (group, placement) in node.map().groups() {
+            let mut seats = placement.replicas.iter().chain(&placement.leaving);
+            let mine = seats.find(|(_, host)| *host == node.me());
+            missing.extend(
+                mine.filter(|_| self.replicas.get(group.into()).is_none()).map(|(id, _)| (group, *id)),
+            );
+        }
+        for (group, id) in missing {
+            self.replicas.insert(group.into(), Replica::empty(node, group.into(), id));
+        }
+        self.replicas.rouse_all(node.now);
+    }
+
+    /// `node` has said that it has `version`.
+    pub(super) fn ask_for_map(&mut self, node: NodeId, version: u64) {
+        let have = self.commons.atlas.version();
+        if version > have && self.commons.now >= self.cluster.ask_at {
+            self.cluster.ask_at = self.commons.now + ASK_EVERY;
+            self.commons.send(Peer::Node(node), Message::MapWanted { have });
+        }
+    }
+
+    fn ask_a_seed(&mut self) {
+        if self.commons.config.seeds > 0 {
+            self.cluster.asked_seeds = (self.cluster.asked_seeds + 1) % self.commons.config.seeds;
+            let have = self.commons.atlas.version();
+            self.commons.send(Peer::Seed(self.cluster.asked_seeds), Message::MapWanted { have });
+        }
+    }
+
+    /// At every tick.
+    pub(super) fn keep_in_touch(&mut self) {
+        let now = self.commons.now;
+        if self.map().is_some() && now - self.cluster.saved_at >= SAVE_WITHIN {
+            self.save_map();
+        }
+        if now < self.cluster.report_at {
+            return;
+        }
+        self.cluster.report_at = now + ANSWER_WITHIN;
+        if self.map().is_none() {
+            return self.ask_a_seed();
+        }
+        if let Some(silent) = self.cluster.awaited.take() {
+            self.commons.guess_again(GroupId::DIRECTORY, silent);
+            self.ask_a_seed();
+        }
+        self.report_to_directory();
+    }
+
+    fn report_to_directory(&mut self) {
+        let (me, now) = (self.commons.me(), self.commons.now);
+        let (report, join) = (self.report(), self.join_order());
+        if let Some(planner) = self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
+            join.into_iter().for_each(|order| planner.on_order(Peer::Node(me), 0, order));
+            planner.on_node_report(now, report);
+            self.cluster.report_at = now + REPORT_EVERY;
+            return;
+        }
+        let writer = self.directory_writer().expect("the directory is on the map");
+        self.cluster.awaited = Some(writer);
+        if writer != me {
+            if let Some(order) = join.map(Order::Directory) {
+                self.commons.send(Peer::Node(writer), Message::Order { ticket: 0, order });
+            }
+            self.commons.send(Peer::Node(writer), Message::NodeReport(report));
+        }
+    }
+
+    fn directory_writer(&self) -> Option<NodeId> {
+        self.hint(GroupId::DIRECTORY).or(self.commons.writer_of(GroupId::DIRECTORY))
+    }
+
+    /// `None` if the map has this node as it is.
+    fn join_order(&self) -> Option<DirectoryOrder> {
+        let config = &self.commons.config;
+        let listed = self.commons.map().nodes.get(&config.id);
+        let as_it_is = listed.is_some_and(|it| it.address == config.address && it.machine == config.machine);
+        (!as_it_is).then(|| DirectoryOrder::Join(config.id, self.member()))
+    }
+
+    fn member(&self) -> Member {
+        let config = &self.commons.config;
+        Member::new(&config.address, &config.machine, config.holds)
+    }
+
+    fn report(&self) -> NodeReport {
+        let node = &self.commons;
+        let mut replicas: Vec<_> = self.replicas.iter().map(Replica::report).collect();
+        replicas.sort_unstable_by_key(|replica| replica.group);
+        NodeReport {
+            id: node.me(),
+            map_version: node.atlas.version(),
+            game_version: node.game.as_ref().map_or(0, |game| game.version),
+            disk: node.writes.condition(node.now),
+            stopping: self.stopping_since.is_some() && !node.writes.has_failed(),
+            replicas,
+        }
+    }
+
+    pub(super) fn on_report_taken(&mut self, from: NodeId, map_version: u64) {
+        if self.cluster.awaited.take_if(|awaited| *awaited == from).is_some() {
+            self.cluster.report_at = self.commons.now + REPORT_EVERY;
+        }
+        self.ask_for_map(from, map_version);
+    }
+
+    pub(super) fn on_response(&mut self, from: NodeId, response: Response) {
+        match response {
+            Response::NotWriter(Some(writer)) if self.cluster.awaited == Some(from) => {
+                self.commons.writers.insert(GroupId::DIRECTORY, writer);
+                (self.cluster.awaited, self.cluster.report_at) = (None, self.commons.now);
+            }
+            Response::Done { map_version } => self.ask_for_map(from, map_version),
+            Response::Failed(why) => tracing::error!(why, "the directory will not let this node join"),
+            _ => {}
+        }
+    }
+
+    pub(super) fn on_node_report(&mut self, from: NodeId, report: NodeReport) {
+        let answer = match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
+            Some(planner) => {
+                planner.on_node_report(self.commons.now, report);
+                Message::Pong { map_version: self.commons.atlas.version() }
+            }
+            None => {
+                Message::Response { ticket: 0, response: Response::NotWriter(self.hint(GroupId::DIRECTORY)) }
+            }
+        };
+        self.commons.send(Peer::Node(from), answer);
+    }
+
+    /// A report is passed on once at most, so that it cannot go round in circles.
+    pub(super) fn on_gateway_report(&mut self, from: Peer, report: GatewayReport) {
+        if let Some(planner) = self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
+            planner.on_gateway_report(self.commons.now, report);
+        } else if let Peer::Gateway(_) = from
+            && let Some(writer) = self.directory_writer().filter(|writer| *writer != self.commons.me())
+        {
+            self.commons.send(Peer::Node(writer), Message::GatewayReport(report));
+        }
+    }
+
+    pub(super) fn on_order(&mut self, from: Peer, ticket: u64, order: Order) {
+        let is_own_join =
+            matches!(order, Order::Directory(DirectoryOrder::Join(id, _)) if from == Peer::Node(id));
+        let response = match order {
+            _ if !is_own_join && !matches!(from, Peer::Operator(_)) => return,
+            Order::Status => Response::Report(self.report()),
+            Order::Introduce => Response::Introduced {
+                node: self.commons.me(),
+                member: self.member(),
+                map_version: self.commons.atlas.version(),
+            },
+            Order::Directory(DirectoryOrder::Publish { ref game, .. })
+                if let Err(error) = (self.cluster.load)(game) =>
+            {
+                Response::Failed(format!("the game does not load: {error}"))
+            }
+            Order::Found(map) => self.on_found(*map),
+            Order::Override { without } => {
+                let mut groups = self.replicas.groups();
+                groups.sort_unstable();
+                groups.retain(|group| {
+                    let replica = self.replicas.touch(*group).expect("it is hosted");
+                    replica.stop_waiting_for(&mut self.commons, &without)
+                });
+                Response::Overridden(groups.into_iter().map(Into::into).collect())
+            }
+            Order::Directory(order) => {
+                match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
+                    Some(planner) => return planner.on_order(from, ticket, order),
+                    None => Response::NotWriter(self.hint(GroupId::DIRECTORY)),
+                }
+            }
+        };
+        self.commons.send(from, Message::Response { ticket, response });
+    }
+
+    fn on_found(&mut self, map: Map) -> Response {
+        let history = map.world.history;
+        self.take_first_map(map);
+        match self.commons.map() {
+            map if map.world.history == history => Response::Done { map_version: map.version },
+            _ => Response::Failed("this node already belongs to a cluster, which was founded before".into()),
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! The node itself: its inputs, its poll, and its life from start to stop.
+
+mod cluster;
+mod routing;
+
+use crate::api::{Config, Effect, Metrics};
+use crate::commons::Commons;
+use crate::disk::{GroupId, Recovered, WriteId};
+use crate::replica::Replica;
+use crate::replicas::Replicas;
+use crate::wire::Health;
+use bytes::Bytes;
+use std::time::Duration;
+use zonedb_model::logic::LoadLogic;
+use zonedb_model::map::{Atlas, Map};
+use zonedb_model::operator::{Disk, Role};
+use zonedb_model::{FastMap, GatewayId, Message, Moment, Peer, Timestamp, codec, rare};
+
+const TICK: Duration = Duration::from_millis(50);
+/// Each entry that a node proposes keeps its next batches open for this long. So an idle node proposes at once,
+/// and a busy one makes no more than 5,000 entries a second, however many calls they hold.
+const PAUSE_PER_ENTRY: Duration = Duration::from_micros(200);
+const PAUSE_MAX: Duration = Duration::from_millis(10);
+
+const CATCH_UP_BYTES_PER_TICK: usize = 2 << 20;
+const HANDOVERS_PER_TICK: usize = 8;
+const APPLIES_PER_POLL: usize = 4000;
+const FEED_BYTES_PER_MICROSECOND: usize = 100;
+const FEED_BYTES_MAX: usize = 512 << 10;
+
+/// A node is given no writers for this long after its start.
+const WARM_UP: Duration = Duration::from_millis(500);
+/// A node that stops stays at least this long, for the votes and readers that count on it, and at most that long.
+const STOP_MIN: Duration = Duration::from_millis(250);
+const STOP_MAX: Duration = Duration::from_secs(3);
+/// A gateway is told of new writers for this long after its last ping.
+const AUDIENCE_FOR: Duration = Duration::from_secs(2);
+
+pub struct Node {
+    commons: Commons,
+    replicas: Replicas,
+    cluster: cluster::Cluster,
+    /// When each gateway last pinged.
+    audience: FastMap<GatewayId, Moment>,
+    last_poll: Moment,
+    last_tick: Moment,
+    tick_at: Moment,
+    stopping_since: Option<Moment>,
+    stopped: bool,
+}
+
+impl Node {
+    /// A node with no map waits for one from its seeds, or for `found`. It never founds by itself.
+    pub fn new(config: Config, recovered: Recovered, load: LoadLogic, now: Moment, wall: Timestamp) -> Self {
+        let map = recovered.map.and_then(|bytes| codec::decode(&bytes).ok());
+        let mut commons = Commons::new(config, map.map(Atlas::new).unwrap_or_default(), now, wall);
+        commons.busy_until = now + WARM_UP;
+        let cluster = cluster::Cluster::new(load, commons.atlas.version(), recovered.groups);
+        let mut node = Self {
+            commons,
+            replicas: Replicas::default(),
+            cluster,
+            audience: FastMap::default(),
+            last_poll: now,
+            last_tick: now,
+            tick_at: now,
+            stopping_since: None,
+            stopped: false,
+        };
+        node.commons.map_reshaped = node.map().is_some();
+        node.follow_map();
+        node
+    }
+
+    /// Founds a cluster with its first map. It is done once, on one node, and the others learn of it.
+    /// Returns false, and does nothing, if this node has a map already.
+    pub fn found(&mut self, now: Moment, map: Map) -> bool {
+        self.commons.set_time(now);
+        self.take_first_map(map)
+    }
+
+    pub fn on_message(&mut self, now: Moment, from: Peer, message: Message) {
+        self.commons.set_time(now);
+        self.route(from, message);
+    }
+
+    /// This write and all before it are durable.
+    pub fn on_synced(&mut self, now: Moment, id: WriteId) {
+        self.commons.set_time(now);
+        for group in self.commons.writes.on_synced(id) {
+            if let Some(replica) = self.replicas.touch(group) {
+                replica.on_synced(&mut self.commons);
+            }
+        }
+    }
+
+    /// The checkpoint is durable. `bytes` is what the job encoded.
+    pub fn on_checkpointed(&mut self, now: Moment, group: GroupId, bytes: Bytes) {
+        self.commons.set_time(now);
+        self.commons.checkpointing.remove(&group);
+        if let Some(replica) = self.replicas.touch(group) {
+            replica.on_checkpointed(&mut self.commons, bytes);
+        }
+    }
+
+    /// A write, sync or checkpoint failed. The driver carries out no later one. This node hands over its writers
+    /// and from then on only turns askers away. Keep driving it until it `has_stopped` and the disk works again,
+    /// and then replace it with a new one, from what the disk really holds.
+    pub fn on_disk_failed(&mut self, now: Moment) {
+        rare!("node: the disk failed");
+        self.commons.writes.fail();
+        self.begin_shutdown(now);
+    }
+
+    /// Hands over writers, and sends readers elsewhere.
+    pub fn begin_shutdown(&mut self, now: Moment) {
+        self.commons.set_time(now);
+        self.stopping_since.get_or_insert(now);
+        self.tick_at = now;
+    }
+
+    /// After `begin_shutdown` or `on_disk_failed`: it has handed over all that it could.
+    pub fn has_stopped(&self) -> bool {
+        self.stopped
+    }
+
+    /// Does what is due, and returns when it next has something to do.
+    pub fn poll(&mut self, now: Moment, wall: Timestamp) -> Moment {
+        self.commons.set_time(now);
+        self.commons.wall = wall;
+        self.refill_budgets();
+        if now >= self.tick_at {
+            self.tick();
+        }
+        if self.commons.peers.take_changed() {
+            self.replicas.rouse_all(now);
+        }
+        self.replicas.ring_alarms(now);
+
+        let entries = self.commons.metrics.entries;
+        self.route_loopback();
+        self.replicas.advance(&mut self.commons);
+        // A commit in one shard may have posted envelopes to another on this node.
+        self.route_loopback();
+        self.follow_map();
+        self.replicas.advance(&mut self.commons);
+        let proposed = (self.commons.metrics.entries - entries) as u32;
+        if proposed > 0 {
+            self.commons.seal_at = now + (PAUSE_PER_ENTRY * proposed).min(PAUSE_MAX);
+        }
+
+        self.flush();
+        let due = self.replicas.next_alarm().map_or(self.tick_at, |alarm| alarm.min(self.tick_at));
+        if self.commons.loopback.is_empty() { due.max(now) } else { now }
+    }
+
+    fn refill_budgets(&mut self) {
+        let budgets = &mut self.commons.budgets;
+        let elapsed = self.commons.now - std::mem::replace(&mut self.last_poll, self.commons.now);
+        let earned = elapsed.min(TICK).as_micros() as usize * FEED_BYTES_PER_MICROSECOND;
+        budgets.feed_bytes = (budgets.feed_bytes + earned).min(FEED_BYTES_MAX);
+        budgets.applies = APPLIES_PER_POLL;
+    }
+
+    fn tick(&mut self) {
+        let node = &mut self.commons;
+        let now = node.now;
+        self.tick_at = Moment(now.0 - now.0 % TICK.as_micros() as u64) + TICK;
+        node.budgets.catch_up_bytes.set(CATCH_UP_BYTES_PER_TICK);
+        node.budgets.handovers = HANDOVERS_PER_TICK;
+        node.writes.watch(now, std::mem::replace(&mut self.last_tick, now));
+        self.audience.retain(|_, pinged| now - *pinged < AUDIENCE_FOR);
+        self.judge_health();
+        self.commons.peers.tick(&mut self.commons.effects);
+        self.keep_in_touch();
+    }
+
+    fn judge_health(&mut self) {
+        let node = &mut self.commons;
+        if let Some(stopping) = self.stopping_since.map(|since| node.now - since) {
+            let handed_over =
+                || node.health() >= Health::Unwell && !self.replicas.iter().any(Replica::is_handing_over);
+            self.stopped |= stopping >= STOP_MAX || stopping >= STOP_MIN && handed_over();
+        }
+        let health = if self.stopped {
+            Health::Gone
+        } else if self.stopping_since.is_some() || node.writes.condition(node.now) != Disk::Well {
+            Health::Unwell
+        } else if node.now < node.busy_until {
+            Health::Busy
+        } else {
+            Health::Well
+        };
+        let before = std::mem::replace(&mut node.peers.badge.health, health);
+        if health != before && health >= Health::Unwell {
+            tracing::info!(?health, disk = ?node.writes.condition(node.now), "giving up writers and feeds");
+            self.replicas.rouse_all(node.now);
+        }
+    }
+
+    fn flush(&mut self) {
+        let node = &mut self.commons;
+        if let Some(write) = node.writes.flush(node.now) {
+            node.effects.push(Effect::Write(write));
+        }
+        node.peers.flush(&mut node.effects);
+        if !node.began_writing.is_empty() {
+            let shards = std::mem::take(&mut node.began_writing);
+            for gateway in self.audience.keys() {
+                node.send(Peer::Gateway(*gateway), Message::Writing(shards.clone()));
+            }
+        }
+    }
+
+    pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
+        self.commons.effects.drain(..)
+    }
+
+    pub fn map(&self) -> Option<&Map> {
+        self.commons.atlas.map()
+    }
+
+    /// It is on the map, and every replica has caught up and knows a writer.
+    pub fn is_ready(&self) -> bool {
+        self.map().is_some_and(|map| map.nodes.contains_key(&self.commons.me()))
+            && self.stopping_since.is_none()
+            && self.replicas.iter().all(|replica| matches!(replica.role(), Role::Writer | Role::Follower))
+    }
+
+    pub fn metrics(&self) -> Metrics {
+        let mut metrics = self.commons.metrics.clone();
+        for replica in self.replicas.iter() {
+            metrics.replicas += 1;
+            metrics.writers += u64::from(replica.role() == Role::Writer);
+            metrics.recovering += u64::from(matches!(replica.role(), Role::Starting | Role::CatchingUp));
+            metrics.feeds += replica.feed_count() as u64;
+            metrics.log_bytes += replica.log_bytes() as u64;
+        }
+        metrics
+    }
+}

@@ -1,0 +1,175 @@
+//! Takes each message to the replica that it is for, and answers for those that are not here.
+
+use super::Node;
+use crate::disk::GroupId;
+use crate::members::Seat;
+use crate::replica::Replica;
+use crate::wire::{Header, Item, Note};
+use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest};
+use zonedb_model::request::{Ask, Decline, Reply, Request};
+use zonedb_model::{Message, NodeId, Peer, ReplicaId, ShardId, codec, rare};
+use zonedb_shard::Envelope;
+
+impl Node {
+    pub(super) fn route(&mut self, from: Peer, message: Message) {
+        match (message, from) {
+            (Message::Request(request), _) => self.on_request(from, &request),
+            (Message::Replication(packet), Peer::Node(from)) => self.on_packet(from, &packet),
+            (Message::FeedRequest(request), _) => self.on_feed_request(from, request),
+            (Message::Ping, _) => {
+                if let Peer::Gateway(gateway) = from {
+                    self.audience.insert(gateway, self.commons.now);
+                }
+                self.commons.send(from, Message::Pong { map_version: self.commons.atlas.version() });
+            }
+            (Message::MapWanted { have }, _) => {
+                if let Some(update) = self.commons.atlas.since(have) {
+                    self.commons.send(from, Message::Map(update));
+                }
+            }
+            (Message::Map(update), Peer::Node(_)) => {
+                self.commons.learn(update);
+                self.follow_map();
+            }
+            (Message::Pong { map_version }, Peer::Node(from)) => self.on_report_taken(from, map_version),
+            (Message::Response { response, .. }, Peer::Node(from)) => self.on_response(from, response),
+            (Message::NodeReport(report), Peer::Node(from)) => self.on_node_report(from, report),
+            (Message::GatewayReport(report), _) => self.on_gateway_report(from, report),
+            (Message::Order { ticket, order }, _) => self.on_order(from, ticket, order),
+            _ => {}
+        }
+    }
+
+    /// `None` for a shard that no world has, whose number might be taken for the directory's.
+    fn group_of(shard: ShardId) -> Option<GroupId> {
+        (usize::from(shard.0) < ShardId::LIMIT).then(|| shard.into())
+    }
+
+    /// Where to send someone who came here for a group's writer.
+    pub(super) fn hint(&self, group: GroupId) -> Option<NodeId> {
+        match self.replicas.get(group) {
+            Some(replica) => replica.writer_hint(&self.commons),
+            None => self.commons.writer_of(group).filter(|writer| *writer != self.commons.me()),
+        }
+    }
+
+    fn on_request(&mut self, from: Peer, request: &Request) {
+        let Some(group) = Self::group_of(request.shard) else { return };
+        if matches!(request.ask, Ask::Load(_)) && !matches!(from, Peer::Operator(_)) {
+            return;
+        }
+        self.commons.metrics.requests += 1;
+        let taken = match self.replicas.touch(group) {
+            Some(replica) => replica.on_request(&mut self.commons, from, request),
+            None => Err(Decline::NotWriter(self.hint(group))),
+        };
+        if let Err(decline) = taken {
+            self.commons.metrics.declined += 1;
+            self.commons.metrics.overloaded += u64::from(decline == Decline::Overloaded);
+            self.commons.send(from, Message::Reply(Reply { ticket: request.ticket, result: Err(decline) }));
+        }
+    }
+
+    fn on_feed_request(&mut self, reader: Peer, request: FeedRequest) {
+        let group = |feed: FeedId| Self::group_of(feed.shard);
+        match request {
+            FeedRequest::Open { feed, start, stories } => {
+                match group(feed).and_then(|it| self.replicas.touch(it)) {
+                    Some(replica) => replica.open_feed(&mut self.commons, reader, feed, start, stories),
+                    None => self.deny_feed(reader, feed),
+                }
+            }
+            FeedRequest::Close(feed) => {
+                if let Some(replica) = group(feed).and_then(|group| self.replicas.get_mut(group)) {
+                    replica.close_feed(reader, feed);
+                }
+            }
+            FeedRequest::Renew(feeds) => {
+                let mut sent = Vec::with_capacity(feeds.len());
+                for feed in feeds {
+                    let replica = group(feed).and_then(|group| self.replicas.get_mut(group));
+                    match replica.and_then(|replica| replica.renew_feed(self.commons.now, reader, feed)) {
+                        Some(position) => sent.push((feed, position)),
+                        None => self.deny_feed(reader, feed),
+                    }
+                }
+                self.commons.send(reader, Message::FeedEvent(FeedEvent::Sent(sent)));
+            }
+        }
+    }
+
+    fn deny_feed(&mut self, reader: Peer, feed: FeedId) {
+        let why = Ending::NotHere(Self::group_of(feed.shard).and_then(|group| self.hint(group)));
+        self.commons.send(reader, Message::FeedEvent(FeedEvent::Ended { feed, why }));
+    }
+
+    fn on_packet(&mut self, from: NodeId, packet: &[u8]) {
+        let Ok((header, items)) = Header::read(packet) else { return };
+        if from == self.commons.me() || self.map().is_some_and(|map| map.world.history != header.history) {
+            return;
+        }
+        self.ask_for_map(from, header.map_version);
+        if self.map().is_some() {
+            self.commons.peers.on_header(from, &header);
+            codec::each(items).flatten().for_each(|item| self.on_item(from, item));
+        }
+    }
+
+    pub(super) fn route_loopback(&mut self) {
+        for item in std::mem::take(&mut self.commons.loopback) {
+            self.on_item(self.commons.me(), item);
+        }
+    }
+
+    fn on_item(&mut self, sender: NodeId, item: Item) {
+        let zones = self.commons.map().world.grid.zone_count();
+        let exist = |from: ShardId, to: ShardId| usize::from(from.max(to).0) < zones;
+        match item {
+            Item::Note { group, from, to, note } if from != to && from.0 != raft::INVALID_ID => {
+                self.on_note(group, Seat { replica: from, node: sender }, to, note);
+            }
+            Item::Envelopes { from, to, envelopes } if exist(from, to) => {
+                self.on_envelopes(sender, from, to, &envelopes)
+            }
+            Item::Ack(ack) if exist(ack.from, ack.to) => {
+                self.commons.writers.insert(ack.from.into(), sender);
+                if let Some(replica) = self.replicas.touch(ack.to.into()) {
+                    replica.on_ack(&mut self.commons, ack);
+                }
+            }
+            Item::Redirect { from, to, writer } if exist(from, to) => {
+                if let Some(replica) = self.replicas.touch(from.into()) {
+                    replica.on_redirect(&mut self.commons, sender, to, writer);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn on_note(&mut self, group: GroupId, from: Seat, to: ReplicaId, note: Note) {
+        if let Some(replica) = self.replicas.touch(group).filter(|replica| replica.id == to) {
+            replica.on_note(&mut self.commons, from, note);
+        } else if let Note::Inquiry { nonce } = note
+            && !self.commons.is_retired(group, to)
+        {
+            // This node's map is too old to list the replica, and its disk may be too.
+            rare!("node: asked about a replica that it knows nothing of");
+            let note = Note::Testimony { nonce, testimony: Box::default() };
+            self.commons.post(from.node, Item::Note { group, from: to, to: from.replica, note });
+        }
+    }
+
+    fn on_envelopes(&mut self, sender: NodeId, from: ShardId, to: ShardId, envelopes: &[Envelope]) {
+        if envelopes.iter().any(|envelope| (envelope.from, envelope.to) != (from, to)) {
+            return;
+        }
+        self.commons.writers.insert(from.into(), sender);
+        let replica: Option<&mut Replica> = self.replicas.touch(to.into());
+        let writer = match replica.map(|replica| replica.on_envelopes(&mut self.commons, envelopes)) {
+            Some(Err(Decline::NotWriter(writer))) => writer,
+            None => self.hint(to.into()),
+            Some(_) => return,
+        };
+        self.commons.post(sender, Item::Redirect { from, to, writer });
+    }
+}

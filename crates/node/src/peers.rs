@@ -1,0 +1,183 @@
+//! Which other nodes are alive, and the packet that is being filled for each.
+//!
+//! Liveness is per node: groups have no heartbeats of their own. Only nodes that share a group watch each other.
+//! A peer is up while each has lately heard the other, so a one-way cut looks the same from both ends.
+//! Nothing here bears on safety.
+
+use crate::api::Effect;
+use crate::wire::{Header, Health, Item};
+use std::time::Duration;
+use zonedb_model::{FastMap, HistoryId, Message, Moment, NodeId, Peer, codec, rare};
+
+/// A peer that was sent nothing for this long is sent a heartbeat at the next tick.
+const QUIET_MAX: Duration = Duration::from_millis(90);
+/// A peer is down after this much silence, either way.
+const SILENCE_MAX: Duration = Duration::from_millis(500);
+/// A longer gap between two inputs means that this node was paused, and is not held against its peers.
+const GAP_MAX: Duration = Duration::from_millis(120);
+/// Replicas say whom they share with about once a second.
+const SHARED_FOR: Duration = Duration::from_secs(3);
+/// A packet is sent once it is this large.
+const PACKET_BYTES: usize = 256 << 10;
+
+/// All its moments are on the waking clock.
+#[derive(Default)]
+struct Link {
+    /// Empty, or room for a header and then items.
+    packet: Vec<u8>,
+    urgent: bool,
+    sent: Moment,
+    heard: Moment,
+    /// The latest time at which each had heard the other.
+    mutual: Moment,
+    shared_until: Moment,
+    expects_until: Moment,
+    health: Health,
+    unfit_at: Moment,
+    down: bool,
+}
+
+/// What this node says of itself in every header.
+#[derive(Clone, Copy, Default)]
+pub struct Badge {
+    pub history: HistoryId,
+    pub map_version: u64,
+    pub health: Health,
+}
+
+pub struct Peers {
+    me: NodeId,
+    pub badge: Badge,
+    links: FastMap<NodeId, Link>,
+    urgent: Vec<NodeId>,
+    /// A clock that stands still while this node does.
+    waking: Moment,
+    last_input: Moment,
+    changed: bool,
+}
+
+impl Peers {
+    pub fn new(me: NodeId, now: Moment) -> Self {
+        let (links, urgent, badge) = Default::default();
+        let waking = Moment(0) + SHARED_FOR;
+        Self { me, badge, links, urgent, waking, last_input: now, changed: false }
+    }
+
+    pub fn advance_clock(&mut self, now: Moment) {
+        self.waking = self.waking + (now - self.last_input).min(GAP_MAX);
+        self.last_input = now;
+    }
+
+    /// Watches `node` for a while. One that was not watched until now is given time to answer.
+    pub fn share_with(&mut self, node: NodeId) {
+        if node != self.me {
+            let link = self.links.entry(node).or_default();
+            if link.shared_until <= self.waking {
+                (link.mutual, link.unfit_at, link.down) = (self.waking, self.waking, false);
+            }
+            link.shared_until = self.waking + SHARED_FOR;
+        }
+    }
+
+    pub fn on_header(&mut self, from: NodeId, header: &Header) {
+        let (now, link) = (self.waking, self.links.entry(from).or_default());
+        link.heard = now;
+        link.mutual = link.mutual.max(Moment(now.0.saturating_sub(header.silence.as_micros() as u64)));
+        link.health = header.health;
+        if header.health != Health::Well {
+            link.unfit_at = now;
+        }
+        if header.shares {
+            link.expects_until = now + SHARED_FOR;
+        }
+        self.changed |= link.judge(from, now);
+    }
+
+    /// A node that is not watched counts as up.
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_none_or(|link| !link.down)
+    }
+
+    pub fn health(&self, node: NodeId) -> Health {
+        match self.links.get(&node) {
+            _ if node == self.me => self.badge.health,
+            Some(link) if !link.down => link.health,
+            _ => Health::Gone,
+        }
+    }
+
+    pub fn well_for(&self, node: NodeId) -> Duration {
+        let well = self.links.get(&node).filter(|link| !link.down && link.health == Health::Well);
+        well.map_or(Duration::ZERO, |link| self.waking - link.unfit_at)
+    }
+
+    /// Whether any peer has gone down or come up since this was last asked.
+    pub fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.changed)
+    }
+
+    /// An item that is not `urgent` waits for one that is, or for the next heartbeat.
+    pub fn push(&mut self, to: NodeId, item: &Item, urgent: bool, effects: &mut Vec<Effect>) {
+        let link = self.links.entry(to).or_default();
+        if link.packet.is_empty() {
+            link.packet.reserve(1024);
+            link.packet.resize(Header::BYTES, 0);
+        }
+        codec::append(item, &mut link.packet);
+        if link.packet.len() >= PACKET_BYTES {
+            effects.push(link.send(to, self.badge, self.waking));
+        } else if urgent && !std::mem::replace(&mut link.urgent, true) {
+            self.urgent.push(to);
+        }
+    }
+
+    pub fn flush(&mut self, effects: &mut Vec<Effect>) {
+        for node in self.urgent.drain(..) {
+            if let Some(link) = self.links.get_mut(&node).filter(|link| link.urgent) {
+                effects.push(link.send(node, self.badge, self.waking));
+            }
+        }
+    }
+
+    /// Judges every peer, sends the heartbeats that are due, and forgets the nodes that it has done with.
+    pub fn tick(&mut self, effects: &mut Vec<Effect>) {
+        let now = self.waking;
+        self.links.retain(|&node, link| {
+            self.changed |= link.judge(node, now);
+            let wanted = link.shared_until.max(link.expects_until) > now || !link.packet.is_empty();
+            if wanted && now - link.sent >= QUIET_MAX {
+                effects.push(link.send(node, self.badge, now));
+            }
+            wanted || now - link.heard < SHARED_FOR
+        });
+    }
+}
+
+impl Link {
+    /// Returns whether the verdict changed.
+    fn judge(&mut self, node: NodeId, now: Moment) -> bool {
+        let lost = now - self.mutual > SILENCE_MAX || self.health == Health::Gone;
+        let down = lost && self.shared_until > now;
+        if down == self.down {
+            return false;
+        }
+        if down {
+            rare!("node: a peer went down");
+            tracing::info!(%node, "lost touch with a node");
+        } else {
+            tracing::info!(%node, "in touch with a node again");
+        }
+        (self.down, self.unfit_at) = (down, now);
+        true
+    }
+
+    fn send(&mut self, to: NodeId, badge: Badge, now: Moment) -> Effect {
+        let Badge { history, map_version, health } = badge;
+        let mut packet = std::mem::take(&mut self.packet);
+        packet.resize(packet.len().max(Header::BYTES), 0);
+        let (silence, shares) = (now - self.heard, self.shared_until > now);
+        Header { history, map_version, silence, health, shares }.write(&mut packet);
+        (self.sent, self.urgent) = (now, false);
+        Effect::Send(Peer::Node(to), Message::Replication(packet.into()))
+    }
+}

@@ -1,0 +1,111 @@
+//! Checkpoints, and trimming the log to the retention.
+//!
+//! A checkpoint is taken only so that entries may be trimmed, or for a replica that needs a snapshot. The log is
+//! never trimmed beyond a durable one.
+
+use super::Replica;
+use crate::api::Effect;
+use crate::commons::Commons;
+use crate::disk::{CheckpointJob, DiskOp};
+use crate::machine::Cover;
+use bytes::Bytes;
+use rand::Rng;
+use std::time::Duration;
+use zonedb_model::feed::RETENTION_SLACK;
+use zonedb_model::rare;
+
+/// The most routine checkpoints that a node has under way. Each holds a frozen copy of a shard.
+const UNDER_WAY_MAX: usize = 16;
+/// A checkpoint must let the log drop at least this fraction of its own size.
+const WORTH: usize = 8;
+/// How much longer than the retention entries are kept for a follower that is catching up.
+const GRACE: Duration = Duration::from_secs(30);
+
+pub struct Checkpoints {
+    /// The last entry in the durable checkpoint.
+    index: u64,
+    bytes: usize,
+    /// The last entry in the one that the driver is storing, if that is of this replica's own state.
+    storing: Option<u64>,
+    /// The next is due when the first entry after the last has reached this fraction of the retention.
+    /// It is drawn at random, so that shards that started together do not stay in step.
+    due: f32,
+}
+
+impl Checkpoints {
+    pub fn new(node: &mut Commons) -> Self {
+        Self { index: 0, bytes: 0, storing: None, due: node.random.random_range(0.3..1.0) }
+    }
+
+    pub fn stored(&mut self, index: u64, bytes: usize) {
+        (self.index, self.bytes) = (index, bytes);
+    }
+}
+
+impl Replica {
+    pub(super) fn consider_checkpoint(&mut self, node: &mut Commons) {
+        let (log, last) = (self.log(), &self.checkpoints);
+        let keep = node.map().world.retention + RETENTION_SLACK;
+        let due = log.slot(last.index + 1).is_some_and(|slot| node.now - slot.at >= keep.mul_f32(last.due));
+        if !due || node.checkpointing.len() >= UNDER_WAY_MAX {
+            return;
+        }
+        let needed = node.config.limits.checkpoint_bytes.max(last.bytes / WORTH);
+        if log.bytes() >= needed && self.applied > last.index && !self.snapshots.is_fetching() {
+            self.checkpoints.due = node.random.random_range(0.8..1.0);
+            self.begin_checkpoint(node);
+        }
+    }
+
+    pub(super) fn begin_checkpoint(&mut self, node: &mut Commons) {
+        if !node.checkpointing.contains(&self.group) {
+            let members = self.log().settled_members().clone();
+            let job = self.machine.checkpoint(&Cover { group: self.group, index: self.applied, members });
+            self.checkpoints.storing = Some(self.applied);
+            Self::hand_to_driver(node, job);
+        }
+    }
+
+    pub(super) fn hand_to_driver(node: &mut Commons, job: CheckpointJob) {
+        assert!(node.checkpointing.insert(job.group), "a group has one checkpoint under way at a time");
+        if !node.writes.has_failed() {
+            node.effects.push(Effect::Checkpoint(job));
+        }
+    }
+
+    pub fn on_checkpointed(&mut self, node: &mut Commons, bytes: Bytes) {
+        match self.checkpoints.storing.take() {
+            Some(index) => {
+                node.metrics.checkpoints += 1;
+                self.checkpoints.stored(index, bytes.len());
+                self.offer_checkpoint(node, index, bytes);
+            }
+            None => self.install_snapshot(node, bytes.len()),
+        }
+    }
+
+    pub(super) fn trim(&mut self, node: &mut Commons) {
+        let log = self.log();
+        let keep = node.map().world.retention + RETENTION_SLACK;
+        let expired = |age: Duration| log.first_not(|slot| node.now - slot.at > age) - 1;
+        let for_followers = self.oldest_awaited(node).max(expired(keep + GRACE));
+        let for_feeds = self.oldest_fed().map_or(u64::MAX, |next| next - 1);
+        let durable =
+            self.checkpoints.index.min(self.raft.raft_log.committed).min(self.raft.raft_log.persisted);
+        let through = expired(keep).min(durable).min(for_followers).min(for_feeds);
+        if through > log.base().id.index {
+            rare!("node: a log was trimmed");
+            self.raft.mut_store().trim(through);
+            self.save(node);
+            self.store(node, DiskOp::Trim { group: self.group, below: through + 1 });
+        }
+    }
+
+    /// The last entry that no live follower is waiting for.
+    fn oldest_awaited(&self, node: &Commons) -> u64 {
+        let followers =
+            self.log().members().seats().filter(|seat| self.leading.is_some() && node.peers.is_up(seat.node));
+        let progress = followers.filter_map(|seat| self.raft.prs().get(seat.replica.0));
+        progress.map(|progress| progress.matched).min().unwrap_or(u64::MAX)
+    }
+}

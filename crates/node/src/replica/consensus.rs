@@ -1,0 +1,242 @@
+//! The seam to raft-rs, and the follower's half of replication.
+//!
+//! We use its state machine alone, with no `RawNode`, ticks or snapshots. After every step, [`Replica::absorb`]
+//! moves new entries to our log and to the disk, and turns its messages into notes.
+
+use super::{RETRY_AFTER, Replica};
+use crate::commons::Commons;
+use crate::disk::DiskOp;
+use crate::log::{EntryId, Log};
+use crate::members::{Members, Seat};
+use crate::record::{self, Payload};
+use crate::wire::Note;
+use bytes::Bytes;
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry, Message, MessageType};
+use raft::{Raft, StateRole};
+use zonedb_model::{Moment, ReplicaId, rare};
+
+/// Together these bound what a follower has been sent and has not acknowledged.
+const APPENDS_IN_FLIGHT_MAX: usize = 64;
+const APPEND_BYTES: u64 = 128 << 10;
+
+#[derive(Default)]
+pub struct Following {
+    /// The highest commit that a leader has spoken of.
+    pub commit: u64,
+    /// Its own commit, and since when that has been too low.
+    waiting: Option<(u64, Moment)>,
+}
+
+pub fn new_raft(id: ReplicaId, log: Log, term: u64, vote: u64) -> Raft<Log> {
+    let config = raft::Config {
+        id: id.0,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+        max_size_per_msg: APPEND_BYTES,
+        // One tick wide, so that its unseeded generator decides nothing.
+        min_election_tick: 20,
+        max_election_tick: 21,
+        ..raft::Config::default()
+    };
+    let silent = slog::Logger::root(slog::Discard, slog::o!());
+    let mut raft = Raft::new(&config, log, &silent).expect("the configuration is valid");
+    (raft.term, raft.vote) = (term, vote);
+    install_members(&mut raft);
+    raft
+}
+
+/// Puts the log's newest membership in force. Voters are added first, since Raft never accepts having none.
+pub fn install_members(raft: &mut Raft<Log>) {
+    let members: Members = raft.store().members().clone();
+    let mut gone: Vec<u64> = raft.prs().iter().map(|(id, _)| *id).collect();
+    gone.retain(|id| members.seats().all(|seat| seat.replica.0 != *id));
+    let voters = members.voters.iter().map(|seat| (seat.replica.0, ConfChangeType::AddNode));
+    let learners = members.learners.iter().map(|seat| (seat.replica.0, ConfChangeType::AddLearnerNode));
+    let gone = gone.into_iter().map(|id| (id, ConfChangeType::RemoveNode));
+    for (node_id, change_type) in voters.chain(learners).chain(gone) {
+        let single = ConfChangeSingle { change_type, node_id, ..Default::default() };
+        let change = ConfChangeV2 { changes: vec![single].into(), ..Default::default() };
+        raft.apply_conf_change(&change).expect("every membership has a voter");
+    }
+}
+
+impl Replica {
+    pub(super) fn message(&self, msg_type: MessageType, from: Seat, term: u64) -> Message {
+        Message { msg_type, from: from.replica.0, to: self.id.0, term, ..Message::default() }
+    }
+
+    pub(super) fn step(&mut self, node: &mut Commons, message: Message) {
+        // Raft takes term 0 to mean a message from itself.
+        if message.term != 0 {
+            self.raft.step(message).expect("only proposals are refused");
+            self.absorb(node);
+        }
+    }
+
+    pub(super) fn propose(&mut self, node: &mut Commons, payload: &Payload) {
+        assert_eq!(self.raft.state, StateRole::Leader);
+        let data = record::encode(self.raft.term, payload);
+        assert!(self.raft.append_entry(&mut [Entry { data, ..Entry::default() }]));
+        self.take_entries(node);
+        self.raft.bcast_append();
+        self.absorb(node);
+        node.metrics.entries += 1;
+    }
+
+    /// Becomes a follower of nobody, in the same term.
+    pub(super) fn stand_down(&mut self, node: &mut Commons) {
+        let term = self.raft.term;
+        self.raft.become_follower(term, raft::INVALID_ID);
+        self.absorb(node);
+    }
+
+    pub(super) fn absorb(&mut self, node: &mut Commons) {
+        self.save_ballot(node);
+        self.take_entries(node);
+        let commit = self.raft.raft_log.committed;
+        if self.raft.mut_store().commit(commit) {
+            self.save(node);
+        }
+        // Our memberships are ordinary entries, so Raft need not look out for its own kind.
+        self.raft.pending_conf_index = 0;
+        self.note_leadership(node);
+        let mut messages = std::mem::take(&mut self.raft.msgs);
+        for message in messages.drain(..) {
+            if let Some(to) = self.seat_of(message.to)
+                && let Some(note) = self.note_for(message)
+            {
+                self.vouch(node, to, note);
+            }
+        }
+        self.raft.msgs = messages;
+    }
+
+    fn take_entries(&mut self, node: &mut Commons) {
+        let entries = self.raft.raft_log.unstable_entries();
+        let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return };
+        let (first, end) = (first.index, EntryId { term: last.term, index: last.index });
+        let records: Vec<Bytes> = entries.iter().map(record_of).collect();
+        self.raft.raft_log.stable_entries(end.index, end.term);
+
+        let log = self.raft.mut_store();
+        let members_before = log.members().index;
+        if first <= log.end().index {
+            rare!("node: a log's tail was replaced");
+            log.truncate(first);
+        }
+        for record in &records {
+            log.push(record.clone(), node.now).expect("an entry follows on from the one before it");
+        }
+        if members_before.max(log.members().index) >= first {
+            install_members(&mut self.raft);
+            self.share(node);
+        }
+        self.store(node, DiskOp::Append { group: self.group, first, records });
+    }
+
+    fn note_for(&mut self, message: Message) -> Option<Note> {
+        let Message { term, index, commit, reject, .. } = message;
+        let id = EntryId { term: message.log_term, index };
+        Some(match message.msg_type {
+            MessageType::MsgAppend => {
+                self.leading.as_mut()?.told(message.to, commit);
+                Note::Append {
+                    term,
+                    after: id,
+                    commit,
+                    records: message.entries.iter().map(record_of).collect(),
+                }
+            }
+            MessageType::MsgAppendResponse if reject => {
+                Note::Rejected { term, index, hint: EntryId { index: message.reject_hint, ..id } }
+            }
+            MessageType::MsgAppendResponse => Note::Appended { term, index, watched: !self.feeds.is_empty() },
+            MessageType::MsgSnapshot => Note::Offer { term, base: self.log().base().id },
+            MessageType::MsgRequestPreVote => Note::Canvass { term, trial: true, end: id },
+            MessageType::MsgRequestVote => Note::Canvass { term, trial: false, end: id },
+            MessageType::MsgRequestPreVoteResponse => Note::Ballot { term, trial: true, granted: !reject },
+            MessageType::MsgRequestVoteResponse => Note::Ballot { term, trial: false, granted: !reject },
+            _ => return None,
+        })
+    }
+
+    pub(super) fn on_append(
+        &mut self,
+        node: &mut Commons,
+        from: Seat,
+        term: u64,
+        after: EntryId,
+        commit: u64,
+        records: Vec<Bytes>,
+    ) {
+        if node.writes.unsynced_bytes() > node.config.limits.unsynced_bytes || node.writes.has_failed() {
+            self.follow(node, from, term);
+            return rare!("node: an append was dropped for want of a disk");
+        }
+        let entry = |(data, offset): (Bytes, u64)| {
+            let (term, _) = record::decode(&data).ok()?;
+            Some(Entry { term, index: after.index.checked_add(offset)?, data, ..Entry::default() })
+        };
+        let Some(entries) = records.into_iter().zip(1..).map(entry).collect::<Option<Vec<_>>>() else {
+            return;
+        };
+        if (after.term == 0) != (after.index == 0) {
+            return;
+        }
+        self.following.commit = self.following.commit.max(commit);
+        let mut message = self.message(MessageType::MsgAppend, from, term);
+        (message.log_term, message.index, message.commit) = (after.term, after.index, commit);
+        message.entries = entries.into();
+        self.step(node, message);
+    }
+
+    /// Takes `from` for the leader of `term`, unless that term is over, in which case it is told so.
+    pub(super) fn follow(&mut self, node: &mut Commons, from: Seat, term: u64) -> bool {
+        let wanted = (term, from.replica.0);
+        if (self.raft.term, self.raft.leader_id) != wanted {
+            self.step(node, self.message(MessageType::MsgHeartbeat, from, term));
+        }
+        (self.raft.term, self.raft.leader_id) == wanted
+    }
+
+    /// Unlike Raft's heartbeat this names the entry's term, so it is safe for a follower that has lost entries.
+    pub(super) fn on_commit(&mut self, node: &mut Commons, from: Seat, term: u64, commit: EntryId) {
+        if self.follow(node, from, term) {
+            self.following.commit = self.following.commit.max(commit.index);
+            if self.log().holds(commit) {
+                self.raft.raft_log.commit_to(commit.index);
+                self.absorb(node);
+            }
+        }
+    }
+
+    /// Gives up a leader whose node is down, and nudges one that has gone quiet with something outstanding.
+    pub(super) fn tend_following(&mut self, node: &mut Commons) {
+        let Some(leader) = self.leader().filter(|_| self.leading.is_none()) else { return };
+        if !node.peers.is_up(leader.node) {
+            return self.stand_down(node);
+        }
+        let commit = self.raft.raft_log.committed;
+        let level = self.caught_up && commit >= self.log().end().index.max(self.following.commit);
+        match self.following.waiting {
+            _ if level || self.snapshots.is_fetching() => self.following.waiting = None,
+            Some((seen, since)) if seen == commit && node.now - since < RETRY_AFTER => {}
+            waiting => {
+                if waiting.is_some_and(|(seen, _)| seen == commit) {
+                    self.nudge(node, leader);
+                }
+                self.following.waiting = Some((commit, node.now));
+            }
+        }
+    }
+
+    pub(super) fn nudge(&self, node: &mut Commons, leader: Seat) {
+        self.tell(node, leader, Note::Nudge { term: self.raft.term, end: self.log().end().index });
+    }
+}
+
+/// Raft makes a leader's first entry itself, with no data.
+fn record_of(entry: &Entry) -> Bytes {
+    if entry.data.is_empty() { record::encode(entry.term, &Payload::Empty) } else { entry.data.clone() }
+}

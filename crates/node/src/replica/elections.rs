@@ -1,0 +1,157 @@
+//! When to campaign, and whom to vote for.
+//!
+//! A follower keeps its leader for as long as the leader's node is up, however quiet the group. That cannot
+//! last for ever in error: a replica that stops leading either follows a new leader, who tells everyone, or has
+//! none, and then it canvasses or inquires, which tells its old followers.
+
+use super::Replica;
+use crate::commons::Commons;
+use crate::log::EntryId;
+use crate::members::Seat;
+use crate::wire::Health;
+use raft::eraftpb::MessageType;
+use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, INVALID_ID, StateRole};
+use std::time::Duration;
+use zonedb_model::{Moment, rare};
+
+/// The survivors of a group campaign in turn, this far apart. Trials are repeated about as often.
+const TURN: Duration = Duration::from_millis(60);
+/// How long a real election is given at first. It doubles with each that fails, since disks may be slow.
+const ELECTION: Duration = Duration::from_millis(150);
+const DOUBLINGS_MAX: u32 = 4;
+/// After a start, the writer that the map wants has this much head start. So has a well node over an unwell one.
+const HEAD_START: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+pub struct Election {
+    leaderless_since: Option<Moment>,
+    campaign_at: Option<Moment>,
+    /// The terms that it has seen begin since it last had a leader.
+    failures: u32,
+    term: u64,
+    has_had_leader: bool,
+}
+
+impl Replica {
+    pub(super) fn may_lead(&self) -> bool {
+        self.log().members().is_voter(self.id)
+            && self.standing.admits(self.log().end())
+            && !self.snapshots.is_fetching()
+    }
+
+    pub(super) fn leaderless_for(&self, now: Moment) -> Duration {
+        self.election.leaderless_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// Follows Raft's idea of the leader and the term.
+    pub(super) fn note_leader(&mut self, node: &mut Commons) {
+        let new_term = std::mem::replace(&mut self.election.term, self.raft.term) != self.raft.term;
+        if self.raft.leader_id == INVALID_ID {
+            self.election.leaderless_since.get_or_insert(node.now);
+            if new_term && self.standing.is_trusted() {
+                let wait = ELECTION * (1 << self.election.failures.min(DOUBLINGS_MAX));
+                self.election.campaign_at = Some(node.now + node.jitter(wait));
+                self.election.failures += 1;
+            }
+        } else if self.election.leaderless_since.is_some() || new_term {
+            self.election = Election { term: self.raft.term, has_had_leader: true, ..Election::default() };
+            if let Some(leader) = self.leader() {
+                node.writers.insert(self.group, leader.node);
+                node.peers.share_with(leader.node);
+            }
+        }
+    }
+
+    pub(super) fn tend_election(&mut self, node: &mut Commons) {
+        if self.raft.leader_id != INVALID_ID || !self.may_lead() {
+            return;
+        }
+        let at = self.election.campaign_at.unwrap_or_else(|| node.now + self.turn(node));
+        self.election.campaign_at = Some(at);
+        let reachable = self.log().members().has_majority(|seat| node.peers.is_up(seat.node));
+        // Raft requires a new leader's log to be durable.
+        if node.now >= at && self.is_synced(node) && !node.writes.has_failed() {
+            // One that has failed for a while is cut off from a leader that the others still have.
+            let patience = reachable && self.leaderless_for(node.now) < Duration::from_secs(2);
+            self.election.campaign_at = Some(node.now + node.jitter(if patience { TURN } else { 4 * TURN }));
+            node.metrics.elections_started += 1;
+            self.raft.campaign(CAMPAIGN_PRE_ELECTION);
+            self.absorb(node);
+        }
+    }
+
+    /// The map's writer goes first. The order of the rest differs by group, which spreads a dead node's writers.
+    fn turn(&self, node: &Commons) -> Duration {
+        let wanted = node.placement(self.group).writer;
+        let mut voters = self.log().members().voters.clone();
+        voters.retain(|seat| node.peers.is_up(seat.node));
+        let shift = (u32::from(self.group.0).wrapping_mul(0x9e37_79b9) >> 16) as usize % voters.len().max(1);
+        voters.rotate_left(shift);
+        voters.sort_by_key(|seat| seat.node != wanted);
+        let place = voters.iter().position(|seat| seat.replica == self.id).unwrap_or(0) as u32;
+        let yields = node.health() >= Health::Unwell || !self.election.has_had_leader && place > 0;
+        TURN * place + if yields { HEAD_START } else { Duration::ZERO }
+    }
+
+    pub(super) fn on_canvass(
+        &mut self,
+        node: &mut Commons,
+        from: Seat,
+        term: u64,
+        trial: bool,
+        end: EntryId,
+    ) {
+        if self.raft.leader_id == from.replica.0 && term > self.raft.term {
+            self.stand_down(node);
+        }
+        if trial && self.raft.leader_id != INVALID_ID {
+            return self.assert_leadership(node, from);
+        }
+        if !self.standing.admits(end) {
+            return rare!("node: a candidate was below a voter's floor");
+        }
+        if trial && term > self.raft.term && end >= self.log().end() {
+            // Two trials that cross would both succeed, and split the vote. So the higher id gives way.
+            let crossed = self.raft.state == StateRole::PreCandidate;
+            if !crossed || from.replica < self.id {
+                let soonest = node.now + node.jitter(TURN);
+                self.election.campaign_at = self.election.campaign_at.max(Some(soonest));
+            }
+            if crossed && from.replica < self.id {
+                self.stand_down(node);
+            }
+        }
+        let kind = if trial { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
+        let mut message = self.message(kind, from, term);
+        (message.log_term, message.index) = (end.term, end.index);
+        self.step(node, message);
+    }
+
+    pub(super) fn on_ballot(
+        &mut self,
+        node: &mut Commons,
+        from: Seat,
+        term: u64,
+        trial: bool,
+        granted: bool,
+    ) {
+        if trial && granted && term != self.raft.term + 1 {
+            return;
+        }
+        let kind =
+            if trial { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
+        let mut message = self.message(kind, from, term);
+        message.reject = !granted;
+        self.step(node, message);
+    }
+
+    pub(super) fn on_take_over(&mut self, node: &mut Commons, term: u64) {
+        let durable = self.raft.raft_log.persisted == self.log().end().index;
+        let fit = node.health() < Health::Unwell && self.may_lead() && durable;
+        if fit && term == self.raft.term && self.leading.is_none() {
+            node.metrics.elections_started += 1;
+            self.raft.campaign(CAMPAIGN_TRANSFER);
+            self.absorb(node);
+        }
+    }
+}

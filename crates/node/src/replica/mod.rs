@@ -1,0 +1,247 @@
+//! One replica of one group. Each sub-protocol has a file of its own, and adds its methods to [`Replica`].
+//!
+//! Raft is never ticked. Inputs change the state, and [`Replica::advance`] then does what follows from them:
+//! at every poll in which there was input, often while something is outstanding, and otherwise once a second.
+
+mod apply;
+mod checkpoints;
+mod consensus;
+mod couriers;
+mod elections;
+mod feeds;
+mod leading;
+mod planning;
+mod reshape;
+mod restart;
+mod snapshots;
+mod storage;
+mod writer;
+
+use crate::commons::Commons;
+use crate::disk::GroupId;
+use crate::log::Log;
+use crate::machine::Machine;
+use crate::members::Seat;
+use crate::wire::{Health, Item, Note};
+use raft::Raft;
+use std::collections::VecDeque;
+use std::time::Duration;
+use zonedb_directory::Planner;
+use zonedb_model::operator::{ReplicaReport, Role};
+use zonedb_model::{Moment, NodeId, Position, ReplicaId};
+
+/// How often a replica looks at what is outstanding.
+const TEND_EVERY: Duration = Duration::from_millis(25);
+const UPKEEP_EVERY: Duration = Duration::from_secs(1);
+/// How long anything between replicas may go unanswered before it is asked again.
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+const CONTACTS_MAX: usize = 16;
+
+pub struct Replica {
+    pub id: ReplicaId,
+    group: GroupId,
+    raft: Raft<Log>,
+    machine: Machine,
+    /// The last entry in `machine`'s committed state. After a snapshot it is ahead of the log for a while.
+    applied: u64,
+    /// It has been level with a writer since it started or took a snapshot, so it may serve feeds.
+    caught_up: bool,
+    /// Where the replicas that it has heard from are, since its membership may not name them yet.
+    contacts: VecDeque<Seat>,
+
+    storage: storage::Storage,
+    standing: restart::Standing,
+    following: consensus::Following,
+    election: elections::Election,
+    /// While Raft says that it leads.
+    leading: Option<leading::Leading>,
+    /// One of these two, once it leads and has applied an entry of its own term.
+    writer: Option<writer::Writer>,
+    planner: Option<Box<Planner>>,
+    feeds: Vec<feeds::Feed>,
+    checkpoints: checkpoints::Checkpoints,
+    snapshots: snapshots::Snapshots,
+
+    tend_at: Moment,
+    upkeep_at: Moment,
+}
+
+impl Replica {
+    fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    fn seat(&self, node: &Commons) -> Seat {
+        Seat { replica: self.id, node: node.me() }
+    }
+
+    fn seat_of(&self, replica: u64) -> Option<Seat> {
+        let mut known = self.log().members().seats().chain(self.contacts.iter().copied());
+        known.find(|seat| seat.replica.0 == replica)
+    }
+
+    fn leader(&self) -> Option<Seat> {
+        self.seat_of(self.raft.leader_id).filter(|_| self.raft.leader_id != raft::INVALID_ID)
+    }
+
+    fn item(&self, to: Seat, note: Note) -> Item {
+        Item::Note { group: self.group, from: self.id, to: to.replica, note }
+    }
+
+    /// For notes that promise nothing about the disk.
+    fn tell(&self, node: &mut Commons, to: Seat, note: Note) {
+        node.post(to.node, self.item(to, note));
+    }
+
+    pub fn on_note(&mut self, node: &mut Commons, from: Seat, note: Note) {
+        if self.seat_of(from.replica.0).is_none() {
+            self.contacts.push_front(from);
+            self.contacts.truncate(CONTACTS_MAX);
+        }
+        match note {
+            Note::Inquiry { nonce } => self.on_inquiry(node, from, nonce),
+            _ if node.health() == Health::Gone => {}
+            Note::Testimony { nonce, testimony } => self.on_testimony(node, from, nonce, *testimony),
+            _ if !self.standing.is_trusted() => {}
+            Note::Append { term, after, commit, records } => {
+                self.on_append(node, from, term, after, commit, records);
+            }
+            Note::Commit { term, commit } => self.on_commit(node, from, term, commit),
+            Note::Appended { term, index, watched } => self.on_appended(node, from, term, index, watched),
+            Note::Rejected { term, index, hint } => self.on_rejected(node, from, term, index, hint),
+            Note::Nudge { term, end } => self.on_nudge(node, from, term, end),
+            Note::Canvass { term, trial, end } => self.on_canvass(node, from, term, trial, end),
+            Note::Ballot { term, trial, granted } => self.on_ballot(node, from, term, trial, granted),
+            Note::TakeOver { term } => self.on_take_over(node, term),
+            Note::Offer { term, base } => self.on_offer(node, from, term, base),
+            Note::Fetch { index, offset } => self.on_fetch(node, from, index, offset),
+            Note::Piece(piece) => self.on_piece(node, from, *piece),
+        }
+    }
+
+    /// Something that it rests on has changed: a peer's life, the node's health or the map.
+    pub fn rouse(&mut self, now: Moment) {
+        self.tend_at = now;
+    }
+
+    /// Does all that is due, and returns when to do so again if there is no input before.
+    pub fn advance(&mut self, node: &mut Commons) -> Moment {
+        let now = node.now;
+        if now >= self.upkeep_at {
+            self.upkeep_at = on_grid(now + UPKEEP_EVERY, 2 * TEND_EVERY);
+            self.upkeep(node);
+        }
+        if now >= self.tend_at {
+            self.tend_at = on_grid(now + TEND_EVERY, TEND_EVERY);
+            self.tend(node);
+        }
+        let applying = self.apply(node);
+        let writing = self.write(node);
+        let planning = self.plan(node);
+        self.continue_handover(node);
+        self.announce_commit(node);
+        let feeding = self.pump_feeds(node);
+        let tending = (!self.is_settled(node)).then_some(self.tend_at);
+        [applying, writing, planning, feeding, tending]
+            .into_iter()
+            .flatten()
+            .fold(self.upkeep_at, Moment::min)
+    }
+
+    fn tend(&mut self, node: &mut Commons) {
+        if node.health() == Health::Gone {
+            return self.retire(node);
+        }
+        self.tend_inquiry(node);
+        if self.standing.is_trusted() {
+            self.tend_leading(node);
+            self.tend_following(node);
+            self.tend_election(node);
+            self.tend_fetch(node);
+            self.tend_couriers(node);
+            self.reshape(node);
+        }
+        self.tend_feeds(node);
+    }
+
+    /// Whether `tend` has nothing to wait for.
+    fn is_settled(&self, node: &Commons) -> bool {
+        let level = self.raft.raft_log.committed >= self.log().end().index.max(self.following.commit);
+        let quiet = match &self.leading {
+            Some(_) => self.followers_are_settled(node) && self.couriers_are_settled(),
+            None => self.leader().is_some_and(|leader| node.peers.is_up(leader.node)) && self.caught_up,
+        };
+        level && quiet && !self.snapshots.is_fetching() || node.health() == Health::Gone
+    }
+
+    fn upkeep(&mut self, node: &mut Commons) {
+        self.share(node);
+        self.expire_feeds(node);
+        self.snapshots.expire(node.now);
+        if node.health() != Health::Gone {
+            self.trim(node);
+            self.consider_checkpoint(node);
+        }
+        self.rouse(node.now);
+    }
+
+    fn share(&self, node: &mut Commons) {
+        self.log().members().seats().chain(self.leader()).for_each(|seat| node.peers.share_with(seat.node));
+    }
+
+    /// The node has stopped, so this replica leads nothing, follows nobody and serves no feed.
+    fn retire(&mut self, node: &mut Commons) {
+        self.end_feeds(node);
+        self.caught_up = false;
+        if self.raft.leader_id != raft::INVALID_ID {
+            self.stand_down(node);
+        }
+    }
+
+    /// Who to ask instead of this node.
+    pub fn writer_hint(&self, node: &Commons) -> Option<NodeId> {
+        let heir = self.leading.as_ref().and_then(|leading| leading.heir());
+        heir.or(self.leader()).map(|seat| seat.node).filter(|writer| *writer != node.me())
+    }
+
+    pub fn role(&self) -> Role {
+        if !self.standing.is_trusted() {
+            Role::Starting
+        } else if self.writer.is_some() || self.planner.is_some() {
+            Role::Writer
+        } else if !self.may_lead() {
+            Role::CatchingUp
+        } else if self.leader().is_none() || self.leading.is_some() {
+            Role::Electing
+        } else if self.caught_up {
+            Role::Follower
+        } else {
+            Role::CatchingUp
+        }
+    }
+
+    pub fn report(&self) -> ReplicaReport {
+        let (role, log) = (self.role(), self.log());
+        let position = match &self.machine {
+            Machine::Shard(shard) => shard.committed(),
+            Machine::Directory(directory) => Position(directory.as_ref().map_or(0, |it| it.map().version)),
+        };
+        let steady = log.proposed_members().is_empty() && log.members().learners.is_empty();
+        let voters = log.members().voters.iter().filter(|_| role == Role::Writer && steady);
+        let voters = voters.map(|seat| seat.replica).collect();
+        ReplicaReport { group: self.group.into(), role, term: self.raft.term, position, voters }
+    }
+
+    pub fn feed_count(&self) -> usize {
+        self.feeds.len()
+    }
+
+    pub fn log_bytes(&self) -> usize {
+        self.log().bytes()
+    }
+}
+
+/// Rounds down, so that many replicas wake in one poll.
+fn on_grid(moment: Moment, step: Duration) -> Moment {
+    Moment(moment.0 - moment.0 % step.as_micros() as u64)
+}

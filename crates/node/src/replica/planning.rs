@@ -1,0 +1,46 @@
+//! The directory's writer: it runs the planner, and proposes what that decides.
+
+use super::Replica;
+use crate::commons::Commons;
+use crate::machine::Machine;
+use crate::record::Payload;
+use zonedb_directory::{Directory, Effect, Planner};
+use zonedb_model::{Message, Moment};
+
+impl Replica {
+    pub(super) fn start_planning(&mut self, node: &mut Commons) {
+        if let Machine::Directory(None) = self.machine {
+            let state = Directory::new(node.map().clone()).snapshot();
+            self.propose(node, &Payload::Founding(state.into()));
+        }
+        tracing::info!(term = self.raft.term, "now the directory's writer");
+        self.planner = Some(Box::new(Planner::new(node.config.planning.clone(), node.now)));
+    }
+
+    /// `None` unless this replica writes the directory, and will go on doing so.
+    pub fn planner(&mut self) -> Option<&mut Planner> {
+        if self.is_handing_over() { None } else { self.planner.as_deref_mut() }
+    }
+
+    /// Returns when the planner next has something to do.
+    pub(super) fn plan(&mut self, node: &mut Commons) -> Option<Moment> {
+        let frozen = self.is_handing_over() || node.writes.has_failed();
+        let (Some(planner), Machine::Directory(Some(directory)), false) =
+            (&mut self.planner, &self.machine, frozen)
+        else {
+            return None;
+        };
+        let next = planner.poll(node.now, directory.map());
+        for effect in planner.effects().collect::<Vec<_>>() {
+            match effect {
+                Effect::Propose(command) => self.propose(node, &Payload::Command(command.into())),
+                // A node learns that it has joined from the map.
+                Effect::Respond { to, .. } if to == zonedb_model::Peer::Node(node.me()) => {}
+                Effect::Respond { to, ticket, response } => {
+                    node.send(to, Message::Response { ticket, response })
+                }
+            }
+        }
+        Some(next)
+    }
+}

@@ -1,0 +1,122 @@
+//! Brings a group's members and writer in line with the map, one step at a time, and moves a writer off a node
+//! that is unwell.
+
+use super::Replica;
+use crate::commons::Commons;
+use crate::members::{Members, Seat};
+use crate::record::Payload;
+use crate::wire::Health;
+use std::time::Duration;
+use zonedb_model::rare;
+
+/// A follower that is behind by no more entries than this is level enough to be promoted, or to take over.
+const LAG_MAX: u64 = 64;
+/// A node is given its writers back once it has been well for this long.
+const WELL_FOR: Duration = Duration::from_secs(1);
+
+impl Replica {
+    pub(super) fn reshape(&mut self, node: &mut Commons) {
+        if self.writer.is_none() && self.planner.is_none() || self.is_handing_over() {
+            return;
+        }
+        let reshaping = if node.health() >= Health::Unwell && self.flee(node) {
+            true
+        } else {
+            self.change_members(node) || self.restore_writer(node)
+        };
+        self.leading.as_mut().expect("a writer leads").reshaping = reshaping;
+    }
+
+    fn is_fit(&self, node: &Commons, seat: Seat) -> bool {
+        seat.replica != self.id
+            && node.peers.is_up(seat.node)
+            && self.lag_of(seat).is_some_and(|lag| lag <= LAG_MAX)
+    }
+
+    /// Hands over to the best voter there is. Returns whether there is one, now or soon.
+    fn flee(&mut self, node: &mut Commons) -> bool {
+        let placement = node.placement(self.group);
+        let mut voters = self.log().members().voters.clone();
+        voters.retain(|seat| seat.replica != self.id && node.peers.health(seat.node) < Health::Unwell);
+        let merit = |seat: &Seat| {
+            let leaving = !placement.replicas.contains(&(seat.replica, seat.node));
+            let spread = (seat.replica.0 + u64::from(self.group.0 / 2)) % 2;
+            (leaving, node.peers.health(seat.node), seat.node != placement.writer, spread)
+        };
+        let heir = voters.iter().copied().filter(|seat| self.is_fit(node, *seat)).min_by_key(merit);
+        if heir.is_some_and(|heir| self.hand_over(node, heir)) {
+            rare!("node: a writer left its node");
+        }
+        heir.is_some()
+    }
+
+    /// Returns whether it has anything left to do.
+    fn restore_writer(&mut self, node: &mut Commons) -> bool {
+        let wanted = node.placement(self.group).writer;
+        let heir = self.log().members().voters.iter().copied().find(|seat| seat.node == wanted);
+        let Some(heir) =
+            heir.filter(|heir| self.is_fit(node, *heir) && node.peers.well_for(wanted) >= WELL_FOR)
+        else {
+            return false;
+        };
+        if node.budgets.handovers > 0 && self.hand_over(node, heir) {
+            rare!("node: a writer moved to where the map wants it");
+            node.budgets.handovers -= 1;
+        }
+        true
+    }
+
+    /// Returns whether the members are still to be changed.
+    fn change_members(&mut self, node: &mut Commons) -> bool {
+        let (members, placement) = (self.log().members(), node.placement(self.group));
+        let wanted = placement.replicas.iter().map(Seat::from);
+        if !self.log().proposed_members().is_empty() {
+            return true;
+        }
+        let stale_map = members.seats().any(|seat| seat.replica > placement.newest());
+        let as_wanted = members.seats().count() == placement.replicas.len()
+            && wanted.clone().all(|seat| members.voters.contains(&seat));
+        if stale_map || as_wanted || node.writes.has_failed() {
+            return false;
+        }
+        let (me, wanted) = (self.seat(node), wanted.collect::<Vec<_>>());
+        match self.next_members(node, &wanted) {
+            // A membership is in force at once, so one without a working majority would stop the group.
+            Some(next) if next.has_majority(|seat| seat == me || self.is_fit(node, seat)) => {
+                rare!("node: a group's members changed");
+                let next = Members { index: self.log().end().index + 1, ..next };
+                tracing::info!(group = %self.group, voters = ?next.voters, learners = ?next.learners, "changing members");
+                self.propose(node, &Payload::Members(next));
+            }
+            None if !wanted.contains(&me) && self.log().members().learners.is_empty() => _ = self.flee(node),
+            _ => {}
+        }
+        true
+    }
+
+    /// A leader never removes itself: it hands over, and is removed by its heir.
+    fn next_members(&self, node: &Commons, wanted: &[Seat]) -> Option<Members> {
+        let members = self.log().members();
+        if let Some(unwanted) = members.learners.iter().find(|seat| !wanted.contains(seat)) {
+            return Some(members.without(*unwanted));
+        }
+        if let Some(missing) =
+            wanted.iter().find(|seat| members.seats().all(|member| member.node != seat.node))
+        {
+            return Some(members.with_learner(*missing));
+        }
+        let mut leaving =
+            members.voters.iter().copied().filter(|seat| !wanted.contains(seat) && seat.replica != self.id);
+        let knows_it_is_one =
+            |seat: &Seat| self.raft.prs().get(seat.replica.0).is_some_and(|it| it.matched >= members.index);
+        match members.learners.iter().find(|seat| self.is_fit(node, **seat) && knows_it_is_one(seat)) {
+            // A dead voter goes first: while it is one, no other could restart.
+            Some(ready) => Some(match leaving.find(|seat| !node.peers.is_up(seat.node)) {
+                Some(dead) if members.voters.len() >= wanted.len() => members.without(dead),
+                _ => members.with_voter(*ready),
+            }),
+            None if members.learners.is_empty() => leaving.next().map(|seat| members.without(seat)),
+            None => None,
+        }
+    }
+}

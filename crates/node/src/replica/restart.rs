@@ -1,0 +1,229 @@
+//! Every start is suspect: a disk that was restored, or emptied, looks just like a current one.
+//!
+//! A starting replica takes no part until every other voter has told it, afresh, its term and the end of its log.
+//! It adopts the highest term and does not vote in it. The latest end is its *floor*: it does not campaign from
+//! below it, nor vote for a candidate below it.
+//!
+//! Who the voters are is on the suspect disk too. So it goes by the newest committed membership that anyone names,
+//! *and* every later one that anyone has proposed, since any of those may be the one in force. A replica that
+//! has left its group does not answer, and the map names those who followed it.
+//!
+//! A group is founded by the same rule: its founders find that none of them has anything.
+
+use super::{RETRY_AFTER, Replica};
+use crate::commons::Commons;
+use crate::log::EntryId;
+use crate::members::{Members, Seat};
+use crate::record::{self, Payload};
+use crate::wire::{Note, Testimony};
+use raft::eraftpb::Entry;
+use rand::Rng;
+use std::time::Duration;
+use zonedb_model::{Moment, NodeId, rare};
+
+/// A vote for no replica, which uses up a term's.
+const NOBODY: u64 = u64::MAX;
+/// A replica that has been without a leader for this long, and has no other way to get one, inquires again.
+const INQUIRE_AGAIN: Duration = Duration::from_secs(1);
+
+pub struct Standing {
+    /// `None` until the first inquiry has ended.
+    floor: Option<EntryId>,
+    inquiry: Option<Inquiry>,
+    concluded: Moment,
+    /// The nodes that an operator has said not to wait for.
+    waived: Vec<NodeId>,
+}
+
+struct Inquiry {
+    nonce: u64,
+    heard: Vec<Seat>,
+    /// The highest of all that was heard.
+    sum: Testimony,
+    ask_at: Moment,
+}
+
+impl Standing {
+    pub fn suspect(node: &mut Commons) -> Self {
+        Self { floor: None, inquiry: Some(Inquiry::new(node)), concluded: node.now, waived: Vec::new() }
+    }
+
+    pub fn is_trusted(&self) -> bool {
+        self.floor.is_some()
+    }
+
+    pub fn admits(&self, end: EntryId) -> bool {
+        self.floor.is_some_and(|floor| end >= floor)
+    }
+}
+
+impl Inquiry {
+    fn new(node: &mut Commons) -> Self {
+        Self { nonce: node.random.random(), heard: Vec::new(), sum: Testimony::default(), ask_at: node.now }
+    }
+
+    fn add(&mut self, witness: Seat, testimony: Testimony) {
+        if !self.heard.contains(&witness) {
+            self.heard.push(witness);
+        }
+        let sum = &mut self.sum;
+        (sum.term, sum.end) = (sum.term.max(testimony.term), sum.end.max(testimony.end));
+        if testimony.settled.index > sum.settled.index {
+            sum.settled = testimony.settled;
+        }
+        for members in testimony.proposed {
+            if !sum.proposed.contains(&members) {
+                sum.proposed.push(members);
+            }
+        }
+        sum.proposed.retain(|members| members.index > sum.settled.index);
+    }
+
+    fn memberships(&self) -> impl Iterator<Item = &Members> {
+        std::iter::once(&self.sum.settled).chain(&self.sum.proposed).filter(|members| members.index > 0)
+    }
+
+    fn voters(&self) -> impl Iterator<Item = Seat> {
+        self.memberships().flat_map(|members| &members.voters).copied()
+    }
+}
+
+impl Replica {
+    fn testimony(&self) -> Testimony {
+        let log = self.log();
+        let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
+        Testimony { term: self.raft.term, end: log.end(), settled, proposed }
+    }
+
+    pub(super) fn on_inquiry(&mut self, node: &mut Commons, from: Seat, nonce: u64) {
+        self.tell(node, from, Note::Testimony { nonce, testimony: Box::new(self.testimony()) });
+        if self.raft.leader_id == from.replica.0 {
+            self.stand_down(node);
+            self.rouse(node.now);
+        }
+        self.probe_afresh(node, from, u64::MAX);
+    }
+
+    pub(super) fn on_testimony(&mut self, node: &mut Commons, from: Seat, nonce: u64, testimony: Testimony) {
+        if let Some(inquiry) = self.standing.inquiry.as_mut().filter(|inquiry| inquiry.nonce == nonce) {
+            inquiry.add(from, testimony);
+            self.try_to_conclude(node);
+        }
+    }
+
+    pub(super) fn tend_inquiry(&mut self, node: &mut Commons) {
+        if self.leader().is_some() {
+            self.standing.inquiry = None;
+            self.standing.waived.clear();
+        } else if self.leaderless_for(node.now).min(node.now - self.standing.concluded) >= INQUIRE_AGAIN {
+            // Its floor may be an unsynced entry that its witness has since lost. Asking again is as safe as a restart.
+            let floored = !self.standing.admits(self.log().end());
+            if self.standing.inquiry.is_none() && (floored || !self.may_lead()) {
+                rare!("node: a replica inquired again");
+                self.standing.inquiry = Some(Inquiry::new(node));
+            }
+        }
+        if self.standing.inquiry.as_ref().is_some_and(|inquiry| node.now >= inquiry.ask_at) {
+            self.try_to_conclude(node);
+            self.inquire(node);
+        }
+    }
+
+    fn inquire(&mut self, node: &mut Commons) {
+        let Some(inquiry) = &mut self.standing.inquiry else { return };
+        inquiry.ask_at = node.now + RETRY_AFTER;
+        let placement = node.placement(self.group);
+        let mut witnesses: Vec<Seat> =
+            placement.replicas.iter().chain(&placement.leaving).map(Seat::from).collect();
+        witnesses.extend(inquiry.voters());
+        witnesses.sort_by_key(|seat| seat.replica);
+        witnesses.dedup();
+        // When nobody knows anything, somebody will later.
+        witnesses.retain(|seat| {
+            seat.replica != self.id && (!inquiry.heard.contains(seat) || inquiry.sum.settled.index == 0)
+        });
+        let nonce = inquiry.nonce;
+        for witness in witnesses {
+            node.peers.share_with(witness.node);
+            if node.peers.is_up(witness.node) {
+                self.tell(node, witness, Note::Inquiry { nonce });
+            }
+        }
+    }
+
+    fn try_to_conclude(&mut self, node: &mut Commons) {
+        let (me, own) = (self.seat(node), self.testimony());
+        let founders = self.founders(node);
+        let Some(inquiry) = &mut self.standing.inquiry else { return };
+        inquiry.add(me, own);
+        let excused = |seat: Seat| inquiry.heard.contains(&seat) || self.standing.waived.contains(&seat.node);
+        let unfounded = inquiry.memberships().next().is_none();
+        let enough = if unfounded {
+            founders.as_ref().is_some_and(|founders| founders.seats().all(excused))
+        } else if inquiry.sum.settled.voters.iter().any(|seat| node.is_retired(self.group, seat.replica)) {
+            // The map knows of a later membership than anyone has named.
+            false
+        } else if inquiry.voters().any(|seat| seat == me) {
+            inquiry.voters().all(excused)
+        } else {
+            // Had it ever been a voter, one of any majority would know. So it has no past, and need not wait
+            // for the dead replica that it is here to replace.
+            inquiry.memberships().all(|members| members.has_majority(excused))
+        };
+        if enough {
+            let sum = self.standing.inquiry.take().expect("it was there just now").sum;
+            self.conclude(node, &sum, founders.filter(|_| sum.settled.index <= 1));
+        }
+    }
+
+    fn conclude(&mut self, node: &mut Commons, sum: &Testimony, founders: Option<Members>) {
+        if sum.end > self.log().end() && sum.end.index > 1 {
+            rare!("node: a starting replica was below its floor");
+        }
+        let term = sum.term.max(1);
+        if term > self.raft.term {
+            self.raft.become_follower(term, raft::INVALID_ID);
+        }
+        if self.raft.vote == raft::INVALID_ID {
+            self.raft.vote = NOBODY;
+        }
+        // Entry 1 is the same wherever it is made, so each founder makes its own.
+        if let Some(founders) = founders.filter(|_| self.log().end().index == 0) {
+            let data = record::encode(1, &Payload::Members(founders));
+            self.raft.raft_log.append(&[Entry { term: 1, index: 1, data, ..Entry::default() }]);
+        }
+        self.absorb(node);
+        (self.standing.floor, self.standing.concluded) = (Some(sum.end), node.now);
+        self.rouse(node.now);
+    }
+
+    /// The first membership, if this replica is in it and the map still names them all.
+    fn founders(&self, node: &Commons) -> Option<Members> {
+        let (count, placement) = (u64::from(node.map().world.replicas), node.placement(self.group));
+        let mut voters: Vec<Seat> =
+            placement.replicas.iter().chain(&placement.leaving).map(Seat::from).collect();
+        voters.retain(|seat| seat.replica.0 <= count);
+        voters.sort_by_key(|seat| seat.replica);
+        (self.id.0 <= count && voters.len() as u64 == count).then_some(Members {
+            index: 1,
+            voters,
+            learners: Vec::new(),
+        })
+    }
+
+    /// The operator's override. Returns whether this replica was waiting for any of `nodes`.
+    pub fn stop_waiting_for(&mut self, node: &mut Commons, nodes: &[NodeId]) -> bool {
+        let Some(inquiry) = &self.standing.inquiry else { return false };
+        let placed = node.placement(self.group).replicas.iter().map(Seat::from);
+        let awaited = |seat: &Seat| nodes.contains(&seat.node) && !inquiry.heard.contains(seat);
+        let waived: Vec<NodeId> =
+            inquiry.voters().chain(placed).filter(awaited).map(|seat| seat.node).collect();
+        if waived.is_empty() {
+            return false;
+        }
+        tracing::warn!(group = %self.group, ?nodes, "overridden: what only these nodes had synced may be lost");
+        self.standing.waived = nodes.to_vec();
+        self.try_to_conclude(node);
+        true
+    }
+}

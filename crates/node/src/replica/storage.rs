@@ -1,0 +1,190 @@
+//! What a replica keeps on disk, how it comes back from there, and what must wait for a sync.
+//!
+//! A vote or an acknowledgement leaves only once everything written before it is durable. A leader's appends
+//! wait only for its term, so its own sync runs beside its followers'.
+
+use super::{Replica, UPKEEP_EVERY, consensus};
+use crate::api::Effect;
+use crate::commons::Commons;
+use crate::disk::{DiskOp, GroupId, RecoveredGroup, WriteId};
+use crate::log::{Base, EntryId, Log};
+use crate::machine::Machine;
+use crate::members::{Members, Seat};
+use crate::wire::Note;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use zonedb_model::codec::{self, Malformed};
+use zonedb_model::{ReplicaId, rare};
+
+/// The most notes that wait for a sync. Later ones are dropped, as the network might have done.
+const HELD_MAX: usize = 1024;
+
+/// A group's one small value.
+#[derive(Default, Serialize, Deserialize)]
+struct Saved {
+    id: ReplicaId,
+    term: u64,
+    vote: u64,
+    /// Not saved for its own sake, so it is often old.
+    commit: u64,
+    base: Base,
+    members: Members,
+}
+
+#[derive(Default)]
+pub struct Storage {
+    /// The term and vote that were last written, and in which write.
+    ballot: (u64, u64),
+    ballot_write: WriteId,
+    last_write: WriteId,
+    /// Where the log ends in each write that is not yet durable.
+    unsynced: VecDeque<(WriteId, EntryId)>,
+    held: VecDeque<(WriteId, Seat, Note)>,
+}
+
+impl Replica {
+    /// A replica with nothing, whether it is new or has lost its disk. It cannot tell which.
+    pub fn empty(node: &mut Commons, group: GroupId, id: ReplicaId) -> Self {
+        let log = Log::new(Base::default(), Members::default(), node.budgets.catch_up_bytes.clone());
+        Self {
+            id,
+            group,
+            raft: consensus::new_raft(id, log, 0, raft::INVALID_ID),
+            machine: Machine::new(group, node.map().world.grid),
+            applied: 0,
+            caught_up: false,
+            contacts: VecDeque::new(),
+            storage: Storage::default(),
+            standing: super::restart::Standing::suspect(node),
+            following: Default::default(),
+            election: Default::default(),
+            leading: None,
+            writer: None,
+            planner: None,
+            feeds: Vec::new(),
+            checkpoints: super::checkpoints::Checkpoints::new(node),
+            snapshots: Default::default(),
+            tend_at: node.now,
+            upkeep_at: node.now + UPKEEP_EVERY.mul_f32(node.random.random()),
+        }
+    }
+
+    /// Fails if the parts are damaged, or do not fit together.
+    pub fn recover(node: &mut Commons, group: GroupId, disk: RecoveredGroup) -> Result<Self, Malformed> {
+        let saved: Saved = codec::decode(disk.state.as_ref().filter(|_| !disk.corrupt).ok_or(Malformed)?)?;
+        let base = saved.base.id.index;
+        if saved.id.0 == raft::INVALID_ID || base >= u64::MAX / 2 {
+            return Err(Malformed);
+        }
+        let mut replica = Self::empty(node, group, saved.id);
+        let mut log = Log::new(saved.base, saved.members, node.budgets.catch_up_bytes.clone());
+        if !disk.records.is_empty() {
+            let trimmed = (base + 1).checked_sub(disk.first).ok_or(Malformed)?;
+            for record in disk.records.into_iter().skip(trimmed as usize) {
+                log.push(record, node.now)?;
+            }
+        }
+        if let Some(checkpoint) = &disk.checkpoint {
+            let (cover, machine) = Machine::restore(group, node.map().world.grid, checkpoint)?;
+            (replica.machine, replica.applied) = (machine, cover.index);
+            replica.checkpoints.stored(cover.index, checkpoint.len());
+            log.settle(cover.members);
+        }
+        if replica.applied < base || saved.term < log.end().term {
+            return Err(Malformed);
+        }
+        let commit = saved.commit.clamp(base, log.end().index);
+        replica.raft = consensus::new_raft(saved.id, log, saved.term, saved.vote);
+        replica.raft.raft_log.commit_to(commit);
+        replica.storage.ballot = (saved.term, saved.vote);
+        replica.share(node);
+        Ok(replica)
+    }
+
+    /// Erases whatever the disk has of a group.
+    pub fn erase(node: &mut Commons, group: GroupId) {
+        node.writes.push(DiskOp::Clear(group));
+        if !node.writes.has_failed() {
+            node.effects.push(Effect::DropCheckpoint(group));
+        }
+        node.fetching.remove(&group);
+    }
+
+    pub fn delete(mut self, node: &mut Commons) {
+        rare!("node: a replica was deleted");
+        tracing::info!(group = %self.group, replica = %self.id, "deleted a replica that has left its group");
+        self.end_feeds(node);
+        Self::erase(node, self.group);
+    }
+
+    pub(super) fn store(&mut self, node: &mut Commons, op: DiskOp) {
+        let (write, end) = (node.writes.next_id(), self.log().end());
+        node.writes.push(op);
+        if std::mem::replace(&mut self.storage.last_write, write) == write {
+            self.storage.unsynced.pop_back();
+        } else {
+            node.writes.notify(self.group);
+        }
+        self.storage.unsynced.push_back((write, end));
+    }
+
+    pub(super) fn save(&mut self, node: &mut Commons) {
+        let (term, vote, commit) = (self.raft.term, self.raft.vote, self.raft.raft_log.committed);
+        let (base, members) = (self.log().base(), self.log().settled_members().clone());
+        let saved = Saved { id: self.id, term, vote, commit, base, members };
+        self.store(node, DiskOp::State(self.group, codec::encode(&saved).into()));
+    }
+
+    pub(super) fn save_ballot(&mut self, node: &mut Commons) {
+        let ballot = (self.raft.term, self.raft.vote);
+        if std::mem::replace(&mut self.storage.ballot, ballot) != ballot {
+            self.save(node);
+            self.storage.ballot_write = self.storage.last_write;
+        }
+    }
+
+    pub(super) fn is_synced(&self, node: &Commons) -> bool {
+        node.writes.is_synced(self.storage.last_write)
+    }
+
+    /// Sends a note once what it vouches for is durable.
+    pub(super) fn vouch(&mut self, node: &mut Commons, to: Seat, note: Note) {
+        let write = match note {
+            Note::Append { .. } | Note::Offer { .. } => self.storage.ballot_write,
+            _ => self.storage.last_write,
+        };
+        if node.writes.is_synced(write) {
+            return self.tell(node, to, note);
+        }
+        let held = &mut self.storage.held;
+        if let Some((earlier_write, earlier_to, earlier)) = held.back()
+            && (*earlier_write, *earlier_to) == (write, to)
+            && supersedes(&note, earlier)
+        {
+            held.pop_back();
+        }
+        if held.len() < HELD_MAX {
+            held.push_back((write, to, note));
+        }
+    }
+
+    pub fn on_synced(&mut self, node: &mut Commons) {
+        while let Some((_, end)) = self.storage.unsynced.pop_front_if(|(id, _)| node.writes.is_synced(*id)) {
+            self.raft.on_persist_entries(end.index, end.term);
+        }
+        while let Some((_, to, note)) = self.storage.held.pop_front_if(|(id, ..)| node.writes.is_synced(*id))
+        {
+            self.tell(node, to, note);
+        }
+        self.absorb(node);
+    }
+}
+
+fn supersedes(later: &Note, earlier: &Note) -> bool {
+    matches!(
+        (later, earlier),
+        (Note::Appended { term, index, .. }, Note::Appended { term: old_term, index: old_index, .. })
+            if term == old_term && index >= old_index
+    )
+}

@@ -1,0 +1,140 @@
+//! A shard's writer: it runs requests at once, without waiting for the last to commit, and holds their replies.
+//!
+//! Nothing that rests on an uncommitted transaction leaves it. When it is deposed it undoes its tail and says
+//! nothing of it, since the next writer may yet commit some of it.
+
+use super::Replica;
+use super::couriers::Couriers;
+use crate::api::Effect;
+use crate::commons::Commons;
+use crate::record::Payload;
+use rand::Rng;
+use std::collections::VecDeque;
+use std::time::Duration;
+use zonedb_model::request::{Decline, Reply, Request};
+use zonedb_model::{Message, Moment, Peer, Position, rare};
+
+/// A writer whose oldest entry has been uncommitted for this long cannot reach a majority's disks.
+const STALLED_AFTER: Duration = Duration::from_millis(1200);
+/// The most replies that wait for a commit. Beyond it, requests are declined.
+const HELD_MAX: usize = 1 << 17;
+
+pub struct Writer {
+    held: VecDeque<(Position, Peer, Reply)>,
+    /// The last transaction that has been proposed.
+    sealed: Position,
+    pub couriers: Couriers,
+}
+
+impl Replica {
+    pub(super) fn start_writing(&mut self, node: &mut Commons) {
+        let shard = self.machine.shard();
+        shard.lead(node.config.limits.shard, node.random.random());
+        node.began_writing.push(shard.id());
+        self.writer =
+            Some(Writer { held: VecDeque::new(), sealed: shard.position(), couriers: Couriers::default() });
+        for to in shard.destinations() {
+            self.dispatch(node, to);
+        }
+    }
+
+    pub(super) fn stop_writing(&mut self) {
+        if self.writer.take().is_some() {
+            let shard = self.machine.shard();
+            if shard.position() > shard.committed() {
+                rare!("node: a writer was deposed with a tail");
+            }
+            shard.step_down();
+        }
+    }
+
+    /// Whether it may begin a transaction now.
+    pub(super) fn admit(&mut self, node: &Commons) -> Result<(), Decline> {
+        if self.writer.is_none() || self.is_handing_over() || node.writes.has_failed() {
+            return Err(Decline::NotWriter(self.writer_hint(node)));
+        }
+        let oldest = self.log().slot(self.raft.raft_log.committed + 1);
+        if oldest.is_some_and(|slot| node.now - slot.at > STALLED_AFTER) {
+            rare!("node: a stalled writer declined");
+            return Err(Decline::NotWriter(None));
+        }
+        let limits = &node.config.limits;
+        let full = self.machine.shard().uncommitted_bytes() > limits.uncommitted_bytes
+            || node.writes.unsynced_bytes() > limits.unsynced_bytes;
+        if full || node.game.is_none() { Err(Decline::Overloaded) } else { Ok(()) }
+    }
+
+    pub fn on_request(&mut self, node: &mut Commons, from: Peer, request: &Request) -> Result<(), Decline> {
+        self.admit(node)?;
+        let log_is_full = self.log().bytes() > node.config.limits.log_bytes;
+        let (Some(writer), Some(game)) = (&mut self.writer, &mut node.game) else {
+            unreachable!("it was admitted")
+        };
+        if log_is_full || writer.held.len() >= HELD_MAX {
+            return Err(Decline::Overloaded);
+        }
+        let shard = self.machine.shard();
+        let held = shard.request(&mut game.context(node.wall), request);
+        let reply = Reply { ticket: request.ticket, result: held.result };
+        if held.until <= shard.committed() {
+            node.send(from, Message::Reply(reply));
+        } else {
+            writer.held.push_back((held.until, from, reply));
+        }
+        Ok(())
+    }
+
+    /// Runs what is due, and proposes what has been run. Returns when there is more to do.
+    pub(super) fn write(&mut self, node: &mut Commons) -> Option<Moment> {
+        let sealed = self.writer.as_ref()?.sealed;
+        let timers = self.run_timers(node);
+        let urgent = self.is_handing_over();
+        let shard = self.machine.shard();
+        node.effects.extend(shard.take_lines().into_iter().map(|line| Effect::Log(shard.id(), line)));
+        if shard.position() == sealed {
+            return timers;
+        }
+        if node.now < node.seal_at && !urgent {
+            return Some(timers.map_or(node.seal_at, |at| at.min(node.seal_at)));
+        }
+        while let Some(batch) = self.machine.shard().seal() {
+            node.metrics.transactions += u64::from(batch.count);
+            self.writer.as_mut().expect("proposing deposes nobody").sealed = batch.last();
+            self.propose(node, &Payload::Batch(batch));
+        }
+        timers
+    }
+
+    fn run_timers(&mut self, node: &mut Commons) -> Option<Moment> {
+        if self.machine.shard().next_deadline()? <= node.wall {
+            // Whatever is in the way, its end will advance this replica.
+            self.admit(node).ok()?;
+            let gateways = &node.atlas.map()?.gateways;
+            let mut context = node.game.as_mut()?.context(node.wall);
+            self.machine.shard().tick(&mut context, &|gateway| gateways.contains_key(&gateway));
+        }
+        Some(node.now + (self.machine.shard().next_deadline()? - node.wall))
+    }
+
+    /// Its own entries are in the shard already. Their commit lets out what was waiting for them.
+    pub(super) fn commit_own(&mut self, node: &mut Commons, commit: u64) {
+        let mut position = None;
+        while self.applied < commit {
+            self.applied += 1;
+            let slot = self.log().slot(self.applied).expect("the log reaches back to what is applied");
+            let micros = (node.now - slot.at).as_micros() as u64;
+            let buckets = &mut node.metrics.commit_micros;
+            buckets[(micros.next_power_of_two().ilog2() as usize).min(buckets.len() - 1)] += 1;
+            position = Some(slot.position);
+        }
+        let shard = self.machine.shard();
+        let Some(position) = position.filter(|position| *position > shard.committed()) else { return };
+        let news = shard.commit(position);
+        let held = &mut self.writer.as_mut().expect("only a writer has entries of its own").held;
+        while let Some((_, to, reply)) = held.pop_front_if(|(until, ..)| *until <= position) {
+            node.send(to, Message::Reply(reply));
+        }
+        news.acks.into_iter().for_each(|ack| Self::send_ack(node, ack));
+        news.posted.into_iter().for_each(|to| self.dispatch(node, to));
+    }
+}

@@ -1,0 +1,177 @@
+//! What nodes say to each other inside `Message::Replication`: a header, and items for any number of groups.
+//!
+//! Raft's own messages never cross the network, so protobuf never reads from it. Any packet may be lost,
+//! repeated or late.
+
+use crate::disk::GroupId;
+use crate::log::{Base, EntryId};
+use crate::members::Members;
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use zonedb_model::codec::Malformed;
+use zonedb_model::{HistoryId, NodeId, ReplicaId, ShardId};
+use zonedb_shard::{Ack, Envelope};
+
+/// How fit a node is to be a writer, best first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    Well,
+    /// It has just started, or is catching up.
+    #[default]
+    Busy,
+    /// Its disk is slow or has failed, or it is shutting down. It hands its writers over.
+    Unwell,
+    /// It takes no more part.
+    Gone,
+}
+
+/// Every packet is a heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Header {
+    pub history: HistoryId,
+    pub map_version: u64,
+    /// How long the sender has not heard from the receiver. It is how a one-way cut is seen from both ends.
+    pub silence: Duration,
+    pub health: Health,
+    /// The sender shares a group with the receiver, and expects heartbeats.
+    pub shares: bool,
+}
+
+impl Header {
+    /// It has a fixed size, so that it can be filled in after the items.
+    pub const BYTES: usize = 20;
+
+    pub fn write(&self, mut out: &mut [u8]) {
+        out.put_u64_le(self.history.0);
+        out.put_u64_le(self.map_version);
+        out.put_u16_le(self.silence.as_millis().try_into().unwrap_or(u16::MAX));
+        out.put_u8(self.health as u8);
+        out.put_u8(self.shares.into());
+    }
+
+    /// Returns the items too.
+    pub fn read(packet: &[u8]) -> Result<(Self, &[u8]), Malformed> {
+        let (mut head, items) = packet.split_at_checked(Self::BYTES).ok_or(Malformed)?;
+        let healths = [Health::Well, Health::Busy, Health::Unwell, Health::Gone];
+        let header = Self {
+            history: HistoryId(head.get_u64_le()),
+            map_version: head.get_u64_le(),
+            silence: Duration::from_millis(head.get_u16_le().into()),
+            health: *healths.get(usize::from(head.get_u8())).ok_or(Malformed)?,
+            shares: head.get_u8() != 0,
+        };
+        Ok((header, items))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Item {
+    Note {
+        group: GroupId,
+        from: ReplicaId,
+        to: ReplicaId,
+        note: Note,
+    },
+    /// Consecutive envelopes of one queue, for the writer of `to`.
+    Envelopes {
+        from: ShardId,
+        to: ShardId,
+        envelopes: Vec<Envelope>,
+    },
+    Ack(Ack),
+    /// Answers `Envelopes` that came to a node that does not write `to`.
+    Redirect {
+        from: ShardId,
+        to: ShardId,
+        writer: Option<NodeId>,
+    },
+}
+
+/// From one replica of a group to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Note {
+    Append {
+        term: u64,
+        after: EntryId,
+        commit: u64,
+        records: Vec<Bytes>,
+    },
+    /// A follower that is `watched` has feeds, so it is told of commits at once.
+    Appended {
+        term: u64,
+        index: u64,
+        watched: bool,
+    },
+    Rejected {
+        term: u64,
+        index: u64,
+        hint: EntryId,
+    },
+    /// It needs no answer.
+    Commit {
+        term: u64,
+        commit: EntryId,
+    },
+    /// From a follower that has waited too long for a commit, or has taken a snapshot.
+    Nudge {
+        term: u64,
+        end: u64,
+    },
+
+    /// A `trial` is Raft's pre-vote.
+    Canvass {
+        term: u64,
+        trial: bool,
+        end: EntryId,
+    },
+    Ballot {
+        term: u64,
+        trial: bool,
+        granted: bool,
+    },
+    /// The writer has stopped, and the receiver has its whole log.
+    TakeOver {
+        term: u64,
+    },
+
+    Inquiry {
+        nonce: u64,
+    },
+    Testimony {
+        nonce: u64,
+        testimony: Box<Testimony>,
+    },
+
+    /// The entries that the receiver needs were trimmed: the writer's log begins after `base`.
+    Offer {
+        term: u64,
+        base: EntryId,
+    },
+    /// `index` names the snapshot, and is 0 for any.
+    Fetch {
+        index: u64,
+        offset: u64,
+    },
+    Piece(Box<Piece>),
+}
+
+/// What a replica tells one that has restarted. The default is "nothing".
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Testimony {
+    pub term: u64,
+    /// Unsynced entries included.
+    pub end: EntryId,
+    pub settled: Members,
+    pub proposed: Vec<Members>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Piece {
+    pub index: u64,
+    /// Where the receiver's log is to begin. It is older than the snapshot, so that it has a past to serve.
+    pub base: Base,
+    pub total: u64,
+    pub offset: u64,
+    pub bytes: Bytes,
+}

@@ -1,0 +1,107 @@
+//! The node's one queue of writes: what all its groups stored between two polls goes to the disk together.
+
+use crate::disk::{DiskOp, GroupId, Write, WriteId};
+use std::collections::VecDeque;
+use std::time::Duration;
+use zonedb_model::Moment;
+use zonedb_model::operator::Disk;
+
+/// A disk that takes this long over a write is slow.
+const SLOW: Duration = Duration::from_millis(400);
+/// And is thought so for this long afterwards.
+const SLOW_FOR: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+struct Pending {
+    since: Moment,
+    bytes: usize,
+    waiting: Vec<GroupId>,
+}
+
+#[derive(Default)]
+pub struct Writes {
+    ops: Vec<DiskOp>,
+    open: Pending,
+    /// The writes after `synced`, in order.
+    pending: VecDeque<Pending>,
+    synced: WriteId,
+    bytes: usize,
+    slow_until: Moment,
+    failed: bool,
+}
+
+impl Writes {
+    /// The write that operations pushed now will be part of.
+    pub fn next_id(&self) -> WriteId {
+        WriteId(self.synced.0 + self.pending.len() as u64 + 1)
+    }
+
+    pub fn push(&mut self, op: DiskOp) {
+        if let DiskOp::Append { records, .. } = &op {
+            let bytes: usize = records.iter().map(|record| record.len()).sum();
+            self.open.bytes += bytes;
+            self.bytes += bytes;
+        }
+        if !self.failed {
+            self.ops.push(op);
+        }
+    }
+
+    /// `on_synced` will name `group` when the next write is durable.
+    pub fn notify(&mut self, group: GroupId) {
+        self.open.waiting.push(group);
+    }
+
+    pub fn flush(&mut self, now: Moment) -> Option<Write> {
+        if self.ops.is_empty() {
+            return None;
+        }
+        let id = self.next_id();
+        self.pending.push_back(Pending { since: now, ..std::mem::take(&mut self.open) });
+        Some(Write { id, ops: std::mem::take(&mut self.ops) })
+    }
+
+    /// Returns the groups that were waiting. After a failure nothing counts as synced, whatever the disk says.
+    pub fn on_synced(&mut self, id: WriteId) -> Vec<GroupId> {
+        let mut groups = Vec::new();
+        while self.synced < id && !self.failed {
+            let write = self.pending.pop_front().expect("only a write that was asked for is synced");
+            self.synced.0 += 1;
+            self.bytes -= write.bytes;
+            groups.extend(write.waiting);
+        }
+        groups
+    }
+
+    pub fn fail(&mut self) {
+        self.failed = true;
+        self.ops.clear();
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failed
+    }
+
+    pub fn is_synced(&self, id: WriteId) -> bool {
+        id <= self.synced
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Call it at every tick. A write must be overdue at two of them, or it may be this node that was paused.
+    pub fn watch(&mut self, now: Moment, last_tick: Moment) {
+        if self.pending.front().is_some_and(|write| last_tick - write.since >= SLOW) {
+            self.slow_until = now + SLOW_FOR;
+        }
+    }
+
+    pub fn condition(&self, now: Moment) -> Disk {
+        match self.failed {
+            true => Disk::Full,
+            false if now < self.slow_until => Disk::Slow,
+            false => Disk::Well,
+        }
+    }
+}
