@@ -212,7 +212,7 @@ impl Picture {
         let mut bytes = 0;
         let mut rows = Vec::new();
         while let Some(row) = self.rows.next_if(|_| bytes < limit) {
-            bytes += row.cells.as_bytes().len() + OVERHEAD_BYTES;
+            bytes += row.cells.view().bytes().len() + OVERHEAD_BYTES;
             rows.push(row);
         }
         if !rows.is_empty() {

@@ -15,9 +15,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket};
+use zonedb_model::map::Holds;
 use zonedb_model::{NodeId, Peer};
 use zonedb_net::Net;
-use zonedb_node::Config;
+use zonedb_node::{Config, Limits};
 
 /// A whole cluster may dial at once.
 const BACKLOG: u32 = 4096;
@@ -91,13 +92,17 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 fn config(args: &Args, id: NodeId, address: String) -> Config {
-    let _ = args.repair_after;
     Config {
         id,
         address,
         machine: args.machine.clone().unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into()),
-        hosts_shards: args.hosts != Hosts::Directory,
-        hosts_directory: args.hosts != Hosts::Shards,
+        holds: match args.hosts {
+            Hosts::All => Holds::Both,
+            Hosts::Shards => Holds::Shards,
+            Hosts::Directory => Holds::Directory,
+        },
+        planning: zonedb_directory::Settings { repair_after: args.repair_after },
+        limits: Limits::default(),
         seeds: args.access.join.len() as u16,
         random_seed: zonedb_net::random(),
     }
