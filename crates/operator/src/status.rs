@@ -96,13 +96,19 @@ impl Operator {
     }
 
     pub async fn status(&self) -> Result<Status> {
+        self.status_without(&[]).await
+    }
+
+    /// Does not wait for nodes that are known to be `silent`.
+    pub async fn status_without(&self, silent: &[NodeId]) -> Result<Status> {
         let mut map = self.map().await?;
         let limit = ANSWER_WITHIN + AND_FOR_EACH_NODE * map.nodes.len() as u32;
         let of_nodes = map.nodes.keys().map(|node| (*node, Order::Status));
         let of_directory =
             map.directory.nodes().map(|node| (node, Order::Directory(DirectoryOrder::Overview)));
         let (mut reports, mut overview) = (BTreeMap::new(), None);
-        for (node, response) in self.order_each(of_nodes.chain(of_directory), limit).await {
+        let orders = of_nodes.chain(of_directory).filter(|(node, _)| !silent.contains(node));
+        for (node, response) in self.order_each(orders, limit).await {
             match response {
                 Some(Response::Report(report)) => _ = reports.insert(node, report),
                 Some(Response::Overview(heard)) => overview = Some(heard),

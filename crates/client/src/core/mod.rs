@@ -330,7 +330,11 @@ impl Core {
 }
 
 impl Core {
-    fn on_frame(&mut self, now: Moment, frame: &Frame, observer: &mut impl Observer) {
+    /// As `on_message`, for a driver that keeps the frame and has called `on_activity`.
+    pub fn on_frame(&mut self, now: Moment, frame: &Frame, observer: &mut impl Observer) {
+        if !self.link.is_open() {
+            return;
+        }
         observer.frame(frame);
         let had_events = self.events.len();
         let resumed = std::mem::take(&mut self.resuming).then_some(Event::Resumed);

@@ -1,0 +1,190 @@
+//! What the bots write down as they go. It is cheap to add to, and is made sense of after the run.
+
+use crate::measure::Latencies;
+use crate::plan::Member;
+use crate::workload::CallClass;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+use zonedb_checker::{Transcript, Violation};
+use zonedb_model::{Moment, ShardId};
+
+/// Traffic is counted in slots of this length.
+pub const SLOT_US: u64 = 10_000;
+
+/// All that one process of bots has to tell.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Harvest {
+    /// For each bot, in the same order.
+    pub diaries: Vec<Diary>,
+    pub transcripts: Vec<Transcript>,
+    pub tally: Tally,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// By group, and then by slot from time 0.
+    pub traffic: Vec<Vec<Traffic>>,
+    /// By group: the rows that bots held and how many bots were asked, summed over one census a second.
+    pub census: Vec<(u64, u64)>,
+    /// From when a call was scheduled to when it was made.
+    pub lateness: Latencies,
+    /// How long the loop took to come round. Bytes may wait this long to be read.
+    pub turns: Latencies,
+    /// Calls that found no candidate.
+    pub skipped: u64,
+    /// What the client's own checks found.
+    pub violations: Vec<Violation>,
+    /// How often each thing happened that a reader of the report may want to know of.
+    pub incidents: BTreeMap<String, u64>,
+}
+
+impl Tally {
+    pub fn incident(&mut self, what: impl Into<String>) {
+        // The first of each kind goes to the log, in case the run never gets as far as a report.
+        *self.incidents.entry(what.into()).or_insert_with_key(|what| {
+            eprintln!("{what}");
+            0
+        }) += 1;
+    }
+
+    pub fn absorb(&mut self, other: Self) {
+        self.traffic.resize(other.traffic.len(), Vec::new());
+        for (mine, theirs) in self.traffic.iter_mut().zip(other.traffic) {
+            mine.resize(theirs.len(), Traffic::default());
+            mine.iter_mut().zip(theirs).for_each(|(mine, theirs)| mine.add(theirs));
+        }
+        self.census.resize(other.census.len(), (0, 0));
+        for (mine, (rows, bots)) in self.census.iter_mut().zip(other.census) {
+            *mine = (mine.0 + rows, mine.1 + bots);
+        }
+        self.lateness.absorb(&other.lateness);
+        self.turns.absorb(&other.turns);
+        self.skipped += other.skipped;
+        self.violations.extend(other.violations);
+        for (what, count) in other.incidents {
+            *self.incidents.entry(what).or_default() += count;
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    /// With WebSocket's framing, and without TCP's.
+    pub bytes: u64,
+    pub frames: u64,
+    /// Changes applied to results. Rows that enter and leave are not counted.
+    pub changes: u64,
+}
+
+impl Traffic {
+    pub fn add(&mut self, other: Self) {
+        self.bytes += other.bytes;
+        self.frames += other.frames;
+        self.changes += other.changes;
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Diary {
+    pub member: Member,
+    /// By number, from 1.
+    pub calls: Vec<CallEntry>,
+    /// Each gateway that welcomed it, and when.
+    pub gateways: Vec<(Moment, SocketAddr)>,
+    /// When it was offline on purpose.
+    pub absences: Vec<Range<Moment>>,
+    /// When it asked, and when it had the result. Those that it gave up itself are left out.
+    pub subscribes: Vec<(Moment, Option<Moment>)>,
+    /// Those that it gave up itself are left out.
+    pub resumes: Vec<Resume>,
+    pub resnapshots: Vec<Moment>,
+    /// The shards that its frontier has had, each with when it was there.
+    pub shards: Vec<(ShardId, Range<Moment>)>,
+}
+
+impl Diary {
+    pub fn new(member: Member) -> Self {
+        Self {
+            member,
+            calls: Vec::new(),
+            gateways: Vec::new(),
+            absences: Vec::new(),
+            subscribes: Vec::new(),
+            resumes: Vec::new(),
+            resnapshots: Vec::new(),
+            shards: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn was_away(&self, from: Moment, until: Moment) -> bool {
+        self.absences.iter().any(|absence| absence.start <= until && from < absence.end)
+    }
+
+    /// The gateways that it had in this time. One counts until the next welcomes it.
+    pub fn gateways_between(&self, from: Moment, until: Moment) -> impl Iterator<Item = SocketAddr> {
+        let first = self.gateways.partition_point(|(since, _)| *since <= from).saturating_sub(1);
+        self.gateways[first..]
+            .iter()
+            .take_while(move |(since, _)| *since <= until)
+            .map(|(_, address)| *address)
+    }
+
+    pub fn shards_between(&self, from: Moment, until: Moment) -> impl Iterator<Item = ShardId> {
+        self.shards
+            .iter()
+            .filter(move |(_, span)| span.start <= until && from < span.end)
+            .map(|(shard, _)| *shard)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CallEntry {
+    pub scheduled: Moment,
+    /// Never `Crossing`.
+    pub class: CallClass,
+    /// For a move or a teleport, the zone that it leads to.
+    pub to: Option<ShardId>,
+    /// Where it ran or, until it is answered, where the bot took its player to be.
+    pub shard: ShardId,
+    /// When a gateway's answer came.
+    pub answered: Option<Moment>,
+    pub ending: Ending,
+}
+
+impl CallEntry {
+    pub fn is_crossing(&self) -> bool {
+        self.to.is_some_and(|to| to != self.shard)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    Committed,
+    Rejected,
+    Refused,
+    /// Never answered, or answered with "unknown".
+    Unknown,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resume {
+    /// The first, and all that happened before it had caught up.
+    pub interruptions: Vec<Interruption>,
+    /// When it held every change that it covers and that was acknowledged before it reconnected.
+    pub caught_up: Option<Moment>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Interruption {
+    /// The end of a deliberate absence.
+    Returned(Moment),
+    Lost {
+        gateway: SocketAddr,
+        last_heard: Moment,
+        noticed: Moment,
+        redirected: bool,
+    },
+}

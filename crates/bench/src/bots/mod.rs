@@ -1,0 +1,278 @@
+//! A process of bots: one thread, one `epoll` and one heap of timers.
+//!
+//! It is given a [`Job`], connects, learns time 0 from the scoreboard, plays, and leaves a
+//! [`Harvest`] in a file. Nothing is checked or timed here beyond what the client's core does itself.
+
+mod bot;
+mod choices;
+mod cues;
+pub mod diary;
+mod line;
+mod routine;
+mod walk;
+mod wire;
+
+pub use line::NEVER;
+
+use crate::game::Driftmere;
+use crate::host;
+use crate::plan::{CONVERGENCE, Member, Plan};
+use crate::scoreboard::Scoreboard;
+use crate::workload::Source;
+use anyhow::Result;
+use bot::Bot;
+use choices::Chooser;
+use diary::{Harvest, SLOT_US, Tally, Traffic};
+use mio::{Events, Poll, Registry, Token};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+use zonedb_checker::Violation;
+use zonedb_model::schema::Schema;
+use zonedb_model::{FastMap, Moment, Position};
+
+/// What was acknowledged this long after the calls stopped must have reached every bot by the end.
+pub const DUE_AFTER: Duration = Duration::from_secs(3);
+/// The loop naps when it is idle, rather than waiting on its sockets. On loopback a gateway would pay
+/// for waking it, as it would not for a player. The price, half a nap on average, is in every latency.
+const NAP: Duration = Duration::from_micros(200);
+const READ_BYTES: usize = 128 * 1024;
+/// Few enough that calls are not kept waiting behind reads.
+const EVENTS_A_TURN: usize = 128;
+const VIOLATIONS_KEPT: usize = 20;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Job {
+    pub source: Source,
+    pub schema: Schema,
+    pub members: Vec<Member>,
+    pub gateways: Vec<String>,
+    pub jwt_secret: String,
+    /// The first connections are spread over this long.
+    pub ramp: Duration,
+    pub scoreboard: PathBuf,
+}
+
+/// What the bots of a process have in common.
+struct Shared<'a> {
+    job: &'a Job,
+    plan: &'a Plan,
+    scoreboard: &'a Scoreboard,
+    registry: &'a Registry,
+    urls: Arc<[String]>,
+    addresses: FastMap<String, SocketAddr>,
+    /// Those of `urls`.
+    gateways: Vec<SocketAddr>,
+    /// Time 0 and the end of the calls. Both are `NEVER` until they are known.
+    zero: Moment,
+    end: Moment,
+    chooser: Chooser<'a>,
+    tally: Tally,
+    /// Read from the scoreboard at most once a turn.
+    acknowledged: Option<Rc<[Position]>>,
+    abandoned: Vec<mio::net::TcpStream>,
+    buffer: Vec<u8>,
+    encoded: Vec<u8>,
+    /// The messages of one read. `None` is the end of the handshake.
+    heard: Vec<Option<bytes::Bytes>>,
+}
+
+impl Shared<'_> {
+    fn resolve(&mut self, url: &str) -> io::Result<SocketAddr> {
+        if !self.addresses.contains_key(url) {
+            self.addresses.insert(url.to_owned(), address_of(url)?);
+        }
+        Ok(self.addresses[url])
+    }
+
+    fn add_clients(&self, address: SocketAddr, change: i64) {
+        if let Some(index) = self.gateways.iter().position(|other| *other == address) {
+            self.scoreboard.add_clients(index, change);
+        }
+    }
+
+    fn acknowledged(&mut self) -> Rc<[Position]> {
+        self.acknowledged.get_or_insert_with(|| self.scoreboard.acknowledged().collect()).clone()
+    }
+
+    fn count(&mut self, now: Moment, group: usize, traffic: Traffic) {
+        let slot = now.0.checked_sub(self.zero.0).map(|since| (since / SLOT_US) as usize);
+        if let Some(total) = slot.and_then(|slot| self.tally.traffic[group].get_mut(slot)) {
+            total.add(traffic);
+        }
+    }
+
+    fn violation(&mut self, violation: Violation) {
+        self.tally.incident(format!("a bot found {:?} broken", violation.promise));
+        if self.tally.violations.len() < VIOLATIONS_KEPT {
+            self.tally.violations.push(violation);
+        }
+    }
+}
+
+pub fn address_of(url: &str) -> io::Result<SocketAddr> {
+    let host = url.strip_prefix("ws://").and_then(|rest| rest.split('/').next());
+    let host = host.ok_or_else(|| io::Error::other(format!("{url} is not of the form ws://HOST:PORT")))?;
+    host.to_socket_addrs()?.next().ok_or_else(|| io::Error::other(format!("{url} has no address")))
+}
+
+struct Troupe<'a> {
+    shared: Shared<'a>,
+    bots: Vec<Bot<'a>>,
+    /// An entry counts only while it equals its bot's in `wakes`.
+    timers: BinaryHeap<Reverse<(Moment, usize)>>,
+    wakes: Vec<Moment>,
+    events: Events,
+}
+
+pub fn play(job: &Job) -> Result<Harvest> {
+    let (plan, game) = (Plan::new(job.source.clone())?, Driftmere::new(job.schema.clone()));
+    let scoreboard = Scoreboard::open(&job.scoreboard, plan.grid.zone_count(), job.gateways.len())?;
+    let mut poll = Poll::new()?;
+    let registry = poll.registry().try_clone()?;
+    let (groups, slots) =
+        (plan.workload.groups.len(), (plan.duration() + CONVERGENCE).as_micros() as u64 / SLOT_US);
+    let traffic = vec![vec![Traffic::default(); slots as usize + 1]; groups];
+    let shared = Shared {
+        job,
+        plan: &plan,
+        scoreboard: &scoreboard,
+        registry: &registry,
+        urls: job.gateways.clone().into(),
+        addresses: FastMap::default(),
+        gateways: job.gateways.iter().map(|url| address_of(url)).collect::<io::Result<_>>()?,
+        zero: NEVER,
+        end: NEVER,
+        chooser: Chooser::new(&plan, &game),
+        tally: Tally { traffic, census: vec![(0, 0); groups], ..Tally::default() },
+        acknowledged: None,
+        abandoned: Vec::new(),
+        buffer: vec![0; READ_BYTES],
+        encoded: Vec::new(),
+        heard: Vec::new(),
+    };
+    let hands = job.members.iter().zip(cues::deal(&plan, &job.members)).enumerate();
+    let bots: Vec<_> =
+        hands.map(|(index, (member, cues))| Bot::new(Token(index), *member, cues, &shared)).collect();
+    let (wakes, events) = (vec![NEVER; bots.len()], Events::with_capacity(EVENTS_A_TURN));
+    Troupe { shared, bots, timers: BinaryHeap::new(), wakes, events }.play(&mut poll)
+}
+
+impl<'a> Troupe<'a> {
+    fn play(mut self, poll: &mut Poll) -> Result<Harvest> {
+        let (start, count) = (host::now(), self.bots.len());
+        for index in 0..count {
+            self.run_until(poll, start + self.shared.job.ramp.mul_f64(index as f64 / count as f64))?;
+            self.touch(index, |bot, now, shared| bot.prepare(now, shared));
+        }
+        let zero = loop {
+            match self.shared.scoreboard.zero() {
+                Some(zero) => break zero,
+                None => self.run_until(poll, host::now() + Duration::from_millis(10))?,
+            }
+        };
+        let end = zero + self.shared.plan.duration();
+        (self.shared.zero, self.shared.end) = (zero, end);
+        self.run_until(poll, zero)?;
+        (0..count).for_each(|index| self.touch(index, |bot, _, shared| bot.begin(zero, shared)));
+        for second in
+            (0..).map(|second| zero + Duration::from_secs(second)).take_while(|second| *second < end)
+        {
+            self.run_until(poll, second)?;
+            self.take_census();
+        }
+        self.run_until(poll, end)?;
+        (0..count).for_each(|index| {
+            self.touch(index, |bot, now, shared| {
+                bot.follow_routine(now, shared);
+                bot.wind_down(now);
+            })
+        });
+        self.run_until(poll, end + DUE_AFTER)?;
+        let due = self.shared.acknowledged();
+        self.run_until(poll, end + CONVERGENCE)?;
+        let now = host::now();
+        let (diaries, transcripts) =
+            self.bots.into_iter().map(|bot| bot.finish(now, &due, &mut self.shared)).unzip();
+        Ok(Harvest { diaries, transcripts, tally: self.shared.tally })
+    }
+
+    fn run_until(&mut self, poll: &mut Poll, until: Moment) -> Result<()> {
+        while let began = host::now()
+            && began < until
+        {
+            self.shared.acknowledged = None;
+            match poll.poll(&mut self.events, Some(Duration::ZERO)) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                result => result?,
+            }
+            let mut ready = 0;
+            for event in &self.events {
+                let index = event.token().0;
+                self.bots[index].on_socket(host::now(), event, &mut self.shared);
+                schedule(&mut self.timers, &mut self.wakes[index], index, self.bots[index].deadline());
+                ready += 1;
+            }
+            let now = host::now();
+            self.fire_timers(now);
+            if began >= self.shared.zero {
+                self.shared.tally.turns.record(Some(host::now() - began), 1);
+            }
+            if ready < EVENTS_A_TURN {
+                let next = self.timers.peek().map_or(until, |Reverse((wake, _))| until.min(*wake));
+                std::thread::sleep(NAP.min(next - host::now()));
+            }
+        }
+        Ok(())
+    }
+
+    /// A bot that is due again at once waits for the next turn.
+    fn fire_timers(&mut self, now: Moment) {
+        while let Some(&Reverse((wake, index))) = self.timers.peek().filter(|Reverse((wake, _))| *wake < now)
+        {
+            self.timers.pop();
+            if self.wakes[index] == wake {
+                self.wakes[index] = NEVER;
+                self.touch(index, |_, _, _| {});
+            }
+        }
+    }
+
+    fn touch(&mut self, index: usize, first: impl FnOnce(&mut Bot<'a>, Moment, &mut Shared<'a>)) {
+        let (bot, now) = (&mut self.bots[index], host::now());
+        first(bot, now, &mut self.shared);
+        bot.carry_out(now, &mut self.shared);
+        bot.on_time(now, &mut self.shared);
+        schedule(&mut self.timers, &mut self.wakes[index], index, bot.deadline().max(now));
+    }
+
+    /// Of every few bots, so that it takes no time to speak of.
+    fn take_census(&mut self) {
+        let step = self.bots.len().div_ceil(200).max(1);
+        let first = (host::now().0 / 1_000_000) as usize % step;
+        for bot in self.bots.iter().skip(first).step_by(step).filter(|bot| bot.core.is_connected()) {
+            let (rows, bots) = &mut self.shared.tally.census[bot.diary.member.group];
+            *rows += bot.core.results().map(|(_, rows)| rows.len() as u64).sum::<u64>();
+            *bots += 1;
+        }
+    }
+}
+
+/// A deadline that has moved later, as the silence timer does with every frame, costs nothing.
+fn schedule(
+    timers: &mut BinaryHeap<Reverse<(Moment, usize)>>,
+    wake: &mut Moment,
+    index: usize,
+    deadline: Moment,
+) {
+    if deadline < *wake {
+        *wake = deadline;
+        timers.push(Reverse((deadline, index)));
+    }
+}

@@ -1,0 +1,120 @@
+//! The machine that this runs on: its clocks, its cores and its processes. Linux only.
+
+use anyhow::{Context, Result};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::sys::signal::Signal;
+use nix::time::{ClockId, clock_gettime};
+use nix::unistd::{Pid, SysconfVar, sysconf};
+use serde::{Deserialize, Serialize};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command};
+use std::time::{Duration, SystemTime};
+use zonedb_model::{Moment, Timestamp};
+
+/// The kernel's steady clock, which all the processes of one machine share.
+#[inline]
+pub fn now() -> Moment {
+    let time = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("every Linux has a steady clock");
+    Moment(time.tv_sec() as u64 * 1_000_000 + time.tv_nsec() as u64 / 1000)
+}
+
+/// The wall clock at `Moment(0)`.
+pub fn epoch() -> Timestamp {
+    let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Timestamp((wall.as_micros() as u64).saturating_sub(now().0))
+}
+
+pub async fn sleep_until(moment: Moment) {
+    tokio::time::sleep(moment - now()).await;
+}
+
+/// The cores that this process may use, the idlest first.
+pub fn cores() -> Result<Vec<usize>> {
+    let allowed = sched_getaffinity(Pid::from_raw(0)).context("reading this process's affinity")?;
+    let mut cores: Vec<_> = (0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true)).collect();
+    let before = std::fs::read_to_string("/proc/stat")?;
+    std::thread::sleep(Duration::from_millis(100));
+    let after = std::fs::read_to_string("/proc/stat")?;
+    let idle = |stat: &str, core: usize| -> Option<i64> {
+        let line = stat.lines().find_map(|line| line.strip_prefix(&format!("cpu{core} ")))?;
+        line.split_whitespace().nth(3)?.parse().ok()
+    };
+    cores.sort_by_cached_key(|&core| idle(&before, core).unwrap_or(0) - idle(&after, core).unwrap_or(0));
+    Ok(cores)
+}
+
+fn set_of(cores: &[usize]) -> Result<CpuSet> {
+    let mut set = CpuSet::new();
+    cores.iter().try_for_each(|core| set.set(*core))?;
+    Ok(set)
+}
+
+/// Holds every thread of this process, and those that it will start, to these cores.
+pub fn confine(cores: &[usize]) -> Result<()> {
+    let set = set_of(cores)?;
+    for task in std::fs::read_dir("/proc/self/task")? {
+        // A thread may end meanwhile.
+        let _ = sched_setaffinity(Pid::from_raw(task?.file_name().to_string_lossy().parse()?), &set);
+    }
+    Ok(())
+}
+
+/// A process that is killed when this is dropped, or when the thread that started it ends in any way.
+pub struct Process(pub Child);
+
+impl Process {
+    pub fn start(command: &mut Command, cores: &[usize]) -> Result<Self> {
+        let set = set_of(cores)?;
+        let prepare = move || {
+            nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
+            Ok(sched_setaffinity(Pid::from_raw(0), &set)?)
+        };
+        // SAFETY: between the fork and the exec, `prepare` makes two system calls and allocates nothing.
+        let child = unsafe { command.pre_exec(prepare) }.process_group(0).spawn();
+        child.map(Self).with_context(|| format!("starting {}", command.get_program().display()))
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        // It fails only if the process has ended, which is noticed elsewhere.
+        let _ = nix::sys::signal::kill(Pid::from_raw(self.0.id() as i32), signal);
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// What a process has used since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub cpu: Duration,
+    pub memory_bytes: u64,
+    pub peak_memory_bytes: u64,
+}
+
+impl Usage {
+    /// `None` once the process has ended.
+    pub fn of(pid: u32) -> Option<Self> {
+        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let ticks: f64 = user_and_system.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<_>>()?;
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        let bytes = |field: &str| -> Option<u64> {
+            let line = status.lines().find_map(|line| line.strip_prefix(field))?;
+            Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+        };
+        let cpu = Duration::from_secs_f64(ticks / sysconf(SysconfVar::CLK_TCK).ok()?? as f64);
+        Some(Self { cpu, memory_bytes: bytes("VmRSS:")?, peak_memory_bytes: bytes("VmHWM:")? })
+    }
+}
+
+/// Lets this process, and those it starts, open as many files as the system allows them. Returns how many.
+pub fn file_limit() -> Result<u64> {
+    use nix::sys::resource::{Resource, getrlimit, setrlimit};
+    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?;
+    Ok(hard)
+}

@@ -1,0 +1,201 @@
+//! From a part's recording to its outcome: the checker's verdict, and a figure for every series.
+//!
+//! Outcomes add up, so a run on one machine is a run of one part.
+
+mod diaries;
+mod latencies;
+mod series;
+mod views;
+
+pub use latencies::Latencies;
+pub use series::{Figure, all_series};
+
+use crate::bots::diary::{Diary, Tally};
+use crate::part::{Footprint, Recording};
+use crate::plan::{CONVERGENCE, Part, Plan};
+use crate::workload::Source;
+use anyhow::{Result, ensure};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use series::Selector;
+use zonedb_checker::{Deed, History, Verdict};
+use zonedb_model::{FastMap, Key, Moment, ShardId};
+
+#[derive(Serialize, Deserialize)]
+pub struct Outcome {
+    pub source: Source,
+    pub parts: Vec<Part>,
+    pub sums: Sums,
+    /// Not yet concluded, since conservation holds only over all parts.
+    pub verdict: Verdict,
+    pub tally: Tally,
+    /// Bots that were ever online.
+    pub players: u64,
+    pub faults: Vec<FaultMark>,
+    pub footprints: Vec<Footprint>,
+    /// Servers that ended by themselves.
+    pub deaths: Vec<String>,
+}
+
+/// A machine's fault, in seconds from time 0.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FaultMark {
+    pub what: String,
+    pub machine: String,
+    pub from: f64,
+    pub until: f64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sums {
+    /// For each of `all_series`.
+    pub figures: Vec<Figure>,
+    /// By the second in which a call was scheduled.
+    pub timeline: Vec<Second>,
+    /// Changes that an observer was owed and that were not timed, since their callers had another clock.
+    pub untimed: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Second {
+    pub view: Latencies,
+    pub ack: Latencies,
+    pub calls: u64,
+    pub commits: u64,
+}
+
+impl Sums {
+    fn new(plan: &Plan, series: usize) -> Self {
+        let second = Second { view: Latencies::coarse(), ack: Latencies::coarse(), calls: 0, commits: 0 };
+        let timeline = vec![second; plan.workload.duration.ceil() as usize];
+        Self { figures: vec![Figure::default(); series], timeline, untimed: 0 }
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        self.figures.iter_mut().zip(&other.figures).for_each(|(mine, theirs)| mine.absorb(theirs));
+        for (mine, theirs) in self.timeline.iter_mut().zip(&other.timeline) {
+            mine.view.absorb(&theirs.view);
+            mine.ack.absorb(&theirs.ack);
+            mine.calls += theirs.calls;
+            mine.commits += theirs.commits;
+        }
+        self.untimed += other.untimed;
+        self
+    }
+}
+
+/// What the measuring of a recording looks things up in.
+struct Survey<'a> {
+    plan: &'a Plan,
+    recording: &'a Recording,
+    history: &'a History,
+    deeds: &'a [Deed],
+    selectors: Vec<Selector>,
+    places: FastMap<Key, usize>,
+    /// When the bots stopped.
+    end: Moment,
+}
+
+impl Survey<'_> {
+    fn diary(&self, key: Key) -> Option<&Diary> {
+        self.places.get(&key).map(|place| &self.recording.diaries[*place])
+    }
+
+    /// The shards in which a call made transactions. Empty if it is not in the logs.
+    fn touched(&self, key: Key, number: u64) -> &[ShardId] {
+        let deeds = self.deeds;
+        let found = deeds.binary_search_by_key(&(key, number), |deed| (deed.call.caller, deed.call.number));
+        found.map_or(&[], |index| &deeds[index].shards)
+    }
+
+    fn second<'s>(&self, sums: &'s mut Sums, scheduled: Moment) -> &'s mut Second {
+        &mut sums.timeline[((scheduled - self.recording.zero).as_secs()) as usize]
+    }
+
+    /// Adds up what `add` makes of each bot, on all cores.
+    fn over_bots(&self, add: impl Fn(usize, &mut Sums) + Sync) -> Sums {
+        let (threads, empty) = (rayon::current_num_threads(), || Sums::new(self.plan, self.selectors.len()));
+        let share = |first: usize| {
+            let mut sums = empty();
+            (first..self.recording.diaries.len()).step_by(threads).for_each(|bot| add(bot, &mut sums));
+            sums
+        };
+        (0..threads).into_par_iter().map(share).reduce_with(Sums::merge).unwrap_or_else(empty)
+    }
+}
+
+pub fn judge(recording: &Recording) -> Result<Outcome> {
+    let plan = &Plan::new(recording.source.clone())?;
+    let Recording { record, zero, injuries, .. } = recording;
+    let history = History::new(&record.setting, &record.logs);
+    let mut verdict = history.check(&record.clients);
+    let deeds = history.deeds();
+    verdict.violations.extend(recording.tally.violations.iter().cloned());
+    let survey = Survey {
+        plan,
+        recording,
+        history: &history,
+        deeds,
+        selectors: all_series(plan)
+            .iter()
+            .map(|series| Selector::new(plan, series, *zero, injuries))
+            .collect(),
+        places: recording
+            .diaries
+            .iter()
+            .enumerate()
+            .map(|(place, diary)| (diary.member.key, place))
+            .collect(),
+        end: *zero + plan.duration() + CONVERGENCE,
+    };
+    let sums = survey.diaries().merge(survey.views());
+    let since = |moment: Moment| (moment - *zero).as_secs_f64();
+    let faults = injuries.iter().map(|injury| FaultMark {
+        what: injury.what.clone(),
+        machine: injury.machine.clone(),
+        from: since(injury.from),
+        until: since(injury.until),
+    });
+    Ok(Outcome {
+        source: plan.source.clone(),
+        parts: vec![recording.part],
+        sums,
+        verdict,
+        players: recording.diaries.iter().filter(|diary| !diary.gateways.is_empty()).count() as u64,
+        faults: faults.collect(),
+        tally: recording.tally.clone(),
+        footprints: recording.footprints.clone(),
+        deaths: recording.deaths.clone(),
+    })
+}
+
+impl Outcome {
+    pub fn merge(mut self, other: Self) -> Result<Self> {
+        ensure!(self.source == other.source, "the parts ran different workloads, or with different options");
+        self.parts.extend(other.parts);
+        self.sums = self.sums.merge(other.sums);
+        self.verdict = self.verdict.merge(other.verdict);
+        self.tally.absorb(other.tally);
+        self.players += other.players;
+        for fault in other.faults {
+            if !self.faults.contains(&fault) {
+                self.faults.push(fault);
+            }
+        }
+        self.footprints.extend(other.footprints);
+        self.deaths.extend(other.deaths);
+        Ok(self)
+    }
+
+    /// Whether a promise was broken or a server stopped by itself. Conservation is judged only on the whole.
+    pub fn is_broken(&self) -> bool {
+        let verdict = if self.is_whole() { self.verdict.clone().conclude() } else { self.verdict.clone() };
+        !verdict.held() || !self.deaths.is_empty()
+    }
+
+    /// Whether it has every part, once.
+    pub fn is_whole(&self) -> bool {
+        let count = self.parts.len();
+        (0..count).all(|index| self.parts.contains(&Part { index, count }))
+    }
+}

@@ -1,0 +1,77 @@
+//! The processor time and memory that each process used, sampled from `/proc`.
+
+use crate::host::Usage;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trade {
+    Node,
+    Gateway,
+    Bots,
+    /// The process that records the logs and applies the events.
+    Recorder,
+}
+
+impl Trade {
+    pub fn is_server(self) -> bool {
+        matches!(self, Self::Node | Self::Gateway)
+    }
+}
+
+/// It goes on across a server's restarts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Footprint {
+    pub name: String,
+    pub trade: Trade,
+    pub peak_memory_bytes: u64,
+    samples: Vec<Sample>,
+    last: Option<(u32, Duration)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Sample {
+    /// Seconds from time 0.
+    at: f64,
+    /// Seconds in all, so far.
+    cpu: f64,
+    memory_bytes: u64,
+}
+
+impl Footprint {
+    pub fn new(name: String, trade: Trade) -> Self {
+        Self { name, trade, peak_memory_bytes: 0, samples: Vec::new(), last: None }
+    }
+
+    pub fn sample(&mut self, at: f64, pid: Option<u32>) {
+        let mut sample =
+            Sample { at, cpu: self.samples.last().map_or(0.0, |last| last.cpu), memory_bytes: 0 };
+        if let Some((pid, usage)) = pid.zip(pid.and_then(Usage::of)) {
+            let before = self.last.replace((pid, usage.cpu)).filter(|(last, _)| *last == pid);
+            sample.cpu +=
+                usage.cpu.saturating_sub(before.map_or(Duration::ZERO, |(_, cpu)| cpu)).as_secs_f64();
+            sample.memory_bytes = usage.memory_bytes;
+            self.peak_memory_bytes = self.peak_memory_bytes.max(usage.peak_memory_bytes);
+        }
+        self.samples.push(sample);
+    }
+
+    /// How many cores it kept busy, on average.
+    pub fn cores(&self, window: &Range<f64>) -> f64 {
+        match (self.within(window).next(), self.within(window).last()) {
+            (Some(first), Some(last)) if last.at > first.at => (last.cpu - first.cpu) / (last.at - first.at),
+            _ => 0.0,
+        }
+    }
+
+    /// The most that was seen in this time.
+    pub fn memory_bytes(&self, window: &Range<f64>) -> Option<u64> {
+        self.within(window).map(|sample| sample.memory_bytes).max()
+    }
+
+    fn within(&self, window: &Range<f64>) -> impl Iterator<Item = &Sample> {
+        self.samples.iter().filter(|sample| (window.start..=window.end).contains(&sample.at))
+    }
+}

@@ -1,0 +1,203 @@
+//! Which bots, and which shards' logs, belong to one part of a run.
+//!
+//! Parts are compact regions of the world with equal numbers of bots. So a part needs only the logs
+//! around its region, and most callers share a machine, and so a clock, with those who see them.
+
+use super::{Plan, Purpose, Ranks, draw_keys};
+use crate::workload::{Action, Area, BotChange, EventKind, Query, Schedule, Watch};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::fmt;
+use std::str::FromStr;
+use zonedb_checker::Detail;
+use zonedb_model::{Key, Point, Rect, ShardId};
+
+/// `view_ms` is measured at this many bots of each group.
+const OBSERVERS: usize = 1000;
+/// This many bots are checked in full, shared among the groups by size.
+const IN_FULL: u32 = 200;
+const IN_FULL_OF_A_GROUP: usize = 5;
+/// A part records all of an area that its bots may watch, or jump to, if it has no more zones than this.
+const SMALL_AREA_ZONES: usize = 25;
+
+/// Written `2/5`, for the second of five.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl Part {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+}
+
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.split_once('/').map(|(number, count)| (number.parse::<usize>(), count.parse())) {
+            Some((Ok(number), Ok(count))) if (1..=count).contains(&number) => {
+                Ok(Self { index: number - 1, count })
+            }
+            _ => Err("a part is written I/N, with I from 1 to N"),
+        }
+    }
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.index + 1, self.count)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub key: Key,
+    pub group: usize,
+    pub place: Point,
+    pub detail: Detail,
+}
+
+pub struct Share {
+    pub part: Part,
+    pub members: Vec<Member>,
+    /// Every shard is audited by exactly one part.
+    pub audited: Vec<ShardId>,
+    /// Those, and the shards that this part's bots are likely to touch.
+    pub recorded: Vec<ShardId>,
+}
+
+impl Plan {
+    pub fn share(&self, part: Part) -> Share {
+        let mut members = self.members();
+        // Bands as high as a part is wide, walked column by column, there and back.
+        let band = ((self.grid.zone_count() as f64 / part.count as f64).sqrt().round() as u16).max(1);
+        let rank = |shard: ShardId| {
+            let (x, y) = self.grid.zone(shard);
+            (y / band, if (y / band).is_multiple_of(2) { x } else { self.grid.columns - x }, y)
+        };
+        let rank_of =
+            |member: &Member| rank(self.grid.shard_at(member.place).expect("bots are in the world"));
+        // A crowded zone is split between parts with its groups mixed.
+        members
+            .sort_by_cached_key(|member| (rank_of(member), member.key.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+        let part_at = |index: usize| (index * part.count / members.len().max(1)).min(part.count - 1);
+        let auditor =
+            |shard: ShardId| part_at(members.partition_point(|member| rank_of(member) < rank(shard)));
+        let audited: Vec<_> = self.grid.shards().filter(|shard| auditor(*shard) == part.index).collect();
+        let mine = members.iter().enumerate().filter(|(index, _)| part_at(*index) == part.index);
+        let members: Vec<Member> = mine.map(|(_, member)| *member).collect();
+        let mut recorded: BTreeSet<_> = audited.iter().copied().collect();
+        if part.count > 1 {
+            let haunts: Vec<_> = (0..self.workload.groups.len()).map(|group| self.haunts(group)).collect();
+            recorded
+                .extend(members.iter().flat_map(|member| haunts[member.group].shards(self, member.place)));
+        }
+        Share { part, members, audited, recorded: recorded.into_iter().collect() }
+    }
+
+    /// How many of a group's bots are observers, in all parts together.
+    pub fn observers(&self, group: usize) -> usize {
+        OBSERVERS.max(self.in_full(group)).min(self.workload.groups[group].count as usize)
+    }
+
+    fn in_full(&self, group: usize) -> usize {
+        let wanted = u64::from(IN_FULL.max(self.source.options.in_full.unwrap_or(0)));
+        let share = (wanted * u64::from(self.workload.groups[group].count)).div_ceil(self.bot_count().max(1));
+        IN_FULL_OF_A_GROUP.max(share as usize)
+    }
+
+    fn members(&self) -> Vec<Member> {
+        let (mut members, mut ranks) = (Vec::new(), Ranks::default());
+        for group in 0..self.workload.groups.len() {
+            members.extend(self.keys(group).map(Key).map(|key| Member {
+                key,
+                group,
+                place: self.placement(group, key, &mut ranks).0,
+                detail: Detail::Calls,
+            }));
+            let mut rng = self.random(Purpose::Sample, group as u64);
+            for (rank, key) in
+                draw_keys(self.keys(group), self.observers(group), &mut rng).into_iter().enumerate()
+            {
+                let detail = if rank < self.in_full(group) { Detail::Everything } else { Detail::Frontiers };
+                members[key.0 as usize - 1].detail = detail;
+            }
+        }
+        members
+    }
+
+    fn haunts(&self, index: usize) -> Haunts {
+        let group = &self.workload.groups[index];
+        let mut haunts = Haunts { roam: group.roam, speed: group.speed, ..Haunts::default() };
+        haunts.add(group.toward, &group.calls, &group.queries);
+        for event in &self.workload.events {
+            let EventKind::Bots(cast) = &event.kind else { continue };
+            match &cast.change {
+                _ if cast.group != group.name => {}
+                BotChange::Set { with } => {
+                    haunts.roam = haunts.roam.max(with.roam.unwrap_or(0.0));
+                    haunts.speed = haunts.speed.max(with.speed.unwrap_or(0.0));
+                    haunts.add(
+                        with.toward,
+                        with.calls.as_deref().unwrap_or(&[]),
+                        with.queries.as_deref().unwrap_or(&[]),
+                    );
+                }
+                BotChange::Call { with } => haunts.add_call(&with.action),
+                BotChange::Connect {} | BotChange::Disconnect { .. } => {}
+            }
+        }
+        haunts
+    }
+}
+
+/// Where a group's bots go and look, in metres and zones. Far teleports and followed players are left out.
+#[derive(Default)]
+struct Haunts {
+    roam: f64,
+    speed: f64,
+    radius: f64,
+    toward: Vec<Area>,
+    jumps: Vec<Area>,
+    cities: Vec<Area>,
+}
+
+impl Haunts {
+    fn add(&mut self, toward: Option<Area>, calls: &[Schedule], queries: &[Watch]) {
+        self.toward.extend(toward);
+        calls.iter().for_each(|schedule| self.add_call(&schedule.action));
+        for watch in queries {
+            match watch.query {
+                Query::View { radius, .. } => self.radius = self.radius.max(radius),
+                Query::City { area, .. } => self.cities.push(area),
+                Query::Inventory {} | Query::Follow { .. } => {}
+            }
+        }
+    }
+
+    fn add_call(&mut self, action: &Action) {
+        if let Action::Teleport { area, .. } = action {
+            self.jumps.push(*area);
+        }
+    }
+
+    fn shards(&self, plan: &Plan, place: Point) -> impl Iterator<Item = ShardId> {
+        let grow = |rect: Rect, metres: f64| {
+            let by = Point::millimetres(metres).unwrap_or(Point::LIMIT_MM);
+            Rect { min: Rect::around(rect.min, by).min, max: Rect::around(rect.max, by).max }
+        };
+        let reach = self.roam.min(self.speed * plan.workload.duration) + self.radius;
+        let small = |rect: &Rect| plan.grid.shards_in(*rect).nth(SMALL_AREA_ZONES).is_none();
+        let way = move |to: Rect| Rect {
+            min: Point { x: to.min.x.min(place.x), y: to.min.y.min(place.y) },
+            max: Point { x: to.max.x.max(place.x), y: to.max.y.max(place.y) },
+        };
+        let ways = self.toward.iter().map(move |area| grow(way(plan.rect(*area)), self.radius));
+        let jumps =
+            self.jumps.iter().map(|area| plan.rect(*area)).filter(small).map(move |rect| grow(rect, reach));
+        let cities = self.cities.iter().map(|area| plan.rect(*area)).filter(small);
+        let near = grow(Rect { min: place, max: place }, reach);
+        ways.chain(jumps).chain(cities).chain([near]).flat_map(|rect| plan.grid.shards_in(rect))
+    }
+}

@@ -1,0 +1,154 @@
+//! The report for a terminal. What matters most comes last, and the very last line sums it up.
+
+use super::{Amount, Expectation, Grade, Report, Spread};
+use crate::part::Trade;
+use std::fmt::{Display, Formatter, Result};
+
+const VIOLATIONS_SHOWN: usize = 20;
+
+impl Display for Amount {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        f.pad(&match self.0 {
+            None => "no samples".to_owned(),
+            Some(value) if value.fract() == 0.0 || value >= 1000.0 => format!("{value:.0}"),
+            Some(value) if value >= 1.0 => format!("{value:.1}"),
+            Some(value) if value >= 0.1 => format!("{value:.2}"),
+            Some(value) => format!("{value:.5}"),
+        })
+    }
+}
+
+impl Display for Expectation {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        write!(f, "{:6} {:<60} {:>10}", if self.met { "ok" } else { "MISSED" }, self.what, self.value)?;
+        self.min.iter().try_for_each(|min| write!(f, "  min {min}"))?;
+        self.max.iter().try_for_each(|max| write!(f, "  max {max}"))
+    }
+}
+
+impl Display for Spread {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        let Self { what, samples, unfinished, p50, p99, p999, max } = self;
+        write!(f, "{what:<28} {p50:>8} {p99:>8} {p999:>8} {max:>8} {samples:>11}")?;
+        if *unfinished > 0 { write!(f, " ({unfinished} unfinished)") } else { Ok(()) }
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        writeln!(
+            f,
+            "\n{:<28} {:>8} {:>8} {:>8} {:>8} {:>11}",
+            "milliseconds", "p50", "p99", "p99.9", "max", "samples"
+        )?;
+        self.latencies
+            .iter()
+            .chain(&self.bots)
+            .filter(|spread| spread.samples > 0)
+            .try_for_each(|spread| writeln!(f, "{spread}"))?;
+        if let Some((start, p99)) = self.worst_five_seconds {
+            writeln!(f, "the worst five seconds, from {start} s: view_ms p99 {p99}")?;
+        }
+        self.write_load(f)?;
+        self.write_processes(f)?;
+        self.write_happenings(f)?;
+        writeln!(f)?;
+        self.expectations.iter().try_for_each(|expectation| writeln!(f, "{expectation}"))?;
+        self.violations
+            .iter()
+            .take(VIOLATIONS_SHOWN)
+            .try_for_each(|violation| writeln!(f, "BROKEN {violation}"))?;
+        f.write_str(&self.summary())
+    }
+}
+
+impl Report {
+    pub(super) fn summary(&self) -> String {
+        let (met, all) = (self.expectations.iter().filter(|one| one.met).count(), self.expectations.len());
+        let result = match self.result {
+            Grade::Held => "all held",
+            Grade::Missed => "MISSED, no promise broken",
+            Grade::Broken => "BROKEN",
+        };
+        let view = self
+            .latencies
+            .iter()
+            .find(|spread| spread.what == "view_ms")
+            .map_or(Amount(None), |spread| spread.p99);
+        format!(
+            "{}: {result}; {met} of {all} expectations met; {} players, {:.0} a server core; {:.0} commits/s; view_ms p99 {view}",
+            self.workload, self.players, self.players_per_server_core, self.per_second.commits
+        )
+    }
+
+    fn write_load(&self, f: &mut Formatter) -> Result {
+        let super::Rates { calls, commits, crossings, frames, deliveries } = self.per_second;
+        write!(f, "\na second: {calls:.0} calls, {commits:.0} commits, {crossings:.0} crossings, ")?;
+        writeln!(f, "{frames:.0} frames, {deliveries:.0} deliveries")?;
+        let (failed, resnapshots) = (self.totals["failed"], self.totals["resnapshots"]);
+        writeln!(
+            f,
+            "failed: {failed}; resnapshots: {resnapshots}; calls with no candidate: {}",
+            self.calls_skipped
+        )?;
+        self.groups.iter().try_for_each(|group| {
+            let super::GroupRow { name, bots, rows_in_view, down_kbps } = group;
+            writeln!(
+                f,
+                "{name:<14} {bots:>7} bots, each with {rows_in_view} rows in view and {down_kbps} kbit/s"
+            )
+        })
+    }
+
+    fn write_processes(&self, f: &mut Formatter) -> Result {
+        writeln!(f)?;
+        for role in [Trade::Node, Trade::Gateway, Trade::Bots, Trade::Recorder] {
+            let all: Vec<_> = self.processes.iter().filter(|process| process.role == role).collect();
+            let Some(peak) = all.iter().map(|process| process.peak_memory_mib).reduce(f64::max) else {
+                continue;
+            };
+            let cores: f64 = all.iter().map(|process| process.cores).sum();
+            let each: Vec<_> =
+                all.iter().take(32).map(|process| format!("{:.0}", process.cores * 100.0)).collect();
+            let role = format!("{role:?}").to_lowercase();
+            writeln!(
+                f,
+                "{role:<8} {cores:5.2} cores, at most {peak:5.0} MiB each; % of a core each: {}",
+                each.join(" ")
+            )?;
+        }
+        if self.pinned == Some(false) { writeln!(f, "the servers did not have a core each") } else { Ok(()) }
+    }
+
+    fn write_happenings(&self, f: &mut Formatter) -> Result {
+        writeln!(f)?;
+        for fault in &self.faults {
+            writeln!(f, "{:6.2} to {:6.2} s: {}, {}", fault.from, fault.until, fault.what, fault.machine)?;
+        }
+        self.incidents.iter().try_for_each(|(what, count)| writeln!(f, "{count:>9} x {what}"))?;
+        let checked = &self.checked;
+        write!(
+            f,
+            "checked: {} transactions, {} moves, {} calls, ",
+            checked.transactions, checked.moves, checked.calls
+        )?;
+        write!(
+            f,
+            "{} of {} bots in full, {} frames, ",
+            checked.clients_in_full, checked.clients, checked.frames
+        )?;
+        writeln!(
+            f,
+            "{} changes, {} resumes, {} resets; skipped: {}",
+            checked.changes, checked.resumes, checked.resets, checked.skipped
+        )?;
+        if self.changes_untimed > 0 {
+            writeln!(
+                f,
+                "{} changes were not timed, since their callers were in other parts",
+                self.changes_untimed
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,178 @@
+//! What each verb does, from its arguments to its exit code.
+
+use crate::cli::{Access, Keeping, Outputs, PartArgs, Run, WorkloadArgs};
+use crate::cluster::{Cluster, fill_world, find_zonedb, found_world};
+use crate::folder::Folder;
+use crate::host;
+use crate::measure::{Outcome, judge};
+use crate::part::{self, Recorder, Recording, Servers, Stage, load, save};
+use crate::plan::{Part, Plan};
+use crate::progress::Progress;
+use crate::report::{Grade, Report};
+use anyhow::{Result, ensure};
+use std::cell::RefCell;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use zonedb_model::Moment;
+use zonedb_operator::Operator;
+
+/// Servers get a core each only if this many are left for the bots.
+const BOT_CORES_AT_LEAST: usize = 2;
+
+pub async fn run(args: Run) -> Result<Grade> {
+    let (plan, zonedb) = (args.workload.plan()?, find_zonedb(args.zonedb.clone())?);
+    let (folder, progress) = (Folder::create(args.keeping.folder.as_deref())?, Progress::start());
+    let (cores, machines) = (host::cores()?, plan.workload.cluster.machines as usize);
+    let pinned = !args.no_pin && cores.len() >= machines + BOT_CORES_AT_LEAST;
+    let layout = Layout { cores: &cores, pinned: if pinned { machines } else { 0 } };
+    let recording =
+        conduct(&plan, &zonedb, folder.path(), layout, &progress).await.inspect_err(|_| folder.keep())?;
+    host::confine(&cores)?;
+    let outcome = judge_and_keep(recording, &args.keeping, &folder, &progress).await?;
+    progress.step("done");
+    drop((progress, folder));
+    Report::new(outcome, Some(pinned), None)?.publish(&args.outputs)
+}
+
+/// The first `pinned` cores are the servers', one each.
+struct Layout<'a> {
+    cores: &'a [usize],
+    pinned: usize,
+}
+
+async fn conduct(
+    plan: &Plan,
+    zonedb: &Path,
+    folder: &Path,
+    layout: Layout<'_>,
+    progress: &Progress,
+) -> Result<Recording> {
+    let (own, shared) = layout.cores.split_at(layout.pinned);
+    host::file_limit()?;
+    host::confine(shared)?;
+    let mut cluster =
+        Cluster::start(plan, zonedb, folder, |index| own.get(index..=index).unwrap_or(shared).to_vec())?;
+    let pids = cluster.servers.iter().map(|server| format!("{}={}", server.name, server.pid().unwrap_or(0)));
+    progress.step(format!("started in {}: {}", folder.display(), pids.collect::<Vec<_>>().join(" ")));
+    cluster.wait_listening().await?;
+
+    progress.step("founding the cluster");
+    let (operator, gateways) = (Operator::new(cluster.seeds(), &cluster.admin_token), cluster.gateway_urls());
+    let (share, jwt_secret) = (plan.share(Part::WHOLE), cluster.jwt_secret.clone());
+    let set_up = async {
+        found_world(plan, &operator, gateways.len()).await?;
+        let recorder = Recorder::from_the_beginning(&operator, &share.recorded);
+        progress.step("loading the world");
+        fill_world(plan, &operator).await.map(|_| recorder)
+    };
+    let death = async {
+        loop {
+            match cluster.servers.iter_mut().find_map(|server| server.death()) {
+                Some(death) => return anyhow::anyhow!(death),
+                None => tokio::time::sleep(Duration::from_millis(200)).await,
+            }
+        }
+    };
+    let recorder = tokio::select! {
+        recorder = set_up => recorder?,
+        death = death => return Err(death),
+    };
+
+    let cluster = RefCell::new(cluster);
+    let (folder, cores, servers) = (folder.into(), shared.to_vec(), Servers::Here(&cluster));
+    part::play(
+        plan,
+        share,
+        recorder,
+        &Stage { operator, gateways, jwt_secret, folder, cores, servers },
+        progress,
+    )
+    .await
+}
+
+/// On another thread, so that an interrupt is still heard.
+async fn judge_and_keep(
+    recording: Recording,
+    keeping: &Keeping,
+    folder: &Folder,
+    progress: &Progress,
+) -> Result<Outcome> {
+    progress.step("checking");
+    let (asked, fallback) = (keeping.record.clone(), folder.path().join("record"));
+    let outcome = tokio::task::spawn_blocking(move || {
+        asked.iter().try_for_each(|path| save(path, &recording))?;
+        let outcome = judge(&recording)?;
+        if asked.is_none() && outcome.is_broken() {
+            save(&fallback, &recording)?;
+        }
+        // Freeing it piece by piece would only keep the user waiting.
+        std::mem::forget(recording);
+        anyhow::Ok(outcome)
+    });
+    let outcome = outcome.await??;
+    if outcome.is_broken() {
+        folder.keep();
+    }
+    Ok(outcome)
+}
+
+pub async fn set_up(workload: WorkloadArgs, access: Access) -> Result<Grade> {
+    let (plan, operator) = (workload.plan()?, Operator::new(access.join.clone(), &access.admin_token));
+    found_world(&plan, &operator, 0).await?;
+    let rows = fill_world(&plan, &operator).await?;
+    println!("{}: set up on {} nodes, with {rows} rows", plan.workload.name, access.join.len());
+    Ok(Grade::Held)
+}
+
+pub async fn part(args: PartArgs) -> Result<Grade> {
+    let (plan, progress) = (args.workload.plan()?, Progress::start());
+    let folder = Folder::create(args.keeping.folder.as_deref())?;
+    let operator = Operator::new(args.access.join, &args.access.admin_token);
+    let mut gateways = args.urls;
+    if gateways.is_empty() {
+        gateways.extend(operator.map().await?.gateways.values().map(|gateway| gateway.url.clone()));
+    }
+    ensure!(!gateways.is_empty(), "the cluster has no gateways");
+    let zero = Moment(((args.start_at * 1e6) as u64).saturating_sub(host::epoch().0));
+    let servers = Servers::Elsewhere {
+        zero,
+        faults: args.fault,
+        clock_error: Duration::from_millis(args.clock_error_ms),
+    };
+    let (jwt_secret, cores) = (args.jwt_secret, host::cores()?);
+    let share = plan.share(args.part);
+    progress.step(format!("taking pictures of {} shards", share.recorded.len()));
+    let recorder = Recorder::from_now(&operator, &share.recorded).await?;
+    let stage = Stage { operator, gateways, jwt_secret, folder: folder.path().into(), cores, servers };
+    let recording =
+        part::play(&plan, share, recorder, &stage, &progress).await.inspect_err(|_| folder.keep())?;
+    let outcome = judge_and_keep(recording, &args.keeping, &folder, &progress).await?;
+    drop((progress, folder));
+    hand_in(&outcome, &args.result)
+}
+
+fn hand_in(outcome: &Outcome, result: &Path) -> Result<Grade> {
+    save(result, outcome)?;
+    outcome.verdict.violations.iter().for_each(|violation| println!("{violation}"));
+    let (grade, word) = if outcome.is_broken() {
+        (Grade::Broken, "a promise was BROKEN")
+    } else {
+        (Grade::Held, "no promise broken so far")
+    };
+    println!("part {}: {word}; the result is in {}", outcome.parts[0], result.display());
+    Ok(grade)
+}
+
+pub fn merge(results: &[PathBuf], memory_mib: Option<f64>, outputs: &Outputs) -> Result<Grade> {
+    let first: Outcome = load(&results[0])?;
+    let outcome = results[1..].iter().try_fold(first, |outcome, path| outcome.merge(load(path)?))?;
+    Report::new(outcome, None, memory_mib)?.publish(outputs)
+}
+
+pub fn check(record: &Path, result: Option<&Path>, outputs: &Outputs) -> Result<Grade> {
+    let outcome = judge(&load(record)?)?;
+    match result {
+        Some(result) => hand_in(&outcome, result),
+        None => Report::new(outcome, None, None)?.publish(outputs),
+    }
+}

@@ -1,0 +1,162 @@
+//! What happens to bots and to machines during a run.
+//!
+//! An event is one flat table whose keys depend on `do`. Each layer takes its own keys, and the last
+//! refuses whatever is left.
+
+use super::{Action, Area, Link, Schedule, Watch, count, number, yes};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Event {
+    pub at: f64,
+    #[serde(rename = "for")]
+    pub lasts: Option<f64>,
+    #[serde(default = "count::<1>")]
+    pub repeat: u32,
+    pub every: Option<f64>,
+    #[serde(flatten)]
+    pub kind: EventKind,
+}
+
+impl Event {
+    /// When it fires, in a run of this length.
+    pub fn times(&self, duration: f64) -> impl Iterator<Item = f64> {
+        let times = (0..self.repeat).map(|round| self.at + f64::from(round) * self.every.unwrap_or(0.0));
+        times.take_while(move |at| *at < duration)
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "toml::Table")]
+pub enum EventKind {
+    Bots(Cast),
+    Machines(Target),
+}
+
+impl TryFrom<toml::Table> for EventKind {
+    type Error = toml::de::Error;
+
+    fn try_from(table: toml::Table) -> Result<Self, Self::Error> {
+        match table.get("do").and_then(toml::Value::as_str) {
+            Some("set" | "call" | "connect" | "disconnect") => table.try_into().map(Self::Bots),
+            _ => table.try_into().map(Self::Machines),
+        }
+    }
+}
+
+/// Which bots, and what happens to them.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Cast {
+    pub group: String,
+    #[serde(default = "number::<1>")]
+    pub fraction: f64,
+    #[serde(default)]
+    pub spread: f64,
+    #[serde(flatten)]
+    pub change: BotChange,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(tag = "do", rename_all = "snake_case", deny_unknown_fields)]
+pub enum BotChange {
+    Set {
+        with: Setting,
+    },
+    Call {
+        with: Once,
+    },
+    Connect {},
+    Disconnect {
+        #[serde(default)]
+        silent: bool,
+        #[serde(default = "yes")]
+        token: bool,
+        #[serde(default)]
+        rewind: f64,
+    },
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Setting {
+    pub speed: Option<f64>,
+    pub roam: Option<f64>,
+    pub toward: Option<Area>,
+    pub calls: Option<Vec<Schedule>>,
+    pub queries: Option<Vec<Watch>>,
+    pub link: Option<Link>,
+}
+
+/// A call without a rate: one firing.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Once {
+    #[serde(default = "count::<1>")]
+    pub burst: u32,
+    /// Allowed as in any call, though it can make no difference.
+    #[serde(default, rename = "timing")]
+    _timing: super::Timing,
+    #[serde(flatten)]
+    pub action: Action,
+}
+
+/// Which machines, and what happens to them.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Target {
+    pub role: Role,
+    pub zone: Option<[u16; 2]>,
+    #[serde(flatten)]
+    pub fault: Fault,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Writer,
+    Follower,
+    Followers,
+    Gateway,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(tag = "do", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Fault {
+    Crash {},
+    PowerLoss {},
+    Wipe {},
+    Pause {},
+    Isolate {
+        #[serde(default)]
+        direction: Direction,
+    },
+    SlowDisk {
+        ms: f64,
+    },
+    SlowNet {
+        ms: f64,
+    },
+    DiskFull {},
+}
+
+impl Fault {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Crash {} => "crash",
+            Self::PowerLoss {} => "power_loss",
+            Self::Wipe {} => "wipe",
+            Self::Pause {} => "pause",
+            Self::Isolate { .. } => "isolate",
+            Self::SlowDisk { .. } => "slow_disk",
+            Self::SlowNet { .. } => "slow_net",
+            Self::DiskFull {} => "disk_full",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    #[default]
+    Both,
+    In,
+    Out,
+}
