@@ -18,7 +18,7 @@ mod peers;
 mod record;
 mod replica;
 mod replicas;
-mod wire;
+pub mod wire;
 mod writes;
 
 pub use api::{Config, Effect, Limits, Metrics};

@@ -9,7 +9,7 @@ use crate::members::Members;
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use zonedb_model::codec::Malformed;
+use zonedb_model::codec::{self, Malformed};
 use zonedb_model::{HistoryId, NodeId, ReplicaId, ShardId};
 use zonedb_shard::{Ack, Envelope};
 
@@ -63,6 +63,19 @@ impl Header {
         };
         Ok((header, items))
     }
+}
+
+/// The same packet with only the items that `keep` accepts, for a test that loses some and not others.
+pub fn sift(packet: &[u8], mut keep: impl FnMut(&Item) -> bool) -> Result<Bytes, Malformed> {
+    let (_, items) = Header::read(packet)?;
+    let mut sifted = packet[..Header::BYTES].to_vec();
+    for item in codec::each(items) {
+        let item = item?;
+        if keep(&item) {
+            codec::append(&item, &mut sifted);
+        }
+    }
+    Ok(sifted.into())
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
