@@ -12,7 +12,7 @@ use zonedb_model::feed::{
 };
 use zonedb_model::log::Batch;
 use zonedb_model::map::World;
-use zonedb_model::{Message, Moment, NodeId, Position, ShardId, rare};
+use zonedb_model::{Message, Moment, NodeId, Position, ShardId, Sieve, rare};
 
 /// A mirror outlives its last reader by this much, since readers come back.
 const LINGER: Duration = Duration::from_secs(15);
@@ -25,6 +25,14 @@ const TROUBLE_LASTS: Duration = Duration::from_millis(1500);
 const PIN_LIMIT: Duration = Duration::from_secs(300);
 const PIN_LIMIT_EVENTS: usize = 1 << 19;
 const PIN_LASTS: Duration = Duration::from_secs(2);
+
+/// A mirror that a stream needs: of which tables and, if it is new, from how far back.
+#[derive(Clone, Copy, Debug)]
+pub struct Want {
+    pub shard: ShardId,
+    pub since: Option<Since>,
+    pub sieve: Sieve,
+}
 
 pub struct Feeds {
     world: World,
@@ -40,6 +48,8 @@ pub struct Feeds {
 struct Feed {
     id: FeedId,
     node: NodeId,
+    /// It only ever widens. The mirror's is narrower until the next picture has come.
+    sieve: Sieve,
     /// While it is closed: when to open it.
     opens_at: Option<Moment>,
     heard: Moment,
@@ -70,6 +80,10 @@ impl Feeds {
         self.mirrors[usize::from(shard.0)].as_deref()
     }
 
+    pub fn has(&self, want: &Want) -> bool {
+        self.mirror(want.shard).is_some_and(|mirror| mirror.sieve.includes(want.sieve))
+    }
+
     pub fn len(&self) -> usize {
         self.feeds.len()
     }
@@ -80,15 +94,27 @@ impl Feeds {
         trouble.is_some_and(|(first, last)| last - first >= span && now - last < TROUBLE_LASTS)
     }
 
-    /// Starts or keeps a mirror. `since` matters only for a new one.
-    pub fn want(&mut self, cx: &mut Context, shard: ShardId, since: Option<Since>) {
+    pub fn keep(&mut self, now: Moment, shard: ShardId) {
+        self.feeds.entry(shard).and_modify(|feed| feed.wanted = now);
+    }
+
+    /// Starts, widens or keeps a mirror.
+    pub fn want(&mut self, cx: &mut Context, Want { shard, since, sieve }: Want) {
+        let oldest = self.mirror(shard).map(|mirror| Since::Position(mirror.history.oldest()));
         if let Some(feed) = self.feeds.get_mut(&shard) {
             feed.wanted = cx.now;
+            if !feed.sieve.includes(sieve) {
+                rare!("gateway: a sifted mirror is widened");
+                let since = oldest.or(feed.picture.take().and_then(|(since, _)| since)).or(since);
+                feed.sieve = feed.sieve | sieve;
+                self.picture_again(cx, shard, since);
+            }
             return;
         }
         let feed = Feed {
             id: FeedId { shard, opening: 0 },
             node: cx.cluster.writer(shard),
+            sieve,
             opens_at: None,
             heard: cx.now,
             wanted: cx.now,
@@ -196,7 +222,8 @@ impl Feeds {
 
     fn on_picture(&mut self, cx: &mut Context, shard: ShardId, outline: Outline) {
         let (since, picture) = self.feed(shard).picture.take().expect("it has just ended");
-        let new = picture.develop(cx.now, shard, self.world.grid.area(shard), outline);
+        let new =
+            picture.develop(cx.now, shard, self.feeds[&shard].sieve, self.world.grid.area(shard), outline);
         cx.metrics.pictures += 1;
         self.version += 1;
 
@@ -207,8 +234,9 @@ impl Feeds {
         });
         let span = Duration::from_micros(new.history.stamp_at(head).0 - new.history.stamp_at(oldest).0);
         let slot = &mut self.mirrors[usize::from(shard.0)];
-        let adds_nothing =
-            slot.as_ref().is_some_and(|old| old.history.oldest() <= oldest && oldest <= old.head());
+        let adds_nothing = slot.as_ref().is_some_and(|old| {
+            old.sieve == new.sieve && old.history.oldest() <= oldest && oldest <= old.head()
+        });
         if !adds_nothing {
             *slot = Some(Box::new(new));
         }
@@ -237,12 +265,16 @@ impl Feeds {
             Ending::Trimmed => {
                 rare!("gateway: a mirror is behind a replica's log");
                 let since = self.mirror(shard).map(|mirror| Since::Position(mirror.head()));
-                let feed = self.feed(shard);
-                (feed.picture, feed.has_all_past, feed.short_pictures) =
-                    (Some((since, Picture::default())), false, 0);
-                self.open(cx, shard);
+                self.picture_again(cx, shard, since);
             }
         }
+    }
+
+    fn picture_again(&mut self, cx: &mut Context, shard: ShardId, since: Option<Since>) {
+        let feed = self.feed(shard);
+        (feed.picture, feed.has_all_past, feed.short_pictures) =
+            (Some((since, Picture::default())), false, 0);
+        self.open(cx, shard);
     }
 
     /// Gives up on the feed's node, and tries another: at once the first time, and then after a pause.
@@ -289,7 +321,12 @@ impl Feeds {
         cx.cluster.reach(cx.now, feed.node, &mut cx.effects);
         cx.effects.send(
             feed.node,
-            Message::FeedRequest(FeedRequest::Open { feed: feed.id, start, stories: false }),
+            Message::FeedRequest(FeedRequest::Open {
+                feed: feed.id,
+                start,
+                stories: false,
+                sieve: feed.sieve,
+            }),
         );
     }
 
@@ -354,7 +391,7 @@ impl Feeds {
                 upto = pinned;
             }
         }
-        feed.has_all_past = true;
+        feed.has_all_past |= feed.picture.is_none();
         mirror.trim(upto);
     }
 

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use std::cmp::Ordering;
 use zonedb_model::query::{self, Operand, QueryDef, Test};
 use zonedb_model::schema::{self, Field, Schema};
-use zonedb_model::{Cells, ColumnSet, Key, Point, Rect, RowId, TableId, Value, codec};
+use zonedb_model::{Cells, ColumnSet, Key, Point, Rect, RowId, Sieve, TableId, Value, codec};
 use zonedb_protocol::{Error, ErrorCode, Subscription};
 
 pub struct Plan {
@@ -59,11 +59,19 @@ struct Rule {
 
 impl Selection {
     /// The rows whose whereabouts decide what this selection reads.
-    fn anchors(&self) -> &[RowId] {
+    pub fn anchors(&self) -> &[RowId] {
         match &self.scope {
             Scope::Within { centre: Centre::Row(row), .. } | Scope::OwnedBy(row) => std::slice::from_ref(row),
             Scope::Keys(rows) => rows,
             Scope::Within { .. } | Scope::Rect(_) => &[],
+        }
+    }
+
+    /// The tables to mirror in the shards that this reads. A view that walks is near home, where all are wanted.
+    pub fn sieve(&self) -> Sieve {
+        match self.scope {
+            Scope::Within { centre: Centre::Row(_), .. } => Sieve::ALL,
+            _ => Sieve::of(self.tables.iter().copied().chain(self.anchors().first().map(|row| row.table()))),
         }
     }
 

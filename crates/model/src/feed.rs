@@ -4,7 +4,7 @@
 //! skips what it has and opens the feed again at a gap. `Renew` and `Sent` find a gap at the very end.
 
 use crate::log::{Batch, Transit};
-use crate::{Frontier, NodeId, Position, Row, Seq, ShardId, Stamp};
+use crate::{Frontier, NodeId, Position, Row, Seq, ShardId, Sieve, Stamp};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ pub struct FeedId {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FeedRequest {
-    Open { feed: FeedId, start: Start, stories: bool },
+    Open { feed: FeedId, start: Start, stories: bool, sieve: Sieve },
     Close(FeedId),
     Renew(Vec<FeedId>),
 }

@@ -18,6 +18,7 @@ pub mod rare;
 pub mod request;
 mod row;
 pub mod schema;
+mod sieve;
 mod time;
 mod value;
 
@@ -27,6 +28,7 @@ pub use geometry::{Grid, Point, Rect};
 pub use ids::*;
 pub use message::{Message, Peer};
 pub use row::{Place, Row};
+pub use sieve::Sieve;
 pub use time::{Moment, Timestamp};
 pub use value::Value;
 

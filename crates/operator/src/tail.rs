@@ -174,7 +174,12 @@ impl Follower {
             let (id, start) = (FeedId { shard, opening: feed.opening }, feed.cursor.restart());
             self.net.send(
                 Peer::Node(node),
-                &Message::FeedRequest(FeedRequest::Open { feed: id, start, stories: true }),
+                &Message::FeedRequest(FeedRequest::Open {
+                    feed: id,
+                    start,
+                    stories: true,
+                    sieve: zonedb_model::Sieve::ALL,
+                }),
             );
         }
     }

@@ -11,8 +11,8 @@ mod gateway;
 mod logging;
 pub mod monitor;
 mod node;
-mod play;
 pub mod operate;
+mod play;
 pub mod signals;
 pub mod switches;
 

@@ -2,11 +2,11 @@
 
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
-use crate::feeds::Feeds;
+use crate::feeds::{Feeds, Want};
 use crate::stream::{Lack, Progress, Request, Sealer};
 use std::time::Duration;
 use zonedb_model::request::Ask;
-use zonedb_model::{Moment, Position, ShardId, rare};
+use zonedb_model::{Moment, Position, ShardId, Sieve, rare};
 use zonedb_protocol::{Error, ErrorCode, Frame, HEARTBEAT_EVERY, Reset, ServerMessage};
 
 /// Turns come at least this often, so a heartbeat goes out this much early.
@@ -166,15 +166,12 @@ impl Connection {
     fn mend(&mut self, cx: &mut Context, services: &mut Services, lack: Lack) -> Option<ShardId> {
         let feeds = &mut services.feeds;
         match lack {
-            Lack::Shards(shards) => {
-                shards.iter().for_each(|(shard, since)| feeds.want(cx, *shard, *since));
-                return shards
-                    .into_iter()
-                    .map(|(shard, _)| shard)
-                    .find(|shard| feeds.mirror(*shard).is_none());
+            Lack::Shards(wants) => {
+                wants.iter().for_each(|want| feeds.want(cx, *want));
+                return wants.iter().find(|want| !feeds.has(want)).map(|want| want.shard);
             }
             Lack::Progress(shard) => {
-                feeds.want(cx, shard, None);
+                feeds.keep(cx.now, shard);
                 return Some(shard);
             }
             Lack::Past(shard, since) if feeds.want_past(cx, shard, since) => return Some(shard),
@@ -194,13 +191,15 @@ impl Connection {
         self.pace.next_upkeep = now + UPKEEP_EVERY;
         self.check_idle(now)?;
         for (shard, position) in self.stream.frontier().iter() {
-            feeds.want(cx, shard, Some(zonedb_model::feed::Since::Position(position)));
+            feeds.keep(now, shard);
             if self.pace.pins_history {
                 feeds.pin(now, shard, position);
             }
         }
         let grid = feeds.world().grid;
-        self.stream.zones_ahead(&grid).for_each(|shard| feeds.want(cx, shard, None));
+        self.stream
+            .zones_ahead(&grid)
+            .for_each(|shard| feeds.want(cx, Want { shard, since: None, sieve: Sieve::ALL }));
         if self.is_blocked {
             return Ok(());
         }

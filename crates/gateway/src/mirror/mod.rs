@@ -19,12 +19,15 @@ use std::collections::VecDeque;
 use timeline::Timeline;
 use zonedb_model::log::{Change, Receipt, Transit, Txn};
 use zonedb_model::{
-    Cells, ColumnSet, FastMap, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp, TableId,
+    Cells, ColumnSet, FastMap, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp,
+    TableId,
 };
 use zonedb_protocol::At;
 
 pub struct Mirror {
     pub shard: ShardId,
+    /// The tables that it has.
+    pub sieve: Sieve,
     pub history: History,
     area: Rect,
     rows: FastMap<RowId, Version>,
@@ -57,9 +60,10 @@ impl<'a> Found<'a> {
 }
 
 impl Mirror {
-    fn empty(shard: ShardId, area: Rect, position: Position, stamp: Stamp) -> Self {
+    fn empty(shard: ShardId, sieve: Sieve, area: Rect, position: Position, stamp: Stamp) -> Self {
         Self {
             shard,
+            sieve,
             history: History::new(position, stamp),
             area,
             rows: FastMap::default(),

@@ -7,7 +7,7 @@ use super::{Mirror, Version};
 use zonedb_model::codec::Malformed;
 use zonedb_model::feed::{Outline, Part};
 use zonedb_model::log::{Batch, Change, Txn};
-use zonedb_model::{Cells, FastMap, Moment, Position, Rect, RowId, Seq, ShardId};
+use zonedb_model::{Cells, FastMap, Moment, Position, Rect, RowId, Seq, ShardId, Sieve};
 
 /// The parts so far.
 #[derive(Default)]
@@ -33,7 +33,14 @@ impl Picture {
         Ok(None)
     }
 
-    pub fn develop(self, now: Moment, shard: ShardId, area: Rect, mut outline: Outline) -> Mirror {
+    pub fn develop(
+        self,
+        now: Moment,
+        shard: ShardId,
+        sieve: Sieve,
+        area: Rect,
+        mut outline: Outline,
+    ) -> Mirror {
         let Self { mut rows, past, .. } = self;
         let mut received: FastMap<ShardId, Seq> = outline.received.drain(..).collect();
         for txn in past.iter().rev() {
@@ -43,7 +50,7 @@ impl Picture {
         }
 
         let (oldest, before) = (Position(outline.position.0 - past.len() as u64), Position(0));
-        let mut mirror = Mirror::empty(shard, area, oldest, outline.stamp_before_past);
+        let mut mirror = Mirror::empty(shard, sieve, area, oldest, outline.stamp_before_past);
         mirror.rows.reserve(rows.len());
         for (id, cells) in rows {
             mirror.set(id, Some(Version { cells, since: before }));

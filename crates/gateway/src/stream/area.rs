@@ -13,7 +13,7 @@ pub type Reach = (u64, RowId);
 /// A selection as it is aimed at some frontier. It tells from a row's value alone whether that matches.
 #[derive(Clone, Copy)]
 pub struct Lens<'s> {
-    selection: &'s Selection,
+    pub selection: &'s Selection,
     /// Within the world, and possibly empty.
     bounds: Rect,
     circle: Option<(Point, Reach)>,
@@ -53,11 +53,15 @@ impl<'s> Lens<'s> {
     }
 
     pub fn zones(&self, grid: &Grid) -> impl Iterator<Item = ShardId> {
-        grid.shards_in(self.bounds).filter(|shard| {
-            self.circle.is_none_or(|(centre, (squared, _))| {
-                grid.area(*shard).nearest(centre).distance_squared(centre) <= squared
-            })
-        })
+        grid.shards_in(self.bounds).filter(|shard| self.overlaps(*shard, grid))
+    }
+
+    pub fn overlaps(&self, shard: ShardId, grid: &Grid) -> bool {
+        let Rect { min, max } = grid.area(shard).within(self.bounds);
+        let is_in_reach = |(centre, (squared, _)): (Point, Reach)| {
+            Rect { min, max }.nearest(centre).distance_squared(centre) <= squared
+        };
+        min.x < max.x && min.y < max.y && self.circle.is_none_or(is_in_reach)
     }
 
     #[inline]

@@ -2,11 +2,12 @@
 
 use super::Lack;
 use super::cut::Cut;
+use crate::feeds::Want;
 use crate::mirror::{Event, Kind};
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
-use zonedb_model::{Cells, Frontier, Grid, Place, Point, RowId, Seq, ShardId, rare};
+use zonedb_model::{Cells, Frontier, Grid, Place, Point, RowId, Seq, ShardId, Sieve, rare};
 
 /// A row whose whereabouts decide which shards a stream reads.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -111,8 +112,13 @@ impl Trace {
     ) -> Result<Whereabouts, Lack> {
         let row = self.row;
         'hops: while let Some(shard) = self.whereabouts.next_in(row, grid) {
-            let (mirror, upto) =
-                end.get(shard).ok_or_else(|| Lack::Shards(vec![(shard, Some(self.since))]))?;
+            let Some((mirror, upto)) = end.get(shard).filter(|(mirror, _)| mirror.sieve.passes(row)) else {
+                return Err(Lack::Shards(vec![Want {
+                    shard,
+                    since: Some(self.since),
+                    sieve: Sieve::of([row.table()]),
+                }]));
+            };
             let history = &mirror.history;
             let after = match (self.since, self.whereabouts) {
                 (Since::Position(position), _) => position,

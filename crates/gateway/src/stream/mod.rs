@@ -22,6 +22,7 @@ mod survey;
 pub use frame::{Progress, Request, Workbench};
 pub use seal::Sealer;
 
+use crate::feeds::Want;
 use crate::plan::Plan;
 use area::Reach;
 use follow::Anchor;
@@ -76,8 +77,8 @@ enum Search {
 /// Why a stream cannot move on just now.
 #[derive(Debug)]
 pub enum Lack {
-    /// These shards are needed, each from so far back.
-    Shards(Vec<(ShardId, Option<Since>)>),
+    /// These shards must be mirrored, or join the cut.
+    Shards(Vec<Want>),
     /// This mirror has not got far enough.
     Progress(ShardId),
     /// This mirror does not reach far enough back.

@@ -5,13 +5,13 @@ use super::cut::Cut;
 use super::follow::{Anchor, Trace, Whereabouts, point_of};
 use super::owned::{Belongings, Owner};
 use super::{Lack, Query, Search, Stream};
-use crate::feeds::Feeds;
+use crate::feeds::{Feeds, Want};
 use crate::mirror::{Event, Mark, Spot};
 use crate::plan::{Scope, Selection};
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
-use zonedb_model::{Frontier, Grid, RowId, ShardId, Stamp, rare};
+use zonedb_model::{Frontier, Grid, RowId, ShardId, Sieve, Stamp, rare};
 
 /// An anchor's changes within a frame.
 type Path<'a> = SmallVec<[&'a Event; 2]>;
@@ -46,17 +46,20 @@ impl Stream {
         let mut lowest = self.frontier.clone();
         let mut joining = Vec::new();
         if with_snapshots {
-            for (_, shard, position) in self.found() {
+            for (row, shard, position) in self.found() {
                 lowest.raise(shard, position);
-                joining.push((shard, Some(Since::Position(position))));
+                let selections = self.starting.iter().flat_map(|query| &query.plan.selections);
+                let sieve =
+                    join(selections.filter(|selection| selection.anchors().binary_search(&row).is_ok()));
+                joining.push(Want { shard, since: Some(Since::Position(position)), sieve });
             }
         }
         self.check_mirrors(feeds)?;
         loop {
-            if joining.iter().any(|(shard, _)| feeds.mirror(*shard).is_none()) {
+            if !joining.iter().all(|want| feeds.has(want)) {
                 return Err(Lack::Shards(joining));
             }
-            for (shard, _) in joining {
+            for Want { shard, .. } in joining {
                 lowest.raise(shard, self.floors.get(shard).unwrap_or_default());
             }
             if with_snapshots {
@@ -75,8 +78,10 @@ impl Stream {
     fn check_mirrors(&self, feeds: &Feeds) -> Result<(), Lack> {
         for (shard, position) in self.frontier.iter() {
             let Some(mirror) = feeds.mirror(shard) else {
-                let all =
-                    self.frontier.iter().map(|(shard, position)| (shard, Some(Since::Position(position))));
+                let all = self.frontier.iter().map(|(shard, position)| {
+                    let sieve = sieve_for(shard, self.live.iter(), &self.anchors, &feeds.world().grid);
+                    Want { shard, since: Some(Since::Position(position)), sieve }
+                });
                 return Err(Lack::Shards(all.collect()));
             };
             if position < mirror.history.oldest() {
@@ -114,9 +119,17 @@ impl Stream {
         let is_settled = survey.anchors == self.anchors
             && survey.belongings.is_empty()
             && survey.frontier.len() == self.frontier.len();
+        let queries = self.live.iter().chain(if with_snapshots { &self.starting[..] } else { &[] });
         if with_snapshots || self.may_shrink || !is_settled {
-            let starting = if with_snapshots { &self.starting[..] } else { &[] };
-            survey.choose_shards(self.live.iter().chain(starting), grid)?;
+            survey.choose_shards(queries.clone(), grid)?;
+        }
+        for (mirror, _) in survey.end.iter().filter(|(mirror, _)| mirror.sieve != Sieve::ALL) {
+            let shard = mirror.shard;
+            let sieve = sieve_for(shard, self.live.iter(), &self.anchors, grid)
+                | sieve_for(shard, queries.clone(), &survey.anchors, grid);
+            if !mirror.sieve.includes(sieve) {
+                return Err(Lack::Shards(vec![Want { shard, since: None, sieve }]));
+            }
         }
         Ok(survey)
     }
@@ -180,6 +193,32 @@ impl Stream {
     }
 }
 
+fn join<'q>(selections: impl Iterator<Item = &'q Selection>) -> Sieve {
+    selections.fold(Sieve::default(), |sieve, selection| sieve | selection.sieve())
+}
+
+/// The tables that these queries read in a shard. An owner's rows may be in any shard of the frontier.
+fn sieve_for<'q>(
+    shard: ShardId,
+    queries: impl Iterator<Item = &'q Query>,
+    anchors: &[Anchor],
+    grid: &Grid,
+) -> Sieve {
+    let selections = queries.flat_map(|query| &query.plan.selections);
+    let sieves = selections.filter_map(|selection| {
+        let is_here = |row: &RowId| {
+            anchors[index_of(anchors, *row)].whereabouts.shards(*row, grid).any(|other| other == shard)
+        };
+        if selection.anchors().iter().any(is_here)
+            || Lens::new(selection, anchors, None, grid).is_some_and(|lens| lens.overlaps(shard, grid))
+        {
+            return Some(selection.sieve());
+        }
+        matches!(selection.scope, Scope::OwnedBy(_)).then(|| Sieve::of(selection.tables.iter().copied()))
+    });
+    sieves.fold(Sieve::default(), |all, sieve| all | sieve)
+}
+
 fn advance<'a>(anchor: &mut Anchor, trace: Trace, end: &Cut<'a>, grid: &Grid) -> Result<Path<'a>, Lack> {
     let mut path = Path::new();
     anchor.whereabouts = trace.follow(end, grid, |event| {
@@ -216,14 +255,18 @@ impl<'a> Survey<'a> {
         queries: impl Iterator<Item = &'q Query> + Clone,
         grid: &Grid,
     ) -> Result<(), Lack> {
-        let selections = queries.flat_map(|query| &query.plan.selections);
+        let selections = queries.clone().flat_map(|query| &query.plan.selections);
         let lenses: SmallVec<[_; 4]> =
             selections.filter_map(|selection| Lens::new(selection, &self.anchors, None, grid)).collect();
         let mut needed = Frontier::default();
         let mut missing = Vec::new();
         let mut need = |needed: &mut Frontier, shard| match self.end.frontier.get(shard) {
             Some(position) => needed.set(shard, position),
-            None => missing.push((shard, None)),
+            None => missing.push(Want {
+                shard,
+                since: None,
+                sieve: sieve_for(shard, queries.clone(), &self.anchors, grid),
+            }),
         };
         lenses.iter().flat_map(|lens| lens.zones(grid)).for_each(|shard| need(&mut needed, shard));
         let anchored = self.anchors.iter().flat_map(|anchor| anchor.whereabouts.shards(anchor.row, grid));

@@ -3,6 +3,7 @@
 use super::Node;
 use crate::disk::GroupId;
 use crate::members::Seat;
+use crate::replica::Detail;
 use crate::replica::Replica;
 use crate::wire::{Header, Item, Note};
 use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest};
@@ -73,9 +74,11 @@ impl Node {
     fn on_feed_request(&mut self, reader: Peer, request: FeedRequest) {
         let group = |feed: FeedId| Self::group_of(feed.shard);
         match request {
-            FeedRequest::Open { feed, start, stories } => {
+            FeedRequest::Open { feed, start, stories, sieve } => {
                 match group(feed).and_then(|it| self.replicas.touch(it)) {
-                    Some(replica) => replica.open_feed(&mut self.commons, reader, feed, start, stories),
+                    Some(replica) => {
+                        replica.open_feed(&mut self.commons, reader, feed, start, Detail { stories, sieve })
+                    }
                     None => self.deny_feed(reader, feed),
                 }
             }

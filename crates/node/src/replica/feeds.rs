@@ -15,7 +15,7 @@ use zonedb_model::feed::{
     EXPIRES_AFTER, Ending, FeedEvent, FeedId, Outline, Part, RETENTION_SLACK, Since, Start,
 };
 use zonedb_model::log::Batch;
-use zonedb_model::{Message, Moment, Peer, Position, rare};
+use zonedb_model::{FastMap, Message, Moment, Peer, Position, Sieve, rare};
 use zonedb_shard::Rows;
 
 /// A replica that has had no leader for this long sends its readers elsewhere.
@@ -31,10 +31,20 @@ const FEEDS_MAX: usize = 4096;
 pub struct Feed {
     reader: Peer,
     id: FeedId,
-    stories: bool,
+    detail: Detail,
     renewed: Moment,
     stage: Stage,
 }
+
+/// What a reader gets of each batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Detail {
+    pub stories: bool,
+    pub sieve: Sieve,
+}
+
+/// The transactions of each entry that has just been sifted, for the next reader with the same sieve.
+type Prepared = FastMap<(u64, Sieve), Bytes>;
 
 enum Stage {
     /// The picture is taken when its turn comes.
@@ -57,7 +67,7 @@ struct Picture {
 }
 
 impl Replica {
-    pub fn open_feed(&mut self, node: &mut Commons, reader: Peer, id: FeedId, start: Start, stories: bool) {
+    pub fn open_feed(&mut self, node: &mut Commons, reader: Peer, id: FeedId, start: Start, detail: Detail) {
         if self.feeds.iter().any(|feed| feed.reader == reader && feed.id.opening >= id.opening) {
             return;
         }
@@ -76,7 +86,7 @@ impl Replica {
                 Stage::Batches { next, sent, level: false }
             }
         };
-        self.feeds.push(Feed { reader, id, stories, renewed: node.now, stage });
+        self.feeds.push(Feed { reader, id, detail, renewed: node.now, stage });
     }
 
     /// A follower on an unwell node would lag, so it leaves its readers to the writer.
@@ -130,12 +140,12 @@ impl Replica {
     /// Returns when to go on, if the budget ran out.
     pub(super) fn pump_feeds(&mut self, node: &mut Commons) -> Option<Moment> {
         let mut feeds = std::mem::take(&mut self.feeds);
-        let mut starved = false;
+        let (mut starved, mut prepared) = (false, Prepared::default());
         for feed in &mut feeds {
             while !matches!(feed.stage, Stage::Batches { .. }) && node.budgets.feed_bytes > 0 {
                 self.pump_picture(node, feed);
             }
-            starved |= !feed.pump_batches(node, self.log(), self.applied);
+            starved |= !feed.pump_batches(node, self.log(), self.applied, &mut prepared);
         }
         self.feeds = feeds;
         starved.then(|| node.now + PAUSE)
@@ -149,7 +159,7 @@ impl Replica {
             }
             Stage::Picture(picture) => {
                 let (part, bytes) =
-                    picture.next_part(self.log(), feed.stories, node.config.limits.piece_bytes);
+                    picture.next_part(self.log(), feed.detail, node.config.limits.piece_bytes);
                 let index = picture.parts;
                 picture.parts += 1;
                 if let Part::End(outline) = &part {
@@ -188,11 +198,11 @@ impl Replica {
 
 impl Feed {
     /// Returns whether it has now been sent all that is applied.
-    fn pump_batches(&mut self, node: &mut Commons, log: &Log, applied: u64) -> bool {
+    fn pump_batches(&mut self, node: &mut Commons, log: &Log, applied: u64, prepared: &mut Prepared) -> bool {
         let Stage::Batches { next, sent, level } = &mut self.stage else { return false };
         while *next <= applied && (*level || node.budgets.feed_bytes > 0) {
             if let Some(batch) = log.batch(*next).filter(|batch| batch.last() > *sent) {
-                let (batch, bytes) = for_reader(batch, self.stories);
+                let (batch, bytes) = self.detail.prepare(batch, *next, prepared);
                 if !*level {
                     node.budgets.feed_bytes = node.budgets.feed_bytes.saturating_sub(bytes);
                 }
@@ -208,12 +218,14 @@ impl Feed {
 
 impl Picture {
     /// Returns its size too.
-    fn next_part(&mut self, log: &Log, stories: bool, limit: usize) -> (Part, usize) {
+    fn next_part(&mut self, log: &Log, detail: Detail, limit: usize) -> (Part, usize) {
         let mut bytes = 0;
         let mut rows = Vec::new();
         while let Some(row) = self.rows.next_if(|_| bytes < limit) {
-            bytes += row.cells.view().bytes().len() + OVERHEAD_BYTES;
-            rows.push(row);
+            if detail.sieve.passes(row.id) {
+                bytes += row.cells.view().bytes().len() + OVERHEAD_BYTES;
+                rows.push(row);
+            }
         }
         if !rows.is_empty() {
             return (Part::Rows(rows), bytes);
@@ -222,7 +234,9 @@ impl Picture {
         while bytes < limit
             && let Some(index) = self.past.next()
         {
-            if let Some((batch, size)) = log.batch(index).map(|batch| for_reader(batch, stories)) {
+            if let Some((batch, size)) =
+                log.batch(index).map(|batch| detail.prepare(batch, index, &mut Prepared::default()))
+            {
                 bytes += size;
                 batches.push(batch);
             }
@@ -235,10 +249,18 @@ impl Picture {
     }
 }
 
-fn for_reader(batch: Batch, stories: bool) -> (Batch, usize) {
-    let stories = if stories { batch.stories } else { Bytes::new() };
-    let bytes = batch.txns.len() + stories.len() + OVERHEAD_BYTES;
-    (Batch { stories, books: Bytes::new(), ..batch }, bytes)
+impl Detail {
+    /// Returns the work that it took too, in bytes.
+    fn prepare(self, batch: Batch, index: u64, prepared: &mut Prepared) -> (Batch, usize) {
+        let stories = if self.stories { batch.stories.clone() } else { Bytes::new() };
+        let bytes = batch.txns.len() + stories.len() + OVERHEAD_BYTES;
+        let sift = || self.sieve.sift(&batch).expect("a committed batch can be read");
+        let txns = match self.sieve {
+            Sieve::ALL => batch.txns.clone(),
+            sieve => prepared.entry((index, sieve)).or_insert_with(sift).clone(),
+        };
+        (Batch { txns, stories, books: Bytes::new(), ..batch }, bytes)
+    }
 }
 
 fn end(node: &mut Commons, reader: Peer, feed: FeedId, why: Ending) {

@@ -17,6 +17,8 @@ mod snapshots;
 mod storage;
 mod writer;
 
+pub use feeds::Detail;
+
 use crate::commons::Commons;
 use crate::disk::GroupId;
 use crate::log::Log;
