@@ -8,7 +8,7 @@ const RISK: &str = "\
 A replica that restarts cannot tell whether its disk is current, so it asks every other voter before it takes part.
 This lets it go on without the nodes that you name. If its disk was wiped, restored or lost synced writes, then calls
 that were acknowledged may be lost, positions that clients have seen may be given other contents, and a row that was
-moving may be lost or doubled. If the lost nodes can be started again, even with empty disks, do that instead.";
+moving may be lost or doubled. If the lost nodes can be started again with their disks, do that instead.";
 
 #[derive(clap::Args)]
 #[command(after_help = RISK)]

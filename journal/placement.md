@@ -1,0 +1,48 @@
+# Placement: few peers, slow copies, and writers that stay put
+
+## The problem
+
+A node exchanges heartbeats with every node that it shares a shard with. Replicas dealt out evenly at random give a node
+with 60 of them about 70 peers among 100 (reasoned), so the idle cost would grow with the cluster. With too few peers, a dead
+node's writers all land on the same two.
+
+## What was chosen
+
+**The state is only the map, and a log entry is only a delta to it.** Everything that the planner hears is soft: a new
+writer of the directory hears it again within a second. A delta names the version that it follows, so one from a deposed
+writer does nothing. An order is judged afresh on each map until the map satisfies it, so there is no table of orders to replicate,
+and sending one twice is harmless. The same deltas are what nodes and gateways pass on.
+
+**Founding** puts the nodes on a ring. Each writes one run of a Hilbert curve over the zones, with followers up to three
+places away on either side: six peers. Runs rather than turns, because a crossing then mostly stays within a node, and a
+gateway's region is written by few nodes, so its messages batch better (reasoned, not measured).
+
+**Later moves** are greedy: the emptiest node takes a replica from a full one, preferring a choice that takes nobody beyond 12 peers.
+
+**Load is spread by moving writers only**, which copies nothing. A move must narrow the gap between two nodes by more than a
+tenth of the busier one's load, loads are averaged over 5 s, and a moved writer rests for 30 s.
+
+**A short absence changes nothing in the map.** Raft elects another writer, and the old one takes its shards back. Planning
+around each restart would have cost two more changes of writer for each shard.
+
+## Measured
+
+`cargo test -p zonedb-directory large_cluster -- --nocapture`: the real planner, hearing made-up reports. 2,000 zones on 100
+nodes, then 25 more nodes, then 10 lost. A replica's move is two edits and a writer's is one. The new nodes' share is 1,200 replicas.
+
+| | Edits to grow | Replicas a node | Writers a node | Most peers | Edits to repair | Most peers after |
+|---|---|---|---|---|---|---|
+| No regard for peers | 2,469 | 45 to 49 | 15 to 17 | 60 | | |
+| 12 peers wanted, even to within 1 | 2,703 | 47 to 49 | 15 to 17 | 12 | 1,583 | 15 |
+| **12 peers wanted, even to within a tenth** | **2,494** | **44 to 52** | **15 to 17** | **12** | **1,255** | **13** |
+
+The guess was that few peers and an exact balance could not be had together, because a new node could take only from its
+neighbours, and they from theirs. That was wrong: it costs 8% more edits to grow and 26% more to repair. The tolerance stays for that saving alone.
+
+In a release build on a busy 32-core machine, a round of planning for 2,000 zones took about 1.5 ms, twice a second. While
+those 25 nodes were being filled the median was 6 ms and the worst 37 ms. That is on the thread that also runs calls, and is one
+reason to give the directory its own nodes in a large cluster.
+
+## Left out
+
+Replicas are counted, not weighed: a follower of a busy zone counts as much as one of an empty zone. Nodes are taken to be alike.

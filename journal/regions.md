@@ -1,0 +1,47 @@
+# Regions: cut once, then shift borders
+
+## The problem
+
+A gateway mirrors the zones that its clients stand in and those around them, so its region must be compact. The busiest
+gateway sets the p99, so regions must be even. And each change hands clients over, which costs a connection and a resume for each.
+
+## What was tried
+
+The plain answer is to cut a Hilbert curve into equal loads whenever they drift. It is even and compact, but every cut depends on all
+those before it: one death moves every border. The other answer keeps the regions and passes load across borders, along the shortest chain of neighbours
+to a gateway with room.
+
+`cargo test -p zonedb-directory regions -- --nocapture` runs the real planner on made-up reports: 2,000 zones, 70 gateways
+and 50,000 or 100,000 clients, who go where the map says at once. Hand-overs are in gateways' worth of clients, so 70 is everybody.
+
+| | Always cut afresh | **Shift borders** |
+|---|---|---|
+| Zones that change when a gateway with about 30 dies | 590 | **only its own** |
+| Hand-overs as the clients first connect, unevenly | 60 | **22** |
+| Hand-overs as 7,500 gather in one zone, in ten waves | 81 | **14** |
+| Hand-overs for 30 deaths, each followed by a new gateway | 1,620 | **124** |
+| Busiest gateway after those, over the mean | 1.03 | 1.06 |
+| Zones that a gateway mirrors after those | 57 | 65 |
+
+So borders are shifted, at the price of 14% more mirrors after much churn. A fresh cut is still worked out each time, and is
+taken if it moves nearly as few clients, or if shifting fails. With 8 gateways, 150 zones and a town of 2,500, the busiest has 1.04 of the mean
+after three seconds, each mirrors 37 zones, and then a minute of walking changes nothing.
+
+Which zones cross a border mattered less than expected. Taking those nearest to the receiver, those furthest from the giver
+as well, or half-way between gave 61 to 67 mirrors, in no steady order. It is half-way.
+
+A zone is split only if it has more than a tenth of a gateway's share. Sessions are then dealt by weighted rendezvous hashing, so
+any gateway can steer from the map alone, and a change of weights moves no more sessions than it must.
+
+## What failed
+
+- **Stuck at 1.39 of the mean.** Load was passed to the nearest gateway below the mean, and only as much as brought it to the
+  mean. That was often less than half a zone, so nothing moved, for ever. The receiver may now end a little above.
+- **A dead gateway's clients were counted twice.** They reconnect elsewhere at once, but its last report stands for 2.5 s.
+  The planner saw a crowd that was not there and changed 138 zones in place of 32. Now nothing is evened out while any report is late.
+- **A new gateway was left nearly idle**, since the busy ones always found room nearer by, and so the whole world was cut afresh: 60 hand-overs
+  for one newcomer. A gateway with far too little now pulls, as one with too much pushes: 1.4.
+
+## Left out
+
+Every client counts the same, though one in a crowd costs more than one in the country. Gateways are taken to be alike.
