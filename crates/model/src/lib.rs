@@ -13,6 +13,7 @@ pub mod logic;
 pub mod map;
 mod message;
 pub mod operator;
+pub mod planted;
 pub mod query;
 pub mod rare;
 pub mod request;

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use zonedb_model::log::{Cause, Change, Fate, Letter};
 use zonedb_model::logic::Entry;
+use zonedb_model::planted::Bug;
 use zonedb_model::{CallId, Cells, Row, RowId, ShardId, Timestamp, rare};
 
 impl Transaction<'_> {
@@ -127,7 +128,9 @@ pub fn acknowledge(state: &mut State, writer: &mut Writer, wall: Timestamp, ack:
         if !releases.is_empty() {
             let mut release = Transaction::new(state, writer, wall);
             release.follow(ack.stamp);
-            release.need(ack.from, ack.position);
+            if !Bug::ReleaseNeedsNothing.is_planted() {
+                release.need(ack.from, ack.position);
+            }
             release.txn.changes = releases.into();
             release.finish(Cause::Release);
         }

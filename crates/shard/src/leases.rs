@@ -1,8 +1,9 @@
 //! Who is online, and the game's connect and disconnect hooks.
 //!
 //! A row is online while any session has a lease on it. A lease lasts while its gateway is on the cluster's
-//! map, so keeping thousands up costs no transaction. It lingers after its connection closes, so a resume or a
-//! hand-over fires no hook. The hooks strictly alternate.
+//! map, so keeping thousands up costs no transaction. A gateway closes it only once the client has stayed away,
+//! and news of an earlier connection is ignored, so a resume or a hand-over fires no hook.
+//! The hooks strictly alternate.
 
 use crate::draft::Scene;
 use crate::limits::{CHORES_PER_TICK, LEASES_PER_ROW};
@@ -13,11 +14,12 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
-use zonedb_model::map::LEASE;
 use zonedb_model::request::{Answer, Outcome, Presence};
 use zonedb_model::{Cells, FastMap, GatewayId, RowId, SessionId, Timestamp, Value, rare};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// A closed lease is kept this long, so that the news of its opening cannot come after it is gone.
+const CLOSED_LINGERS: Duration = Duration::from_secs(1);
 /// A gateway that is not on the map may only be newer than this node's copy of it.
 const MAP_LAG: Duration = Duration::from_secs(3);
 
@@ -96,7 +98,7 @@ impl Transaction<'_> {
 impl LeaseWatch {
     fn is_over(&self, lease: &Lease, wall: Timestamp) -> bool {
         match lease.closed {
-            Some(closed) => wall - closed >= LEASE,
+            Some(closed) => wall - closed >= CLOSED_LINGERS,
             None => self.missing.get(&lease.gateway).is_some_and(|&since| wall - since >= MAP_LAG),
         }
     }

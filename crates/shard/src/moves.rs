@@ -14,6 +14,7 @@ use crate::transaction::Transaction;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::log::{Change, Transit};
+use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::{CallId, Cells, Place, Row, RowId, ShardId, Timestamp, rare};
 
@@ -204,8 +205,11 @@ impl Transaction<'_> {
     /// Puts a key's papers in the books. From here on this shard needs every shard that the key has left.
     pub fn take_over(&mut self, papers: &Papers) {
         let id = papers.id;
+        let source = self.txn.received.map(|receipt| receipt.from);
         for (shard, position) in papers.trail.departures.iter() {
-            self.need(shard, position);
+            if Some(shard) == source || !Bug::ArrivalNeedsOnlySource.is_planted() {
+                self.need(shard, position);
+            }
         }
         if self.state.books.pointers.contains_key(&id) {
             self.note(Note::Pointer(id, None));
@@ -214,7 +218,7 @@ impl Transaction<'_> {
             self.note(Note::Trail(id, Some(papers.trail.clone().into())));
         }
         self.set_timers(id, papers.timers.clone());
-        if let Some(calls) = &papers.calls {
+        if let Some(calls) = papers.calls.as_ref().filter(|_| !Bug::ForgetCallsInMove.is_planted()) {
             self.note(Note::Calls(id, Some(calls.clone())));
         }
         if let Some(leases) = &papers.leases {

@@ -96,7 +96,6 @@ fn a_lease_outlasts_a_resume_a_move_and_late_news_but_not_its_gateway() {
     world.gateways = vec![GatewayId(1), GatewayId(2)];
     let key = world.join(A, A);
     presence(&mut world, key, 1, 1, true);
-    presence(&mut world, key, 1, 1, false);
     world.wait(5);
     presence(&mut world, key, 2, 2, true);
     presence(&mut world, key, 1, 1, false);
@@ -109,13 +108,13 @@ fn a_lease_outlasts_a_resume_a_move_and_late_news_but_not_its_gateway() {
 }
 
 #[test]
-fn a_closed_connection_disconnects_its_player_once_the_lease_has_run_out() {
+fn a_closed_connection_disconnects_its_player_even_if_its_opening_is_reported_again() {
     let mut world = World::default();
     world.gateways = vec![GatewayId(1)];
     let key = world.join(A, A);
     presence(&mut world, key, 1, 1, true);
     presence(&mut world, key, 1, 1, false);
-    world.wait(9);
+    presence(&mut world, key, 1, 1, true);
     assert_eq!(marks(&world, key), 1);
     world.wait(2);
     assert_eq!((marks(&world, key), world.zone(A).writer.next_deadline()), (101, None));

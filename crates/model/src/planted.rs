@@ -1,0 +1,50 @@
+//! Bugs that the simulator plants in the cores, to show that it would find them.
+//!
+//! Without the feature `planted`, which only the simulator asks for, each test for one is a constant. Even with
+//! it, none is on unless the thread itself has called `plant`, and no flag, file or message leads there.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    AcknowledgeBeforeSync,
+    FeedUncommitted,
+    ArrivalNeedsOnlySource,
+    ReleaseNeedsNothing,
+    TrustRestartedDisk,
+    ForgetCallsInMove,
+    ResumeOffByOne,
+}
+
+#[cfg(feature = "planted")]
+thread_local! {
+    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+}
+
+impl Bug {
+    pub const ALL: [Self; 7] = [
+        Self::AcknowledgeBeforeSync,
+        Self::FeedUncommitted,
+        Self::ArrivalNeedsOnlySource,
+        Self::ReleaseNeedsNothing,
+        Self::TrustRestartedDisk,
+        Self::ForgetCallsInMove,
+        Self::ResumeOffByOne,
+    ];
+
+    #[cfg(not(feature = "planted"))]
+    #[inline(always)]
+    pub fn is_planted(self) -> bool {
+        false
+    }
+
+    #[cfg(feature = "planted")]
+    #[inline]
+    pub fn is_planted(self) -> bool {
+        PLANTED.get() == Some(self)
+    }
+}
+
+/// For the cores that this thread runs from now on.
+#[cfg(feature = "planted")]
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}
