@@ -95,6 +95,7 @@ impl Replica {
             return Err(Malformed);
         }
         let commit = saved.commit.clamp(base, log.end().index);
+        log.commit(commit);
         replica.raft = consensus::new_raft(saved.id, log, saved.term, saved.vote);
         replica.raft.raft_log.commit_to(commit);
         replica.storage.ballot = (saved.term, saved.vote);

@@ -1,0 +1,126 @@
+//! A writer's node dies, stalls, is cut off, loses its disk's service or is told to stop.
+
+use crate::rig::{Rig, Shape, ZONE, ms};
+use zonedb_model::operator::Role;
+
+fn many_zones(seed: u64) -> Rig {
+    Rig::new(Shape { seed, columns: 30, ..Shape::default() })
+}
+
+fn writers_besides(rig: &Rig, node: usize) -> u64 {
+    rig.total(|metrics| metrics.writers) - rig.metrics(node).writers
+}
+
+#[test]
+fn all_of_a_silent_nodes_groups_fail_over_within_a_second() {
+    for (seed, silence) in (1..).zip(["crash", "pause", "deaf", "mute"]) {
+        let mut rig = many_zones(seed);
+        match silence {
+            "crash" => rig.hosts[0].crash(),
+            "pause" => rig.hosts[0].paused = true,
+            "deaf" => rig.hosts[0].deaf = true,
+            _ => rig.hosts[0].mute = true,
+        }
+        rig.until(silence, ms(900), |rig| writers_besides(rig, 0) == 31);
+        (rig.hosts[0].paused, rig.hosts[0].deaf, rig.hosts[0].mute) = (false, false, false);
+        if silence == "crash" {
+            rig.restart(0);
+        }
+        rig.until("its writers come back", ms(8000), |rig| rig.metrics(0).writers >= 10);
+        rig.finish();
+    }
+}
+
+#[test]
+fn a_follower_that_was_paused_or_cut_off_starts_no_term() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [writer, follower, _] = rig.cast();
+    let term = rig.replica(writer, ZONE).unwrap().term;
+    rig.hosts[follower].paused = true;
+    rig.run(ms(3000));
+    (rig.hosts[follower].paused, rig.hosts[follower].deaf) = (false, true);
+    rig.run(ms(3000));
+    rig.hosts[follower].deaf = false;
+    rig.run(ms(3000));
+    assert_eq!(rig.replica(writer, ZONE).unwrap().term, term);
+    assert!(rig.players.longest_wait < ms(200));
+    rig.finish();
+}
+
+#[test]
+fn a_pause_of_every_node_at_once_costs_no_election() {
+    let mut rig = Rig::new(Shape::default());
+    let elections = rig.total(|metrics| metrics.elections_started);
+    for paused in [true, false] {
+        rig.hosts.iter_mut().for_each(|host| host.paused = paused);
+        rig.run(ms(2000));
+    }
+    assert_eq!(rig.total(|metrics| metrics.elections_started), elections);
+}
+
+#[test]
+fn a_writer_without_a_majority_commits_nothing_and_soon_declines() {
+    let mut rig = Rig::new(Shape::default());
+    let [writer, one, other] = rig.cast();
+    rig.hosts[one].crash();
+    rig.hosts[other].crash();
+    rig.run(ms(10));
+    let end = rig.auditor.end(ZONE);
+    rig.until("it stands down", ms(600), |rig| rig.role(writer) == Some(Role::Electing));
+    assert_eq!(rig.auditor.end(ZONE), end);
+    rig.restart(one);
+    rig.restart(other);
+    rig.finish();
+}
+
+#[test]
+fn nothing_commits_before_a_majority_has_synced_it() {
+    let mut rig = Rig::new(Shape::default());
+    let [_, one, other] = rig.cast();
+    (rig.hosts[one].sync_time, rig.hosts[other].sync_time) = (ms(300), ms(300));
+    rig.run(ms(10));
+    let acknowledged = rig.players.acknowledged.len();
+    rig.run(ms(250));
+    assert_eq!(rig.players.acknowledged.len(), acknowledged);
+    rig.finish();
+}
+
+#[test]
+fn writers_leave_a_disk_that_is_slow_or_full_and_come_back() {
+    for full in [false, true] {
+        let mut rig = many_zones(1);
+        (rig.hosts[0].disk_full, rig.hosts[0].sync_time) = (full, ms(if full { 1 } else { 600 }));
+        rig.until("they leave", ms(1000), |rig| writers_besides(rig, 0) == 31);
+        rig.run(ms(5000));
+        assert_eq!(rig.metrics(0).writers, 0);
+        (rig.hosts[0].disk_full, rig.hosts[0].sync_time) = (false, ms(1));
+        rig.until("they come back", ms(60_000), |rig| rig.metrics(0).writers >= 10);
+        rig.finish();
+    }
+}
+
+#[test]
+fn a_node_that_shuts_down_answers_every_call_that_it_took() {
+    let mut rig = many_zones(1);
+    rig.players.resends = 0;
+    let now = rig.now;
+    rig.hosts[0].node.as_mut().unwrap().begin_shutdown(now);
+    rig.until("it stops", ms(1000), |rig| rig.hosts[0].node.as_ref().unwrap().has_stopped());
+    assert_eq!((writers_besides(&rig, 0), rig.players.resends), (31, 0));
+    rig.restart(0);
+    rig.finish();
+}
+
+#[test]
+fn idle_groups_send_nothing_of_their_own() {
+    let idle_bytes = |columns| {
+        let mut rig = Rig::new(Shape { columns, ..Shape::default() });
+        rig.players.active = false;
+        rig.run(ms(3000));
+        rig.bytes_between_nodes = 0;
+        rig.run(ms(10_000));
+        rig.bytes_between_nodes
+    };
+    // Only a line in the nodes' reports to the directory: under ten bytes a replica a second.
+    assert!(idle_bytes(103) < idle_bytes(3) + 100 * 2 * 10 * 10);
+}

@@ -1,0 +1,82 @@
+//! What a reader is sent.
+
+use crate::rig::{Rig, Shape, ZONE, ms, open};
+use zonedb_model::feed::{Ending, FeedEvent, FeedId, Part, Since, Start};
+use zonedb_model::log::Batch;
+use zonedb_model::{Message, Position};
+use zonedb_node::Recovered;
+
+fn read(rig: &mut Rig, node: usize, start: Start) -> Vec<FeedEvent> {
+    rig.received.clear();
+    let feed = FeedId { shard: ZONE, opening: rig.now.0 };
+    let mut messages = rig.ask(node, open(feed, start));
+    rig.run(ms(100));
+    messages.append(&mut rig.received);
+    let event = |message| if let Message::FeedEvent(event) = message { Some(event) } else { None };
+    messages.into_iter().filter_map(event).collect()
+}
+
+fn assert_consecutive(batches: &[Batch]) {
+    assert!(batches.windows(2).all(|pair| pair[0].last().next() == pair[1].first));
+}
+
+#[test]
+fn a_picture_has_its_rows_and_past_and_runs_on_into_batches() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    rig.run(ms(3000));
+    let (since, [_, follower, _]) = (rig.auditor.end(ZONE), rig.cast());
+    rig.run(ms(500));
+    let (mut rows, mut batches, mut parts, mut end) = (0, Vec::new(), 0.., None);
+    for event in read(&mut rig, follower, Start::Picture(Some(Since::Position(since)))) {
+        match event {
+            FeedEvent::Part { index, part, .. } => {
+                assert_eq!(Some(index), parts.next());
+                match part {
+                    Part::Rows(more) => rows += more.len(),
+                    Part::Past(more) => batches.extend(more),
+                    Part::End(outline) => end = Some((outline, batches.last().unwrap().last())),
+                }
+            }
+            FeedEvent::Batch { batch, .. } => batches.push(batch),
+            other => panic!("{other:?}"),
+        }
+    }
+    let (outline, end_of_past) = end.unwrap();
+    assert_consecutive(&batches);
+    assert_eq!((rows, outline.position), (6, end_of_past));
+    assert!(Position(1) < batches[0].first && batches[0].first < since, "some more than was asked for");
+    assert!(outline.stamp_before_past < batches[0].stamp && batches.last().unwrap().first > outline.position);
+    assert!(batches.iter().all(|batch| batch.books.is_empty()));
+}
+
+#[test]
+fn a_replica_that_took_a_snapshot_has_the_retained_past_and_no_more() {
+    let mut rig = Rig::new(Shape { retention: ms(3000), ..Shape::default() });
+    rig.run(ms(12_000));
+    let token = rig.auditor.end(ZONE);
+    rig.run(ms(1000));
+    rig.hosts[1].disk = Recovered::default();
+    rig.restart(1);
+    rig.until("it is mended", ms(2000), Rig::is_ready);
+    assert!(rig.metrics(1).snapshots_installed > 0);
+
+    let events = read(&mut rig, 1, Start::After(token));
+    assert!(matches!(&events[0], FeedEvent::Batch { batch, .. } if batch.first == token.next()));
+    let events = read(&mut rig, 1, Start::After(Position(1)));
+    assert!(matches!(events[..], [FeedEvent::Ended { why: Ending::Trimmed, .. }]));
+}
+
+#[test]
+fn a_replica_that_is_cut_off_says_so_and_one_that_has_restarted_serves_nothing() {
+    let mut rig = Rig::new(Shape::default());
+    let [_, follower, _] = rig.cast();
+    rig.hosts[follower].deaf = true;
+    read(&mut rig, follower, Start::Picture(None));
+    rig.run(ms(1500));
+    let last = rig.received.pop();
+    assert!(matches!(last, Some(Message::FeedEvent(FeedEvent::Ended { why: Ending::Leaderless, .. }))));
+
+    rig.restart(follower);
+    let events = read(&mut rig, follower, Start::After(Position(0)));
+    assert!(matches!(events[..], [FeedEvent::Ended { why: Ending::NotHere(None), .. }]));
+}

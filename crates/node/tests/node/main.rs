@@ -1,0 +1,9 @@
+//! Stories about real node cores on a virtual network, disk and clock.
+
+mod decoding;
+mod failover;
+mod feeds;
+mod repair;
+mod restarts;
+mod rig;
+mod storms;

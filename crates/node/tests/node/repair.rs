@@ -1,0 +1,45 @@
+//! Replicas follow the map: to a new node, and away from one that is gone.
+
+use crate::rig::{Rig, Shape, ms};
+use zonedb_model::NodeId;
+
+fn is_rid_of(rig: &Rig, witness: usize, node: usize) -> bool {
+    let map = rig.hosts[witness].node.as_ref().unwrap().map().unwrap();
+    map.groups().all(|(_, placement)| placement.nodes().all(|host| host != NodeId(node as u32)))
+}
+
+fn repairing() -> Rig {
+    Rig::new(Shape { nodes: 4, columns: 8, retention: ms(1000), repair_after: ms(4000), ..Shape::default() })
+}
+
+#[test]
+fn a_dead_nodes_replicas_are_rebuilt_so_that_another_may_die() {
+    let mut rig = repairing();
+    rig.hosts[0].crash();
+    rig.until("they are rebuilt", ms(60_000), |rig| is_rid_of(rig, 1, 0));
+    rig.run(ms(1000));
+    rig.hosts[1].crash();
+    rig.finish();
+}
+
+#[test]
+fn a_node_that_returns_after_it_was_replaced_drops_its_replicas() {
+    let mut rig = repairing();
+    rig.hosts[0].crash();
+    rig.until("they are rebuilt", ms(60_000), |rig| is_rid_of(rig, 1, 0));
+    rig.restart(0);
+    assert!(rig.metrics(0).replicas > 0);
+    zonedb_model::rare::take();
+    rig.run(ms(1000));
+    assert!(zonedb_model::rare::take().contains_key("node: a replica was deleted"));
+    rig.finish();
+}
+
+#[test]
+fn a_new_node_needs_only_a_seed_and_is_given_its_share() {
+    let mut rig = Rig::new(Shape { columns: 16, ..Shape::default() });
+    let new = rig.add_node();
+    rig.until("it has writers", ms(120_000), |rig| rig.metrics(new).writers >= 3);
+    assert!(rig.players.longest_wait < ms(500), "{:?}", rig.players.longest_wait);
+    rig.finish();
+}

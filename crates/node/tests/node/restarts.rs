@@ -1,0 +1,122 @@
+//! Nodes that come back with their own disk, an old one, a damaged one or none.
+
+use crate::rig::{Rig, Shape, ZONE, ms};
+use zonedb_model::NodeId;
+use zonedb_model::operator::{Order, Response, Role};
+use zonedb_node::Recovered;
+
+fn short_retention() -> Rig {
+    let mut rig = Rig::new(Shape { retention: ms(500), ..Shape::default() });
+    rig.run(ms(6000));
+    assert!(rig.hosts[0].disk.groups[&ZONE.into()].first > 100, "the log has been trimmed");
+    rig
+}
+
+/// Only the writer and one follower have the latest calls. That follower forgets them, and the writer dies.
+fn with_the_only_copy_away() -> (Rig, [usize; 3]) {
+    let mut rig = Rig::new(Shape::default());
+    let [writer, behind, restored] = rig.cast();
+    let copy = rig.hosts[restored].disk.clone();
+    rig.hosts[behind].deaf = true;
+    rig.run(ms(2000));
+    rig.hosts[writer].crash();
+    rig.hosts[restored].disk = copy;
+    rig.restart(restored);
+    rig.hosts[behind].deaf = false;
+    rig.run(ms(5000));
+    assert_eq!((rig.role(behind), rig.role(restored)), (Some(Role::Electing), Some(Role::Starting)));
+    (rig, [writer, behind, restored])
+}
+
+#[test]
+fn a_shard_waits_for_the_only_copy_of_a_committed_call() {
+    let (mut rig, [writer, ..]) = with_the_only_copy_away();
+    rig.restart(writer);
+    rig.finish();
+}
+
+#[test]
+fn an_operator_can_end_the_wait() {
+    let (mut rig, [writer, _, restored]) = with_the_only_copy_away();
+    // What only the writer had is given up, so the history that was read so far is no longer the one.
+    (rig.players.active, rig.audited) = (false, false);
+    rig.players.give_up();
+    let overridden = rig.order(restored, Order::Override { without: vec![NodeId(writer as u32)] });
+    assert!(matches!(overridden, Response::Overridden(groups) if groups.contains(&ZONE.into())));
+    rig.until("there is a writer", ms(2000), |rig| rig.nodes_that_are(Role::Writer).len() == 1);
+}
+
+#[test]
+fn a_restored_replica_votes_for_nobody_below_its_floor() {
+    let mut rig = Rig::new(Shape::default());
+    let [writer, behind, restored] = rig.cast();
+    let copy = rig.hosts[restored].disk.clone();
+    rig.withheld = Some(behind);
+    rig.run(ms(2000));
+    rig.hosts[restored].disk = copy;
+    rig.restart(restored);
+    // It hears both, but the writer dies before it has sent any entries.
+    while rig.role(restored) == Some(Role::Starting) {
+        rig.run(ms(1));
+    }
+    rig.hosts[writer].crash();
+    rig.withheld = None;
+    rig.run(ms(5000));
+    assert_eq!((rig.role(behind), rig.role(restored)), (Some(Role::Electing), Some(Role::CatchingUp)));
+    rig.restart(writer);
+    rig.finish();
+}
+
+#[test]
+fn a_power_cut_of_all_loses_nothing() {
+    let mut rig = short_retention();
+    (0..3).for_each(|node| rig.restart(node));
+    rig.finish();
+}
+
+#[test]
+fn a_wiped_node_founds_nothing_and_is_mended_by_snapshot() {
+    let mut rig = short_retention();
+    rig.hosts[0].disk = Recovered::default();
+    (rig.hosts[0].deaf, rig.hosts[0].mute) = (true, true);
+    rig.restart(0);
+    rig.run(ms(3000));
+    assert!(rig.hosts[0].node.as_ref().unwrap().map().is_none());
+    (rig.hosts[0].deaf, rig.hosts[0].mute) = (false, false);
+    rig.until("it is mended", ms(2000), Rig::is_ready);
+    assert!(rig.metrics(0).snapshots_installed >= 3);
+    rig.finish();
+}
+
+#[test]
+fn a_damaged_replica_is_mended_from_the_others() {
+    for damage in ["reported", "no checkpoint", "a missing record", "no state"] {
+        let mut rig = short_retention();
+        let disk = rig.hosts[1].disk.groups.get_mut(&ZONE.into()).unwrap();
+        match damage {
+            "reported" => disk.corrupt = true,
+            "no checkpoint" => disk.checkpoint = None,
+            "a missing record" => _ = disk.records.remove(5),
+            _ => disk.state = None,
+        }
+        rig.restart(1);
+        rig.until(damage, ms(2000), Rig::is_ready);
+        assert_eq!(rig.metrics(1).snapshots_installed, 1, "{damage}");
+        rig.finish();
+    }
+}
+
+/// raft-rs 0.7 lacks upstream's fix #557, so a late rejection could send it back to entries that a follower is
+/// known to have, and that may have been trimmed.
+#[test]
+fn late_and_repeated_rejections_do_not_stop_a_follower() {
+    for seed in 0..4 {
+        let mut rig = Rig::new(Shape { seed, retention: ms(100), ..Shape::default() });
+        (rig.loss, rig.jitter) = (0.1, ms(300));
+        zonedb_model::rare::take();
+        rig.run(ms(10_000));
+        assert!(zonedb_model::rare::take().contains_key("node: a follower denied what it had acknowledged"));
+        (rig.loss, rig.jitter) = (0.0, ms(0));
+        rig.finish();
+    }
+}

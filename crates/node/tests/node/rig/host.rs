@@ -1,0 +1,121 @@
+//! One node's machine: its process, and a disk that takes time and can fail.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use zonedb_model::{Message, Moment, Peer, Timestamp};
+use zonedb_node::{CheckpointJob, Config, Effect, GroupId, Node, Recovered, Write};
+
+pub struct Host {
+    pub config: Config,
+    pub node: Option<Node>,
+    /// What is durable.
+    pub disk: Recovered,
+    pub sync_time: Duration,
+    pub disk_full: bool,
+    pub paused: bool,
+    pub deaf: bool,
+    pub mute: bool,
+    pub inbox: Vec<(Peer, Message)>,
+    writes: VecDeque<(Moment, Write)>,
+    /// `None` drops the group's checkpoint.
+    checkpoints: VecDeque<(Moment, GroupId, Option<CheckpointJob>)>,
+    failed: bool,
+    wake: Moment,
+}
+
+fn wall(now: Moment) -> Timestamp {
+    Timestamp(1_800_000_000_000_000 + now.0)
+}
+
+impl Host {
+    pub fn new(config: Config) -> Self {
+        Self {
+            config,
+            node: None,
+            disk: Recovered::default(),
+            sync_time: Duration::from_millis(1),
+            disk_full: false,
+            paused: false,
+            deaf: false,
+            mute: false,
+            inbox: Vec::new(),
+            writes: VecDeque::new(),
+            checkpoints: VecDeque::new(),
+            failed: false,
+            wake: Moment(0),
+        }
+    }
+
+    pub fn start(&mut self, now: Moment) {
+        self.crash();
+        self.config.random_seed += 1 << 32;
+        let load = Box::new(zonedb_script::load);
+        self.node = Some(Node::new(self.config.clone(), self.disk.clone(), load, now, wall(now)));
+        self.wake = now;
+    }
+
+    /// Whatever was not synced is lost.
+    pub fn crash(&mut self) {
+        (self.node, self.failed) = (None, false);
+        self.writes.clear();
+        self.checkpoints.clear();
+        self.inbox.clear();
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.writes.is_empty() && !self.failed
+    }
+
+    /// Returns what the node sends.
+    pub fn run(&mut self, now: Moment) -> Vec<(Peer, Message)> {
+        if self.failed && !self.disk_full && self.node.as_ref().is_some_and(Node::has_stopped) {
+            self.start(now);
+        }
+        if self.paused || self.node.is_none() {
+            return Vec::new();
+        }
+        let input = self.finish_disk_work(now) | !self.inbox.is_empty();
+        let node = self.node.as_mut().unwrap();
+        self.inbox.drain(..).for_each(|(from, message)| node.on_message(now, from, message));
+        if input || now >= self.wake {
+            self.wake = node.poll(now, wall(now));
+        }
+        let (mut sent, done) = (Vec::new(), now + self.sync_time);
+        for effect in node.effects() {
+            match effect {
+                Effect::Send(to, message) => sent.push((to, message)),
+                _ if self.failed => {}
+                Effect::Write(write) => self.writes.push_back((done, write)),
+                Effect::Checkpoint(job) => {
+                    self.checkpoints.push_back((done + self.sync_time, job.group, Some(job)))
+                }
+                Effect::DropCheckpoint(group) => self.checkpoints.push_back((done, group, None)),
+                Effect::Log(..) => {}
+            }
+        }
+        sent
+    }
+
+    /// Returns whether there was any.
+    fn finish_disk_work(&mut self, now: Moment) -> bool {
+        let node = self.node.as_mut().unwrap();
+        if self.disk_full && !self.writes.is_empty() {
+            self.failed = true;
+            self.writes.clear();
+            self.checkpoints.clear();
+            node.on_disk_failed(now);
+            return true;
+        }
+        let before = self.writes.len() + self.checkpoints.len();
+        while let Some((_, write)) = self.writes.pop_front_if(|(done, _)| *done <= now) {
+            write.ops.into_iter().for_each(|op| self.disk.apply(op));
+            node.on_synced(now, write.id);
+        }
+        while let Some((_, group, job)) = self.checkpoints.pop_front_if(|(done, ..)| *done <= now) {
+            let bytes = job.map(CheckpointJob::encode);
+            self.disk.groups.entry(group).or_default().checkpoint = bytes.clone();
+            bytes.into_iter().for_each(|bytes| node.on_checkpointed(now, group, bytes));
+        }
+        before != self.writes.len() + self.checkpoints.len()
+    }
+}

@@ -1,0 +1,292 @@
+//! A cluster of node cores that runs Driftmere, a millisecond at a time. Node `n` is `hosts[n]`.
+
+mod auditor;
+mod host;
+mod players;
+
+use auditor::Auditor;
+use host::Host;
+use players::Players;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+use zonedb_model::feed::{FeedId, FeedRequest, Start};
+use zonedb_model::map::{Holds, Map, Member, World};
+use zonedb_model::operator::{Order, ReplicaReport, Response, Role};
+use zonedb_model::schema::Game;
+use zonedb_model::*;
+use zonedb_node::wire::{self, Item, Note};
+use zonedb_node::{Config, Limits, Metrics};
+
+pub const ZONE: ShardId = ShardId(0);
+const PLAYERS: Peer = Peer::Gateway(GatewayId(1));
+const AUDITOR: Peer = Peer::Operator(1);
+const TEST: Peer = Peer::Operator(2);
+
+pub fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub fn open(feed: FeedId, start: Start) -> Message {
+    Message::FeedRequest(FeedRequest::Open { feed, start, stories: true, sieve: Sieve::ALL })
+}
+
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub seed: u64,
+    pub nodes: u32,
+    pub columns: u16,
+    pub retention: Duration,
+    pub repair_after: Duration,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        Self { seed: 1, nodes: 3, columns: 3, retention: ms(60_000), repair_after: ms(600_000) }
+    }
+}
+
+pub struct Rig {
+    pub now: Moment,
+    pub hosts: Vec<Host>,
+    pub players: Players,
+    pub auditor: Auditor,
+    pub random: SmallRng,
+    /// The share of messages between nodes that are lost, and as many again are repeated.
+    pub loss: f64,
+    /// Delays are drawn from up to this, so messages overtake each other.
+    pub jitter: Duration,
+    /// This node is sent no entries, but all else.
+    pub withheld: Option<usize>,
+    pub audited: bool,
+    pub bytes_between_nodes: usize,
+    /// What nodes have sent to the test itself.
+    pub received: Vec<Message>,
+    shape: Shape,
+    grid: Grid,
+    network: BTreeMap<(Moment, u64), (Peer, NodeId, Message)>,
+    messages: u64,
+}
+
+impl Rig {
+    /// A cluster that has been founded, with its players at play.
+    pub fn new(shape: Shape) -> Self {
+        static GAME: LazyLock<Arc<Game>> = LazyLock::new(|| Arc::new(zonedb_script::driftmere()));
+        let grid = Grid { columns: shape.columns, rows: 1, zone_mm: 64_000 };
+        let mut rig = Self {
+            now: Moment(0),
+            hosts: Vec::new(),
+            players: Players::new(grid, 6),
+            auditor: Auditor::default(),
+            random: SmallRng::seed_from_u64(shape.seed),
+            loss: 0.0,
+            jitter: Duration::ZERO,
+            withheld: None,
+            audited: true,
+            bytes_between_nodes: 0,
+            received: Vec::new(),
+            shape,
+            grid,
+            network: BTreeMap::new(),
+            messages: 0,
+        };
+        (0..shape.nodes).for_each(|_| _ = rig.add_node());
+        let member =
+            |config: &Config| (config.id, Member::new(&config.address, &config.machine, config.holds));
+        let world = World { history: HistoryId(7), grid, replicas: 3, retention: shape.retention };
+        let map = zonedb_directory::found(world, rig.hosts.iter().map(|host| member(&host.config)).collect());
+        let map = Map { game_version: 1, game: GAME.clone(), ..map.unwrap() };
+        assert_eq!(rig.order(0, Order::Found(Box::new(map))), Response::Done { map_version: 1 });
+        rig.until("the cluster forms", ms(2000), Self::is_ready);
+        rig.players.active = true;
+        rig.run(ms(1500));
+        rig.players.longest_wait = Duration::ZERO;
+        rig
+    }
+
+    pub fn add_node(&mut self) -> usize {
+        let id = self.hosts.len();
+        let mut host = Host::new(Config {
+            id: NodeId(id as u32),
+            address: format!("node{id}:7400"),
+            machine: format!("machine{id}"),
+            holds: Holds::Both,
+            seeds: 3,
+            random_seed: self.random.random::<u32>().into(),
+            planning: zonedb_directory::Settings { repair_after: self.shape.repair_after },
+            limits: Limits { checkpoint_bytes: 256, piece_bytes: 100, ..Limits::default() },
+        });
+        host.start(self.now);
+        self.hosts.push(host);
+        id
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        (0..span.as_millis()).for_each(|_| self.step());
+    }
+
+    /// Returns how long it took.
+    #[track_caller]
+    pub fn until(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        mut done: impl FnMut(&mut Self) -> bool,
+    ) -> Duration {
+        let start = self.now;
+        while !done(self) {
+            assert!(
+                self.now - start < limit,
+                "not within {limit:?}: {what}\n{}",
+                self.describe()
+            );
+            self.run(ms(5));
+        }
+        self.now - start
+    }
+
+    fn step(&mut self) {
+        self.now = self.now + ms(1);
+        while let Some(due) = self.network.first_entry().filter(|entry| entry.key().0 <= self.now) {
+            let (from, to, message) = due.remove();
+            let host = &mut self.hosts[to.0 as usize];
+            if host.node.is_some() && !host.deaf {
+                host.inbox.push((from, message));
+            }
+        }
+        for (to, request) in self.players.run(self.now, self.hosts.len() as u32, &mut self.random) {
+            self.transmit(PLAYERS, to, request);
+        }
+        for at in 0..self.hosts.len() {
+            let id = NodeId(at as u32);
+            if self.now.0 % 100_000 == 0 && self.hosts[at].node.is_some() && !self.hosts[at].paused {
+                let reads = self.grid.shards().map(|shard| (AUDITOR, self.auditor.keep_reading(id, shard)));
+                self.hosts[at].inbox.extend(reads);
+            }
+            for (to, message) in self.hosts[at].run(self.now) {
+                self.carry(id, to, message);
+            }
+        }
+    }
+
+    fn carry(&mut self, from: NodeId, to: Peer, message: Message) {
+        match (to, message) {
+            (AUDITOR, Message::FeedEvent(event)) if self.audited => self.auditor.on_event(from, event),
+            (TEST, message) => self.received.push(message),
+            _ if self.hosts[from.0 as usize].mute => {}
+            (PLAYERS, Message::Reply(reply)) => self.players.on_reply(self.now, reply),
+            (Peer::Seed(seed), message) => self.transmit(Peer::Node(from), NodeId(seed.into()), message),
+            (Peer::Node(to), Message::Replication(packet)) if self.withheld == Some(to.0 as usize) => {
+                let packet =
+                    wire::sift(&packet, |item| !matches!(item, Item::Note { note: Note::Append { .. }, .. }));
+                self.transmit(Peer::Node(from), to, Message::Replication(packet.unwrap()));
+            }
+            (Peer::Node(to), message) if !self.random.random_bool(self.loss) => {
+                self.bytes_between_nodes += codec::encode(&message).len();
+                if self.random.random_bool(self.loss) {
+                    self.transmit(Peer::Node(from), to, message.clone());
+                }
+                self.transmit(Peer::Node(from), to, message);
+            }
+            _ => {}
+        }
+    }
+
+    fn transmit(&mut self, from: Peer, to: NodeId, message: Message) {
+        self.messages += 1;
+        let delay = self.jitter.mul_f64(self.random.random::<f64>().powi(4));
+        self.network.insert((self.now + delay, self.messages), (from, to, message));
+    }
+
+    /// Hands a node a message at once, whatever cuts there are, and returns all that it sends in answer.
+    pub fn ask(&mut self, node: usize, message: Message) -> Vec<Message> {
+        self.hosts[node].inbox.push((TEST, message));
+        for (to, message) in self.hosts[node].run(self.now) {
+            self.carry(NodeId(node as u32), to, message);
+        }
+        std::mem::take(&mut self.received)
+    }
+
+    pub fn order(&mut self, node: usize, order: Order) -> Response {
+        match self.ask(node, Message::Order { ticket: 0, order }).pop() {
+            Some(Message::Response { response, .. }) => response,
+            other => Response::Failed(format!("{other:?}")),
+        }
+    }
+
+    pub fn replicas(&mut self, node: usize) -> Vec<ReplicaReport> {
+        if self.hosts[node].node.is_none() || self.hosts[node].paused {
+            return Vec::new();
+        }
+        let Response::Report(report) = self.order(node, Order::Status) else { panic!("no report") };
+        report.replicas
+    }
+
+    pub fn replica(&mut self, node: usize, shard: ShardId) -> Option<ReplicaReport> {
+        self.replicas(node).into_iter().find(|replica| replica.group == shard.into())
+    }
+
+    pub fn role(&mut self, node: usize) -> Option<Role> {
+        self.replica(node, ZONE).map(|replica| replica.role)
+    }
+
+    /// The nodes whose replica of `ZONE` has this role.
+    pub fn nodes_that_are(&mut self, role: Role) -> Vec<usize> {
+        (0..self.hosts.len()).filter(|node| self.role(*node) == Some(role)).collect()
+    }
+
+    /// `ZONE`'s writer, and then its followers.
+    pub fn cast(&mut self) -> [usize; 3] {
+        [self.nodes_that_are(Role::Writer), self.nodes_that_are(Role::Follower)].concat().try_into().unwrap()
+    }
+
+    pub fn metrics(&self, node: usize) -> Metrics {
+        self.hosts[node].node.as_ref().map(|node| node.metrics()).unwrap_or_default()
+    }
+
+    pub fn total(&self, metric: impl Fn(Metrics) -> u64) -> u64 {
+        (0..self.hosts.len()).map(|node| metric(self.metrics(node))).sum()
+    }
+
+    pub fn restart(&mut self, node: usize) {
+        self.hosts[node].start(self.now);
+    }
+
+    /// Of the nodes that are running.
+    pub fn is_ready(&mut self) -> bool {
+        self.hosts.iter().filter_map(|host| host.node.as_ref()).all(|node| node.is_ready())
+    }
+
+    fn describe(&mut self) -> String {
+        let nodes = 0..self.hosts.len();
+        let line =
+            |it: ReplicaReport| format!("{}: {:?} in {} at {}; ", it.group, it.role, it.term, it.position);
+        let lines = |node| {
+            format!("node {node}: {}\n", self.replicas(node).into_iter().map(line).collect::<String>())
+        };
+        nodes.map(lines).collect()
+    }
+
+    /// Every call is answered, every replica that runs is level, and each answer is in the one history.
+    #[track_caller]
+    pub fn finish(mut self) {
+        self.until("all are ready", ms(20_000), Self::is_ready);
+        let before = self.players.acknowledged.len();
+        self.until("calls go on", ms(20_000), |rig| rig.players.acknowledged.len() > before + 100);
+        self.players.active = false;
+        self.until("every call is answered", ms(10_000), |rig| rig.players.are_answered());
+        self.run(ms(500));
+        self.until("every replica is level", ms(10_000), |rig| {
+            let replicas: Vec<_> = (0..rig.hosts.len()).flat_map(|node| rig.replicas(node)).collect();
+            rig.grid.shards().all(|shard| {
+                let mut of_shard = replicas.iter().filter(|replica| replica.group == shard.into());
+                of_shard.all(|replica| replica.position == rig.auditor.end(shard))
+            })
+        });
+        for &(call, shard, position) in &self.players.acknowledged {
+            assert_eq!(self.auditor.position_of(call), Some((shard, position)), "{call:?} was lost");
+        }
+    }
+}
