@@ -65,7 +65,7 @@ impl Replica {
         let base = self.log().base();
         self.snapshots.outgoing.take_if(|outgoing| outgoing.index < base.id.index);
         let Some(outgoing) = &mut self.snapshots.outgoing else {
-            if self.writer.is_some() || self.planner.is_some() {
+            if self.leading.is_some() {
                 self.snapshots.asker = Some(from);
                 self.begin_checkpoint(node);
             }

@@ -137,11 +137,7 @@ impl Rig {
     ) -> Duration {
         let start = self.now;
         while !done(self) {
-            assert!(
-                self.now - start < limit,
-                "not within {limit:?}: {what}\n{}",
-                self.describe()
-            );
+            assert!(self.now - start < limit, "not within {limit:?}: {what}\n{}", self.describe());
             self.run(ms(5));
         }
         self.now - start
