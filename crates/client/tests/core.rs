@@ -85,7 +85,8 @@ impl Rig {
     }
 
     fn answers(&mut self) -> Vec<(u64, Answer)> {
-        let answer = |event| if let Event::Answer { number, answer } = event { Some((number, answer)) } else { None };
+        let answer =
+            |event| if let Event::Answer { number, answer } = event { Some((number, answer)) } else { None };
         self.events().into_iter().filter_map(answer).collect()
     }
 
@@ -110,11 +111,17 @@ fn frame(frontier: &[(u16, u64)], fresh: bool, ops: &[Op]) -> ServerMessage {
     frame_with(frontier, fresh, ops, |_| {})
 }
 
-fn frame_with(frontier: &[(u16, u64)], fresh: bool, ops: &[Op], change: impl FnOnce(&mut Frame)) -> ServerMessage {
+fn frame_with(
+    frontier: &[(u16, u64)],
+    fresh: bool,
+    ops: &[Op],
+    change: impl FnOnce(&mut Frame),
+) -> ServerMessage {
     let mut packed = Vec::new();
     ops.iter().for_each(|op| op.pack(ColumnSet::ALL, &mut packed));
     let sections = vec![Section { subscription: FIRST, fresh, ops: Ops(packed.into()) }];
-    let mut frame = Frame { frontier: positions(frontier), sections, seal: "seal".into(), ..Frame::default() };
+    let mut frame =
+        Frame { frontier: positions(frontier), sections, seal: "seal".into(), ..Frame::default() };
     change(&mut frame);
     ServerMessage::Frame(frame)
 }
@@ -130,7 +137,10 @@ fn a_frame_that_breaks_a_promise_is_reported_and_the_results_are_fetched_afresh(
     let disorder = |at| Violation::OutOfOrder { at, row: id };
     let enter = |id| Op::Enter { id, cells: cells.view() };
     for (message, expected) in [
-        (frame(&[(0, 9)], false, &[]), Violation::WentBack { shard: ShardId(0), from: Position(10), to: Position(9) }),
+        (
+            frame(&[(0, 9)], false, &[]),
+            Violation::WentBack { shard: ShardId(0), from: Position(10), to: Position(9) },
+        ),
         (frame(&[(1, 11)], false, &[]), Violation::ShardDropped(ShardId(0))),
         (frame(&[(0, 12)], false, &[update(at(0, 10))]), disorder(at(0, 10))),
         (frame(&[(0, 12)], false, &[update(at(0, 13))]), disorder(at(0, 13))),
@@ -175,12 +185,15 @@ fn a_token_names_what_the_last_frame_had_and_the_rest_is_asked_for_after_it() {
     let wanted = rig.core.subscribe("follow", Cells::default());
     let (hello, sent) = rig.reconnect();
     assert!(matches!(&hello.token.unwrap().subscriptions[..], [Subscription { id: FIRST, .. }]));
-    assert!(matches!(&sent[..], [ClientMessage::Unsubscribe(FIRST), ClientMessage::Subscribe(new)] if new.id == wanted));
+    assert!(
+        matches!(&sent[..], [ClientMessage::Unsubscribe(FIRST), ClientMessage::Subscribe(new)] if new.id == wanted)
+    );
 }
 
 #[test]
 fn a_failed_subscription_stays_in_the_token_until_a_seal_omits_it() {
-    let failure = || ServerMessage::SubscriptionFailed { id: FIRST, error: Error::new(ErrorCode::Limit, "too large") };
+    let failure =
+        || ServerMessage::SubscriptionFailed { id: FIRST, error: Error::new(ErrorCode::Limit, "too large") };
     let mut rig = Rig::watching();
     rig.hear(failure());
     let (hello, sent) = rig.reconnect();

@@ -1,0 +1,189 @@
+//! Who gets in, and as whom.
+
+use super::{Wire, hello, player};
+use crate::harness::{ADMIN_TOKEN, Cluster, JWT_SECRET, Process, SECRET, Shape, eventually};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use rcgen::KeyPair;
+use serde_json::{Value as Json, json};
+use std::sync::{Arc, Mutex};
+use zonedb_model::{Cells, Key, Value};
+use zonedb_protocol::{Answer, Call, ClientMessage, ErrorCode, Hello, ServerMessage, binary};
+
+const REFUSED: Result<Key, ErrorCode> = Err(ErrorCode::Unauthorized);
+
+async fn caller(gateway: &Process, credential: &str) -> Result<Key, ErrorCode> {
+    Wire::greet(gateway, hello(credential)).await.map(|(_, welcome)| welcome.caller)
+}
+
+fn in_seconds(seconds: i64) -> i64 {
+    jsonwebtoken::get_current_timestamp() as i64 + seconds
+}
+
+fn by_secret(secret: &str, claims: &Json) -> String {
+    jsonwebtoken::encode(&Header::default(), claims, &EncodingKey::from_secret(secret.as_bytes())).unwrap()
+}
+
+fn by_key(key: &KeyPair, id: &str, claims: &Json) -> String {
+    let header = Header { kid: Some(id.into()), ..Header::new(Algorithm::ES256) };
+    jsonwebtoken::encode(&header, claims, &EncodingKey::from_ec_der(&key.serialize_der())).unwrap()
+}
+
+#[tokio::test]
+async fn forged_expired_and_unsigned_jwts_are_refused() {
+    let cluster = Cluster::start(Shape::default()).await;
+    let claims = json!({ "sub": "7", "exp": in_seconds(3600) });
+    let genuine = by_secret(JWT_SECRET, &claims);
+    assert_eq!(caller(&cluster.gateways[0], &genuine).await, Ok(Key(7)));
+
+    let part = |json: Json| BASE64_URL_SAFE_NO_PAD.encode(json.to_string());
+    let [header, body, signature] = genuine.split('.').collect::<Vec<_>>()[..] else { panic!() };
+    for (what, credential) in [
+        ("another secret", by_secret("a guess", &claims)),
+        (
+            "another subject",
+            format!("{header}.{}.{signature}", part(json!({ "sub": "8", "exp": claims["exp"] }))),
+        ),
+        ("no signature", format!("{header}.{body}.")),
+        ("no algorithm", format!("{}.{body}.", part(json!({ "alg": "none" })))),
+        ("a key of its own", by_key(&KeyPair::generate().unwrap(), "mine", &claims)),
+        ("expired", by_secret(JWT_SECRET, &json!({ "sub": "7", "exp": in_seconds(-3600) }))),
+        ("for ever", by_secret(JWT_SECRET, &json!({ "sub": "7" }))),
+        (
+            "early",
+            by_secret(JWT_SECRET, &json!({ "sub": "7", "exp": claims["exp"], "nbf": in_seconds(1800) })),
+        ),
+        ("nobody", by_secret(JWT_SECRET, &json!({ "exp": claims["exp"] }))),
+        ("a bare key", "7".into()),
+    ] {
+        assert_eq!(caller(&cluster.gateways[0], &credential).await, REFUSED, "{what}");
+    }
+}
+
+#[tokio::test]
+async fn a_guest_is_the_same_on_every_gateway_that_takes_guests_and_cannot_become_another() {
+    let mut cluster = Cluster::start(Shape { gateways: 2, ..Shape::default() }).await;
+    let (_, guest) = Wire::greet(&cluster.gateways[0], hello("")).await.unwrap();
+    let (_, other) = Wire::greet(&cluster.gateways[0], hello("")).await.unwrap();
+    let credential = guest.credential.unwrap();
+    assert_eq!(caller(&cluster.gateways[1], &credential).await, Ok(guest.caller));
+    for victim in [other.caller, Key(7)] {
+        let forged = credential.replace(&guest.caller.to_string(), &victim.to_string());
+        assert_eq!(caller(&cluster.gateways[1], &forged).await, REFUSED);
+    }
+
+    let strict = cluster.add_gateway();
+    strict.set("--guests", "off");
+    strict.start();
+    strict.wait_ready().await;
+    assert_eq!((caller(strict, "").await, caller(strict, &credential).await), (REFUSED, REFUSED));
+}
+
+#[tokio::test]
+async fn a_public_key_and_a_providers_changing_key_set_sign_players_in() {
+    let [own, old, new] = [(); 3].map(|()| KeyPair::generate().unwrap());
+    let jwk = |key: &KeyPair, id: &str| {
+        let [x, y] = [1..33, 33..65].map(|half| BASE64_URL_SAFE_NO_PAD.encode(&key.public_key_raw()[half]));
+        json!({ "keys": [{ "kty": "strange" }, { "kty": "EC", "crv": "P-256", "kid": id, "x": x, "y": y }] })
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let provider = format!("http://{}", listener.local_addr().unwrap());
+    let (keys, discovery) =
+        (Arc::new(Mutex::new(jwk(&old, "old"))), json!({ "jwks_uri": format!("{provider}/keys") }));
+    let served = keys.clone();
+    let routes = axum::Router::new()
+        .route("/discovery", axum::routing::get(async move || discovery.to_string()))
+        .route("/keys", axum::routing::get(async move || served.lock().unwrap().to_string()));
+    tokio::spawn(axum::serve(listener, routes).into_future());
+
+    let mut cluster = Cluster::start(Shape { gateways: 0, ..Shape::default() }).await;
+    let public_key = cluster.folder().join("public.pem");
+    std::fs::write(&public_key, own.public_key_pem()).unwrap();
+    let gateway = cluster.add_gateway();
+    gateway.set("--jwt-public-key", public_key.display());
+    gateway.set("--jwt-key-set", format!("{provider}/discovery"));
+    gateway.set("--jwt-audience", "driftmere");
+    gateway.start();
+    gateway.wait_ready().await;
+    let settled = async |credential: String| {
+        let attempt =
+            async || Some(caller(gateway, &credential).await).filter(|it| *it != Err(ErrorCode::Unavailable));
+        eventually("the provider's keys", attempt).await
+    };
+
+    let claims = json!({ "sub": "alice", "aud": "driftmere", "exp": in_seconds(3600) });
+    let alice = settled(by_key(&own, "any", &claims)).await.unwrap();
+    assert_eq!(settled(by_key(&old, "old", &claims)).await, Ok(alice));
+    assert_eq!(settled(by_key(&new, "old", &claims)).await, REFUSED);
+    assert_eq!(settled(by_secret(&own.public_key_pem(), &claims)).await, REFUSED);
+    for audience in [json!("another game"), Json::Null] {
+        let claims = json!({ "sub": "alice", "aud": audience, "exp": claims["exp"] });
+        assert_eq!(settled(by_key(&old, "old", &claims)).await, REFUSED);
+    }
+
+    *keys.lock().unwrap() = jwk(&new, "new");
+    eventually("the new key", async || caller(gateway, &by_key(&new, "new", &claims)).await.ok()).await;
+    assert_eq!(settled(by_key(&old, "old", &claims)).await, REFUSED);
+}
+
+#[tokio::test]
+async fn borrowing_a_session_and_a_number_is_not_acting_as_their_player() {
+    let cluster = Cluster::start(Shape::default()).await;
+    let (gateway, victim) = (&cluster.gateways[0], player(&cluster, Key(1)).await);
+    let purse = victim.subscribe("inventory", json!({})).await.unwrap();
+    let session = victim.with_core(|core, _| core.session());
+
+    let hello = Hello { session, connection: 99, ..hello(cluster.jwt(Key(2))) };
+    let (mut thief, welcome) = Wire::greet(gateway, hello).await.unwrap();
+    let args = Cells::numbered([Value::Int(2), Value::Int(500)]);
+    let give = Call { number: 1, name: "give".into(), args, settled_below: 1, born: welcome.time };
+    thief.send(ClientMessage::Call(give)).await;
+    let answer =
+        thief.find(|it| if let ServerMessage::Answer { answer, .. } = it { Some(answer) } else { None });
+    assert!(matches!(answer.await, Answer::Rejected { reason, .. } if reason == "join the game first"));
+
+    victim.call("move", json!({ "to": { "x": 11, "y": 10 } })).await.unwrap();
+    let moved = async || purse.rows().pop().filter(|row| row.to_json()["at"]["x"] == 11.0);
+    assert_eq!(eventually("the victim's move", moved).await.get("gold"), Some(Value::Int(1000)));
+}
+
+#[tokio::test]
+async fn one_connection_too_many_closes_that_identitys_oldest_and_foreign_pages_get_none() {
+    let flags = vec![("--connections-each", "2"), ("--allow-origin", "https://play.example")];
+    let cluster = Cluster::start(Shape { gateway_flags: flags, ..Shape::default() }).await;
+    let gateway = &cluster.gateways[0];
+    let mut wires = Vec::new();
+    for key in [1, 2, 2, 2] {
+        wires.push(Wire::greet(gateway, hello(cluster.jwt(Key(key)))).await.unwrap().0);
+    }
+    assert_eq!(wires.remove(1).goodbye().await, ErrorCode::Limit);
+    for wire in &mut wires {
+        assert_eq!([wire.receive().await, wire.receive().await], [const { ServerMessage::Heartbeat }; 2]);
+    }
+
+    for (origin, allowed) in
+        [("https://play.example", true), ("http://localhost:5173", true), ("https://evil.example", false)]
+    {
+        let headers = [("sec-websocket-protocol", binary::SUBPROTOCOL), ("origin", origin)];
+        assert_eq!(Wire::try_open(gateway, &headers).await.is_ok(), allowed, "{origin}");
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_that_others_can_reach_needs_its_secrets() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut gateway = Process::new("gateway", "gateway".into(), folder.path());
+    gateway.set("--listen", format!("0.0.0.0:{}", gateway.address.port()));
+    gateway.set("--join", "127.0.0.1:1");
+    for (flags, advice) in [
+        (&[("--jwt-secret", "short")][..], "needs --secret"),
+        (&[("--secret", SECRET), ("--admin-token", ADMIN_TOKEN)], "--jwt-secret needs 16 characters"),
+        (&[("--jwt-secret", JWT_SECRET)], "add --url"),
+    ] {
+        flags.iter().for_each(|(flag, value)| gateway.set(flag, value));
+        gateway.start();
+        assert_eq!(gateway.wait().await.code(), Some(1));
+        assert!(gateway.log().lines().last().unwrap().contains(advice), "{}", gateway.log());
+    }
+}
