@@ -3,7 +3,7 @@
 //! While the provider cannot be reached, the last keys stay in use.
 
 use super::unauthorized;
-use crate::gateway::sockets::is_loopback;
+use crate::gateway::sockets::{crypto_provider, is_loopback};
 use anyhow::{Context, Result, ensure};
 use axum::http::Uri;
 use jsonwebtoken::DecodingKey;
@@ -82,7 +82,9 @@ fn fetch(url: &str) -> Result<Fetched> {
 
 fn get(url: &str) -> Result<Value> {
     let https = check_url(url)?;
-    let request = ureq::get(url).config().timeout_global(Some(FETCH_LIMIT)).https_only(https).build();
+    let tls = ureq::tls::TlsConfig::builder().unversioned_rustls_crypto_provider(crypto_provider()).build();
+let config = ureq::Agent::config_builder().tls_config(tls).https_only(https).timeout_global(Some(FETCH_LIMIT));
+let request = config.build().new_agent().get(url);
     Ok(serde_json::from_slice(&request.call()?.body_mut().read_to_vec()?)?)
 }
 

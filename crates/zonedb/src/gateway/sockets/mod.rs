@@ -14,7 +14,7 @@ mod transport;
 mod writing;
 
 pub use handshake::{Origins, is_loopback};
-pub use transport::{Transport, listen, tls_config};
+pub use transport::{Transport, crypto_provider, listen, tls_config};
 
 use super::http::Http;
 use mio::net::TcpListener;

@@ -35,15 +35,18 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(TcpListener::from_std(socket.into()))
 }
 
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds without cmake")]
+pub fn crypto_provider() -> Arc<crypto::CryptoProvider> {
+    crypto::ring::default_provider().into()
+}
+
 pub fn tls_config(chain: &Path, key: &Path) -> Result<Arc<ServerConfig>> {
     let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
     let certificates =
         certificates.with_context(|| format!("cannot read certificates from {}", chain.display()))?;
     let key = PrivateKeyDer::from_pem_file(key)
         .with_context(|| format!("cannot read a key from {}", key.display()))?;
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds without cmake")]
-    let provider = crypto::ring::default_provider();
-    let config = ServerConfig::builder_with_provider(provider.into())
+    let config = ServerConfig::builder_with_provider(crypto_provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(certificates, key);

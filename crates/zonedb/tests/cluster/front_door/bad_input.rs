@@ -158,7 +158,7 @@ async fn a_flood_from_a_client_that_never_reads_takes_bounded_memory_and_every_c
         };
         reader.read(&mut buffer[..count], sender, note).unwrap();
     }
-    assert!(matches!(outcomes[&1], Answer::Committed { .. }));
+    assert!(matches!(outcomes[&1], Answer::Committed { .. }), "{:?}", outcomes[&1]);
     assert!(
         outcomes.values().any(|it| matches!(it, Answer::Refused(error) if error.code == ErrorCode::Limit))
     );

@@ -25,6 +25,8 @@ fn by_secret(secret: &str, claims: &Json) -> String {
     jsonwebtoken::encode(&Header::default(), claims, &EncodingKey::from_secret(secret.as_bytes())).unwrap()
 }
 
+fn new_key() -> KeyPair { KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap() }
+
 fn by_key(key: &KeyPair, id: &str, claims: &Json) -> String {
     let header = Header { kid: Some(id.into()), ..Header::new(Algorithm::ES256) };
     jsonwebtoken::encode(&header, claims, &EncodingKey::from_ec_der(&key.serialize_der())).unwrap()
@@ -47,7 +49,7 @@ async fn forged_expired_and_unsigned_jwts_are_refused() {
         ),
         ("no signature", format!("{header}.{body}.")),
         ("no algorithm", format!("{}.{body}.", part(json!({ "alg": "none" })))),
-        ("a key of its own", by_key(&KeyPair::generate().unwrap(), "mine", &claims)),
+        ("a key of its own", by_key(&new_key(), "mine", &claims)),
         ("expired", by_secret(JWT_SECRET, &json!({ "sub": "7", "exp": in_seconds(-3600) }))),
         ("for ever", by_secret(JWT_SECRET, &json!({ "sub": "7" }))),
         (
@@ -82,7 +84,7 @@ async fn a_guest_is_the_same_on_every_gateway_that_takes_guests_and_cannot_becom
 
 #[tokio::test]
 async fn a_public_key_and_a_providers_changing_key_set_sign_players_in() {
-    let [own, old, new] = [(); 3].map(|()| KeyPair::generate().unwrap());
+    let [own, old, new] = [(); 3].map(|()| new_key());
     let jwk = |key: &KeyPair, id: &str| {
         let [x, y] = [1..33, 33..65].map(|half| BASE64_URL_SAFE_NO_PAD.encode(&key.public_key_raw()[half]));
         json!({ "keys": [{ "kty": "strange" }, { "kty": "EC", "crv": "P-256", "kid": id, "x": x, "y": y }] })
