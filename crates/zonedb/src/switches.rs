@@ -63,6 +63,7 @@ impl Switches {
         if let Some(receiver) = &mut self.0
             && let Some(switch) = receiver.recv().await
         {
+            tracing::warn!(?switch, "a switch is thrown");
             return switch;
         }
         std::future::pending().await

@@ -11,7 +11,7 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A disk counts as working again once it takes this much.
 const ROOM_BYTES_MIN: usize = 8 << 20;
@@ -81,6 +81,15 @@ impl Medium {
         parts.iter().try_for_each(|part| cursor.write_all(part))?;
         cursor.file.sync()?;
         self.check()
+    }
+
+    /// In steps, so that a test can end a long delay.
+    fn dawdle(&self) {
+        let started = Instant::now();
+        let left = || self.state().sync_delay.checked_sub(started.elapsed());
+        while let Some(left) = left() {
+            std::thread::sleep(left.min(Duration::from_millis(10)));
+        }
     }
 
     fn drop_unsynced(&self) -> io::Result<()> {
@@ -180,8 +189,7 @@ impl Handle for File {
 
     /// It never fails, because raft-engine would panic. Whoever relies on it asks `Medium::check`.
     fn sync(&self) -> io::Result<()> {
-        let delay = self.medium.state().sync_delay;
-        std::thread::sleep(delay);
+        self.medium.dawdle();
         let _ = self.medium.change(|| {
             self.file.sync_data()?;
             Ok(self.medium.state().unsynced.remove(&self.path))

@@ -168,12 +168,10 @@ fn a_power_cut_drops_what_was_written_and_not_synced() {
 
     medium.lose_power().unwrap();
     assert_eq!(fs::read(&path).unwrap(), b"");
-    // The log's thread sleeps on, and holds the lock of these files.
-    let copy = tempfile::tempdir().unwrap();
-    let file = &log_files(folder.path())[0];
-    fs::create_dir(copy.path().join(log::FOLDER)).unwrap();
-    fs::copy(file, copy.path().join(file.strip_prefix(folder.path()).unwrap())).unwrap();
-    assert_eq!(read(copy.path()).groups[&GroupId(0)].records, [Bytes::from(vec![1; 100])]);
+    medium.set_sync_delay(Duration::ZERO);
+    assert!(matches!(disk.reports.blocking_recv(), Some(Report::Failed(_))));
+    disk.close();
+    assert_eq!(read(folder.path()).groups[&GroupId(0)].records, [Bytes::from(vec![1; 100])]);
 }
 
 #[test]

@@ -1,5 +1,12 @@
 //! Tests of real processes, sockets and files. They share one binary, since each would take long to link.
 
+mod bad_input;
+mod crashes;
+mod dev;
+mod disks;
 mod front_door;
 mod harness;
+mod many_zones;
+mod metrics;
+mod moves;
 mod starting;

@@ -5,9 +5,11 @@
 
 #![allow(dead_code, reason = "it offers every fault, whichever are in use")]
 
+mod crowd;
 mod process;
 
-pub use process::{Port, Process, get, send_signal, zonedb};
+pub use crowd::{Crowd, Tally};
+pub use process::{Port, Process, send_signal, zonedb};
 
 use std::path::Path;
 use std::process::Output;
@@ -15,10 +17,13 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use zonedb_model::map::{Group, Holds, Member, World};
+use zonedb_client::{Builder, Client};
+use zonedb_model::feed::Outline;
+use zonedb_model::log::{Story, Txn};
+use zonedb_model::map::{Group, Holds, Map, Member, World};
 use zonedb_model::request::NewRow;
 use zonedb_model::schema::Game;
-use zonedb_model::{Cells, ColumnId, Grid, HistoryId, Key, NodeId, Point, Row, ShardId, Value};
+use zonedb_model::{Cells, ColumnId, Grid, HistoryId, Key, NodeId, Point, Position, Row, ShardId, Value};
 use zonedb_operator::{Operator, Status, TailFrom, Tailed};
 
 /// How long a test waits for what must happen.
@@ -51,6 +56,10 @@ pub async fn eventually<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>)
     }
 }
 
+pub async fn patiently<T>(what: &str, future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(PATIENCE, future).await.unwrap_or_else(|_| panic!("gave up waiting for {what}"))
+}
+
 #[derive(Clone)]
 pub struct Shape {
     pub nodes: usize,
@@ -61,6 +70,8 @@ pub struct Shape {
     pub retention: Duration,
     /// Driftmere unless said otherwise.
     pub game: Option<Game>,
+    /// Alters the first map.
+    pub arrange: fn(&mut Map),
     pub node_flags: Vec<(&'static str, &'static str)>,
     pub gateway_flags: Vec<(&'static str, &'static str)>,
 }
@@ -75,6 +86,7 @@ impl Default for Shape {
             replicas: 3,
             retention: Duration::from_secs(600),
             game: Some(DRIFTMERE.clone()),
+            arrange: |_| {},
             node_flags: Vec::new(),
             gateway_flags: Vec::new(),
         }
@@ -109,11 +121,13 @@ impl Cluster {
         let member = |(index, node): (usize, &Process)| {
             (node_id(index), Member::new(node.address.to_string(), cluster.machine(index), Holds::Both))
         };
-        let map = zonedb_directory::found(world, cluster.nodes.iter().enumerate().map(member).collect());
+        let members = cluster.nodes.iter().enumerate().map(member).collect();
+        let mut map = zonedb_directory::found(world, members).unwrap();
+        (cluster.shape.arrange)(&mut map);
         for node in &cluster.nodes {
             node.wait_for_log("listening on").await;
         }
-        cluster.operator.found(map.unwrap()).await.unwrap();
+        cluster.operator.found(map).await.unwrap();
         cluster.operator.wait_ready(0, PATIENCE).await.unwrap();
         if let Some(game) = cluster.shape.game.clone() {
             cluster.operator.publish(game, 0).await.unwrap();
@@ -202,11 +216,38 @@ impl Cluster {
 
     /// A shard's committed rows, from any replica.
     pub async fn rows(&self, shard: ShardId) -> Vec<Row> {
+        self.picture(shard).await.0
+    }
+
+    pub async fn picture(&self, shard: ShardId) -> (Vec<Row>, Outline) {
         let mut tail = self.operator.tail([(shard, TailFrom::Picture)]);
-        match tokio::time::timeout(PATIENCE, tail.next()).await.expect("a picture comes").unwrap() {
-            Tailed::Picture { rows, .. } => rows,
+        match patiently("a picture", tail.next()).await.unwrap() {
+            Tailed::Picture { rows, outline, .. } => (rows, outline),
             Tailed::Batch { .. } => unreachable!("a picture comes first"),
         }
+    }
+
+    /// A shard's log from its very start, up to what its writer has committed now.
+    pub async fn log(&self, shard: ShardId) -> Vec<(Txn, Story)> {
+        self.writer(shard).await;
+        let end = eventually("a position", async || self.operator.status().await.ok()?.position(shard)).await;
+        let (mut tail, mut log) = (self.operator.tail([(shard, TailFrom::After(Position(0)))]), Vec::new());
+        while (log.len() as u64) < end.0 {
+            let Tailed::Batch { batch, .. } = patiently("the log", tail.next()).await.unwrap() else {
+                unreachable!()
+            };
+            log.extend(batch.txns().map(Result::unwrap).zip(batch.stories().map(Result::unwrap)));
+        }
+        log
+    }
+
+    /// Connected through any gateway, as this player.
+    pub async fn client(&self, player: Key) -> Client {
+        self.client_builder(player).connect().await.unwrap()
+    }
+
+    pub fn client_builder(&self, player: Key) -> Builder {
+        Client::builder(self.urls().iter()).credential(self.jwt(player)).patience(PATIENCE)
     }
 
     /// Runs a verb, with this cluster's addresses and secrets in its environment.

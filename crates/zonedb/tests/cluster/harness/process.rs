@@ -120,12 +120,14 @@ impl Process {
         .unwrap();
     }
 
+    /// The same, and returns once it has taken effect.
+    pub async fn switch_now(&mut self, line: &str) {
+        self.switch_until(line, "a switch is thrown").await;
+    }
+
     /// Returns once unsynced writes are gone. The process stays frozen, with its sockets open, until killed.
     pub async fn power_loss(&mut self) {
-        let count = |process: &Self| process.log().matches("powerless\n").count();
-        let before = count(self);
-        self.switch("power_loss");
-        eventually("the power to go", async || (count(self) > before).then_some(())).await;
+        self.switch_until("power_loss", "powerless\n").await;
     }
 
     /// Kills it and erases its disk.
@@ -173,6 +175,12 @@ impl Process {
         text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
     }
 
+    async fn switch_until(&mut self, line: &str, answer: &str) {
+        let before = self.log().matches(answer).count();
+        self.switch(line);
+        eventually(line, async || (self.log().matches(answer).count() > before).then_some(())).await;
+    }
+
     fn signal(&self, signal: i32) {
         send_signal(self.pid(), signal);
     }
@@ -192,7 +200,7 @@ pub fn send_signal(pid: u32, signal: i32) {
     assert_eq!(unsafe { libc::kill(pid as i32, signal) }, 0);
 }
 
-pub async fn get(address: SocketAddr, path: &str) -> Option<(u16, String)> {
+async fn get(address: SocketAddr, path: &str) -> Option<(u16, String)> {
     let exchange = async {
         let mut socket = tokio::net::TcpStream::connect(address).await.ok()?;
         let request = format!("GET {path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n");

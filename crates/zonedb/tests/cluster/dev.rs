@@ -1,0 +1,135 @@
+//! `zonedb dev`, used as a game's developer would.
+
+use crate::harness::{Port, eventually, send_signal, take_turn, zonedb};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Child;
+use zonedb_client::{Client, json};
+
+const GAME: &str = r#"import { call, t, table } from "zonedb";
+export const player = table({ id: t.key(), count: t.u32() });
+export const count = call(player, {}, (ctx) => {
+  if (!ctx.get(player, ctx.caller)) ctx.insert(player, { id: ctx.caller, count: 0 });
+  const count = ctx.get(player, ctx.caller).count + 1;
+  ctx.update(player, ctx.caller, { count });
+  ctx.log(`counted to ${count}`);
+  return count;
+});
+"#;
+
+struct Dev {
+    child: Child,
+    folder: PathBuf,
+    url: String,
+}
+
+impl Dev {
+    async fn start(folder: &Path, args: &[&str]) -> Self {
+        let output = File::create(folder.join("output")).unwrap();
+        let mut command = zonedb();
+        command.arg("dev").args(args).current_dir(folder).stdout(output.try_clone().unwrap()).stderr(output);
+        let mut dev = Self { child: command.spawn().unwrap(), folder: folder.to_owned(), url: String::new() };
+        dev.wait_for("Ctrl-C").await;
+        dev.url = dev.output().split_whitespace().find(|word| word.starts_with("ws://")).unwrap().to_owned();
+        dev
+    }
+
+    fn output(&self) -> String {
+        fs::read_to_string(self.folder.join("output")).unwrap()
+    }
+
+    async fn wait_for(&mut self, text: &str) {
+        let said = async || {
+            assert_eq!(self.child.try_wait().unwrap(), None);
+            self.output().contains(text).then_some(())
+        };
+        eventually(text, said).await;
+    }
+
+    /// With no flags: it finds the cluster by itself.
+    fn run(&self, args: &[&str]) -> String {
+        let output = zonedb().args(args).current_dir(&self.folder).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    }
+
+    fn pid(&self, server: &str) -> Option<u32> {
+        fs::read_to_string(self.folder.join(format!("zonedb-data/{server}.pid"))).ok()?.parse().ok()
+    }
+
+    async fn interrupt(mut self) {
+        let pids =
+            ["node-1", "node-2", "node-3", "gateway-1", "gateway-2"].map(|server| self.pid(server).unwrap());
+        send_signal(self.child.id(), libc::SIGINT);
+        assert!(eventually("dev to end", async || self.child.try_wait().unwrap()).await.success());
+        // SAFETY: signal 0 only asks whether the process exists.
+        assert!(pids.iter().all(|&pid| unsafe { libc::kill(pid as i32, 0) } != 0));
+    }
+}
+
+impl Drop for Dev {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+        if std::thread::panicking() {
+            eprintln!("--- zonedb dev\n{}", self.output());
+        }
+    }
+}
+
+#[tokio::test]
+async fn it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time() {
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    let args = ["--port", &port.address.port().to_string()];
+    let mut dev = Dev::start(folder.path(), &args).await;
+    assert_eq!(dev.url, format!("ws://{}/", port.address));
+    let guest = Client::builder([&dev.url]).connect().await.unwrap();
+    guest.call("join", json!({})).await.unwrap();
+    let view = guest.subscribe("view", json!({ "radius": 400 })).await.unwrap();
+    let rows = view.rows().len();
+    assert!(
+        ["player", "npc", "item"].iter().all(|table| view.rows().iter().any(|row| row.table() == *table))
+    );
+    assert!(dev.run(&["status"]).contains("node-3"));
+    assert!(dev.run(&["dev"]).contains("is in use by another zonedb"));
+
+    let killed = dev.pid("node-1").unwrap();
+    send_signal(killed, libc::SIGKILL);
+    dev.wait_for("node-1 has stopped").await;
+    let walk = async || guest.call("move", json!({ "to": { "x": 100, "y": 100 } })).await.ok();
+    eventually("a commit", walk).await;
+    eventually("a new process", async || dev.pid("node-1").filter(|&pid| pid != killed)).await;
+    dev.interrupt().await;
+
+    let dev = Dev::start(folder.path(), &[]).await;
+    let again = Client::builder([&dev.url]).credential(guest.credential()).connect().await.unwrap();
+    let view = again.subscribe("view", json!({ "radius": 400 })).await.unwrap();
+    assert_eq!(view.rows().len(), rows);
+    assert_eq!(view.row("player", guest.caller()).unwrap().to_json()["at"]["x"].as_f64(), Some(100.0));
+    dev.interrupt().await;
+}
+
+#[tokio::test]
+async fn it_publishes_on_every_save_and_shows_the_games_log() {
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    let save = |text: &str| {
+        fs::write(folder.path().join("draft"), text).unwrap();
+        fs::rename(folder.path().join("draft"), folder.path().join("index.ts")).unwrap();
+    };
+    save(GAME);
+    let mut dev = Dev::start(folder.path(), &["--port", &port.address.port().to_string()]).await;
+    let client = Client::builder([&dev.url]).connect().await.unwrap();
+    let count = async || client.call("count", json!({})).await.unwrap().value.as_number().unwrap();
+    assert_eq!(count().await, 1.0);
+    dev.wait_for("] counted to 1").await;
+
+    save(&GAME.replace("+ 1;", "+ ;"));
+    dev.wait_for("index.ts:5").await;
+    assert_eq!(count().await, 2.0);
+
+    save(&GAME.replace("+ 1;", "+ 10;"));
+    dev.wait_for("Published version 2").await;
+    assert_eq!(count().await, 12.0);
+    let output = dev.run(&["call", "count", "--as", "5"]);
+    assert!(output.contains("10"), "{output}");
+    dev.interrupt().await;
+}

@@ -1,0 +1,191 @@
+//! Disks that are old, empty, damaged or full. Each test ends by leaning on the disk that was mended.
+
+use crate::harness::{Cluster, Crowd, Shape, eventually, node_id};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use zonedb_client::json;
+use zonedb_model::log::Cause;
+use zonedb_model::operator::Role;
+use zonedb_model::{Grid, Key, ShardId};
+
+const SHARD: ShardId = ShardId(0);
+
+#[tokio::test]
+async fn a_follower_restored_from_an_old_copy_cannot_outvote_what_it_had_synced() {
+    let grid = Grid { columns: 1, rows: 1, zone_mm: 100_000 };
+    let mut cluster = Cluster::start(Shape { grid, ..Shape::default() }).await;
+    cluster.load_players([(Key(1), cluster.centre(SHARD))]).await;
+    let client = cluster.client(Key(1)).await;
+    let step = async |x: u64| client.call("move", json!({ "to": { "x": x, "y": 1 } })).await.ok();
+    let writer = cluster.writer(SHARD).await;
+    let [cut_off, restored] = cluster.followers(SHARD).await[..] else { unreachable!() };
+    let backup = cluster.folder().join("backup");
+    copy_folder(&cluster.nodes[restored].data, &backup);
+
+    cluster.nodes[cut_off].switch_now("isolate both").await;
+    let mut committed = Vec::new();
+    for x in 1..=20 {
+        committed.push(eventually("a commit", async || step(x).await).await.position);
+    }
+    cluster.nodes[writer].pause();
+    cluster.nodes[restored].wipe();
+    fs::rename(backup, &cluster.nodes[restored].data).unwrap();
+    cluster.nodes[writer].kill();
+    cluster.nodes[restored].start();
+    cluster.nodes[cut_off].switch_now("isolate off").await;
+
+    // The two are a majority, and neither has those calls. Plain Raft would elect one within a second.
+    let mut looks = 0;
+    let watched = async || {
+        let status = cluster.operator.status().await.ok()?;
+        assert_eq!(status.writer(SHARD), None);
+        let (_, report) = status.replicas(SHARD).iter().find(|(node, _)| *node == node_id(restored))?;
+        assert_eq!(report.role, Role::Starting);
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        looks += 1;
+        (looks == 6).then_some(())
+    };
+    eventually("the shard to be seen waiting", watched).await;
+
+    cluster.nodes[writer].start();
+    cluster.wait_ready().await;
+    assert!(eventually("a commit", async || step(21).await).await.position > committed[19]);
+    let log = cluster.log(SHARD).await;
+    for (position, x) in committed.into_iter().zip(1..) {
+        let Cause::Call { args, .. } = &log[position.0 as usize - 1].1.cause else {
+            panic!("call {x} is lost")
+        };
+        assert_eq!(args.view().iter().find_map(|(_, to)| to.as_point()).unwrap().x, x * 1000);
+    }
+}
+
+#[tokio::test]
+async fn every_disk_in_turn_is_erased_and_refilled_after_the_log_was_trimmed() {
+    let (mut cluster, crowd) = cluster_with_checkpoints().await;
+    for node in 0..3 {
+        cluster.nodes[node].wipe();
+        cluster.nodes[node].start();
+        cluster.wait_ready().await;
+        let installed =
+            async || cluster.nodes[node].metric("snapshots_installed_total").await.filter(|&n| n > 0.0);
+        eventually("a snapshot to be counted", installed).await;
+        crowd.carry_on().await;
+    }
+    crowd.audit_purses(&cluster).await;
+}
+
+#[tokio::test]
+async fn damage_to_checkpoints_and_logs_is_found_and_mended() {
+    let (mut cluster, crowd) = cluster_with_checkpoints().await;
+    for (node, part) in [(0, "checkpoints"), (1, "log"), (2, "checkpoints")] {
+        cluster.nodes[node].kill();
+        for file in files(&cluster.nodes[node].data.join(part)) {
+            let mut bytes = fs::read(&file).unwrap();
+            let used = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+            bytes[..used].iter_mut().skip(used / 3).step_by(997).for_each(|byte| *byte ^= 0x10);
+            fs::write(file, bytes).unwrap();
+        }
+        cluster.nodes[node].start();
+        cluster.wait_ready().await;
+        crowd.carry_on().await;
+    }
+    assert!(cluster.nodes[0].log().contains("is corrupt") && cluster.nodes[0].data.join("corrupt").exists());
+
+    // What was mended is sound on disk too.
+    let complaints = cluster.nodes[0].log().matches("is corrupt").count();
+    cluster.nodes[0].kill();
+    cluster.nodes[0].start();
+    cluster.wait_ready().await;
+    assert_eq!(cluster.nodes[0].log().matches("is corrupt").count(), complaints);
+    crowd.audit_purses(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_torn_end_on_every_node_is_recovered() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let crowd = Crowd::start(&cluster).await;
+    for node in &mut cluster.nodes {
+        node.power_loss().await;
+        node.kill();
+        // The start of a batch, which is what a write that was cut short leaves: here, of the file's first.
+        let file = files(&node.data.join("log"))
+            .into_iter()
+            .rfind(|file| file.extension().is_some_and(|it| it == "raftlog"));
+        let mut bytes = fs::read(file.as_ref().unwrap()).unwrap();
+        bytes.extend_from_within(69..69 + 30);
+        fs::write(file.unwrap(), bytes).unwrap();
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.start());
+    crowd.carry_on().await;
+    assert!(cluster.nodes.iter().all(|node| !node.log().contains("corrupt")));
+    assert_eq!(crowd.audit(&cluster).await.resets, 0);
+}
+
+#[tokio::test]
+async fn writers_leave_a_full_disk_and_its_node_comes_back_by_itself() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let crowd = Crowd::start(&cluster).await;
+    let full = cluster.writer(SHARD).await;
+    cluster.nodes[full].switch_now("disk_full on").await;
+    cluster.nodes[full].wait_for_log("No space left").await;
+    crowd.carry_on().await;
+    let unready = async || cluster.nodes[full].get("/ready").await.filter(|(_, why)| why.contains("disk"));
+    assert_eq!(eventually("the node to say so", unready).await.0, 503);
+    assert_ne!(cluster.writer(SHARD).await, full);
+
+    cluster.nodes[full].switch_now("disk_full off").await;
+    cluster.nodes[full].wait_ready().await;
+    cluster.wait_ready().await;
+    cluster.nodes[(full + 1) % 3].kill();
+    crowd.carry_on().await;
+    assert_eq!(crowd.audit(&cluster).await.resets, 0);
+}
+
+#[tokio::test]
+async fn a_cluster_whose_every_disk_fills_comes_back_with_all_that_it_acknowledged() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let crowd = Crowd::start(&cluster).await;
+    cluster.nodes.iter_mut().for_each(|node| node.switch("disk_full on"));
+    let stopped = async || cluster.operator.status().await.ok()?.writer(SHARD).is_none().then_some(());
+    eventually("the shard to lose its writer", stopped).await;
+    cluster.nodes.iter_mut().for_each(|node| node.switch("disk_full off"));
+    crowd.carry_on().await;
+    cluster.wait_ready().await;
+    assert_eq!(crowd.audit(&cluster).await.resets, 0);
+}
+
+#[tokio::test]
+async fn writers_leave_a_very_slow_disk() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let crowd = Crowd::start(&cluster).await;
+    let slow = cluster.writer(SHARD).await;
+    cluster.nodes[slow].switch_now("slow_disk 3000").await;
+    eventually("another writer", async || (cluster.writer(SHARD).await != slow).then_some(())).await;
+    crowd.carry_on().await;
+    cluster.nodes[slow].switch_now("slow_disk 0").await;
+    eventually("the writer's return", async || (cluster.writer(SHARD).await == slow).then_some(())).await;
+    assert_eq!(crowd.audit(&cluster).await.resets, 0);
+}
+
+/// Under load, and with the start of a log trimmed on every node.
+async fn cluster_with_checkpoints() -> (Cluster, Crowd) {
+    let cluster = Cluster::start(Shape { retention: Duration::from_secs(1), ..Shape::default() }).await;
+    let crowd = Crowd::start(&cluster).await;
+    let trimmed = async || {
+        let from_the_start = zonedb_operator::TailFrom::After(Default::default());
+        cluster.operator.tail([(SHARD, from_the_start)]).next().await.err()
+    };
+    eventually("the log to be trimmed", trimmed).await;
+    (cluster, crowd)
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    assert!(std::process::Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+}
