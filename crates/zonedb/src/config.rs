@@ -55,8 +55,11 @@ fn set_default(command: &mut Command, key: &str, value: &Value) -> bool {
     let id =
         command.get_arguments().find(|flag| flag.get_long() == Some(key)).map(|flag| flag.get_id().clone());
     if let Some(id) = &id {
-        *command = std::mem::take(command)
-            .mut_arg(id, |flag| flag.default_values(values).hide_default_value(true).required(false));
+        *command = std::mem::take(command).mut_arg(id, |flag| {
+            // --help must not print a secret.
+            let takes_value = flag.get_action().takes_values();
+            flag.default_values(values).hide_default_value(takes_value).required(false)
+        });
     }
     let verbs = command.get_subcommands_mut().map(|verb| set_default(verb, key, value));
     verbs.filter(|&known| known).count() > 0 || id.is_some()

@@ -1,6 +1,6 @@
 //! Disks that are old, empty, damaged or full. Each test ends by leaning on the disk that was mended.
 
-use crate::harness::{Cluster, Crowd, Shape, eventually, node_id};
+use crate::harness::{Cluster, Crowd, Shape, eventually, node_id, node_index};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -161,11 +161,25 @@ async fn writers_leave_a_very_slow_disk() {
     let crowd = Crowd::start(&cluster).await;
     let slow = cluster.writer(SHARD).await;
     cluster.nodes[slow].switch_now("slow_disk 3000").await;
-    eventually("another writer", async || (cluster.writer(SHARD).await != slow).then_some(())).await;
+    wait_for_writers(&cluster, "writers to leave", |counts| counts[slow] == 0).await;
     crowd.carry_on().await;
     cluster.nodes[slow].switch_now("slow_disk 0").await;
-    eventually("the writer's return", async || (cluster.writer(SHARD).await == slow).then_some(())).await;
+    // Which node gets which is the directory's choice.
+    wait_for_writers(&cluster, "writers to spread out again", |counts| counts.iter().all(|&count| count > 0))
+        .await;
     assert_eq!(crowd.audit(&cluster).await.resets, 0);
+}
+
+/// Until every shard has a writer, and the numbers of them on the three nodes are as wanted.
+async fn wait_for_writers(cluster: &Cluster, what: &str, wanted: impl Fn([usize; 3]) -> bool) {
+    let spread = async || {
+        let (status, mut counts) = (cluster.operator.status().await.ok()?, [0; 3]);
+        for shard in cluster.shape.grid.shards() {
+            counts[node_index(status.writer(shard)?)] += 1;
+        }
+        wanted(counts).then_some(())
+    };
+    eventually(what, spread).await;
 }
 
 /// Under load, and with the start of a log trimmed on every node.
