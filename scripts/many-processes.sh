@@ -16,7 +16,7 @@ calls=200
 
 folder=$(mktemp -d)
 node_pids=() gateway_pids=()
-trap 'kill -9 "${node_pids[@]}" "${gateway_pids[@]}" 2>/dev/null; wait 2>/dev/null; rm -rf "$folder"' EXIT
+trap 'exec 2>/dev/null; kill -9 "${node_pids[@]}" "${gateway_pids[@]}"; wait; rm -rf "$folder"' EXIT
 
 address() { echo "127.0.0.1:$((first_port + $1))"; }
 since() { awk "BEGIN { printf \"%.1f s\", $EPOCHREALTIME - $1 }"; }

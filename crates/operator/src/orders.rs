@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
-use zonedb_model::map::{Group, Map, Member};
+use zonedb_model::map::{Group, Holds, Map, Member};
 use zonedb_model::operator::{DirectoryOrder, Order, Response};
 use zonedb_model::schema::Game;
 use zonedb_model::{NodeId, Peer};
@@ -61,7 +61,9 @@ impl Operator {
             other => return Err(failure(other)),
         };
         let behind = |status: &Status| {
-            let node = status.reports.values().find(|report| report.game_version < version)?.id;
+            let runs_games = |node| status.map.nodes.get(node).is_some_and(|it| it.holds != Holds::Directory);
+            let (node, _) =
+                status.reports.iter().find(|(node, it)| runs_games(*node) && it.game_version < version)?;
             Some(format!("the game is published as version {version}, but node {node} does not run it yet"))
         };
         self.wait_until(PATIENCE, behind).await.map(|_| version)
