@@ -2,6 +2,8 @@
 
 mod bad_input;
 mod crashes;
+mod crossings;
+mod cuts;
 mod dev;
 mod disks;
 mod front_door;
@@ -9,4 +11,7 @@ mod harness;
 mod many_zones;
 mod metrics;
 mod moves;
+mod pitfalls;
+mod planted;
+mod resuming;
 mod starting;

@@ -83,8 +83,9 @@ fn fetch(url: &str) -> Result<Fetched> {
 fn get(url: &str) -> Result<Value> {
     let https = check_url(url)?;
     let tls = ureq::tls::TlsConfig::builder().unversioned_rustls_crypto_provider(crypto_provider()).build();
-let config = ureq::Agent::config_builder().tls_config(tls).https_only(https).timeout_global(Some(FETCH_LIMIT));
-let request = config.build().new_agent().get(url);
+    let config =
+        ureq::Agent::config_builder().tls_config(tls).https_only(https).timeout_global(Some(FETCH_LIMIT));
+    let request = config.build().new_agent().get(url);
     Ok(serde_json::from_slice(&request.call()?.body_mut().read_to_vec()?)?)
 }
 

@@ -34,7 +34,8 @@ async fn assert_takes_a_backlog(cluster: &Cluster, listener: &Client) {
             .unwrap();
     }
     listener.set_reading(true);
-    eventually("every line", async || (heard.lock().unwrap().len() >= usize::from(LINES)).then_some(())).await;
+    eventually("every line", async || (heard.lock().unwrap().len() >= usize::from(LINES)).then_some(()))
+        .await;
     assert!(heard.lock().unwrap().drain(..).eq((0..LINES).map(line).map(Value::Bytes)));
 }
 
@@ -75,7 +76,7 @@ async fn over_tls_too_and_only_with_a_trusted_certificate() {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(identity.cert.der().clone()).unwrap();
     #[allow(deprecated, reason = "ring is the only provider that is built")]
-let config = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let config = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
     let socket = tokio::net::TcpStream::connect(secure.address).await.unwrap();
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
     let mut stream = connector.connect("127.0.0.1".try_into().unwrap(), socket).await.unwrap();

@@ -25,7 +25,9 @@ fn by_secret(secret: &str, claims: &Json) -> String {
     jsonwebtoken::encode(&Header::default(), claims, &EncodingKey::from_secret(secret.as_bytes())).unwrap()
 }
 
-fn new_key() -> KeyPair { KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap() }
+fn new_key() -> KeyPair {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap()
+}
 
 fn by_key(key: &KeyPair, id: &str, claims: &Json) -> String {
     let header = Header { kid: Some(id.into()), ..Header::new(Algorithm::ES256) };

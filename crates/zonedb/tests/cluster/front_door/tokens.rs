@@ -86,6 +86,7 @@ async fn a_doctored_token_gets_a_snapshot_of_what_its_bearer_may_see() {
     assert_eq!(purses(&cluster, &frame), [Key(1)]);
 }
 
+/// Electric drops every shape when Postgres's timeline changes, and Couchbase names the history in its tokens.
 #[tokio::test]
 async fn a_token_of_another_history_gets_a_snapshot_of_this_one() {
     let cluster = Cluster::start(Shape::default()).await;

@@ -6,9 +6,13 @@
 #![allow(dead_code, reason = "it offers every fault, whichever are in use")]
 
 mod crowd;
+mod player;
 mod process;
+pub mod relay;
+pub mod stage;
 
 pub use crowd::{Crowd, Tally};
+pub use player::Player;
 pub use process::{Port, Process, send_signal, zonedb};
 
 use std::path::Path;
@@ -74,6 +78,8 @@ pub struct Shape {
     pub arrange: fn(&mut Map),
     pub node_flags: Vec<(&'static str, &'static str)>,
     pub gateway_flags: Vec<(&'static str, &'static str)>,
+    /// Puts a relay in front of each node.
+    pub relays: Option<relay::Relays>,
 }
 
 impl Default for Shape {
@@ -89,6 +95,7 @@ impl Default for Shape {
             arrange: |_| {},
             node_flags: Vec::new(),
             gateway_flags: Vec::new(),
+            relays: None,
         }
     }
 }
@@ -302,6 +309,9 @@ impl Cluster {
         let secrets = [("--secret", SECRET), ("--admin-token", ADMIN_TOKEN)];
         for (flag, value) in own.iter().chain(&secrets).chain(&self.shape.node_flags) {
             self.nodes[index].set(flag, value);
+        }
+        if let Some(relays) = &self.shape.relays {
+            relays.put_before(&mut self.nodes[index]);
         }
         &mut self.nodes[index]
     }

@@ -1,0 +1,125 @@
+//! A relay in front of each node, which loses the messages that a test names.
+//!
+//! Any message may be lost, and all that matter are sent again. So losing one kind for a while holds a
+//! move or a feed at an exact point, for as long as the test needs, with no switch in the servers.
+
+use super::{Port, Process};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use zonedb_model::feed::FeedEvent;
+use zonedb_model::{GatewayId, Message, Peer, ShardId, codec};
+use zonedb_node::wire::{self, Item};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Hold {
+    /// Moves and letters on their way to this shard.
+    EnvelopesTo(ShardId),
+    /// The news, for this shard, that its envelopes have been taken.
+    AcksTo(ShardId),
+    /// This shard's transactions and pictures, on their way to one gateway or to any.
+    Feed(ShardId, Option<GatewayId>),
+}
+
+#[derive(Clone, Default)]
+pub struct Relays {
+    holds: Arc<Mutex<Vec<Hold>>>,
+}
+
+impl Relays {
+    pub fn hold(&self, hold: Hold) {
+        self.holds.lock().unwrap().push(hold);
+    }
+
+    pub fn release(&self) {
+        self.holds.lock().unwrap().clear();
+    }
+
+    /// Takes over the address of a node that has not started, until the test's runtime ends.
+    pub fn put_before(&self, node: &mut Process) {
+        let (front, behind) = (node.address, Port::reserve());
+        node.set("--advertise", front);
+        node.set("--listen", behind.address);
+        let listener = std::net::TcpListener::bind(front).unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let (listener, relays) = (TcpListener::from_std(listener).unwrap(), self.clone());
+        tokio::spawn(async move {
+            let behind = behind;
+            while let Ok((dialler, _)) = listener.accept().await {
+                tokio::spawn(relays.clone().join(dialler, behind.address));
+            }
+        });
+    }
+
+    async fn join(self, dialler: TcpStream, node: SocketAddr) -> std::io::Result<()> {
+        let node = TcpStream::connect(node).await?;
+        let halves = |socket: TcpStream| {
+            let (read, write) = socket.set_nodelay(true).map(|()| socket.into_split())?;
+            std::io::Result::Ok((BufReader::new(read), write))
+        };
+        let ((mut from_dialler, mut to_dialler), (mut from_node, mut to_node)) =
+            (halves(dialler)?, halves(node)?);
+        let hello = pass_note(&mut from_dialler, &mut to_node).await?;
+        let (_version, peer): (u16, Peer) = codec::take(&mut &hello[..]).unwrap();
+        pass_note(&mut from_node, &mut to_dialler).await?;
+        pass_note(&mut from_dialler, &mut to_node).await?;
+        pass_note(&mut from_node, &mut to_dialler).await?;
+        tokio::select! {
+            ended = self.pass_frames(peer, from_dialler, to_node) => ended,
+            ended = self.pass_frames(peer, from_node, to_dialler) => ended,
+        }
+    }
+
+    async fn pass_frames(
+        &self,
+        dialler: Peer,
+        mut from: BufReader<OwnedReadHalf>,
+        mut to: OwnedWriteHalf,
+    ) -> std::io::Result<()> {
+        loop {
+            let mut payload = vec![0; from.read_u64_le().await? as u32 as usize];
+            from.read_exact(&mut payload).await?;
+            let holds = self.holds.lock().unwrap().clone();
+            if !holds.is_empty() {
+                let passing =
+                    codec::each(&payload).filter_map(|message| sift(&holds, dialler, message.unwrap()));
+                payload = passing.flat_map(|message| codec::encode(&message)).collect();
+            }
+            let header = [payload.len() as u32, crc32fast::hash(&payload)].map(u32::to_le_bytes);
+            to.write_all(&[header.as_flattened(), &payload].concat()).await?;
+        }
+    }
+}
+
+/// One step of the handshake: a mark, a length, and that many bytes.
+async fn pass_note(from: &mut BufReader<OwnedReadHalf>, to: &mut OwnedWriteHalf) -> std::io::Result<Vec<u8>> {
+    let header = from.read_u16().await?.to_be_bytes();
+    let mut note = vec![0; header[1].into()];
+    from.read_exact(&mut note).await?;
+    to.write_all(&[&header[..], &note].concat()).await?;
+    Ok(note)
+}
+
+/// What is left of a message on a connection that `dialler` made.
+fn sift(holds: &[Hold], dialler: Peer, message: Message) -> Option<Message> {
+    match (dialler, &message) {
+        (
+            Peer::Gateway(gateway),
+            Message::FeedEvent(FeedEvent::Batch { feed, .. } | FeedEvent::Part { feed, .. }),
+        ) => {
+            let is_held = [None, Some(gateway)].iter().any(|to| holds.contains(&Hold::Feed(feed.shard, *to)));
+            (!is_held).then_some(message)
+        }
+        (_, Message::Replication(packet)) => {
+            let passes = |item: &Item| match item {
+                Item::Envelopes { to, .. } => !holds.contains(&Hold::EnvelopesTo(*to)),
+                Item::Ack(ack) => !holds.contains(&Hold::AcksTo(ack.to)),
+                _ => true,
+            };
+            Some(Message::Replication(wire::sift(packet, passes).unwrap()))
+        }
+        _ => Some(message),
+    }
+}

@@ -1,0 +1,316 @@
+//! A cluster running Driftmere whose logs and clients are all recorded, and checked at the end.
+//!
+//! The world is three zones by three, each of 100 m:
+//!
+//! ```text
+//! 6 7 FAR
+//! C D 5
+//! A B 2
+//! ```
+
+use super::player::{Player, Request};
+use super::relay::{Hold, Relays};
+use super::{Cluster, GOLD, PATIENCE, Shape, eventually};
+use std::net::SocketAddr;
+use std::ops::{Deref, DerefMut};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime};
+use zonedb_checker::{Counts, Picture, Promise, Record, Rules, Setting, ShardLog, Verdict};
+use zonedb_model::log::Change;
+use zonedb_model::request::NewRow;
+use zonedb_model::{
+    Cells, Frontier, Grid, Key, Moment, Place, Point, Position, RowId, ShardId, TableId, Timestamp, Value,
+};
+use zonedb_operator::{Tail, TailFrom, Tailed};
+use zonedb_protocol::SubscriptionId;
+
+pub const A: ShardId = ShardId(0);
+pub const B: ShardId = ShardId(1);
+pub const FAR: ShardId = ShardId(8);
+pub const GRID: Grid = Grid { columns: 3, rows: 3, zone_mm: 100_000 };
+pub const PLAYER: TableId = TableId(0);
+pub const ITEM: TableId = TableId(3);
+/// How many items each player starts with.
+pub const ITEMS: usize = 2;
+
+pub struct Stage {
+    cluster: Cluster,
+    relays: Relays,
+    players: Vec<Player>,
+    logs: Arc<Mutex<Vec<ShardLog>>>,
+    started: Instant,
+    setting: Setting,
+}
+
+impl Deref for Stage {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for Stage {
+    fn deref_mut(&mut self) -> &mut Cluster {
+        &mut self.cluster
+    }
+}
+
+impl Stage {
+    /// Three nodes and two gateways.
+    pub async fn new() -> Self {
+        Self::with(Self::shape()).await
+    }
+
+    pub async fn with_retention(retention: Duration) -> Self {
+        Self::with(Shape { retention, ..Self::shape() }).await
+    }
+
+    pub fn shape() -> Shape {
+        Shape { grid: GRID, gateways: 2, ..Shape::default() }
+    }
+
+    pub async fn with(shape: Shape) -> Self {
+        let relays = Relays::default();
+        let cluster = Cluster::start(Shape { relays: Some(relays.clone()), ..shape }).await;
+        let logs = GRID.shards().map(|shard| ShardLog { shard, ..ShardLog::default() }).collect();
+        let logs = Arc::new(Mutex::new(logs));
+        let tail = cluster.operator.tail(GRID.shards().map(|shard| (shard, TailFrom::After(Position(0)))));
+        tokio::spawn(record_logs(tail, logs.clone()));
+        let (started, epoch) = (Instant::now(), Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap());
+        let schema = cluster.game().schema.clone();
+        let mut setting = Setting::new(GRID, schema, Rules::Driftmere, cluster.shape.retention, epoch);
+        setting.clock_error = Duration::from_millis(10);
+        Self { cluster, relays, players: Vec::new(), logs, started, setting }
+    }
+
+    pub fn gateway(&self, index: usize) -> SocketAddr {
+        self.gateways[index].address
+    }
+
+    /// A new player who stands there with `ITEMS` items, connected to the first gateway.
+    pub async fn player(&mut self, at: Point) -> Player {
+        let player = self.session(Key(self.players.len() as u64 + 1));
+        let id = player.id();
+        let own = [Value::Point(at), Value::Int(100), Value::Int(GOLD), Value::Bytes(Vec::new())];
+        let item = NewRow {
+            table: ITEM,
+            key: None,
+            cells: Cells::numbered([Value::Row(id), Value::Bytes(vec![7])]),
+        };
+        let rows = [NewRow { table: PLAYER, key: Some(player.key), cells: Cells::numbered(own) }];
+        self.operator.load(rows.into_iter().chain(vec![item; ITEMS])).await.unwrap();
+        let has_come =
+            |change: &Change| matches!(change, Change::Insert(row) | Change::Arrive(row) if row.id == id);
+        self.until_logged(GRID.shard_at(at).unwrap(), 1, has_come).await;
+        player.go_online(self.gateway(0));
+        player
+    }
+
+    /// A client that is connected to this gateway, and has no row.
+    pub fn onlooker(&mut self, gateway: usize) -> Player {
+        let onlooker = self.session(Key(self.players.len() as u64 + 1));
+        onlooker.go_online(self.gateway(gateway));
+        onlooker
+    }
+
+    /// It starts offline.
+    pub fn session(&mut self, key: Key) -> Player {
+        let player = Player::new(key, self.jwt(key), self.gateway(0), self.started);
+        self.players.push(player.clone());
+        player
+    }
+
+    pub fn hold(&self, hold: Hold) {
+        self.relays.hold(hold);
+    }
+
+    /// Holds a shard's feed to one gateway only.
+    pub async fn hold_feed(&self, shard: ShardId, gateway: usize) {
+        let (map, address) = (self.operator.latest_map().await.unwrap(), self.gateway(gateway).to_string());
+        let (id, _) = map.gateways.iter().find(|(_, entry)| entry.url.contains(&address)).unwrap();
+        self.hold(Hold::Feed(shard, Some(*id)));
+    }
+
+    pub fn release(&self) {
+        self.relays.release();
+    }
+
+    /// How many such changes a shard has committed.
+    pub fn logged(&self, shard: ShardId, such: impl Fn(&Change) -> bool) -> usize {
+        let logs = self.logs.lock().unwrap();
+        let txns = logs[usize::from(shard.0)].batches.iter().flat_map(|batch| batch.txns().flatten());
+        txns.flat_map(|txn| txn.changes).filter(such).count()
+    }
+
+    pub async fn until_logged(&self, shard: ShardId, count: usize, such: impl Fn(&Change) -> bool) {
+        eventually("a change to be logged", async || (self.logged(shard, &such) >= count).then_some(()))
+            .await;
+    }
+
+    /// Lets go of all that is held, waits for every stream to converge, and checks every promise.
+    pub async fn finish(&self) -> Counts {
+        self.finish_with_record().await.1.counts
+    }
+
+    pub async fn finish_with_record(&self) -> (Record, Verdict) {
+        self.release();
+        let asked = Instant::now();
+        let due = Moment(0) + self.started.elapsed() + 2 * self.setting.clock_error;
+        loop {
+            tokio::time::sleep(4 * self.setting.clock_error).await;
+            let record = self.record(due).await;
+            let verdict = zonedb_checker::check(&record);
+            let may_yet_hold =
+                verdict.broken.keys().all(|promise| matches!(promise, Promise::L1 | Promise::S5));
+            assert!(verdict.held() || (may_yet_hold && asked.elapsed() < PATIENCE), "{verdict}");
+            if verdict.held() {
+                assert_eq!(verdict.counts.skipped, 0, "{verdict}");
+                return (record, verdict);
+            }
+        }
+    }
+
+    async fn record(&self, due: Moment) -> Record {
+        let clients = self.players.iter().map(Player::transcript).collect();
+        let mut reached: Vec<_> =
+            self.players.iter().flat_map(|player| player.state().seen.iter().collect::<Vec<_>>()).collect();
+        let mut pictures = vec![None; GRID.zone_count()];
+        let mut tail = self.operator.tail(GRID.shards().map(|shard| (shard, TailFrom::Picture)));
+        while pictures.iter().any(Option::is_none) {
+            let tailed = tokio::time::timeout(PATIENCE, tail.next()).await.expect("a picture comes");
+            if let Tailed::Picture { shard, rows, outline } = tailed.unwrap() {
+                reached.push((shard, outline.position));
+                pictures[usize::from(shard.0)] = Some(Picture { rows, outline });
+            }
+        }
+        let reached: Frontier = reached.into_iter().collect();
+        let is_whole = |log: &ShardLog| {
+            Some(log.batches.last().map_or(Position(0), |batch| batch.last())) >= reached.get(log.shard)
+        };
+        let whole = async || Some(self.logs.lock().unwrap().clone()).filter(|logs| logs.iter().all(is_whole));
+        let mut logs = eventually("the logs to reach all that clients saw", whole).await;
+        logs.iter_mut().zip(pictures).for_each(|(log, picture)| log.later.extend(picture));
+        Record { setting: Setting { due: Some(due), ..self.setting.clone() }, logs, clients }
+    }
+}
+
+async fn record_logs(mut tail: Tail, logs: Arc<Mutex<Vec<ShardLog>>>) {
+    while let Tailed::Batch { shard, batch } = tail.next().await.unwrap() {
+        logs.lock().unwrap()[usize::from(shard.0)].batches.push(batch);
+    }
+}
+
+impl Player {
+    pub fn id(&self) -> RowId {
+        RowId::new(PLAYER, self.key)
+    }
+
+    pub fn place_of(&self, subscription: SubscriptionId, id: RowId) -> Option<Place> {
+        self.row(subscription, id).map(|cells| cells.place())
+    }
+
+    pub async fn sees(&self, subscription: SubscriptionId, id: RowId, place: Place) {
+        let is_there = |cells: &Cells| cells.place() == place;
+        self.until(&format!("to see {id:?} at {place:?}"), |state| {
+            state.row(subscription, id).filter(is_there)
+        })
+        .await;
+    }
+
+    pub async fn sees_at(&self, subscription: SubscriptionId, other: &Player, point: Point) {
+        self.sees(subscription, other.id(), Place::At(point)).await;
+    }
+
+    pub async fn is_told_of_stall(&self, shards: &[ShardId]) {
+        self.until(&format!("to be stalled on {shards:?}"), |state| {
+            (state.core.stalled_on() == shards).then_some(())
+        })
+        .await;
+    }
+
+    pub fn items(&self, inventory: SubscriptionId) -> Vec<RowId> {
+        let state = self.state();
+        let mut items: Vec<_> = state.core.rows(inventory).unwrap().iter().map(|(id, _)| id).collect();
+        items.retain(|id| id.table() == ITEM);
+        items.sort_unstable();
+        items
+    }
+
+    /// Makes these calls over and over, each round sent at once, until the result is dropped.
+    pub fn keep_calling(&self, round: Vec<Request>) -> tokio::task::JoinSet<()> {
+        let (player, mut task) = (self.clone(), tokio::task::JoinSet::new());
+        task.spawn(async move {
+            loop {
+                player.pipeline(round.clone()).await;
+            }
+        });
+        task
+    }
+}
+
+/// In metres.
+pub fn at(x: impl Into<f64>, y: impl Into<f64>) -> Point {
+    Point::from_metres(x.into(), y.into()).unwrap()
+}
+
+fn request<const N: usize>(name: &'static str, args: [Value; N]) -> Request {
+    (name, Cells::numbered(args))
+}
+
+fn key(id: RowId) -> Value {
+    Value::Int(id.key().0 as i64)
+}
+
+pub fn walk(to: Point) -> Request {
+    request("move", [Value::Point(to)])
+}
+
+pub fn teleport(to: Point) -> Request {
+    request("teleport", [Value::Point(to)])
+}
+
+pub fn say(bytes: usize, ttl_seconds: f64) -> Request {
+    request("say", [Value::Bytes(vec![b'!'; bytes]), Value::Float(ttl_seconds)])
+}
+
+pub fn attack(target: &Player) -> Request {
+    request("attack", [Value::Text("player".into()), key(target.id()), Value::Float(1000.0)])
+}
+
+pub fn give(to: &Player, amount: i64) -> Request {
+    request("give", [key(to.id()), Value::Int(amount)])
+}
+
+pub fn pick_up(item: RowId) -> Request {
+    request("pick_up", [key(item), Value::Float(30.0)])
+}
+
+pub fn put_down(item: RowId) -> Request {
+    request("drop", [key(item)])
+}
+
+pub fn view(radius: impl Into<f64>) -> Request {
+    request("view", [Value::Float(radius.into())])
+}
+
+pub fn nearest(count: i64, radius: impl Into<f64>) -> Request {
+    request("view", [Value::Float(radius.into()), Value::Int(count)])
+}
+
+pub fn view_of(kind: &str, radius: impl Into<f64>) -> Request {
+    request("view", [Value::Float(radius.into()), Value::Null, Value::List(vec![Value::Text(kind.into())])])
+}
+
+/// The zones of the rectangle from one to the other.
+pub fn city(first: ShardId, last: ShardId) -> Request {
+    request("city", [Value::Point(GRID.area(first).min), Value::Point(GRID.area(last).max)])
+}
+
+pub fn inventory() -> Request {
+    request("inventory", [])
+}
+
+pub fn follow(players: &[&Player]) -> Request {
+    request("follow", [Value::List(players.iter().map(|player| key(player.id())).collect())])
+}
