@@ -1,1 +1,43 @@
-//! A whole cluster in one thread, under seeded faults.
+//! A whole cluster in one thread, under faults that a seed chooses.
+//!
+//! The real node, directory, shard, gateway and client cores run the real Driftmere script. Only what a driver
+//! gives them is simulated: time, disks, the network and sockets. A run has three phases.
+//!
+//! 1. An operator founds the cluster, publishes the game and loads a world.
+//! 2. Bots play while faults strike.
+//! 3. The faults end, and everything must come to rest: see `rest`.
+//!
+//! An auditor reads every replica's feed throughout, and the checker that judges real clusters then holds the
+//! bots' transcripts against those logs.
+//!
+//! All choices come from one generator and all events from one queue, so a seed repeats exactly on the same code.
+//! Faults stay within what is promised: at most one machine's disks are lost or behind at a time.
+
+mod agenda;
+mod auditor;
+mod bot;
+mod campaign;
+mod clients;
+mod dice;
+mod disk;
+mod faults;
+mod game;
+mod gateways;
+mod network;
+mod nodes;
+mod operator;
+mod report;
+mod rest;
+mod scenario;
+mod sim;
+mod strikes;
+
+pub use campaign::{Summary, current_seed, run_seeds};
+pub use report::{Options, Report, run};
+
+/// The seeds that have ever failed, which the tests run for good.
+pub fn failed_seeds() -> Vec<u64> {
+    let lines = include_str!("../failed-seeds.txt").lines();
+    let words = lines.flat_map(|line| line.split('#').next().unwrap_or_default().split_whitespace());
+    words.map(|seed| seed.parse().expect("the list holds numbers")).collect()
+}

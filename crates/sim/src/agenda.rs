@@ -1,0 +1,70 @@
+//! All that is going to happen, in order. Events of the same moment happen in the order that they were added.
+
+use crate::faults::Fault;
+use crate::gateways::{Downward, Upward};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use zonedb_model::{Message, Moment, Peer};
+
+/// A place on the servers' network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Host {
+    Node(usize),
+    Gateway(usize),
+    Operator,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    Deliver {
+        to: Host,
+        from: Peer,
+        message: Box<Message>,
+    },
+    Wake(Host),
+    Start(Host),
+    /// `life` counts the node's starts, so that the next is not told of this one's writes.
+    Sync {
+        node: usize,
+        life: u64,
+    },
+    Checkpoint {
+        node: usize,
+        life: u64,
+    },
+    Up(usize, Box<Upward>),
+    Down(usize, Downward),
+    WakeClient(usize),
+    Act(usize),
+    DrawFault,
+    Strike(Box<Fault>),
+    /// The operator, the auditor and the run itself look around.
+    Round,
+}
+
+#[derive(Default)]
+pub struct Agenda {
+    /// By moment and then serial number, with the event's slot.
+    order: BinaryHeap<Reverse<(Moment, u64, usize)>>,
+    slots: Vec<Option<Event>>,
+    free: Vec<usize>,
+    added: u64,
+}
+
+impl Agenda {
+    pub fn add(&mut self, at: Moment, event: Event) {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
+        self.slots[slot] = Some(event);
+        self.added += 1;
+        self.order.push(Reverse((at, self.added, slot)));
+    }
+
+    pub fn pop(&mut self) -> (Moment, Event) {
+        let Reverse((at, _, slot)) = self.order.pop().expect("each round adds the next");
+        self.free.push(slot);
+        (at, self.slots[slot].take().expect("a slot is freed only here"))
+    }
+}

@@ -1,0 +1,172 @@
+//! Reads every replica's feed, and keeps each shard's one true log.
+//!
+//! It stands outside the faults: what a node sends it arrives at once. So whatever any replica has ever
+//! called committed is on record, and is compared with what every other has.
+
+use crate::network::node_id;
+use crate::sim::Sim;
+use std::collections::BTreeMap;
+use zonedb_checker::{Picture, ShardLog};
+use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Part, RENEW_EVERY, Since, Start};
+use zonedb_model::log::{Batch, Cause, Change};
+use zonedb_model::{Grid, Message, Moment, Peer, Position, ShardId, Sieve};
+
+pub const AUDITOR: Peer = Peer::Operator(2);
+
+pub struct Auditor {
+    pub logs: Vec<ShardLog>,
+    /// By node and shard.
+    feeds: BTreeMap<(usize, ShardId), Feed>,
+    openings: u64,
+    next_renewal: Moment,
+    /// Feeds are to start with a picture.
+    pub wants_pictures: bool,
+    /// Rows that have departed and not been released, and letters that have been sent and not taken.
+    pub under_way: i64,
+}
+
+struct Feed {
+    id: FeedId,
+    /// The picture that is coming.
+    picture: Option<Picture>,
+    /// The last position that the replica has shown, once it has given a picture.
+    pictured_up_to: Option<Position>,
+}
+
+impl Auditor {
+    pub fn new(grid: Grid) -> Self {
+        Self {
+            logs: grid.shards().map(|shard| ShardLog { shard, ..ShardLog::default() }).collect(),
+            feeds: BTreeMap::new(),
+            openings: 0,
+            next_renewal: Moment(0),
+            wants_pictures: false,
+            under_way: 0,
+        }
+    }
+
+    pub fn tip(&self, shard: ShardId) -> Position {
+        self.logs[usize::from(shard.0)].batches.last().map_or(Position(0), Batch::last)
+    }
+
+    /// Whether this replica has given a picture, and has everything that any has.
+    pub fn has_whole_picture(&self, node: usize, shard: ShardId) -> bool {
+        self.feeds.get(&(node, shard)).is_some_and(|feed| feed.pictured_up_to == Some(self.tip(shard)))
+    }
+
+    pub fn forget(&mut self, node: usize) {
+        self.feeds.retain(|(other, _), _| *other != node);
+    }
+
+    fn record(&mut self, shard: ShardId, batch: Batch) -> Result<(), String> {
+        let (tip, first) = (self.tip(shard), batch.first);
+        let batches = &mut self.logs[usize::from(shard.0)].batches;
+        if first > tip.next() {
+            return Err(format!(
+                "fed shard {shard} from {first}, though no replica has fed what follows {tip}"
+            ));
+        }
+        if first <= tip {
+            let known = &batches[batches.partition_point(|known| known.last() < first)];
+            return if *known == batch {
+                Ok(())
+            } else {
+                Err(format!("fed another content for {shard}@{first} (C2)"))
+            };
+        }
+        for (txn, story) in batch.txns().flatten().zip(batch.stories().flatten()) {
+            self.under_way +=
+                story.sent.len() as i64 - i64::from(matches!(story.cause, Cause::Message { .. }));
+            for change in &txn.changes {
+                self.under_way += i64::from(matches!(change, Change::Depart { .. }));
+                self.under_way -= i64::from(matches!(change, Change::Release(_)));
+            }
+        }
+        batches.push(batch);
+        Ok(())
+    }
+
+    fn on_event(&mut self, node: usize, event: FeedEvent) -> Result<(), String> {
+        let (FeedEvent::Part { feed: id, .. }
+        | FeedEvent::Batch { feed: id, .. }
+        | FeedEvent::Ended { feed: id, .. }) = event
+        else {
+            return Ok(());
+        };
+        let Some(feed) = self.feeds.get_mut(&(node, id.shard)).filter(|feed| feed.id == id) else {
+            return Ok(());
+        };
+        match event {
+            FeedEvent::Batch { batch, .. } => {
+                feed.pictured_up_to = feed.pictured_up_to.map(|_| batch.last());
+                return self.record(id.shard, batch);
+            }
+            FeedEvent::Part { part: Part::Rows(rows), .. } => {
+                feed.picture.get_or_insert_default().rows.extend(rows)
+            }
+            FeedEvent::Part { part: Part::End(outline), .. } => {
+                feed.pictured_up_to = Some(outline.position);
+                let picture = Picture { outline, ..feed.picture.take().unwrap_or_default() };
+                self.logs[usize::from(id.shard.0)].later.push(picture);
+            }
+            FeedEvent::Part { part: Part::Past(batches), .. } => {
+                return batches.into_iter().try_for_each(|batch| self.record(id.shard, batch));
+            }
+            _ => _ = self.feeds.remove(&(node, id.shard)),
+        }
+        Ok(())
+    }
+}
+
+impl Sim {
+    pub fn tell_auditor(&mut self, node: usize, message: Message) {
+        if let Message::FeedEvent(event) = message
+            && let Err(what) = self.auditor.on_event(node, event)
+        {
+            self.fail(format!("Node({node}) {what}"));
+        }
+    }
+
+    /// Opens the feeds that are not open, and renews the rest.
+    pub fn audit(&mut self) {
+        let renews = self.now >= self.auditor.next_renewal;
+        if renews {
+            self.auditor.next_renewal = self.now + RENEW_EVERY;
+        }
+        for node in 0..self.nodes.len() {
+            let host = &self.nodes[node];
+            let Some(map) = host.core.as_ref().and_then(|core| core.map()) else { continue };
+            if self.now < host.process.paused_until {
+                continue;
+            }
+            let is_here = |shard: &ShardId| map.placement(*shard).nodes().any(|id| id == node_id(node));
+            let shards: Vec<_> = map.world.grid.shards().filter(is_here).collect();
+            let open = self.auditor.feeds.range((node, ShardId(0))..(node + 1, ShardId(0)));
+            let renewal = renews.then(|| FeedRequest::Renew(open.map(|(_, feed)| feed.id).collect()));
+            let opens: Vec<_> =
+                shards.into_iter().filter_map(|shard| self.auditor.open(node, shard)).collect();
+            for request in renewal.into_iter().chain(opens) {
+                self.tell_node(node, AUDITOR, Message::FeedRequest(request));
+            }
+        }
+    }
+}
+
+impl Auditor {
+    fn open(&mut self, node: usize, shard: ShardId) -> Option<FeedRequest> {
+        let will_do =
+            |feed: &Feed| !self.wants_pictures || feed.picture.is_some() || feed.pictured_up_to.is_some();
+        if self.feeds.get(&(node, shard)).is_some_and(will_do) {
+            return None;
+        }
+        self.openings += 1;
+        let id = FeedId { shard, opening: self.openings };
+        let picture = self.wants_pictures.then(Picture::default);
+        self.feeds.insert((node, shard), Feed { id, picture, pictured_up_to: None });
+        let start = match self.wants_pictures {
+            true => Start::Picture(Some(Since::Position(self.tip(shard)))),
+            false => Start::After(self.tip(shard)),
+        };
+        Some(FeedRequest::Open { feed: id, start, stories: true, sieve: Sieve::ALL })
+    }
+}

@@ -1,0 +1,201 @@
+//! The driver of a simulated client, which records all that its core sends and is sent.
+
+use crate::agenda::Event;
+use crate::bot::Bot;
+use crate::dice::{Dice, millis};
+use crate::gateways::{Downward, Upward, url};
+use crate::scenario::Scenario;
+use crate::sim::{NEVER, Phase, Sim, trace};
+use zonedb_checker::{self as checker, Detail, Transcript};
+use zonedb_client::{self as client, Config, Core, Effect, Saved};
+use zonedb_model::{Key, Moment, Position, Row};
+use zonedb_protocol::{Answer, ClientMessage, Token};
+
+pub struct Client {
+    pub core: Core,
+    pub caller: Key,
+    pub bot: Bot,
+    pub transcript: Transcript,
+    pub connection: Option<usize>,
+    wake: Moment,
+    pub away_until: Moment,
+    /// It reads nothing until then.
+    pub deaf_until: Moment,
+    /// It reads slowly until then.
+    pub trickling_until: Moment,
+    pub is_slow: bool,
+    /// A token and its results, to go back to.
+    pub saved: Option<Saved>,
+    /// Its next token is damaged on the way.
+    pub forges: bool,
+    /// A call that it made after the faults has been acknowledged.
+    pub has_probed: bool,
+}
+
+impl Client {
+    pub fn new(caller: Key, scenario: &Scenario, dice: &mut Dice) -> Self {
+        let mut config = Config::new(Vec::from_iter((0..scenario.gateways).map(url)), dice.bits());
+        (config.credential, config.resend) = (caller.to_string(), dice.chance(0.9));
+        config.backoff_limit = millis(dice.pick(&[400, 3_000]));
+        config.call_limit = millis(dice.pick(&[2_000, 60_000, 60_000]));
+        let core = Core::new(config);
+        Self {
+            transcript: Transcript::new(caller, core.session(), Detail::Everything),
+            core,
+            caller,
+            bot: Bot::new(scenario, dice),
+            connection: None,
+            wake: NEVER,
+            away_until: Moment(0),
+            deaf_until: Moment(0),
+            trickling_until: Moment(0),
+            is_slow: false,
+            saved: None,
+            forges: false,
+            has_probed: false,
+        }
+    }
+
+    /// Puts its cache in its transcript, for the checker to hold against the frames.
+    pub fn record_results(&mut self, now: Moment) {
+        for (subscription, rows) in self.core.results() {
+            let rows = rows.iter().map(|(id, cells)| Row { id, cells: cells.to_cells() }).collect();
+            self.transcript.push(now, &checker::Event::Holds(subscription.id, rows));
+        }
+    }
+}
+
+impl Sim {
+    pub fn wake_client(&mut self, index: usize) {
+        let (client, now) = (&mut self.clients[index], self.now);
+        if client.wake <= now {
+            client.wake = NEVER;
+            client.core.poll(now);
+            self.drive_client(index);
+        }
+    }
+
+    /// Ends whatever has run its time.
+    pub fn refresh_client(&mut self, index: usize) {
+        let (client, now) = (&mut self.clients[index], self.now);
+        if client.is_slow && now >= client.deaf_until {
+            client.core.set_reading(now, true);
+            if now >= client.trickling_until {
+                client.is_slow = false;
+                client.transcript.push(now, &checker::Event::Slow(false));
+            }
+        }
+        if now >= client.away_until {
+            client.core.go_online(now);
+        }
+        self.drive_client(index);
+    }
+
+    pub fn on_downward(&mut self, id: usize, downward: Downward) {
+        let (index, now) = (self.connections[id].client, self.now);
+        if self.connections[id].severed || self.clients[index].connection != Some(id) {
+            return;
+        }
+        let client = &mut self.clients[index];
+        match downward {
+            Downward::Opened => client.core.on_open(now),
+            Downward::Closed => client.core.on_closed(now),
+            Downward::Message(message) => {
+                client.transcript.received(now, &message);
+                client.core.on_message(now, *message, &mut ());
+                self.mark_read(id);
+            }
+        }
+        self.drive_client(index);
+    }
+
+    /// After any input: carries out the core's effects, and takes its events.
+    pub fn drive_client(&mut self, index: usize) {
+        while let Some(effect) = self.clients[index].core.next_effect() {
+            self.on_client_effect(index, effect);
+        }
+        while let Some(event) = self.clients[index].core.next_event() {
+            self.on_client_event(index, event);
+        }
+        let client = &mut self.clients[index];
+        let deadline = client.core.deadline().max(Moment(self.now.0 + 1));
+        if deadline < client.wake {
+            client.wake = deadline;
+            self.agenda.add(deadline, Event::WakeClient(index));
+        }
+    }
+
+    fn on_client_effect(&mut self, index: usize, effect: Effect) {
+        let client = &mut self.clients[index];
+        match effect {
+            Effect::Connect(to) => {
+                let caller = client.caller;
+                let id = self.connect(index, caller, &to);
+                trace!(self, "client {caller} makes connection {id} to {to}");
+                self.clients[index].connection = Some(id);
+            }
+            Effect::Send(mut message) => {
+                if let ClientMessage::Hello(hello) = &mut message
+                    && let Some(token) = hello.token.as_mut().filter(|_| std::mem::take(&mut client.forges))
+                {
+                    forge(token, &mut self.dice);
+                }
+                client.transcript.sent(self.now, &message);
+                let id = client.connection.expect("a client sends only on a connection");
+                self.send_up(id, Upward::Message(message));
+            }
+            Effect::Close => {
+                let id = client.connection.take().expect("a client closes only what it has opened");
+                self.send_up(id, Upward::Closed);
+            }
+        }
+    }
+
+    fn on_client_event(&mut self, index: usize, event: client::Event) {
+        let caller = self.clients[index].caller;
+        trace!(self, "client {caller}: {event:?}");
+        let client = &mut self.clients[index];
+        match event {
+            client::Event::Answer { number, answer } => {
+                let is_acknowledged = matches!(answer, Answer::Committed { .. } | Answer::Rejected { .. });
+                client.has_probed |= is_acknowledged && client.bot.probe == Some(number);
+                client.transcript.push(self.now, &checker::Event::Reported { number, answer });
+            }
+            client::Event::Violation(_)
+            | client::Event::Stopped(_)
+            | client::Event::SubscriptionFailed { .. } => {
+                self.fail(format!("client {caller} got {event:?}"));
+            }
+            _ => {}
+        }
+    }
+
+    /// The player's program ends, with its calls unanswered, and another starts.
+    pub fn replace_session(&mut self, index: usize) {
+        if !matches!(self.phase, Phase::Stormy { .. }) {
+            return;
+        }
+        let next = Client::new(self.clients[index].caller, &self.scenario, &mut self.dice);
+        let mut ended = std::mem::replace(&mut self.clients[index], next);
+        ended.record_results(self.now);
+        ended.transcript.push(self.now, &checker::Event::Away);
+        self.transcripts.push(ended.transcript);
+        if let Some(id) = ended.connection {
+            self.send_up(id, Upward::Closed);
+        }
+    }
+}
+
+fn forge(token: &mut Token, dice: &mut Dice) {
+    match dice.pick_any(token.frontier.iter()) {
+        Some((shard, position)) if dice.chance(0.5) => {
+            let other = position.0.saturating_add_signed(dice.pick(&[-1, 1, 1000])).max(1);
+            token.frontier.set(shard, Position(other + u64::from(other == position.0)));
+        }
+        _ => {
+            let mut seal = token.seal.to_vec();
+            dice.pick_any(0..seal.len()).into_iter().for_each(|index| seal[index] ^= 1 << dice.roll(0..8));
+            token.seal = seal.into();
+        }
+    }
+}

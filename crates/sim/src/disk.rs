@@ -1,0 +1,120 @@
+//! A node's disk, with no more kindness than `zonedb_node::Write` demands.
+//!
+//! The log and the checkpoints are written side by side, so a crash may keep any beginning of either queue.
+
+use crate::dice::Dice;
+use bytes::Bytes;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+use zonedb_model::Moment;
+use zonedb_node::{CheckpointJob, GroupId, Recovered, Write, WriteId};
+
+#[derive(Clone, Default)]
+pub struct Contents {
+    files: Recovered,
+    /// A corrupt checkpoint is found again at each start, until it is replaced or dropped.
+    corrupt_checkpoints: BTreeSet<GroupId>,
+}
+
+pub enum Job {
+    Write(CheckpointJob),
+    Drop(GroupId),
+}
+
+#[derive(Default)]
+pub struct Disk {
+    durable: Contents,
+    pub writes: VecDeque<Write>,
+    /// How many of `writes` the sync that is under way covers.
+    pub syncing: usize,
+    pub jobs: VecDeque<Job>,
+    /// Earlier contents, to be rolled back to.
+    copies: Vec<Contents>,
+    pub full_until: Moment,
+    pub slow: (Moment, Duration),
+}
+
+impl Disk {
+    pub fn read(&self) -> Recovered {
+        let mut files = self.durable.files.clone();
+        for group in &self.durable.corrupt_checkpoints {
+            files.groups.entry(*group).or_default().corrupt = true;
+        }
+        files.groups.retain(|_, group| {
+            group.corrupt || group.state.is_some() || group.checkpoint.is_some() || !group.records.is_empty()
+        });
+        files
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.writes.is_empty() && self.jobs.is_empty()
+    }
+
+    /// Makes the first `count` writes durable.
+    pub fn sync(&mut self, count: usize) -> Option<WriteId> {
+        let mut last = None;
+        for write in self.writes.drain(..count) {
+            write.ops.into_iter().for_each(|op| self.durable.files.apply(op));
+            last = Some(write.id);
+        }
+        last
+    }
+
+    /// Does the next job, and returns the checkpoint if it wrote one.
+    pub fn do_job(&mut self) -> Option<(GroupId, Bytes)> {
+        let (group, bytes) = match self.jobs.pop_front()? {
+            Job::Write(job) => (job.group, Some(job.encode())),
+            Job::Drop(group) => (group, None),
+        };
+        self.durable.corrupt_checkpoints.remove(&group);
+        self.durable.files.groups.entry(group).or_default().checkpoint.clone_from(&bytes);
+        Some((group, bytes?))
+    }
+
+    /// Work stops, by a crash or a failure. Some of what was under way may have got there all the same.
+    pub fn interrupt(&mut self, dice: &mut Dice) {
+        if dice.chance(0.5) {
+            self.sync(dice.roll(0..=self.writes.len()));
+        }
+        for _ in 0..dice.roll(0..=self.jobs.len()) {
+            self.do_job();
+        }
+        (self.writes, self.syncing, self.jobs) = Default::default();
+    }
+
+    pub fn take_copy(&mut self) {
+        self.copies.push(self.durable.clone());
+    }
+
+    pub fn harm(&mut self, harm: Harm, dice: &mut Dice) {
+        let group = dice.pick_any(self.durable.files.groups.keys().copied());
+        match (harm, group) {
+            (Harm::Wipe, _) => self.durable = Contents::default(),
+            (Harm::RollBack, _) => {
+                let index = dice.pick_any(0..self.copies.len());
+                self.durable = index.map(|index| self.copies[index].clone()).unwrap_or_default();
+            }
+            (Harm::RollBackToLastCopy, _) => self.durable = self.copies.last().cloned().unwrap_or_default(),
+            (Harm::CorruptLog, Some(group)) => {
+                let group = self.durable.files.groups.entry(group).or_default();
+                group.records.truncate(dice.roll(0..=group.records.len()));
+                group.corrupt = true;
+            }
+            (Harm::CorruptCheckpoint, Some(group)) => {
+                self.durable.files.groups.entry(group).or_default().checkpoint = None;
+                self.durable.corrupt_checkpoints.insert(group);
+            }
+            (_, None) => {}
+        }
+    }
+}
+
+/// The ways for a disk to lose what it had synced.
+#[derive(Clone, Copy, Debug)]
+pub enum Harm {
+    Wipe,
+    RollBack,
+    RollBackToLastCopy,
+    CorruptLog,
+    CorruptCheckpoint,
+}

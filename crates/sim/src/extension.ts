@@ -1,0 +1,26 @@
+
+// Appended to Driftmere, which never deletes a player, hands an item over or has a hook.
+
+export const quit = call(player, {}, (ctx) => ctx.delete(player, ctx.caller));
+
+export const burn = call(player, { item: t.key() }, (ctx, { item: key }) => ctx.delete(item, key));
+
+export const hand = call(player, { item: t.key(), to: t.key() }, (ctx, { item: key, to }) => {
+  ctx.update(item, key, { at: { owner: to } });
+});
+
+export const forge = call(player, { at: t.point() }, (ctx, { at }) => {
+  const { payload } = me(ctx);
+  ctx.insert(item, { at, payload });
+  ctx.insert(item, { at: { owner: ctx.caller }, payload });
+});
+
+export const leap = call(player, { to: t.point(), ms: t.u32() }, (ctx, { to, ms }) => {
+  ctx.setTimer(player, ctx.caller, land, ms, { to });
+});
+
+export const land = handler({ to: t.point() }, (ctx, { to }) => ctx.update(player, ctx.key, { at: to }));
+
+export const wake = onConnect(player, (ctx) => ctx.update(player, ctx.key, { hp: 100 }));
+
+export const sleep = onDisconnect(player, (ctx) => ctx.update(player, ctx.key, { hp: 1 }));

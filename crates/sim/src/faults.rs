@@ -1,0 +1,219 @@
+//! Which fault strikes next, whom, and for how long. `strikes` carries them out.
+
+use crate::agenda::{Event, Host};
+use crate::dice::millis;
+use crate::disk::Harm;
+use crate::network::Weather;
+use crate::sim::{Phase, Sim};
+use std::time::Duration;
+
+macro_rules! kinds {
+    ($($(#[$doc:meta])* $kind:ident: $weight:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq)]
+        pub enum Kind {
+            $($(#[$doc])* $kind,)*
+        }
+
+        impl Kind {
+            pub const ALL: &[Self] = &[$(Self::$kind),*];
+
+            pub fn weight(self) -> u32 {
+                match self {
+                    $(Self::$kind => $weight,)*
+                }
+            }
+        }
+    };
+}
+
+kinds! {
+    Crash: 8,
+    /// A crash at the worst moment: with messages sent and writes unsynced.
+    Doom: 5,
+    Blackout: 2,
+    Restart: 3,
+    Pause: 5,
+    HarmDisk: 8,
+    /// The schedule in which plain Raft loses committed calls to one rolled-back disk.
+    Amnesia: 3,
+    Destroy: 1,
+    FullDisk: 3,
+    SlowDisk: 3,
+    Isolate: 6,
+    Partition: 4,
+    /// Holds back one link, which is how feeds get far apart.
+    StallLink: 8,
+    SlowLink: 4,
+    Weather: 5,
+    JumpClock: 4,
+    Drain: 3,
+    Publish: 1,
+    Client: 25,
+}
+
+#[derive(Debug)]
+pub struct Fault {
+    pub what: What,
+    pub lasts: Duration,
+}
+
+#[derive(Debug)]
+pub enum What {
+    /// `silently` is a loss of power.
+    Crash {
+        hosts: Vec<Host>,
+        silently: bool,
+    },
+    Doom(usize),
+    Restart(Host),
+    Pause(Host),
+    CopyDisks,
+    HarmDisks {
+        machine: usize,
+        harm: Harm,
+    },
+    Destroy {
+        machine: usize,
+    },
+    FullDisk(usize),
+    SlowDisk(usize, Duration),
+    /// What is sent on these links is lost.
+    Cut(Vec<(Host, Host)>),
+    /// What is sent on these links comes when the fault ends.
+    Stall(Vec<(Host, Host)>),
+    Slow(Vec<(Host, Host)>, Duration),
+    Weather(Weather),
+    SetClock(Host, i64),
+    Drain(usize),
+    Publish,
+    Client(usize, Mishap),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Mishap {
+    /// Both ends see the socket close.
+    Reset,
+    /// Only the client does.
+    HalfOpen,
+    /// Neither does.
+    BlackHole,
+    /// What it sends is held up, and arrives after it has connected again.
+    LateUplink,
+    Deaf,
+    Trickle,
+    Away,
+    Rewind,
+    LoseToken,
+    ForgeToken,
+    NewSession,
+}
+
+const MISHAPS: [Mishap; 11] = {
+    use Mishap::*;
+    [Reset, HalfOpen, BlackHole, LateUplink, Deaf, Trickle, Away, Rewind, LoseToken, ForgeToken, NewSession]
+};
+
+const HARMS: [Harm; 5] =
+    [Harm::Wipe, Harm::RollBack, Harm::RollBack, Harm::CorruptLog, Harm::CorruptCheckpoint];
+
+fn links(from: &[Host], to: &[Host]) -> Vec<(Host, Host)> {
+    from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
+}
+
+impl Sim {
+    pub fn draw_fault(&mut self) {
+        if matches!(self.phase, Phase::Stormy { .. }) {
+            let kind = self.dice.weighted(&self.scenario.faults);
+            let lasts =
+                if self.dice.chance(0.1) { self.dice.span(2_000, 15_000) } else { self.dice.span(20, 2_500) };
+            let what = self.draw_what(kind);
+            self.schedule(Duration::ZERO, what, lasts);
+            // Faults come in clusters, since a second that strikes during the recovery from a first finds the most.
+            let gap = if self.dice.chance(0.3) { millis(100) } else { self.scenario.fault_gap * 14 / 5 };
+            self.agenda.add(self.now + self.dice.up_to(gap), Event::DrawFault);
+        }
+    }
+
+    pub fn schedule(&mut self, after: Duration, what: What, lasts: Duration) {
+        self.agenda.add(self.now + after, Event::Strike(Box::new(Fault { what, lasts })));
+    }
+
+    fn draw_what(&mut self, kind: Kind) -> What {
+        let (servers, dice) = (self.servers(), &mut self.dice);
+        let (host, node) = (dice.pick(&servers), dice.roll(0..self.nodes.len()));
+        let machine = self.scenario.machines[node];
+        let others: Vec<_> = servers.iter().copied().filter(|&other| other != host).collect();
+        match kind {
+            Kind::Crash if matches!(host, Host::Gateway(_)) => {
+                What::Crash { hosts: vec![host], silently: dice.chance(0.5) }
+            }
+            Kind::Crash => {
+                let hosts = self.scenario.nodes_on(machine).into_iter().map(Host::Node).collect();
+                What::Crash { hosts, silently: dice.chance(0.5) }
+            }
+            Kind::Doom => What::Doom(node),
+            Kind::Blackout => {
+                let spares_gateways = dice.chance(0.5);
+                let hosts =
+                    servers.into_iter().filter(|host| matches!(host, Host::Node(_)) || !spares_gateways);
+                What::Crash { hosts: hosts.collect(), silently: true }
+            }
+            Kind::Restart => What::Restart(host),
+            Kind::Pause => What::Pause(host),
+            Kind::HarmDisk => What::HarmDisks { machine, harm: dice.pick(&HARMS) },
+            Kind::Amnesia => self.draw_amnesia(),
+            Kind::Destroy => What::Destroy { machine },
+            Kind::FullDisk => What::FullDisk(node),
+            Kind::SlowDisk => What::SlowDisk(node, dice.span(20, 1_500)),
+            Kind::Isolate => self.divide(&[host], &others),
+            Kind::Partition => {
+                let (one, other): (Vec<_>, Vec<_>) = servers.iter().partition(|_| dice.chance(0.5));
+                self.divide(&one, &other)
+            }
+            Kind::StallLink => What::Stall(vec![(Host::Node(node), host)]),
+            Kind::SlowLink => What::Slow(links(&[host], &others), dice.span(5, 400)),
+            Kind::Weather => What::Weather(Weather {
+                loss: dice.pick(&[0.0, 0.01, 0.1, 0.3]),
+                doubling: dice.pick(&[0.0, 0.02, 0.2]),
+                straying: dice.pick(&[0.0, 0.02, 0.3]),
+                detour: dice.span(2, 4_000),
+            }),
+            Kind::JumpClock => {
+                let error = self.scenario.clock_error.as_micros() as i64;
+                What::SetClock(host, dice.roll(-error..=error))
+            }
+            Kind::Drain => What::Drain(node),
+            Kind::Publish => What::Publish,
+            Kind::Client => What::Client(dice.roll(0..self.clients.len()), dice.pick(&MISHAPS)),
+        }
+    }
+
+    /// Keeps two sides apart, both ways or one.
+    fn divide(&mut self, one: &[Host], other: &[Host]) -> What {
+        let (out, back) = (links(one, other), links(other, one));
+        let links = match self.dice.roll(0..4) {
+            0 => out,
+            1 => back,
+            _ => [out, back].concat(),
+        };
+        if self.dice.chance(0.7) { What::Cut(links) } else { What::Stall(links) }
+    }
+
+    /// One node is cut off while two others commit. Then one of those forgets, and the other dies.
+    fn draw_amnesia(&mut self) -> What {
+        let count = self.scenario.founders;
+        let first = self.dice.roll(0..count);
+        let [absent, forgetful, dying] = [0, 1, 2].map(|step| (first + step) % count);
+        let (lasts, servers, absent) = (self.dice.span(200, 1_500), self.servers(), [Host::Node(absent)]);
+        self.schedule(
+            Duration::ZERO,
+            What::Cut([links(&absent, &servers), links(&servers, &absent)].concat()),
+            lasts,
+        );
+        let (machine, harm) = (self.scenario.machines[forgetful], Harm::RollBackToLastCopy);
+        self.schedule(lasts, What::HarmDisks { machine, harm }, millis(10));
+        let away = self.dice.span(1_000, 3_000);
+        self.schedule(lasts, What::Crash { hosts: vec![Host::Node(dying)], silently: true }, away);
+        What::CopyDisks
+    }
+}

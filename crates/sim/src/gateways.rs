@@ -1,0 +1,198 @@
+//! The driver of a simulated gateway, and the sockets between it and its clients.
+//!
+//! A socket delivers in order or not at all. Either end may fail to learn that the other has gone.
+
+use crate::agenda::{Event, Host};
+use crate::dice::millis;
+use crate::sim::{Process, Sim};
+use std::time::Duration;
+use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
+use zonedb_model::{GatewayId, Key, Message, Moment, Peer};
+use zonedb_protocol::{ClientMessage, ServerMessage};
+
+const SEAL_KEY: [u8; 16] = *b"a simulated key.";
+
+#[derive(Default)]
+pub struct SimGateway {
+    pub process: Process,
+    pub id: GatewayId,
+    pub core: Option<Box<Gateway>>,
+    /// It is handing over, and will then be away for this long.
+    pub stopping: Option<Duration>,
+}
+
+pub struct Connection {
+    pub client: usize,
+    pub gateway: usize,
+    caller: Key,
+    /// The life of the gateway that accepted it.
+    accepted: Option<u64>,
+    latency: Duration,
+    /// What is sent comes no sooner than these.
+    pub up_at: Moment,
+    pub down_at: Moment,
+    /// Messages that the client has yet to read, and how many of them the socket takes.
+    unread: usize,
+    room: usize,
+    blocked: bool,
+    /// Nothing more gets through, either way.
+    pub severed: bool,
+}
+
+#[derive(Debug)]
+pub enum Upward {
+    Open,
+    Message(ClientMessage),
+    Drained,
+    Closed,
+}
+
+#[derive(Debug)]
+pub enum Downward {
+    Opened,
+    Message(Box<ServerMessage>),
+    Closed,
+}
+
+pub fn url(index: usize) -> String {
+    format!("ws://{index}")
+}
+
+impl Sim {
+    pub fn start_gateway(&mut self, index: usize) {
+        let (gateway, scenario) = (&mut self.gateways[index], &self.scenario);
+        if gateway.core.is_some() {
+            return;
+        }
+        gateway.id = GatewayId(self.dice.bits() >> 40);
+        gateway.process.start(&mut self.dice);
+        let mut config = Config::new(gateway.id, url(index), scenario.founders as u16, SEAL_KEY);
+        (config.steers, config.limits.changes_a_frame) = (scenario.steers, scenario.changes_a_frame);
+        gateway.core = Some(Box::new(Gateway::new(config, gateway.process.steady(self.now))));
+        self.poll_soon(Host::Gateway(index));
+    }
+
+    /// Its clients are told if it was killed, but not if it lost power.
+    pub fn stop_gateway(&mut self, index: usize, until: Moment, silently: bool) {
+        let gateway = &mut self.gateways[index];
+        (gateway.core, gateway.stopping) = (None, None);
+        let life = gateway.process.life;
+        gateway.process.life += 1;
+        for id in 0..self.connections.len() {
+            let connection = &self.connections[id];
+            if !silently && connection.gateway == index && connection.accepted == Some(life) {
+                self.send_down(id, Downward::Closed);
+            }
+        }
+        self.start_at(Host::Gateway(index), until);
+    }
+
+    /// Gives a running gateway an input.
+    pub fn with_gateway(&mut self, index: usize, input: impl FnOnce(&mut Gateway, Moment)) {
+        let gateway = &mut self.gateways[index];
+        if let Some(core) = &mut gateway.core {
+            input(core, gateway.process.steady(self.now));
+            self.poll_soon(Host::Gateway(index));
+        }
+    }
+
+    pub fn tell_gateway(&mut self, index: usize, from: Peer, message: Message) {
+        self.with_gateway(index, |core, now| core.on_message(now, from, message));
+    }
+
+    pub fn poll_gateway(&mut self, index: usize) {
+        let gateway = &mut self.gateways[index];
+        let Some(core) = &mut gateway.core else { return };
+        let (next, me) = (core.poll(gateway.process.steady(self.now)), Peer::Gateway(gateway.id));
+        let effects: Vec<_> = core.effects().collect();
+        let away = gateway.stopping.filter(|_| core.is_finished());
+        self.poll_again(Host::Gateway(index), next);
+        for effect in effects {
+            match effect {
+                Effect::Send(to, message) => self.send((Host::Gateway(index), me), to, message),
+                Effect::Tell(id, message) => self.tell_client(index, id, message),
+                Effect::Close(id) => self.send_down(id.0 as usize, Downward::Closed),
+            }
+        }
+        if let Some(away) = away {
+            self.stop_gateway(index, self.now + away, false);
+        }
+    }
+
+    fn tell_client(&mut self, gateway: usize, id: ConnectionId, message: ServerMessage) {
+        let connection = &mut self.connections[id.0 as usize];
+        connection.unread += 1;
+        if connection.unread > connection.room && !connection.blocked {
+            connection.blocked = true;
+            self.with_gateway(gateway, |core, _| core.on_blocked(id));
+        }
+        self.send_down(id.0 as usize, Downward::Message(Box::new(message)));
+    }
+
+    /// The client has taken a message off its socket.
+    pub fn mark_read(&mut self, id: usize) {
+        let connection = &mut self.connections[id];
+        connection.unread -= 1;
+        if connection.unread == 0 && std::mem::take(&mut connection.blocked) {
+            self.agenda.add(self.now + connection.latency, Event::Up(id, Box::new(Upward::Drained)));
+        }
+    }
+
+    pub fn connect(&mut self, client: usize, caller: Key, to: &str) -> usize {
+        let gateway =
+            (0..self.gateways.len()).find(|&index| url(index) == to).expect("it is a gateway's address");
+        self.connections.push(Connection {
+            client,
+            gateway,
+            caller,
+            accepted: None,
+            latency: self.dice.span(1, 40),
+            up_at: self.now,
+            down_at: self.now,
+            unread: 0,
+            room: self.dice.pick(&[2, 16, 64]),
+            blocked: false,
+            severed: false,
+        });
+        self.send_up(self.connections.len() - 1, Upward::Open);
+        self.connections.len() - 1
+    }
+
+    pub fn send_up(&mut self, id: usize, upward: Upward) {
+        let connection = &mut self.connections[id];
+        connection.up_at = connection.up_at.max(self.now + connection.latency);
+        self.agenda.add(connection.up_at, Event::Up(id, Box::new(upward)));
+    }
+
+    pub fn send_down(&mut self, id: usize, downward: Downward) {
+        let connection = &mut self.connections[id];
+        let client = &self.clients[connection.client];
+        let pace = if self.now < client.trickling_until { millis(60) } else { Duration::ZERO };
+        connection.down_at =
+            (connection.down_at + pace).max(self.now + connection.latency).max(client.deaf_until);
+        self.agenda.add(connection.down_at, Event::Down(id, downward));
+    }
+
+    pub fn on_upward(&mut self, id: usize, upward: Upward) {
+        let connection = &mut self.connections[id];
+        let (index, name, caller) = (connection.gateway, ConnectionId(id as u64), connection.caller);
+        let gateway = &self.gateways[index];
+        let wall = gateway.process.wall(self.now);
+        match upward {
+            Upward::Open if gateway.core.is_some() => {
+                connection.accepted = Some(gateway.process.life);
+                self.send_down(id, Downward::Opened);
+            }
+            Upward::Open => self.send_down(id, Downward::Closed),
+            _ if connection.severed || connection.accepted != Some(gateway.process.life) => {}
+            Upward::Message(ClientMessage::Hello(hello)) => self.with_gateway(index, |core, now| {
+                core.on_connect(now, wall, name, Admitted { caller, credential: None }, *hello);
+            }),
+            Upward::Message(message) => {
+                self.with_gateway(index, |core, now| core.on_client(now, name, message))
+            }
+            Upward::Drained => self.with_gateway(index, |core, now| core.on_drained(now, name)),
+            Upward::Closed => self.with_gateway(index, |core, now| core.on_disconnect(now, name)),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The servers' network. In fair weather each link is in order, like TCP.
+//!
+//! In foul weather any message may be lost, late, overtaken or doubled, with one exception: a `Request` never
+//! comes twice. TCP does not do that, and a decline speaks for its attempt only because of it.
+
+use crate::agenda::{Event, Host};
+use crate::sim::Sim;
+use std::time::Duration;
+use zonedb_model::{FastMap, Message, Moment, NodeId, Peer};
+
+#[derive(Default)]
+pub struct Network {
+    pub links: FastMap<(Host, Host), Link>,
+    pub weather: Weather,
+    pub weather_until: Moment,
+}
+
+/// One way.
+#[derive(Default)]
+pub struct Link {
+    /// What is sent before this is lost.
+    pub cut_until: Moment,
+    /// What is sent in order comes no sooner than this.
+    pub last_arrival: Moment,
+    pub slow: (Moment, Duration),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss: f64,
+    pub doubling: f64,
+    /// The chance that a message takes up to `detour` longer, and is overtaken.
+    pub straying: f64,
+    pub detour: Duration,
+}
+
+pub fn node_id(index: usize) -> NodeId {
+    NodeId(index as u32 + 1)
+}
+
+impl Sim {
+    pub fn send(&mut self, (sender, from): (Host, Peer), to: Peer, message: Message) {
+        let Some(to) = self.host_of(to) else { return };
+        let weather =
+            if self.now < self.network.weather_until { self.network.weather } else { Weather::default() };
+        let link = self.network.links.entry((sender, to)).or_default();
+        if self.now < link.cut_until || self.dice.chance(weather.loss) {
+            return;
+        }
+        let slowness = if self.now < link.slow.0 { link.slow.1 } else { Duration::ZERO };
+        let mut at = self.now + self.scenario.latency / 2 + self.dice.up_to(self.scenario.latency) + slowness;
+        if self.dice.chance(weather.straying) {
+            at = at + self.dice.up_to(weather.detour);
+        } else {
+            at = at.max(link.last_arrival);
+            link.last_arrival = at;
+        }
+        let message = Box::new(message);
+        if self.dice.chance(weather.doubling) && !matches!(*message, Message::Request(_)) {
+            let again = at + self.dice.up_to(weather.detour);
+            self.agenda.add(again, Event::Deliver { to, from, message: message.clone() });
+        }
+        self.agenda.add(at, Event::Deliver { to, from, message });
+    }
+
+    fn host_of(&self, peer: Peer) -> Option<Host> {
+        match peer {
+            Peer::Node(id) => Some(Host::Node(id.0 as usize - 1)),
+            Peer::Seed(index) => Some(Host::Node(usize::from(index))),
+            Peer::Gateway(id) => self.gateways.iter().position(|gateway| gateway.id == id).map(Host::Gateway),
+            Peer::Operator(_) => Some(Host::Operator),
+        }
+    }
+}

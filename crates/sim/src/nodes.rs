@@ -1,0 +1,174 @@
+//! The driver of a simulated node.
+
+use crate::agenda::{Event, Host};
+use crate::auditor::AUDITOR;
+use crate::disk::{Disk, Job};
+use crate::game;
+use crate::network::node_id;
+use crate::scenario::Scenario;
+use crate::sim::{Process, Sim, trace};
+use std::time::Duration;
+use zonedb_model::map::{Holds, Map, Member};
+use zonedb_model::{Message, Moment, Peer};
+use zonedb_node::{Config, Effect, Node};
+
+#[derive(Default)]
+pub struct SimNode {
+    pub process: Process,
+    pub core: Option<Box<Node>>,
+    pub disk: Disk,
+    /// The core has been told that the disk failed.
+    pub disk_failed: bool,
+    /// It is handing over, and will then be away for this long.
+    pub stopping: Option<Duration>,
+    /// It loses power, until then, just after it has next sent something with writes unsynced.
+    pub doomed: Option<Moment>,
+}
+
+pub fn member(scenario: &Scenario, index: usize) -> Member {
+    Member::new(format!("node{index}"), format!("machine{}", scenario.machines[index]), Holds::Both)
+}
+
+impl Sim {
+    pub fn start_node(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        if node.core.is_some() {
+            return;
+        }
+        let Member { address, machine, holds, .. } = member(&self.scenario, index);
+        let config = Config {
+            id: node_id(index),
+            address,
+            machine,
+            holds,
+            seeds: self.scenario.founders as u16,
+            random_seed: self.dice.bits(),
+            planning: zonedb_directory::Settings { repair_after: self.scenario.repair_after },
+            limits: self.scenario.limits,
+        };
+        node.process.start(&mut self.dice);
+        let (now, wall) = (node.process.steady(self.now), node.process.wall(self.now));
+        node.core = Some(Box::new(Node::new(config, node.disk.read(), Box::new(game::load), now, wall)));
+        self.poll_soon(Host::Node(index));
+    }
+
+    pub fn stop_node(&mut self, index: usize, until: Moment) {
+        let node = &mut self.nodes[index];
+        (node.core, node.disk_failed, node.stopping, node.doomed) = (None, false, None, None);
+        node.process.life += 1;
+        node.disk.interrupt(&mut self.dice);
+        self.auditor.forget(index);
+        self.start_at(Host::Node(index), until);
+    }
+
+    /// Gives a running node an input.
+    pub fn with_node(&mut self, index: usize, input: impl FnOnce(&mut Node, Moment)) {
+        let node = &mut self.nodes[index];
+        if let Some(core) = &mut node.core {
+            input(core, node.process.steady(self.now));
+            self.poll_soon(Host::Node(index));
+        }
+    }
+
+    pub fn tell_node(&mut self, index: usize, from: Peer, message: Message) {
+        self.with_node(index, |core, now| core.on_message(now, from, message));
+    }
+
+    pub fn poll_node(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        let Some(core) = &mut node.core else { return };
+        let next = core.poll(node.process.steady(self.now), node.process.wall(self.now));
+        let effects: Vec<_> = core.effects().collect();
+        self.poll_again(Host::Node(index), next);
+        let has_sent = effects.iter().any(|effect| matches!(effect, Effect::Send(..)));
+        effects.into_iter().for_each(|effect| self.carry_out(index, effect));
+        self.begin_sync(index);
+
+        let node = &self.nodes[index];
+        let has_stopped = || node.core.as_ref().is_some_and(|core| core.has_stopped());
+        if let Some(until) = node.doomed.filter(|_| has_sent && !node.disk.writes.is_empty()) {
+            trace!(self, "Node({index}) loses power");
+            self.stop_node(index, until.max(self.now));
+        } else if let Some(away) = node.stopping.filter(|_| has_stopped()) {
+            trace!(self, "Node({index}) has stopped");
+            self.stop_node(index, self.now + away);
+        } else if node.disk_failed && self.now >= node.disk.full_until && has_stopped() {
+            self.stop_node(index, self.now);
+        }
+    }
+
+    fn carry_out(&mut self, index: usize, effect: Effect) {
+        let node = &mut self.nodes[index];
+        match effect {
+            Effect::Send(AUDITOR, message) => self.tell_auditor(index, message),
+            Effect::Send(to, message) => {
+                self.send((Host::Node(index), Peer::Node(node_id(index))), to, message)
+            }
+            Effect::Log(shard, line) => trace!(self, "shard {shard} logs: {line}"),
+            _ if node.disk_failed => {}
+            Effect::Write(write) => node.disk.writes.push_back(write),
+            Effect::Checkpoint(job) => self.add_job(index, Job::Write(job)),
+            Effect::DropCheckpoint(group) => self.add_job(index, Job::Drop(group)),
+        }
+    }
+
+    fn disk_done_at(&mut self, index: usize, usual: Duration) -> Moment {
+        let (slow_until, slowness) = self.nodes[index].disk.slow;
+        self.now
+            + usual / 2
+            + self.dice.up_to(usual)
+            + if self.now < slow_until { slowness } else { Duration::ZERO }
+    }
+
+    fn begin_sync(&mut self, index: usize) {
+        let SimNode { disk, process, .. } = &mut self.nodes[index];
+        if disk.syncing == 0 && !disk.writes.is_empty() {
+            disk.syncing = disk.writes.len();
+            let event = Event::Sync { node: index, life: process.life };
+            let at = self.disk_done_at(index, self.scenario.sync_time);
+            self.agenda.add(at, event);
+        }
+    }
+
+    pub fn finish_sync(&mut self, index: usize) {
+        if self.disk_works(index) {
+            let disk = &mut self.nodes[index].disk;
+            let count = std::mem::take(&mut disk.syncing);
+            let last = disk.sync(count).expect("a sync covers a write");
+            self.with_node(index, |core, now| core.on_synced(now, last));
+            self.begin_sync(index);
+        }
+    }
+
+    fn add_job(&mut self, index: usize, job: Job) {
+        let SimNode { disk, process, .. } = &mut self.nodes[index];
+        disk.jobs.push_back(job);
+        let event = Event::Checkpoint { node: index, life: process.life };
+        let at = self.disk_done_at(index, self.scenario.sync_time * 8);
+        self.agenda.add(at, event);
+    }
+
+    pub fn finish_job(&mut self, index: usize) {
+        if self.disk_works(index)
+            && let Some((group, bytes)) = self.nodes[index].disk.do_job()
+        {
+            self.with_node(index, |core, now| core.on_checkpointed(now, group, bytes));
+        }
+    }
+
+    /// A full disk is found out by the first thing that it fails to do.
+    fn disk_works(&mut self, index: usize) -> bool {
+        let node = &mut self.nodes[index];
+        if !node.disk_failed && self.now < node.disk.full_until {
+            node.disk_failed = true;
+            node.disk.interrupt(&mut self.dice);
+            self.with_node(index, Node::on_disk_failed);
+        }
+        !self.nodes[index].disk_failed
+    }
+
+    /// The newest map that any running node has.
+    pub fn newest_map(&self) -> Option<&Map> {
+        self.nodes.iter().filter_map(|node| node.core.as_ref()?.map()).max_by_key(|map| map.version)
+    }
+}

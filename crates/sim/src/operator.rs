@@ -1,0 +1,146 @@
+//! The operator: founds the cluster, publishes, loads and drains, by the same messages as the real tool.
+//!
+//! It is on the faulty network too, and sends each task again every round until it is answered.
+
+use crate::agenda::Host;
+use crate::bot::{IDLE_PLAYERS, anywhere};
+use crate::dice::Dice;
+use crate::network::node_id;
+use crate::nodes::member;
+use crate::scenario::Scenario;
+use crate::sim::Sim;
+use std::collections::BTreeMap;
+use zonedb_model::map::World;
+use zonedb_model::operator::{DirectoryOrder, Order, Response};
+use zonedb_model::request::{Answer, Ask, Decline, Load, NewRow, Outcome, Reply, Request};
+use zonedb_model::{Cells, HistoryId, Key, Message, Peer, RowId, ShardId, Value};
+
+const OPERATOR: Peer = Peer::Operator(1);
+
+#[derive(Clone)]
+pub enum Task {
+    Order(Order),
+    Load(ShardId, Load),
+}
+
+pub struct Operator {
+    /// By ticket.
+    tasks: BTreeMap<u64, Task>,
+    tickets: u64,
+    /// The steps of founding that are still to come, last first. Each waits for the one before.
+    steps: Vec<Vec<Task>>,
+    /// The last node that it may have drained.
+    pub drained: Option<usize>,
+}
+
+impl Operator {
+    pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
+        let Scenario { grid, retention, .. } = *scenario;
+        let world = World { history: HistoryId(dice.bits() >> 11), grid, replicas: 3, retention };
+        let founders = (0..scenario.founders).map(|index| (node_id(index), member(scenario, index)));
+        let map = zonedb_directory::found(world, founders.collect()).expect("there are three machines");
+        let publish = DirectoryOrder::Publish { game: scenario.edition.game(1).clone(), replacing: 0 };
+        let steps = vec![
+            first_rows(scenario, dice),
+            vec![Task::Order(Order::Directory(publish))],
+            vec![Task::Order(Order::Found(Box::new(map)))],
+        ];
+        Self { tasks: BTreeMap::new(), tickets: 0, steps, drained: None }
+    }
+
+    pub fn add(&mut self, task: Task) {
+        self.tickets += 1;
+        self.tasks.insert(self.tickets, task);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.tasks.is_empty() && self.steps.is_empty()
+    }
+}
+
+/// Some clients' players are left out, to be made by their own `join`.
+fn first_rows(scenario: &Scenario, dice: &mut Dice) -> Vec<Task> {
+    let (grid, schema) = (scenario.grid, &scenario.edition.game(1).schema);
+    let table = |name| schema.table_named(name).expect("the game is Driftmere").id;
+    let payload = Value::Bytes(vec![1; scenario.payload_bytes]);
+    let row = |name, key, place, numbers: &[i64]| {
+        let cells =
+            [place].into_iter().chain(numbers.iter().map(|&int| Value::Int(int))).chain([payload.clone()]);
+        NewRow { table: table(name), key, cells: Cells::numbered(cells) }
+    };
+    let mut loads = BTreeMap::<_, Vec<_>>::new();
+    for key in (1..=scenario.clients as u64 + IDLE_PLAYERS).map(Key) {
+        if dice.chance(0.9) {
+            let rows = loads.entry(grid.home(key)).or_default();
+            rows.push(row(
+                "player",
+                Some(key),
+                Value::Point(anywhere(grid, dice)),
+                &[dice.roll(1..=100), 1000],
+            ));
+            let owner = Value::Row(RowId::new(table("player"), key));
+            rows.extend((0..dice.pick(&[0, 1, 2])).map(|_| row("item", None, owner.clone(), &[])));
+        }
+    }
+    for _ in 0..dice.roll(5..25) {
+        let (at, hp) = (anywhere(grid, dice), [dice.roll(1..=100)]);
+        let (name, numbers) = dice.pick(&[("item", &[][..]), ("item", &[]), ("npc", &hp), ("prop", &[])]);
+        let shard = grid.shard_at(at).expect("it is in the world");
+        loads.entry(shard).or_default().push(row(name, None, Value::Point(at), numbers));
+    }
+    loads.into_iter().map(|(shard, rows)| Task::Load(shard, Load { id: dice.bits(), rows })).collect()
+}
+
+impl Sim {
+    pub fn operate(&mut self) {
+        let operator = &mut self.operator;
+        if operator.tasks.is_empty() {
+            operator.steps.pop().into_iter().flatten().for_each(|task| operator.add(task));
+        }
+        for ticket in Vec::from_iter(operator.tasks.keys().copied()) {
+            let is_founding = matches!(self.operator.tasks[&ticket], Task::Order(Order::Found(_)));
+            let node = if is_founding { 0 } else { self.dice.roll(0..self.nodes.len()) };
+            self.attempt(ticket, Peer::Node(node_id(node)));
+        }
+    }
+
+    fn attempt(&mut self, ticket: u64, node: Peer) {
+        let message = match self.operator.tasks.get(&ticket).cloned() {
+            Some(Task::Order(order)) => Message::Order { ticket, order },
+            Some(Task::Load(shard, load)) => {
+                Message::Request(Request { ticket, shard, awaiting: None, ask: Ask::Load(load) })
+            }
+            None => return,
+        };
+        self.send((Host::Operator, OPERATOR), node, message);
+    }
+
+    /// An order that is not sent again, and whose answer nobody waits for.
+    pub fn order_once(&mut self, node: usize, order: Order) {
+        self.send((Host::Operator, OPERATOR), Peer::Node(node_id(node)), Message::Order { ticket: 0, order });
+    }
+
+    pub fn tell_operator(&mut self, from: Peer, message: Message) {
+        match message {
+            Message::Response { ticket, response: Response::NotWriter(hint) }
+            | Message::Reply(Reply { ticket, result: Err(Decline::NotWriter(hint)) }) => {
+                // Two stale nodes may name each other, so a hint is not always followed.
+                if let Some(writer) =
+                    hint.map(Peer::Node).filter(|&writer| writer != from && self.dice.chance(0.8))
+                {
+                    self.attempt(ticket, writer);
+                }
+            }
+            Message::Reply(Reply {
+                result: Ok(Answer::Done { outcome: Outcome::Rejected(why), .. }),
+                ..
+            }) => {
+                self.fail(format!("a load was rejected: {why}"));
+            }
+            Message::Response { ticket, .. } | Message::Reply(Reply { ticket, result: Ok(_) }) => {
+                self.operator.tasks.remove(&ticket);
+            }
+            _ => {}
+        }
+    }
+}

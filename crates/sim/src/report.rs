@@ -1,0 +1,86 @@
+//! One seed's run, and the verdict on it.
+
+use crate::game::{self, Edition};
+use crate::sim::{EPOCH, Sim};
+use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+use zonedb_checker::{Counts, Record, Rules, Setting};
+use zonedb_model::planted::{self, Bug};
+use zonedb_model::{Moment, codec, rare};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    pub planted: Option<Bug>,
+    /// Prints every event.
+    pub trace: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Report {
+    pub seed: u64,
+    /// Why it failed.
+    pub failure: Option<String>,
+    /// Of every event's moment and kind, the logs, and all that clients sent and received.
+    pub digest: u64,
+    pub checked: Counts,
+    pub faults: u64,
+    pub events: u64,
+    pub simulated: Duration,
+    /// From the end of the faults to rest.
+    pub healing_took: Duration,
+    pub rare: BTreeMap<&'static str, u64>,
+}
+
+/// Runs one seed on this thread. A panic in a core is a failure, unless the build aborts on one.
+pub fn run(seed: u64, options: Options) -> Report {
+    planted::plant(options.planted);
+    let mut sim = Sim::new(seed, options.trace);
+    rare::take();
+    let report = catch_unwind(AssertUnwindSafe(|| {
+        sim.run();
+        judge(&mut sim)
+    }));
+    planted::plant(None);
+    let report = report.unwrap_or_else(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        game::unload();
+        let failure = format!("at {} ms, a panic: {}", sim.now.0 / 1000, text.unwrap_or("no message"));
+        Report { failure: Some(failure), ..Report::default() }
+    });
+    Report {
+        seed,
+        faults: sim.faults,
+        events: sim.events,
+        simulated: sim.now - Moment(0),
+        healing_took: sim.healing_took,
+        ..report
+    }
+}
+
+fn judge(sim: &mut Sim) -> Report {
+    // Taken first, because this thread may run another seed while it waits for the checker's.
+    let rare = rare::take();
+    let scenario = &sim.scenario;
+    let rules = if scenario.edition == Edition::Driftmere { Rules::Driftmere } else { Rules::Any };
+    let schema = scenario.edition.game(1).schema.clone();
+    let setting = Setting {
+        clock_error: scenario.clock_error,
+        due: sim.failure.is_none().then_some(sim.now),
+        ..Setting::new(scenario.grid, schema, rules, scenario.retention, EPOCH)
+    };
+    let mut clients = std::mem::take(&mut sim.transcripts);
+    for mut client in sim.clients.drain(..) {
+        client.record_results(sim.now);
+        clients.push(client.transcript);
+    }
+    let record = Record { setting, logs: std::mem::take(&mut sim.auditor.logs), clients };
+    codec::encode(&record).hash(&mut sim.digest);
+    let verdict = zonedb_checker::check(&record);
+    let failures: Vec<_> =
+        sim.failure.take().into_iter().chain((!verdict.held()).then(|| verdict.to_string())).collect();
+    let failure = (!failures.is_empty()).then(|| failures.join("\n"));
+    Report { failure, digest: sim.digest.finish(), checked: verdict.counts, rare, ..Report::default() }
+}

@@ -1,0 +1,132 @@
+//! The phases of a run, and what it means for the cluster to have come to rest after its faults.
+//!
+//! At rest, every shard has taken a new write and every client has had a new call acknowledged. Nothing is
+//! under way between shards, and every stream is at the end of its shards' logs. Every group has all its
+//! replicas, on machines that exist, and each of them has shown the same state as the log leads to.
+
+use crate::agenda::Event;
+use crate::clients::Client;
+use crate::network::node_id;
+use crate::operator::Task;
+use crate::sim::{NEVER, Phase, Sim, trace};
+use std::time::Duration;
+use zonedb_model::map::{Group, Map};
+use zonedb_model::operator::Order;
+use zonedb_model::request::Load;
+use zonedb_model::{Key, Moment};
+
+const FOUNDING_LIMIT: Duration = Duration::from_secs(20);
+const HEALING_LIMIT: Duration = Duration::from_secs(90);
+/// By then the operator has concluded that a destroyed machine will not come back.
+const OVERRIDE_AFTER: Duration = Duration::from_secs(3);
+
+impl Sim {
+    pub fn advance_phase(&mut self) {
+        match self.phase {
+            Phase::Founding if self.operator.is_idle() && self.auditor.under_way == 0 => self.begin_storm(),
+            Phase::Founding if self.now - Moment(0) > FOUNDING_LIMIT => {
+                self.fail("the world was never loaded".into())
+            }
+            Phase::Stormy { until } if self.now >= until => self.heal(),
+            Phase::Healed { since } => self.await_rest(self.now - since),
+            _ => {}
+        }
+    }
+
+    fn begin_storm(&mut self) {
+        trace!(self, "the storm begins");
+        self.phase = Phase::Stormy { until: self.now + self.scenario.stormy_for };
+        for index in 0..self.scenario.clients {
+            self.clients.push(Client::new(Key(index as u64 + 1), &self.scenario, &mut self.dice));
+            self.agenda.add(self.now, Event::Act(index));
+        }
+        self.agenda.add(self.now + self.dice.up_to(self.scenario.fault_gap), Event::DrawFault);
+    }
+
+    fn heal(&mut self) {
+        trace!(self, "the storm is over");
+        self.phase = Phase::Healed { since: self.now };
+        self.nodes.iter_mut().for_each(|node| node.doomed = None);
+        self.drain(None);
+        for shard in self.scenario.grid.shards() {
+            self.operator.add(Task::Load(shard, Load { id: self.dice.bits(), rows: Vec::new() }));
+        }
+    }
+
+    fn await_rest(&mut self, waited: Duration) {
+        let destroyed = (0..self.nodes.len()).filter(|&index| self.is_destroyed(index));
+        let without: Vec<_> = destroyed.map(node_id).collect();
+        if waited >= OVERRIDE_AFTER && !without.is_empty() {
+            let node = self.dice.roll(0..self.nodes.len());
+            self.order_once(node, Order::Override { without });
+        }
+        let unrest = self.unrest();
+        self.auditor.wants_pictures |= unrest.is_ok();
+        match unrest.and_then(|()| self.missing_picture()) {
+            Ok(()) => (self.phase, self.healing_took) = (Phase::Over, waited),
+            Err(why) if waited > HEALING_LIMIT => {
+                self.fail(format!("{HEALING_LIMIT:?} after the last fault, {why} (L1)"))
+            }
+            Err(why) => trace!(self, "not at rest: {why}"),
+        }
+    }
+
+    fn is_destroyed(&self, node: usize) -> bool {
+        self.nodes[node].process.down_until == NEVER
+    }
+
+    fn unrest(&self) -> Result<(), String> {
+        for (index, node) in self.nodes.iter().enumerate().filter(|(index, _)| !self.is_destroyed(*index)) {
+            if node.stopping.is_some() || !node.core.as_ref().is_some_and(|core| core.is_ready()) {
+                return Err(format!("Node({index}) is not ready"));
+            }
+        }
+        self.misplaced(self.newest_map().ok_or("no node has a map")?)?;
+        if !self.operator.is_idle() {
+            return Err("the operator has not been answered".into());
+        }
+        if self.auditor.under_way != 0 {
+            return Err(format!("{} rows and letters are under way", self.auditor.under_way));
+        }
+        self.clients.iter().try_for_each(|client| {
+            self.client_unrest(client).map_or(Ok(()), |why| Err(format!("client {} {why}", client.caller)))
+        })
+    }
+
+    fn misplaced(&self, map: &Map) -> Result<(), String> {
+        for (group, placement) in map.groups() {
+            if !placement.leaving.is_empty()
+                || placement.nodes().any(|node| self.is_destroyed(node.0 as usize - 1))
+            {
+                return Err(format!("{group} is still being moved or repaired"));
+            }
+        }
+        Ok(())
+    }
+
+    fn client_unrest(&self, client: &Client) -> Option<&'static str> {
+        let core = &client.core;
+        let reasons = [
+            (!core.is_connected(), "is not connected"),
+            (!client.has_probed, "has had no call acknowledged"),
+            (!core.is_ready() || core.is_resuming(), "is waiting for a snapshot or a resume"),
+            (!core.stalled_on().is_empty(), "is told that it is stalled"),
+            (
+                core.frontier().iter().any(|(shard, position)| position != self.auditor.tip(shard)),
+                "is behind",
+            ),
+        ];
+        reasons.into_iter().find(|(applies, _)| *applies).map(|(_, why)| why)
+    }
+
+    fn missing_picture(&self) -> Result<(), String> {
+        for (group, placement) in self.newest_map().into_iter().flat_map(Map::groups) {
+            let Group::Shard(shard) = group else { continue };
+            let mut nodes = placement.nodes().map(|node| node.0 as usize - 1);
+            if let Some(node) = nodes.find(|&node| !self.auditor.has_whole_picture(node, shard)) {
+                return Err(format!("Node({node}) does not show all of {group}"));
+            }
+        }
+        Ok(())
+    }
+}

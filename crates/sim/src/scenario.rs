@@ -1,0 +1,121 @@
+//! What a seed decides before its run begins: the cluster's shape, the load, and how often each fault strikes.
+//!
+//! Each seed leaves out many kinds of call and fault, and leans on others. An even mix of everything would
+//! almost never line up the two or three things that a bug needs.
+
+use crate::bot::Deed;
+use crate::dice::{Dice, millis};
+use crate::faults::Kind;
+use crate::game::Edition;
+use std::time::Duration;
+use zonedb_model::Grid;
+use zonedb_node::Limits;
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub grid: Grid,
+    pub edition: Edition,
+    pub retention: Duration,
+    /// Each node's machine.
+    pub machines: Vec<usize>,
+    /// The nodes after these join while the faults go on.
+    pub founders: usize,
+    pub gateways: usize,
+    pub steers: bool,
+    pub changes_a_frame: usize,
+    pub limits: Limits,
+    pub repair_after: Duration,
+
+    pub latency: Duration,
+    pub sync_time: Duration,
+    /// How far a server's wall clock may be set off.
+    pub clock_error: Duration,
+
+    pub clients: usize,
+    /// The mean time between one client's deeds.
+    pub deed_gap: Duration,
+    pub deeds: Vec<(Deed, u32)>,
+    pub payload_bytes: usize,
+
+    pub stormy_for: Duration,
+    pub fault_gap: Duration,
+    pub faults: Vec<(Kind, u32)>,
+}
+
+impl Scenario {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let small = dice.pick(&[(2, 1), (3, 1), (2, 2), (2, 2), (4, 1), (3, 2), (5, 1), (3, 3)]);
+        // Gateways steer clients only in worlds of more than 16 zones.
+        let (columns, rows) = if dice.chance(0.06) { (6, 3) } else { small };
+        let edition = if dice.chance(0.3) { Edition::Extended } else { Edition::Driftmere };
+        let mut machines: Vec<_> = (0..dice.pick(&[3, 3, 4, 4, 5])).collect();
+        if dice.chance(0.15) {
+            machines.push(dice.roll(0..machines.len()));
+        }
+        let founders = machines.len();
+        machines.extend(dice.chance(0.2).then_some(founders));
+        let (clients, stormy_for) =
+            (dice.roll(3..=7), millis(dice.pick(&[6_000, 8_000, 10_000, 12_000, 24_000])));
+        let deeds = Deed::ALL.iter().filter(|deed| edition == Edition::Extended || deed.is_in_driftmere());
+        let mut deeds = lean(dice, deeds.map(|&deed| (deed, deed.weight())));
+        deeds.push((Deed::Move, 10));
+        let mut faults = lean(dice, Kind::ALL.iter().map(|&kind| (kind, kind.weight())));
+        faults.push((Kind::Crash, 1));
+        Self {
+            grid: Grid { columns, rows, zone_mm: 64_000 },
+            edition,
+            retention: millis(dice.pick(&[500, 2_000, 5_000, 60_000, 60_000])),
+            machines,
+            founders,
+            gateways: dice.pick(&[1, 2, 2, 3]),
+            steers: dice.chance(0.9),
+            changes_a_frame: dice.pick(&[2, 20, 4096, 4096]),
+            limits: limits(dice),
+            repair_after: millis(dice.pick(&[1_000, 3_000, 8_000])),
+
+            latency: Duration::from_micros(dice.pick(&[100, 500, 2_000, 10_000])),
+            sync_time: Duration::from_micros(dice.pick(&[300, 1_500, 8_000, 25_000])),
+            clock_error: millis(dice.pick(&[0, 0, 0, 300, 3_000, 7_200_000])),
+            clients,
+            deed_gap: stormy_for * clients as u32 / dice.roll(600..1200),
+            deeds,
+            payload_bytes: dice.pick(&[0, 4, 4, 40, 400]),
+            stormy_for,
+            fault_gap: stormy_for / dice.roll(6..24),
+            faults,
+        }
+    }
+
+    pub fn nodes_on(&self, machine: usize) -> Vec<usize> {
+        (0..self.machines.len()).filter(|&node| self.machines[node] == machine).collect()
+    }
+}
+
+fn lean<T>(dice: &mut Dice, options: impl Iterator<Item = (T, u32)>) -> Vec<(T, u32)> {
+    let leaning = options.map(|(option, weight)| (option, weight * dice.pick(&[0, 0, 1, 1, 1, 4])));
+    leaning.filter(|(_, weight)| *weight > 0).collect()
+}
+
+/// Mostly so low that nodes checkpoint and trim all the time, and send snapshots and pictures in many pieces.
+fn limits(dice: &mut Dice) -> Limits {
+    let usual = Limits::default();
+    Limits {
+        shard: if dice.chance(0.3) { tight_limits(dice) } else { usual.shard },
+        uncommitted_bytes: dice.pick(&[4_000, usual.uncommitted_bytes, usual.uncommitted_bytes]),
+        unsynced_bytes: dice.pick(&[20_000, usual.unsynced_bytes, usual.unsynced_bytes]),
+        checkpoint_bytes: dice.pick(&[1, 1, usual.checkpoint_bytes]),
+        piece_bytes: dice.pick(&[300, 3_000, usual.piece_bytes]),
+        courier_bytes: dice.pick(&[1_000, usual.courier_bytes]),
+        ..usual
+    }
+}
+
+fn tight_limits(dice: &mut Dice) -> zonedb_shard::Limits {
+    zonedb_shard::Limits {
+        queue_bytes: dice.pick(&[500, 5_000]),
+        sessions_per_row: dice.pick(&[1, 2, 8]),
+        outcomes_per_session: dice.pick(&[2, 64]),
+        session_life: millis(dice.pick(&[500, 5_000])),
+        pointer_life: millis(dice.pick(&[400, 3_000])),
+    }
+}

@@ -1,0 +1,246 @@
+//! The simulated world, and its one loop.
+
+use crate::agenda::{Agenda, Event, Host};
+use crate::auditor::Auditor;
+use crate::clients::Client;
+use crate::dice::{Dice, millis};
+use crate::gateways::{Connection, SimGateway};
+use crate::network::Network;
+use crate::nodes::SimNode;
+use crate::operator::Operator;
+use crate::scenario::Scenario;
+use rustc_hash::FxHasher;
+use std::hash::Hash;
+use std::mem::discriminant;
+use std::time::Duration;
+use zonedb_checker::Transcript;
+use zonedb_model::{Moment, Timestamp};
+
+/// The true wall clock at `Moment(0)`.
+pub const EPOCH: Timestamp = Timestamp(1_800_000_000_000_000);
+pub const NEVER: Moment = Moment(u64::MAX);
+const ROUND_EVERY: Duration = millis(100);
+/// A driver takes what has come in this long before it polls its core.
+const TURN: Duration = Duration::from_micros(200);
+/// A run that takes more events than this is going round in circles.
+const EVENT_LIMIT: u64 = 20_000_000;
+
+/// Prints a line of the trace, if that is on.
+macro_rules! trace {
+    ($sim:expr, $($format:tt)*) => {
+        if $sim.tracing {
+            println!("{:11.3} ms  {}", $sim.now.0 as f64 / 1000.0, format_args!($($format)*));
+        }
+    };
+}
+pub(crate) use trace;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Phase {
+    Founding,
+    Stormy { until: Moment },
+    Healed { since: Moment },
+    Over,
+}
+
+pub struct Sim {
+    pub scenario: Scenario,
+    pub dice: Dice,
+    pub now: Moment,
+    pub agenda: Agenda,
+    pub phase: Phase,
+    pub network: Network,
+    pub nodes: Vec<SimNode>,
+    pub gateways: Vec<SimGateway>,
+    pub connections: Vec<Connection>,
+    pub clients: Vec<Client>,
+    /// Of sessions that have ended.
+    pub transcripts: Vec<Transcript>,
+    pub operator: Operator,
+    pub auditor: Auditor,
+    /// The machine whose disks have lost something that has not yet been made good.
+    pub harmed: Option<usize>,
+    pub faults: u64,
+    pub events: u64,
+    pub healing_took: Duration,
+    pub digest: FxHasher,
+    pub failure: Option<String>,
+    pub tracing: bool,
+}
+
+/// What a node and a gateway have in common.
+#[derive(Default)]
+pub struct Process {
+    /// How often it has started.
+    pub life: u64,
+    pub down_until: Moment,
+    pub paused_until: Moment,
+    /// When it is next polled. Any other `Wake` is stale.
+    pub wake: Moment,
+    /// What its steady clock reads at `Moment(0)`.
+    pub origin: u64,
+    pub skew_micros: i64,
+}
+
+impl Process {
+    pub fn steady(&self, now: Moment) -> Moment {
+        Moment(now.0 + self.origin)
+    }
+
+    pub fn wall(&self, now: Moment) -> Timestamp {
+        Timestamp((EPOCH.0 + now.0).saturating_add_signed(self.skew_micros))
+    }
+
+    pub fn start(&mut self, dice: &mut Dice) {
+        self.life += 1;
+        (self.wake, self.origin) = (NEVER, dice.roll(0..1 << 36));
+    }
+}
+
+impl Sim {
+    pub fn new(seed: u64, tracing: bool) -> Self {
+        let mut dice = Dice::new(seed);
+        let scenario = Scenario::draw(&mut dice);
+        Self {
+            now: Moment(0),
+            agenda: Agenda::default(),
+            phase: Phase::Founding,
+            network: Network::default(),
+            nodes: scenario.machines.iter().map(|_| SimNode::default()).collect(),
+            gateways: (0..scenario.gateways).map(|_| SimGateway::default()).collect(),
+            connections: Vec::new(),
+            clients: Vec::new(),
+            transcripts: Vec::new(),
+            operator: Operator::new(&scenario, &mut dice),
+            auditor: Auditor::new(scenario.grid),
+            harmed: None,
+            faults: 0,
+            events: 0,
+            healing_took: Duration::ZERO,
+            digest: FxHasher::default(),
+            failure: None,
+            tracing,
+            scenario,
+            dice,
+        }
+    }
+
+    pub fn run(&mut self) {
+        trace!(self, "{:?}", self.scenario);
+        for host in self.servers() {
+            let is_late = matches!(host, Host::Node(index) if index >= self.scenario.founders);
+            let at = self.now + self.dice.up_to(if is_late { self.scenario.stormy_for } else { millis(50) });
+            self.process(host).down_until = at;
+            self.agenda.add(at, Event::Start(host));
+        }
+        self.agenda.add(self.now + ROUND_EVERY, Event::Round);
+        while self.phase != Phase::Over {
+            let (at, event) = self.agenda.pop();
+            self.now = at;
+            self.events += 1;
+            (at, discriminant(&event)).hash(&mut self.digest);
+            match self.paused_until(&event) {
+                Some(until) => self.agenda.add(until, event),
+                None => self.handle(event),
+            }
+            if self.events > EVENT_LIMIT {
+                self.fail(format!("the run took more than {EVENT_LIMIT} events"));
+            }
+        }
+    }
+
+    fn paused_until(&mut self, event: &Event) -> Option<Moment> {
+        let host = match *event {
+            Event::Deliver { to: Host::Operator, .. } => return None,
+            Event::Deliver { to: host, .. } | Event::Wake(host) => host,
+            Event::Sync { node, .. } | Event::Checkpoint { node, .. } => Host::Node(node),
+            Event::Up(connection, _) => Host::Gateway(self.connections[connection].gateway),
+            _ => return None,
+        };
+        Some(self.process(host).paused_until).filter(|&until| self.now < until)
+    }
+
+    fn handle(&mut self, event: Event) {
+        if !matches!(event, Event::Wake(_) | Event::WakeClient(_) | Event::Act(_) | Event::Round) {
+            trace!(self, "{event:?}");
+        }
+        let now = self.now;
+        match event {
+            Event::Deliver { to: Host::Node(index), from, message } => self.tell_node(index, from, *message),
+            Event::Deliver { to: Host::Gateway(index), from, message } => {
+                self.tell_gateway(index, from, *message)
+            }
+            Event::Deliver { to: Host::Operator, from, message } => self.tell_operator(from, *message),
+            Event::Wake(host) if self.process(host).wake > now => {}
+            Event::Wake(Host::Node(index)) => self.poll_node(index),
+            Event::Wake(Host::Gateway(index)) => self.poll_gateway(index),
+            Event::Start(host) if self.process(host).down_until > now => {}
+            Event::Start(Host::Node(index)) => self.start_node(index),
+            Event::Start(Host::Gateway(index)) => self.start_gateway(index),
+            Event::Wake(Host::Operator) | Event::Start(Host::Operator) => unreachable!("it is no process"),
+            Event::Sync { node, life } if life == self.nodes[node].process.life => self.finish_sync(node),
+            Event::Checkpoint { node, life } if life == self.nodes[node].process.life => {
+                self.finish_job(node)
+            }
+            Event::Sync { .. } | Event::Checkpoint { .. } => {}
+            Event::Up(connection, upward) => self.on_upward(connection, *upward),
+            Event::Down(connection, downward) => self.on_downward(connection, downward),
+            Event::WakeClient(index) => self.wake_client(index),
+            Event::Act(index) => self.act(index),
+            Event::DrawFault => self.draw_fault(),
+            Event::Strike(fault) => self.strike(*fault),
+            Event::Round => {
+                self.agenda.add(now + ROUND_EVERY, Event::Round);
+                self.operate();
+                self.audit();
+                self.look_after_harm();
+                self.advance_phase();
+            }
+        }
+    }
+
+    pub fn servers(&self) -> Vec<Host> {
+        (0..self.nodes.len()).map(Host::Node).chain((0..self.gateways.len()).map(Host::Gateway)).collect()
+    }
+
+    pub fn process(&mut self, host: Host) -> &mut Process {
+        match host {
+            Host::Node(index) => &mut self.nodes[index].process,
+            Host::Gateway(index) => &mut self.gateways[index].process,
+            Host::Operator => unreachable!("it is no process"),
+        }
+    }
+
+    /// After an input.
+    pub fn poll_soon(&mut self, host: Host) {
+        let latest = self.now + TURN;
+        if self.process(host).wake > latest {
+            let at = self.now + self.dice.up_to(TURN);
+            self.process(host).wake = at;
+            self.agenda.add(at, Event::Wake(host));
+        }
+    }
+
+    /// After a poll, which has asked for the next at `wanted` by the process's own clock.
+    pub fn poll_again(&mut self, host: Host, wanted: Moment) {
+        let soonest = self.now + TURN / 10;
+        let process = self.process(host);
+        let at = Moment(wanted.0.saturating_sub(process.origin)).max(soonest);
+        process.wake = at;
+        self.agenda.add(at, Event::Wake(host));
+    }
+
+    /// Keeps a process that has stopped down until then, or for as long as it was to be anyway.
+    pub fn start_at(&mut self, host: Host, at: Moment) {
+        let process = self.process(host);
+        (process.down_until, process.paused_until) = (process.down_until.max(at), Moment(0));
+        self.agenda.add(at, Event::Start(host));
+    }
+
+    /// Ends the run. The first reason stands.
+    pub fn fail(&mut self, why: String) {
+        let why = format!("at {} ms, {why}", self.now.0 / 1000);
+        self.failure.get_or_insert(why);
+        self.phase = Phase::Over;
+    }
+}

@@ -1,0 +1,193 @@
+//! What each fault does. Each ends by itself, at the latest when the storm does, except a machine's destruction.
+
+use crate::agenda::Host;
+use crate::disk::Harm;
+use crate::faults::{Fault, Mishap, What};
+use crate::gateways::Upward;
+use crate::network::{Link, node_id};
+use crate::operator::Task;
+use crate::sim::{NEVER, Phase, Sim, trace};
+use std::collections::BTreeSet;
+use zonedb_checker::Event as Recorded;
+use zonedb_gateway::Gateway;
+use zonedb_model::Moment;
+use zonedb_model::operator::{DirectoryOrder, Order};
+use zonedb_node::Node;
+
+impl Sim {
+    pub fn strike(&mut self, Fault { what, lasts }: Fault) {
+        let Phase::Stormy { until: calm } = self.phase else { return };
+        let until = (self.now + lasts).min(calm).max(self.now);
+        // A fault that could not strike is not counted.
+        let mut has_struck = true;
+        match what {
+            What::Crash { hosts, silently } => {
+                hosts.into_iter().for_each(|host| self.crash(host, until, silently))
+            }
+            What::Doom(node) => self.nodes[node].doomed = Some(until),
+            What::Restart(host) => self.restart(host, until),
+            What::Pause(host) => self.process(host).paused_until = until.max(self.process(host).paused_until),
+            What::CopyDisks => self.nodes.iter_mut().for_each(|node| node.disk.take_copy()),
+            What::HarmDisks { machine, harm } => has_struck = self.harm(machine, harm, until),
+            What::Destroy { machine } => {
+                has_struck = self.has_machines_to_spare() && self.harm(machine, Harm::Wipe, NEVER)
+            }
+            What::FullDisk(node) => self.nodes[node].disk.full_until = until,
+            What::SlowDisk(node, by) => self.nodes[node].disk.slow = (until, by),
+            What::Cut(links) => self.on_links(links, |link| link.cut_until = link.cut_until.max(until)),
+            What::Stall(links) => {
+                self.on_links(links, |link| link.last_arrival = link.last_arrival.max(until))
+            }
+            What::Slow(links, by) => self.on_links(links, |link| link.slow = (until, by)),
+            What::Weather(weather) => (self.network.weather, self.network.weather_until) = (weather, until),
+            What::SetClock(host, skew) => {
+                has_struck = std::mem::replace(&mut self.process(host).skew_micros, skew) != skew
+            }
+            What::Drain(node) => self.drain(Some(node)),
+            What::Publish => self.publish(),
+            What::Client(index, mishap) => self.befall(index, mishap, until),
+        }
+        self.faults += u64::from(has_struck);
+    }
+
+    fn on_links(&mut self, links: Vec<(Host, Host)>, change: impl Fn(&mut Link)) {
+        links.into_iter().for_each(|link| change(self.network.links.entry(link).or_default()));
+    }
+
+    fn crash(&mut self, host: Host, until: Moment, silently: bool) {
+        let back = self.now + (until - self.now) / self.dice.pick(&[1, 1, 2]);
+        match host {
+            Host::Gateway(index) => self.stop_gateway(index, back, silently),
+            Host::Node(index) => {
+                self.stop_node(index, back);
+                for gateway in (0..self.gateways.len()).filter(|_| !silently) {
+                    if self.gateways[gateway].process.paused_until <= self.now {
+                        self.with_gateway(gateway, |core, now| core.on_link_down(now, node_id(index)));
+                    }
+                }
+            }
+            Host::Operator => {}
+        }
+    }
+
+    fn restart(&mut self, host: Host, until: Moment) {
+        let away = until - self.now;
+        let is_paused = self.now.0 < self.process(host).paused_until.0;
+        match host {
+            _ if is_paused => {}
+            Host::Node(index) if self.nodes[index].core.is_some() => {
+                self.nodes[index].stopping = Some(away);
+                self.with_node(index, Node::begin_shutdown);
+            }
+            Host::Gateway(index) if self.gateways[index].core.is_some() => {
+                self.gateways[index].stopping = Some(away);
+                self.with_gateway(index, Gateway::begin_shutdown);
+            }
+            _ => {}
+        }
+    }
+
+    /// Losing two of a shard's three disks is beyond the promises, so one machine must be whole before the next.
+    fn harm(&mut self, machine: usize, harm: Harm, until: Moment) -> bool {
+        if *self.harmed.get_or_insert(machine) != machine {
+            return false;
+        }
+        for index in self.scenario.nodes_on(machine) {
+            self.stop_node(index, until);
+            self.nodes[index].disk.harm(harm, &mut self.dice);
+        }
+        true
+    }
+
+    fn has_machines_to_spare(&self) -> bool {
+        BTreeSet::from_iter(&self.scenario.machines[..self.scenario.founders]).len() > 3
+    }
+
+    pub fn look_after_harm(&mut self) {
+        if matches!(self.phase, Phase::Stormy { .. }) && self.dice.chance(0.1) {
+            let index = self.dice.roll(0..self.nodes.len());
+            self.nodes[index].disk.take_copy();
+        }
+        let (Some(machine), Some(newest)) = (self.harmed, self.newest_map()) else { return };
+        let is_whole = |&index: &usize| {
+            let node = &self.nodes[index];
+            let is_current =
+                |core: &Node| core.is_ready() && core.map().is_some_and(|map| map.version == newest.version);
+            node.core.as_deref().is_some_and(is_current) && !node.disk_failed && node.disk.is_idle()
+        };
+        if self.scenario.nodes_on(machine).iter().all(is_whole) {
+            trace!(self, "machine {machine} is whole again");
+            self.harmed = None;
+        }
+    }
+
+    /// Puts back the node that was drained before.
+    pub fn drain(&mut self, node: Option<usize>) {
+        let before =
+            std::mem::replace(&mut self.operator.drained, node).filter(|&before| Some(before) != node);
+        for (node, draining) in [(before, false), (node, true)] {
+            let order =
+                node.map(|node| Order::Directory(DirectoryOrder::Drain { node: node_id(node), draining }));
+            order.into_iter().for_each(|order| self.operator.add(Task::Order(order)));
+        }
+    }
+
+    fn publish(&mut self) {
+        let Some(replacing) = self.newest_map().map(|map| map.game_version) else { return };
+        let game = self.scenario.edition.game(replacing + 1).clone();
+        self.operator.add(Task::Order(Order::Directory(DirectoryOrder::Publish { game, replacing })));
+    }
+
+    fn befall(&mut self, index: usize, mishap: Mishap, until: Moment) {
+        let (client, now) = (&mut self.clients[index], self.now);
+        client.record_results(now);
+        match mishap {
+            Mishap::Reset | Mishap::HalfOpen | Mishap::BlackHole | Mishap::LateUplink => {
+                self.break_socket(index, mishap, until)
+            }
+            Mishap::Deaf | Mishap::Trickle => {
+                client.is_slow = true;
+                client.transcript.push(now, &Recorded::Slow(true));
+                if matches!(mishap, Mishap::Deaf) {
+                    client.deaf_until = client.deaf_until.max(until);
+                    client.core.set_reading(now, false);
+                } else {
+                    client.trickling_until = until;
+                }
+            }
+            Mishap::Away | Mishap::Rewind | Mishap::LoseToken | Mishap::ForgeToken => {
+                client.core.go_offline();
+                client.transcript.push(now, &Recorded::Away);
+                client.away_until = until;
+                match (mishap, client.saved.replace(client.core.save())) {
+                    (Mishap::Rewind, Some(saved)) => client.core.restore(saved),
+                    (Mishap::LoseToken, _) => client.core.discard_token(),
+                    (Mishap::ForgeToken, _) => client.forges = true,
+                    _ => {}
+                }
+            }
+            Mishap::NewSession => self.replace_session(index),
+        }
+        self.drive_client(index);
+    }
+
+    fn break_socket(&mut self, index: usize, mishap: Mishap, until: Moment) {
+        let Some(id) = self.clients[index].connection else { return };
+        let connection = &mut self.connections[id];
+        if matches!(mishap, Mishap::LateUplink) {
+            // Nothing is answered meanwhile, so the calls of that time are all sent again on the next connection.
+            connection.up_at = connection.up_at.max(until);
+            let after = self.dice.up_to(until - self.now);
+            return self.schedule(after, What::Client(index, Mishap::Away), after / 8);
+        }
+        if matches!(mishap, Mishap::Reset)
+            && self.gateways[connection.gateway].process.paused_until <= self.now
+        {
+            self.on_upward(id, Upward::Closed);
+        }
+        self.connections[id].severed = true;
+        if !matches!(mishap, Mishap::BlackHole) {
+            self.clients[index].core.on_closed(self.now);
+        }
+    }
+}
