@@ -40,6 +40,6 @@ export class Subscription<Tables> extends Emitter<Events<Tables>> {
 
   /** A table's rows by key, as of the client's frontier. Ask again after each frame. */
   rows<Name extends keyof Tables & string>(table: Name): ReadonlyMap<Key, Tables[Name]> {
-    return (this.result()?.[table] ?? NO_ROWS) as ReadonlyMap<Key, Tables[Name]>;
+    return (this.result()?.[table] ?? NO_ROWS) as ReadonlyMap<Key, any>;
   }
 }

@@ -1,0 +1,143 @@
+//! The console's data. Every route needs the admin token, since it shows all rows and all their columns.
+
+use crate::access::Access;
+use axum::extract::{Path, Request, State};
+use axum::http::StatusCode;
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use ring::digest::{SHA256, digest};
+use serde_json::{Value, json};
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use zonedb_model::{ColumnSet, FastMap, Peer, ShardId};
+use zonedb_operator::{Operator, Status, TailFrom, Tailed};
+use zonedb_protocol::json::row_to_json;
+
+const ROWS_SHOWN: usize = 100;
+const PICTURE_WITHIN: Duration = Duration::from_secs(3);
+
+type Failure = (StatusCode, String);
+type Reply = Result<Json<Value>, Failure>;
+
+struct Console {
+    access: Access,
+    dev_data: Option<PathBuf>,
+    /// Most gateways never show a console, and then dial nobody for it.
+    operator: OnceLock<Operator>,
+}
+
+impl Console {
+    fn operator(&self) -> &Operator {
+        let me = Peer::Operator(zonedb_net::random());
+        self.operator.get_or_init(|| Operator::with_config(self.access.net_config(me)))
+    }
+}
+
+pub fn routes(access: &Access, dev_data: Option<PathBuf>) -> Router {
+    let console = Arc::new(Console { access: access.clone(), dev_data, operator: OnceLock::new() });
+    Router::new()
+        .route("/status", get(status))
+        .route("/zones/{shard}/tables/{table}", get(rows))
+        .route("/zones/{shard}/kill-writer", post(kill_writer))
+        .layer(middleware::from_fn_with_state(console.clone(), admit))
+        .with_state(console)
+}
+
+async fn admit(State(console): State<Arc<Console>>, request: Request, next: Next) -> Response {
+    let given = request.headers().get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    // Digests, so that how long a comparison takes says nothing about the token.
+    let same = |a: &[u8], b: &[u8]| digest(&SHA256, a).as_ref() == digest(&SHA256, b).as_ref();
+    match console.access.admin_token.as_ref().filter(|token| !token.is_empty()) {
+        None => (StatusCode::FORBIDDEN, "start this gateway with --admin-token to use its console").into_response(),
+        Some(token) if given.is_some_and(|given| same(given, token.as_bytes())) => next.run(request).await,
+        Some(_) => (StatusCode::UNAUTHORIZED, "the console needs the cluster's admin token").into_response(),
+    }
+}
+
+fn unavailable(why: impl Display) -> Failure {
+    (StatusCode::SERVICE_UNAVAILABLE, why.to_string())
+}
+
+async fn status(State(console): State<Arc<Console>>) -> Reply {
+    let status = console.operator().status().await.map_err(unavailable)?;
+    let grid = status.map.world.grid;
+    Ok(Json(json!({
+        "grid": { "columns": grid.columns, "rows": grid.rows, "zoneSize": f64::from(grid.zone_mm) / 1000.0 },
+        "gameVersion": status.map.game_version,
+        "tables": Value::from_iter(status.map.game.schema.tables.iter().map(|table| table.name.as_str())),
+        "trouble": status.unreadiness(),
+        "mayKill": console.dev_data.is_some(),
+        "zones": zones(&status),
+        "nodes": nodes(&status),
+        "gateways": gateways(&status),
+    })))
+}
+
+fn zones(status: &Status) -> Value {
+    let loads: FastMap<_, _> = status.overview.iter().flat_map(|overview| overview.loads.clone()).collect();
+    let zone = |shard| {
+        json!({
+            "writer": status.writer(shard),
+            "followers": status.followers(shard),
+            "position": status.position(shard),
+            "load": loads.get(&shard).unwrap_or(&0),
+        })
+    };
+    status.map.world.grid.shards().map(zone).collect()
+}
+
+fn nodes(status: &Status) -> Value {
+    let nodes = status.map.nodes.iter().map(|(id, member)| {
+        let report = status.reports.get(id);
+        let state = match report {
+            None => "down",
+            Some(_) if member.draining => "draining",
+            Some(_) => "up",
+        };
+        let replicas = report.map_or(0, |report| report.replicas.len());
+        json!({ "id": id, "address": member.address, "machine": member.machine, "state": state, "replicas": replicas })
+    });
+    nodes.collect()
+}
+
+fn gateways(status: &Status) -> Value {
+    let gateways = status.map.gateways.iter().map(|(id, entry)| {
+        let load = status.overview.iter().flat_map(|overview| &overview.gateways).find(|load| load.id == *id);
+        json!({ "url": entry.url, "clients": load.map(|load| load.clients), "zones": load.map(|load| load.mirrors) })
+    });
+    gateways.collect()
+}
+
+async fn rows(State(console): State<Arc<Console>>, Path((shard, table)): Path<(ShardId, String)>) -> Reply {
+    let map = console.operator().map().await.map_err(unavailable)?;
+    let schema = &map.game.schema;
+    let table = schema.table_named(&table).ok_or((StatusCode::NOT_FOUND, "there is no such table".into()))?;
+    let mut tail = console.operator().tail([(shard, TailFrom::Picture)]);
+    let first = tokio::time::timeout(PICTURE_WITHIN, tail.next()).await.ok().transpose().map_err(unavailable)?;
+    let Some(Tailed::Picture { mut rows, outline, .. }) = first else {
+        return Err(unavailable("no replica of this zone answers"));
+    };
+    rows.retain(|row| row.id.table() == table.id);
+    rows.sort_unstable_by_key(|row| row.id);
+    let shown = rows.iter().take(ROWS_SHOWN).map(|row| row_to_json(schema, row.id, row.cells.view(), ColumnSet::ALL));
+    let columns = std::iter::once(&*table.key_name).chain(table.columns.iter().map(|column| &*column.name));
+    Ok(Json(json!({
+        "position": outline.position,
+        "count": rows.len(),
+        "columns": Value::from_iter(columns),
+        "rows": Value::from_iter(shown),
+    })))
+}
+
+async fn kill_writer(State(console): State<Arc<Console>>, Path(shard): Path<ShardId>) -> Reply {
+    let data = console.dev_data.as_ref().ok_or((StatusCode::FORBIDDEN, "only `zonedb dev` kills writers".into()))?;
+    let status = console.operator().status().await.map_err(unavailable)?;
+    let node = status.writer(shard).ok_or_else(|| unavailable("this zone has no writer just now"))?;
+    crate::dev::kill_node(data, node).map_err(unavailable)?;
+    Ok(Json(json!({ "killed": node })))
+}

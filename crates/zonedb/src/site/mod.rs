@@ -1,0 +1,52 @@
+//! What a gateway serves to browsers: the game's page, the TypeScript client, and the console.
+//!
+//! None of it needs Node: TypeScript is stripped as it is served. Only the console's data is secret.
+
+mod console;
+mod files;
+
+use crate::access::Access;
+use axum::extract::Path;
+use axum::response::Redirect;
+use axum::routing::get;
+use axum::{Json, Router};
+use include_dir::{Dir, include_dir};
+use std::path::PathBuf;
+
+pub static CLIENT: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../clients/typescript/src");
+static CONSOLE: Dir = include_dir!("$CARGO_MANIFEST_DIR/console");
+
+#[derive(clap::Args)]
+#[group(id = "site")]
+#[command(next_help_heading = "Web pages")]
+pub struct Args {
+    /// A folder to serve at /, with the game's index.html. A request for x.js finds x.ts too.
+    #[arg(long, env = "ZONEDB_PAGE", value_name = "DIR")]
+    page: Option<PathBuf>,
+    /// The gateways that those pages connect to, separated by commas [default: this one]
+    #[arg(long, env = "ZONEDB_PAGE_GATEWAYS", value_delimiter = ',', value_name = "URL")]
+    page_gateways: Vec<String>,
+    /// The folder of the `zonedb dev` that started this gateway. The console may then kill its nodes.
+    #[arg(long, hide = true)]
+    dev_data: Option<PathBuf>,
+}
+
+/// `url` is this gateway's own.
+pub fn routes(args: Args, access: &Access, url: &str) -> Router {
+    let gateways = if args.page_gateways.is_empty() { vec![url.to_owned()] } else { args.page_gateways };
+    let folder = args.page.clone();
+    let home = || async { files::from_disk(folder, "index.html").await.ok_or(Redirect::temporary("/console")) };
+    let page = |Path(name): Path<String>| async move {
+        files::from_disk(args.page, &name).await.ok_or(files::NOT_FOUND)
+    };
+    let client = |Path(name): Path<String>| async move { files::embedded(&CLIENT, &name) };
+    let console = |Path(name): Path<String>| async move { files::embedded(&CONSOLE, &name) };
+    Router::new()
+        .route("/", get(home))
+        .route("/{*name}", get(page))
+        .route("/zonedb/gateways.json", get(|| async { Json(gateways) }))
+        .route("/zonedb/{name}", get(client))
+        .route("/console", get(|| async { files::embedded(&CONSOLE, "index.html") }))
+        .route("/console/{name}", get(console))
+        .nest("/console/api", console::routes(access, args.dev_data))
+}
