@@ -13,7 +13,9 @@ pub mod monitor;
 mod node;
 pub mod operate;
 mod play;
+mod project;
 pub mod signals;
+mod site;
 pub mod switches;
 
 use clap::{Parser, Subcommand};
@@ -36,6 +38,10 @@ struct Cli {
 enum Verb {
     /// Run a whole cluster on this machine, with a game that is published again on every save.
     Dev(dev::Args),
+    /// Make a small game to start from, with a page and the types for an editor.
+    Init(project::init::Args),
+    /// Write a game's calls and queries as TypeScript types, for its clients.
+    Generate(project::generate::Args),
     /// Hold replicas of shards and of the directory.
     Node(node::Args),
     /// Serve clients: take their calls, and keep their queries live.
@@ -64,6 +70,8 @@ impl Verb {
     async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Dev(args) => dev::run(args).await,
+            Self::Init(args) => project::init::run(args),
+            Self::Generate(args) => project::generate::run(args),
             Self::Node(args) => node::run(args).await,
             Self::Gateway(args) => gateway::run(args).await,
             Self::Call(args) => play::call(args).await,

@@ -15,8 +15,13 @@ const FIRST_KEY: u64 = 1_000_001;
 const STEP_EVERY: Duration = Duration::from_millis(100);
 const STEP_MM: f64 = 450.0;
 const STEPS_BETWEEN_LINES: u64 = 250;
-const LINES: [&str; 5] =
-    ["Fine day for a walk", "Was that a border?", "Anyone seen my lantern?", "Off to the mere", "Mind the wisps"];
+const LINES: [&str; 5] = [
+    "Fine day for a walk",
+    "Was that a border?",
+    "Anyone seen my lantern?",
+    "Off to the mere",
+    "Mind the wisps",
+];
 
 /// It never returns. The bots stop when it is dropped.
 pub async fn wander(settings: &Settings, grid: Grid) {
@@ -34,7 +39,8 @@ pub async fn wander(settings: &Settings, grid: Grid) {
 
 async fn walk(client: Client, grid: Grid) -> Result<(), Error> {
     let corner = grid.world().max;
-    let anywhere = || Point { x: (random() % corner.x as u64) as i32, y: (random() % corner.y as u64) as i32 };
+    let anywhere =
+        || Point { x: (random() % corner.x as u64) as i32, y: (random() % corner.y as u64) as i32 };
     let to_json = |value| value_to_json(&client.schema(), &value);
     let (mut at, mut goal) = (anywhere(), anywhere());
     client.call("join", json!({})).await?;

@@ -1,7 +1,9 @@
 //! The game of a development cluster: published at the start, and again whenever its files change.
 
 use super::scenery;
+use crate::project;
 use anyhow::{Error, Result};
+use include_dir::{Dir, include_dir};
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -10,6 +12,8 @@ use zonedb_script::{DRIFTMERE, Sources};
 
 /// A game is a few small files. Reading them is simpler than watching them, and works on every file system.
 const READ_EVERY: Duration = Duration::from_millis(250);
+
+static DRIFTMERE_PAGE: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../games/driftmere/page");
 
 pub struct Source {
     /// `None` for Driftmere.
@@ -22,6 +26,19 @@ impl Source {
         let path = given.or_else(|| Path::new("index.ts").exists().then(|| "index.ts".into()));
         let sources = path.as_deref().map_or_else(|| Ok(Sources::single(DRIFTMERE)), Sources::read)?;
         Ok(Self { path, sources })
+    }
+
+    pub fn is_driftmere(&self) -> bool {
+        self.path.is_none()
+    }
+
+    /// The folder for gateways to serve. Driftmere's comes out of the binary.
+    pub fn page(&self, data: &Path) -> Result<PathBuf> {
+        let page = self.path.as_deref().map_or(data, project::folder_of).join(project::PAGE);
+        if self.is_driftmere() {
+            project::unpack(&DRIFTMERE_PAGE, &page)?;
+        }
+        Ok(page)
     }
 
     /// A game with a mistake does not stop the cluster, since its developer is about to mend it.
@@ -61,6 +78,7 @@ impl Source {
         let map = operator.latest_map().await?;
         let previous = (map.game_version > 0).then_some(&map.game.schema);
         let game = zonedb_script::compile(&self.sources, previous).map_err(Error::msg)?;
+        self.path.as_deref().map(project::generate::refresh).transpose()?;
         if game == *map.game {
             return Ok(None);
         }

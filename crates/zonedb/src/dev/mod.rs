@@ -2,10 +2,13 @@
 //!
 //! The nodes and gateways are the real ones, each a process of its own. They listen on loopback only.
 
+mod bots;
 mod game;
 mod scenery;
 mod servers;
 mod settings;
+
+pub use servers::kill_node;
 
 use crate::config::{DEV_CONFIG, DEV_DATA};
 use crate::disk::Folder;
@@ -43,7 +46,7 @@ pub async fn run(args: Args) -> Result<()> {
     let source = Source::choose(args.game)?;
     let _lock = Folder::lock(&args.data)?;
     let settings = Settings::prepare(&args.data, args.port)?;
-    let mut servers = Servers::start(&args.data, &settings)?;
+    let mut servers = Servers::start(&args.data, &source.page(&args.data)?, &settings)?;
     let result = tokio::select! {
         () = stop.requested() => Ok(()),
         result = servers.supervise() => result,
@@ -66,11 +69,15 @@ async fn serve(data: &Path, settings: &Settings, mut source: Source) -> Result<(
     let Grid { columns, rows, zone_mm } = ready.map.world.grid;
     println!("\nzonedb is running {source} on {NODES} nodes and {GATEWAYS} gateways.\n");
     println!("  Open      http://{}/", settings.gateways[0]);
+    println!("  Console   http://{}/console#{}", settings.gateways[0], settings.admin_token);
     println!("  Connect   ws://{}/  or  ws://{}/", settings.gateways[0], settings.gateways[1]);
     println!("  World     {columns} by {rows} zones of {} m, kept in {}", zone_mm / 1000, data.display());
     let config = format!(" --config {}", data.join(DEV_CONFIG).display());
     println!("  Inspect   zonedb status{}", if data == Path::new(DEV_DATA) { "" } else { &config });
     println!("\nPress Ctrl-C to stop.");
+    if source.is_driftmere() {
+        bots::wander(settings, ready.map.world.grid).await;
+    }
     source.follow(&operator).await
 }
 

@@ -10,6 +10,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::process::{Child, ChildStderr, Command};
 use tokio::time::{Instant, sleep, timeout};
+use zonedb_model::NodeId;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Long enough to see the world carry on without it.
@@ -36,8 +37,22 @@ pub fn node_name(id: u32) -> String {
     format!("node-{id}")
 }
 
+fn pid_file(data: &Path, name: &str) -> PathBuf {
+    data.join(format!("{name}.pid"))
+}
+
+/// For the console's button. The node is started again like any that dies.
+pub fn kill_node(data: &Path, node: NodeId) -> Result<()> {
+    let pid =
+        std::fs::read_to_string(pid_file(data, &node_name(node.0))).ok().and_then(|pid| pid.parse().ok());
+    let pid = pid.filter(|pid| *pid > 1).with_context(|| format!("node {node} is not running"))?;
+    // SAFETY: `kill` touches no memory.
+    ensure!(unsafe { libc::kill(pid, libc::SIGKILL) } == 0, std::io::Error::last_os_error());
+    Ok(())
+}
+
 impl Servers {
-    pub fn start(data: &Path, settings: &Settings) -> Result<Self> {
+    pub fn start(data: &Path, page: &Path, settings: &Settings) -> Result<Self> {
         let mut servers = Vec::new();
         for (address, id) in settings.join.iter().zip(1..) {
             let name = node_name(id);
@@ -48,6 +63,8 @@ impl Servers {
         for (address, number) in settings.gateways.iter().zip(1..) {
             let mut command = command("gateway", &address.to_string(), settings)?;
             command.env("ZONEDB_JWT_SECRET", &settings.jwt_secret);
+            command.arg("--page").arg(page).arg("--dev-data").arg(data);
+            command.args(["--page-gateways", &settings.gateway_urls().join(",")]);
             servers.push(Server::start(format!("gateway-{number}"), command, data)?);
         }
         Ok(Self(servers))
@@ -74,7 +91,7 @@ impl Servers {
 
 impl Server {
     fn start(name: String, command: Command, data: &Path) -> Result<Self> {
-        let pid_file = data.join(format!("{name}.pid"));
+        let pid_file = pid_file(data, &name);
         let mut server = Self { name, command, pid_file, state: State::Down { until: Instant::now() } };
         server.look()?;
         Ok(server)

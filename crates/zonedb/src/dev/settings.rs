@@ -31,6 +31,10 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub fn gateway_urls(&self) -> Vec<String> {
+        self.gateways.iter().map(|address| format!("ws://{address}")).collect()
+    }
+
     pub fn prepare(data: &Path, port: Option<u16>) -> Result<Self> {
         let path = data.join(DEV_CONFIG);
         let mut settings = if path.exists() {

@@ -59,6 +59,8 @@ pub struct Args {
     #[command(flatten)]
     sign_in: sign_in::Args,
     #[command(flatten)]
+    site: crate::site::Args,
+    #[command(flatten)]
     access: Access,
 }
 
@@ -81,7 +83,7 @@ pub async fn run(args: Args) -> Result<()> {
     config.longest_tick = args.longest_tick.map_or(config.longest_tick, Duration::from_millis);
     config.steers = args.steer == "on";
     let origins = Origins::new(args.allow_origin, address, &url);
-    let http = http::Http::new(monitor.routes());
+    let http = http::Http::new(monitor.routes().merge(crate::site::routes(args.site, &args.access, &url)));
     let driver = Driver::new(
         Gateway::new(config, clock.now()),
         Net::new(args.access.net_config(Peer::Gateway(id))),

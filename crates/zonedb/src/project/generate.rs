@@ -52,8 +52,11 @@ pub fn write_types(folder: &Path) -> Result<()> {
 fn bindings(schema: &Schema) -> String {
     let table = |table: &Table| format!("  {}: {};\n", name(&table.name), row(table));
     let tables: String = schema.tables.iter().map(table).collect();
-    let calls: String =
-        schema.calls.iter().map(|call| format!("    {}: {};\n", name(&call.name), arguments(&call.params))).collect();
+    let calls: String = schema
+        .calls
+        .iter()
+        .map(|call| format!("    {}: {};\n", name(&call.name), arguments(&call.params)))
+        .collect();
     let queries: String = schema.queries.iter().map(|each| query(schema, each)).collect();
     format!(
         "// Written by `zonedb generate`, and by `zonedb dev` on every save. Change the game, not this file.
@@ -96,7 +99,11 @@ fn row(table: &Table) -> String {
 }
 
 fn arguments(params: &[Field]) -> String {
-    object(params.iter().map(|param| member(param, if param.optional || param.default.is_some() { "?" } else { "" })))
+    object(
+        params
+            .iter()
+            .map(|param| member(param, if param.optional || param.default.is_some() { "?" } else { "" })),
+    )
 }
 
 fn object(members: impl Iterator<Item = String>) -> String {
@@ -105,11 +112,17 @@ fn object(members: impl Iterator<Item = String>) -> String {
 }
 
 fn member(field: &Field, mark: &str) -> String {
-    format!("{}{mark}: {}{}", name(&field.name), kind(&field.kind), if field.optional { " | null" } else { "" })
+    format!(
+        "{}{mark}: {}{}",
+        name(&field.name),
+        kind(&field.kind),
+        if field.optional { " | null" } else { "" }
+    )
 }
 
 fn name(name: &str) -> String {
-    let plain = name.starts_with(char::is_alphabetic) && name.chars().all(|c| c.is_ascii_alphanumeric() || c == '_');
+    let plain =
+        name.starts_with(char::is_alphabetic) && name.chars().all(|c| c.is_ascii_alphanumeric() || c == '_');
     if plain { name.into() } else { format!("{name:?}") }
 }
 

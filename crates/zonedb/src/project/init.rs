@@ -29,7 +29,11 @@ pub struct Args {
 pub fn run(Args { folder }: Args) -> Result<()> {
     let ours = FIREFLIES.entries().iter().map(|entry| entry.path()).chain([Path::new("tsconfig.json")]);
     for path in ours.map(|name| folder.join(name)) {
-        ensure!(!path.exists(), "{} exists already: name a new folder, as in `zonedb init my-game`", path.display());
+        ensure!(
+            !path.exists(),
+            "{} exists already: name a new folder, as in `zonedb init my-game`",
+            path.display()
+        );
     }
     unpack(&FIREFLIES, &folder)?;
     write(&folder.join("tsconfig.json"), TSCONFIG)?;

@@ -14,7 +14,8 @@ pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     if std::fs::read(path).is_ok_and(|present| present == contents.as_ref()) {
         return Ok(());
     }
-    let written = path.parent().map_or(Ok(()), std::fs::create_dir_all).and_then(|()| std::fs::write(path, contents));
+    let written =
+        path.parent().map_or(Ok(()), std::fs::create_dir_all).and_then(|()| std::fs::write(path, contents));
     written.with_context(|| format!("cannot write {}", path.display()))
 }
 

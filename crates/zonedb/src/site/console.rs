@@ -49,11 +49,13 @@ pub fn routes(access: &Access, dev_data: Option<PathBuf>) -> Router {
 }
 
 async fn admit(State(console): State<Arc<Console>>, request: Request, next: Next) -> Response {
-    let given = request.headers().get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    let given =
+        request.headers().get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
     // Digests, so that how long a comparison takes says nothing about the token.
     let same = |a: &[u8], b: &[u8]| digest(&SHA256, a).as_ref() == digest(&SHA256, b).as_ref();
     match console.access.admin_token.as_ref().filter(|token| !token.is_empty()) {
-        None => (StatusCode::FORBIDDEN, "start this gateway with --admin-token to use its console").into_response(),
+        None => (StatusCode::FORBIDDEN, "start this gateway with --admin-token to use its console")
+            .into_response(),
         Some(token) if given.is_some_and(|given| same(given, token.as_bytes())) => next.run(request).await,
         Some(_) => (StatusCode::UNAUTHORIZED, "the console needs the cluster's admin token").into_response(),
     }
@@ -118,13 +120,15 @@ async fn rows(State(console): State<Arc<Console>>, Path((shard, table)): Path<(S
     let schema = &map.game.schema;
     let table = schema.table_named(&table).ok_or((StatusCode::NOT_FOUND, "there is no such table".into()))?;
     let mut tail = console.operator().tail([(shard, TailFrom::Picture)]);
-    let first = tokio::time::timeout(PICTURE_WITHIN, tail.next()).await.ok().transpose().map_err(unavailable)?;
+    let first =
+        tokio::time::timeout(PICTURE_WITHIN, tail.next()).await.ok().transpose().map_err(unavailable)?;
     let Some(Tailed::Picture { mut rows, outline, .. }) = first else {
         return Err(unavailable("no replica of this zone answers"));
     };
     rows.retain(|row| row.id.table() == table.id);
     rows.sort_unstable_by_key(|row| row.id);
-    let shown = rows.iter().take(ROWS_SHOWN).map(|row| row_to_json(schema, row.id, row.cells.view(), ColumnSet::ALL));
+    let shown =
+        rows.iter().take(ROWS_SHOWN).map(|row| row_to_json(schema, row.id, row.cells.view(), ColumnSet::ALL));
     let columns = std::iter::once(&*table.key_name).chain(table.columns.iter().map(|column| &*column.name));
     Ok(Json(json!({
         "position": outline.position,
@@ -135,7 +139,8 @@ async fn rows(State(console): State<Arc<Console>>, Path((shard, table)): Path<(S
 }
 
 async fn kill_writer(State(console): State<Arc<Console>>, Path(shard): Path<ShardId>) -> Reply {
-    let data = console.dev_data.as_ref().ok_or((StatusCode::FORBIDDEN, "only `zonedb dev` kills writers".into()))?;
+    let data =
+        console.dev_data.as_ref().ok_or((StatusCode::FORBIDDEN, "only `zonedb dev` kills writers".into()))?;
     let status = console.operator().status().await.map_err(unavailable)?;
     let node = status.writer(shard).ok_or_else(|| unavailable("this zone has no writer just now"))?;
     crate::dev::kill_node(data, node).map_err(unavailable)?;

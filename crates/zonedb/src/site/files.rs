@@ -20,7 +20,9 @@ pub async fn from_disk(folder: Option<PathBuf>, name: &str) -> Option<Response> 
     let folder = folder.filter(|_| name.split('/').all(|part| !part.is_empty() && !part.starts_with('.')))?;
     match tokio::fs::read(folder.join(name)).await {
         Ok(bytes) => Some(respond(name, bytes)),
-        Err(_) => Some(stripped(name, &tokio::fs::read_to_string(folder.join(typescript_for(name)?)).await.ok()?)),
+        Err(_) => {
+            Some(stripped(name, &tokio::fs::read_to_string(folder.join(typescript_for(name)?)).await.ok()?))
+        }
     }
 }
 
@@ -37,6 +39,7 @@ fn stripped(name: &str, typescript: &str) -> Response {
 
 fn respond(name: &str, body: impl Into<Body>) -> Response {
     let kind = mime_guess::from_path(name).first_or_octet_stream();
-    let headers = [(CONTENT_TYPE, kind.as_ref()), (CACHE_CONTROL, "no-cache"), (X_CONTENT_TYPE_OPTIONS, "nosniff")];
+    let headers =
+        [(CONTENT_TYPE, kind.as_ref()), (CACHE_CONTROL, "no-cache"), (X_CONTENT_TYPE_OPTIONS, "nosniff")];
     (headers, body.into()).into_response()
 }

@@ -35,7 +35,8 @@ pub struct Args {
 pub fn routes(args: Args, access: &Access, url: &str) -> Router {
     let gateways = if args.page_gateways.is_empty() { vec![url.to_owned()] } else { args.page_gateways };
     let folder = args.page.clone();
-    let home = || async { files::from_disk(folder, "index.html").await.ok_or(Redirect::temporary("/console")) };
+    let home =
+        || async { files::from_disk(folder, "index.html").await.ok_or(Redirect::temporary("/console")) };
     let page = |Path(name): Path<String>| async move {
         files::from_disk(args.page, &name).await.ok_or(files::NOT_FOUND)
     };

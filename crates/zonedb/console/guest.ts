@@ -1,0 +1,90 @@
+// The console's own client. It is an ordinary guest, so it can do only what the game lets any player.
+
+import { connect, type Field, type Point, type Query, type Signature, type Subscription } from "zonedb-client";
+import { fillSelect, find, make } from "./dom.js";
+
+/** The first query is tried on at most this many zones each way. */
+const FIRST_WATCHED_ZONES = 4;
+
+/** Wires up the forms for calls and queries. `onDots` gets the watched rows' positions after each frame. */
+export async function startGuest(onDots: (dots: Point[][]) => void): Promise<void> {
+  const storage = {
+    getItem: (key: string) => sessionStorage.getItem(`console.${key}`),
+    setItem: (key: string, value: string) => sessionStorage.setItem(`console.${key}`, value),
+  };
+  const db = await connect({ storage });
+  const { columns, rows, zoneSize } = db.grid;
+  const corner = { x: Math.min(columns, FIRST_WATCHED_ZONES) * zoneSize, y: Math.min(rows, FIRST_WATCHED_ZONES) * zoneSize };
+
+  /** Something valid to start from. Two points make a rectangle. */
+  const example = (params: Field[]) => {
+    const needed = params.filter((param) => param.absent === undefined);
+    const points = needed.filter(isPoint).length > 1 ? [{ x: 0, y: 0 }, corner] : [];
+    const plain = { bool: false, float: 30, string: "", bytes: "", list: [], key: db.me, place: null };
+    const value = ({ type }: Field) =>
+      type.kind === "int" ? Math.min(Math.max(1, type.min), type.max) : type.kind === "point" ? (points.shift() ?? { x: 10, y: 10 }) : plain[type.kind];
+    return JSON.stringify(Object.fromEntries(needed.map((param) => [param.name, value(param)])));
+  };
+
+  const calls = () => db.schema.calls;
+  const refreshCalls = form("#call", calls, example, async ({ name }, args) => {
+    const { shard, position, value } = await db.call(name, args);
+    return `Committed in zone ${shard} at position ${position}${value === null ? "" : `: ${JSON.stringify(value)}`}`;
+  });
+
+  let watched: { query: Query; subscription: Subscription<any> } | undefined;
+  const areasFirst = () => db.schema.queries.toSorted((a, b) => b.params.filter(isPoint).length - a.params.filter(isPoint).length);
+  const refreshQueries = form("#watch", areasFirst, example, async (query, args) => {
+    const subscription = db.subscribe(query.name, args);
+    watched?.subscription.unsubscribe();
+    watched = { query, subscription };
+    await subscription.ready;
+    return "";
+  });
+
+  db.on("game", () => (refreshCalls(), refreshQueries()));
+  db.on("frame", (frontier) => {
+    find("#frontier").replaceChildren(...[...frontier].map(([shard, position]) => make("span", `${shard} `, make("b", String(position)))));
+    const { query, subscription } = watched!;
+    const places = query.tables.map((table) => {
+      const place = table.columns.find((column) => column.type.kind === "place")?.name ?? "";
+      return [...subscription.rows(table.name).values()].map((row) => row[place]).filter((at) => at?.x !== undefined);
+    });
+    onDots(places);
+  });
+  find<HTMLFormElement>("#watch").requestSubmit();
+}
+
+const isPoint = (param: Field) => param.type.kind === "point";
+
+/** A choice of name, its arguments as JSON, and a line for the outcome. Returns what refreshes the choice. */
+function form<T extends Signature>(
+  id: string,
+  choices: () => T[],
+  example: (params: Field[]) => string,
+  submit: (choice: T, args: object) => Promise<string>,
+): () => void {
+  const [select, input] = [find<HTMLSelectElement>(`${id} select`), find<HTMLInputElement>(`${id} input`)];
+  const chosen = () => choices().find(({ name }) => name === select.value);
+  const suggest = () => void (input.value = example(chosen()?.params ?? []));
+  const run = async (choice = chosen()) => {
+    if (!choice) return "The game has none.";
+    const args = JSON.parse(input.value || "{}");
+    for (const { name, type } of choice.params) {
+      if (type.kind === "bytes" && typeof args[name] === "string") args[name] = new TextEncoder().encode(args[name]);
+    }
+    return submit(choice, args);
+  };
+  select.onchange = suggest;
+  find(id).onsubmit = async (event) => {
+    event.preventDefault();
+    find(`${id} .hint`).textContent = await run().catch((error) => `${error.answer?.outcome ?? "Not sent"}: ${error.message}`);
+  };
+  const refresh = () => {
+    const before = select.value;
+    fillSelect(select, choices().map(({ name }) => name));
+    if (select.value !== before) suggest();
+  };
+  refresh();
+  return refresh;
+}

@@ -1,0 +1,111 @@
+// The console: asks its gateway for the cluster's state, over and over, and shows it.
+
+import type { Point } from "zonedb-client";
+import { api, type Rows, setToken, type Status, Unauthorized } from "./api.js";
+import { fillSelect, fillTable, find, make, pill } from "./dom.js";
+import { startGuest } from "./guest.js";
+import { drawMap, hueOf, zoneAt } from "./map.js";
+
+const ASK_EVERY_MS = 400;
+
+const canvas = find<HTMLCanvasElement>("#map");
+const table = find<HTMLSelectElement>("#table");
+let status: Status | undefined;
+let chosen = 0;
+let dots: Point[][] = [];
+
+function showHealth(text: string, state: string): void {
+  find("#health").textContent = text;
+  find("#health").dataset.state = state;
+}
+
+function showZone(status: Status): void {
+  const { writer, followers, position } = status.zones[chosen];
+  const facts = { Zone: chosen, Writer: writer === null ? "none" : `node ${writer}`, Followers: followers.join(", "), Position: position };
+  const fact = ([name, value]: [string, unknown]) => make("div", make("dt", name), make("dd", String(value ?? "–")));
+  find("#zone dl").replaceChildren(...Object.entries(facts).map(fact));
+  Object.assign(find("#kill"), { hidden: !status.mayKill, disabled: writer === null });
+  drawMap(canvas, status, chosen, dots);
+}
+
+function showStatus(status: Status): void {
+  const { zones, nodes, gateways, trouble } = status;
+  const load = (some: Status["zones"]) => some.reduce((sum, zone) => sum + zone.load, 0).toLocaleString("en");
+  showHealth(trouble ?? "healthy", trouble ? "" : "up");
+  find("#summary").textContent = `${zones.length} zones · ${load(zones)} transactions a second · game version ${status.gameVersion}`;
+  const nodeRow = (node: Status["nodes"][0]) => {
+    const [swatch, written] = [make("i"), zones.filter((zone) => zone.writer === node.id)];
+    swatch.style.background = `hsl(${hueOf(status, node.id)} 60% 58%)`;
+    return [make("span", swatch, `node ${node.id}`), pill(node.state), node.address, written.length, node.replicas, `${load(written)}/s`];
+  };
+  fillTable("#nodes", ["Node", "State", "Address", "Writes", "Replicas", "Load"], nodes.map(nodeRow));
+  const byUrl = gateways.toSorted((a, b) => a.url.localeCompare(b.url));
+  fillTable("#gateways", ["Address", "Clients", "Zones mirrored"], byUrl.map(({ url, clients, zones }) => [url, clients, zones]));
+  fillSelect(table, status.tables);
+  showZone(status);
+}
+
+async function askStatus(): Promise<void> {
+  const isFirst = !status;
+  status = await api<Status>("status");
+  find("#sign-in").hidden = true;
+  find("main").hidden = false;
+  if (isFirst) {
+    chosen = status.zones.reduce((best, zone, shard, all) => (zone.load > all[best].load ? shard : best), 0);
+    startGuest((latest) => drawMap(canvas, status!, chosen, (dots = latest))).catch((error) => {
+      find("#watch .hint").textContent = find("#call .hint").textContent = `This page cannot be a guest: ${error.message}`;
+    });
+  }
+  showStatus(status);
+}
+
+async function askRows(): Promise<void> {
+  if (!table.value) return;
+  const zone = chosen;
+  const { position, count, columns, rows } = await api<Rows>(`zones/${zone}/tables/${encodeURIComponent(table.value)}`);
+  const text = (value: any) => (value?.x !== undefined ? `${value.x.toFixed(2)}, ${value.y.toFixed(2)}` : JSON.stringify(value));
+  find("#rows-title").textContent = `Zone ${zone}: ${count} ${count === 1 ? "row" : "rows"} at position ${position}`;
+  fillTable("#rows", columns, rows.map((row) => columns.map((column) => text(row[column]))));
+}
+
+/** The slower the answers, the rarer the questions, so that a console never burdens a busy gateway. */
+async function keep(ask: () => Promise<void>, onError: (error: Error) => void): Promise<never> {
+  for (;;) {
+    const started = performance.now();
+    if (!document.hidden) await ask().catch(onError);
+    await new Promise((resolve) => setTimeout(resolve, ASK_EVERY_MS + performance.now() - started));
+  }
+}
+
+canvas.onclick = ({ offsetX, offsetY }) => {
+  chosen = zoneAt(status!, canvas, offsetX, offsetY);
+  showZone(status!);
+};
+
+find("#kill").onclick = async () => {
+  const killed = api<{ killed: number }>(`zones/${chosen}/kill-writer`, "POST");
+  find("#killed").textContent = await killed.then(
+    ({ killed }) => `Node ${killed} was killed. Its zones elect new writers, nobody is disconnected, and it starts again shortly.`,
+    (error) => error.message,
+  );
+};
+
+find("#sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  setToken(find<HTMLInputElement>("#sign-in input").value.trim());
+};
+
+function takeTokenFromLink(): void {
+  if (location.hash) setToken(location.hash.slice(1));
+  history.replaceState(null, "", location.pathname);
+}
+
+takeTokenFromLink();
+onhashchange = takeTokenFromLink;
+keep(askRows, (error) => (find("#rows-title").textContent = error.message));
+keep(askStatus, (error) => {
+  showHealth(error.message, "down");
+  if (!(error instanceof Unauthorized)) return;
+  find("#sign-in").hidden = false;
+  find("main").hidden = true;
+});
