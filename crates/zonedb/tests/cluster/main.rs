@@ -14,4 +14,6 @@ mod moves;
 mod pitfalls;
 mod planted;
 mod resuming;
+mod operating;
+mod reshaping;
 mod starting;

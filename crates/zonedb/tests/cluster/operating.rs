@@ -1,0 +1,191 @@
+//! The operator's verbs, and the library under them.
+
+use crate::harness::{Cluster, Crowd, Shape, Tally, eventually, patiently};
+use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
+use std::fs;
+use zonedb_model::request::NewRow;
+use zonedb_model::schema::Game;
+use zonedb_model::{Cells, Key, Position, ShardId, Value};
+use zonedb_operator::{TailFrom, Tailed};
+use zonedb_script::DRIFTMERE;
+
+async fn succeeds(cluster: &Cluster, args: &[&str]) -> String {
+    let output = cluster.cli(args).await;
+    assert!(output.status.success(), "zonedb {args:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+async fn fails(cluster: &Cluster, args: &[&str], advice: &str) {
+    let output = cluster.cli(args).await;
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(1) && error.contains(advice),
+        "zonedb {args:?} lacks `{advice}`: {error}"
+    );
+}
+
+async fn log(cluster: &Cluster, args: &[&str]) -> Vec<Json> {
+    let text = succeeds(cluster, &[&["log"], args].concat()).await;
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn write(cluster: &Cluster, file: &str, text: &str) {
+    fs::write(cluster.folder().join(file), text).unwrap();
+}
+
+#[tokio::test]
+async fn a_cluster_is_founded_filled_and_read_from_the_command_line() {
+    let _turn = crate::harness::take_turn().await;
+    let mut cluster = Cluster::unfounded(Shape::default());
+    fails(&cluster, &["found", "--zones", "2x2", "--replicas", "5"], "add machines").await;
+    succeeds(&cluster, &["found", "--zones", "2x2", "--zone-size", "100"]).await;
+    fails(&cluster, &["found", "--zones", "2x2"], "Founding is done once").await;
+    fails(&cluster, &["drain", "1"], "add a node first").await;
+    write(&cluster, "index.ts", DRIFTMERE);
+    succeeds(&cluster, &["publish"]).await;
+
+    let rows = r#"{"table": "player", "row": {"id": 1, "at": {"x": 10, "y": 10}}}
+        {"table": "item", "row": {"at": {"table": "player", "key": 1}, "payload": "AQI="}}
+        {"table": "player", "row": {"id": 2, "at": {"x": 10, "y": 150.5}, "gold": 5}}"#;
+    write(&cluster, "rows.jsonl", &rows.replace("150.5", "250"));
+    fails(&cluster, &["load", "rows.jsonl"], "row 3 cannot be loaded: its position is outside").await;
+    assert_eq!(log(&cluster, &[]).await, [] as [Json; 0]);
+    write(&cluster, "rows.jsonl", rows);
+    assert_eq!(succeeds(&cluster, &["load", "rows.jsonl"]).await, "Loaded 3 rows.\n");
+
+    cluster.add_gateway().start();
+    cluster.wait_ready().await;
+    let client = cluster.client(Key(1)).await;
+    client.call("give", json!({ "to": 2, "amount": 7 })).await.unwrap();
+    let moved = client.call("move", json!({ "to": { "x": 150, "y": 10 } })).await.unwrap();
+
+    let source = log(&cluster, &["0"]).await;
+    assert!(source.iter().zip(1..).all(|(line, position)| line["position"] == position));
+    let [.., gift, departure] =
+        source.iter().filter(|line| line["cause"]["kind"] == "call").collect::<Vec<_>>()[..]
+    else {
+        panic!("two calls ran in {source:?}")
+    };
+    assert_eq!(
+        (&gift["cause"]["args"], &gift["sent"][0]["handler"]),
+        (&json!({ "to": 2, "amount": 7 }), &json!("receive"))
+    );
+    assert_eq!(gift["changes"][0]["columns"], json!({ "gold": 993 }));
+    assert_eq!(departure["position"], moved.position.0);
+    let leaves = |change: &&Json| change["op"] == "depart" && change["to"] == 1;
+    assert_eq!(departure["changes"].as_array().unwrap().iter().filter(leaves).count(), 2);
+    assert_eq!(log(&cluster, &["0", "--after", &(moved.position.0 - 1).to_string()]).await[0], *departure);
+
+    let is_paid = |line: &Json| line["row"]["key"] == 2 && line["row"]["columns"]["gold"] == 12;
+    eventually("the gift", async || log(&cluster, &["2", "--picture"]).await.into_iter().find(is_paid)).await;
+    fails(&cluster, &["log", "9"], "this world has 0 to 3").await;
+
+    let counted = async || {
+        let status: Json = serde_json::from_str(&succeeds(&cluster, &["status", "--json"]).await).unwrap();
+        (status["gateways"][0]["clients"] == 1).then_some(())
+    };
+    eventually("the client to be counted", counted).await;
+    cluster.nodes[2].kill();
+    fails(&cluster, &["status", "--check"], "").await;
+    assert!(succeeds(&cluster, &["status"]).await.contains("node 3 is silent"));
+}
+
+#[tokio::test]
+async fn a_bad_publish_leaves_the_old_game_and_a_good_one_breaks_nothing() {
+    let cluster = Cluster::start(Shape::default()).await;
+    let crowd = Crowd::start(&cluster).await;
+    let attempt = async |source: &str, advice: &str| {
+        write(&cluster, "index.ts", source);
+        fails(&cluster, &["publish"], advice).await;
+    };
+    attempt(&format!("{DRIFTMERE}\nexport const = ;"), "index.ts:").await;
+    attempt(&DRIFTMERE.replace("hp: t.u8(), payload", "payload"), "`npc.hp` is gone").await;
+    write(&cluster, "index.ts", &DRIFTMERE.replace("not enough gold", "stolen"));
+    fails(&cluster, &["publish", "--admin-token", "a guess at the admin token"], "admin token is wrong")
+        .await;
+    // Nodes do not rely on the tool to have checked it.
+    let garbage = Game { program: "not a program".into(), ..cluster.game().clone() };
+    assert!(cluster.operator.publish(garbage, 1).await.unwrap_err().to_string().contains("does not load"));
+    assert_eq!(cluster.operator.latest_map().await.unwrap().game_version, 1);
+
+    let mut source = DRIFTMERE.to_owned();
+    let newcomer = cluster.client(Key(100)).await;
+    for version in 2..=4 {
+        source = source.replacen(
+            "  gold: t.u32()",
+            &format!("  rank{version}: t.u8().default({version}),\n  gold: t.u32()"),
+            1,
+        );
+        source += &format!(
+            "export const flag{version} = table({{ id: t.key(), at: t.position() }});
+             export const version{version} = call(player, {{}}, () => {version});"
+        );
+        write(&cluster, "index.ts", &source);
+        assert_eq!(succeeds(&cluster, &["publish"]).await, format!("Published as version {version}.\n"));
+        let name = format!("version{version}");
+        let answer = eventually("the new call", async || newcomer.call(&name, json!({})).await.ok()).await;
+        assert_eq!(answer.value.as_number(), Some(version.into()));
+        crowd.carry_on().await;
+    }
+    // A new column changes what `inventory` shows, which is one of the two reasons for a reset.
+    assert_eq!(Tally { resets: 0, ..crowd.audit(&cluster).await }, Tally::default());
+}
+
+#[tokio::test]
+async fn a_publish_of_new_logic_alone_resets_no_stream() {
+    let cluster = Cluster::start(Shape::default()).await;
+    let crowd = Crowd::start(&cluster).await;
+    for wording in ["you are too poor", "your purse is too light"] {
+        write(&cluster, "index.ts", &DRIFTMERE.replace("not enough gold", wording));
+        succeeds(&cluster, &["publish"]).await;
+        crowd.carry_on().await;
+    }
+    assert_eq!(crowd.audit(&cluster).await, Tally::default());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_load_and_a_tail_lose_and_repeat_nothing_while_each_node_is_killed() {
+    const ROWS: u64 = 120_000;
+    let mut cluster = Cluster::start(Shape { gateways: 0, ..Shape::default() }).await;
+    let shards: Vec<_> = cluster.shape.grid.shards().collect();
+    let mut tail = cluster.operator.tail(shards.iter().map(|shard| (*shard, TailFrom::After(Position(0)))));
+
+    // Each node is killed as a share of the rows is let through, so that loads are under way.
+    let table = cluster.game().schema.table_named("prop").unwrap().id;
+    let places: Vec<_> = shards.iter().map(|shard| Value::Point(cluster.centre(*shard))).collect();
+    let row = move |nth: u64| {
+        let cells =
+            Cells::numbered([places[nth as usize % 4].clone(), Value::Bytes(nth.to_le_bytes().into())]);
+        NewRow { table, key: None, cells }
+    };
+    let (mut positions, mut seen) = (BTreeMap::<ShardId, u64>::new(), 0);
+    for node in 0..3 {
+        let (operator, share) =
+            (cluster.operator.clone(), node as u64 * ROWS / 3..(node as u64 + 1) * ROWS / 3);
+        let load = tokio::spawn({
+            let rows = share.clone().map(row.clone());
+            async move { operator.load(rows).await }
+        });
+        while seen < share.end {
+            let Tailed::Batch { shard, batch } = patiently("a batch", tail.next()).await.unwrap() else {
+                unreachable!()
+            };
+            assert_eq!(positions.insert(shard, batch.last().0).unwrap_or(0) + 1, batch.first.0);
+            seen += batch.txns().map(|txn| txn.unwrap().changes.len() as u64).sum::<u64>();
+            if cluster.nodes[node].is_running() {
+                cluster.nodes[node].kill();
+            }
+        }
+        assert_eq!(patiently("the load", load).await.unwrap(), Ok(ROWS / 3));
+        cluster.nodes[node].start();
+        cluster.wait_ready().await;
+    }
+    let mut payloads = Vec::new();
+    for shard in shards {
+        payloads.extend(cluster.rows(shard).await.into_iter().map(|row| row.cells.view().bytes().to_vec()));
+    }
+    payloads.sort();
+    assert_eq!((seen, payloads.len() as u64), (ROWS, ROWS));
+    assert!(payloads.windows(2).all(|pair| pair[0] != pair[1]));
+}

@@ -1,0 +1,172 @@
+//! The cluster changes shape, or loses its directory, while players play.
+
+use crate::harness::{Cluster, Crowd, PATIENCE, Process, Shape, Tally, node_id, node_index, patiently};
+use zonedb_client::{Event, json};
+use zonedb_model::map::{Group, Holds, Map};
+use zonedb_model::operator::Role;
+use zonedb_model::{Grid, Key, NodeId, ShardId};
+use zonedb_operator::Status;
+
+const NINE_ZONES: Grid = Grid { columns: 3, rows: 3, zone_mm: 100_000 };
+
+fn held_by(status: &Status, node: NodeId) -> usize {
+    status.map.groups().filter(|(_, placement)| placement.nodes().any(|holder| holder == node)).count()
+}
+
+async fn wait_until_it_has_a_share(cluster: &Cluster, node: NodeId) {
+    let lack = |status: &Status| {
+        let writes = status.map.world.grid.shards().any(|shard| status.writer(shard) == Some(node));
+        let has_share = writes && held_by(status, node) >= 27 / status.reports.len();
+        status.unreadiness().or((!has_share).then(|| format!("node {node} has less than its share")))
+    };
+    cluster.operator.wait_until(PATIENCE, lack).await.unwrap();
+}
+
+async fn wait_until_rebuilt_without(cluster: &Cluster, lost: NodeId) {
+    let lack = |status: &Status| {
+        status.unreadiness().or((held_by(status, lost) > 0).then(|| format!("node {lost} is still needed")))
+    };
+    cluster.operator.wait_until(PATIENCE, lack).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_machine_that_stays_away_is_rebuilt_so_that_another_may_be_lost() {
+    let node_flags = vec![("--repair-after", "3")];
+    let mut cluster =
+        Cluster::start(Shape { nodes: 4, grid: NINE_ZONES, node_flags, ..Shape::default() }).await;
+    let crowd = Crowd::start(&cluster).await;
+    let first = cluster.writer(Group::Directory).await;
+    cluster.nodes[first].kill();
+    wait_until_rebuilt_without(&cluster, node_id(first)).await;
+
+    // The first comes back with replicas that were replaced, and must not be mistaken for a voter.
+    let second = (first + 1) % 4;
+    cluster.nodes[second].wipe();
+    crowd.carry_on().await;
+    cluster.nodes[first].start();
+    wait_until_rebuilt_without(&cluster, node_id(second)).await;
+    cluster.nodes[second].start();
+    wait_until_it_has_a_share(&cluster, node_id(second)).await;
+    crowd.carry_on().await;
+    assert_eq!(crowd.audit(&cluster).await.resets, 0);
+}
+
+#[tokio::test]
+async fn adding_a_node_and_draining_another_fails_no_call_and_resets_no_stream() {
+    let mut cluster = Cluster::start(Shape { nodes: 4, grid: NINE_ZONES, ..Shape::default() }).await;
+    let crowd = Crowd::start(&cluster).await;
+    let one_address = cluster.nodes[3].address;
+    let newcomer = cluster.add_node();
+    newcomer.set("--join", one_address);
+    newcomer.start();
+    wait_until_it_has_a_share(&cluster, node_id(4)).await;
+
+    let old = cluster.writer(Group::Directory).await;
+    let drained = cluster.cli(&["drain", &cluster.machine(old)]).await;
+    assert!(drained.status.success(), "{drained:?}");
+    cluster.nodes[old].wipe();
+    crowd.carry_on().await;
+    assert_eq!(held_by(&cluster.wait_ready().await, node_id(old)), 0);
+    assert_eq!(crowd.audit(&cluster).await, Tally::default());
+}
+
+#[tokio::test]
+async fn every_founder_can_be_replaced_under_a_running_gateway() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let crowd = Crowd::start(&cluster).await;
+    for founder in 0..3 {
+        let newcomer = cluster.add_node();
+        newcomer.start();
+        newcomer.wait_ready().await;
+        patiently("a drain", cluster.operator.drain(node_id(founder))).await.unwrap();
+        cluster.nodes[founder].wipe();
+        crowd.carry_on().await;
+    }
+    assert_eq!(crowd.audit(&cluster).await, Tally::default());
+}
+
+/// The first three nodes hold the directory and nothing else.
+fn with_its_own_nodes(map: &mut Map) {
+    let mut members = map.nodes.clone();
+    for (node, member) in &mut members {
+        member.holds = if node.0 <= 3 { Holds::Directory } else { Holds::Shards };
+    }
+    *map = zonedb_directory::found(map.world.clone(), members).unwrap();
+}
+
+#[tokio::test]
+async fn calls_streams_resumes_and_failovers_go_on_without_the_directory() {
+    let shape = Shape { nodes: 6, gateways: 2, arrange: with_its_own_nodes, ..Shape::default() };
+    let mut cluster = Cluster::start(shape).await;
+    for node in &mut cluster.nodes[..3] {
+        node.kill();
+        node.set("--hosts", "directory");
+        node.start();
+    }
+    assert_eq!(cluster.operator.publish(cluster.game().clone(), 1).await, Ok(1));
+    cluster.wait_ready().await;
+    let crowd = Crowd::start(&cluster).await;
+    cluster.nodes[..3].iter_mut().for_each(Process::kill);
+    crowd.carry_on().await;
+
+    let writer = cluster.writer(ShardId(0)).await;
+    cluster.nodes[writer].kill();
+    crowd.carry_on().await;
+    cluster.nodes[writer].start();
+    for shard in cluster.shape.grid.shards() {
+        cluster.followers(shard).await;
+    }
+
+    // Everyone ends up on a gateway that the directory has never heard of.
+    let (tell, mut told) = tokio::sync::mpsc::unbounded_channel();
+    let watcher = cluster.client_builder(Key(100)).on_event(move |event| _ = tell.send(event.clone()));
+    let watcher = watcher.connect().await.unwrap();
+    let _view = watcher.subscribe("follow", json!({ "players": [1, 2, 3] })).await.unwrap();
+    for gateway in 0..2 {
+        cluster.gateways[gateway].kill();
+        crowd.carry_on().await;
+        cluster.gateways[gateway].start();
+        cluster.gateways[gateway].wait_ready().await;
+    }
+    while patiently("a resume", told.recv()).await.unwrap() != Event::Resumed {}
+
+    let status = String::from_utf8(cluster.cli(&["status"]).await.stdout).unwrap();
+    assert!(status.contains("The directory is DOWN") && status.contains("SILENT"), "{status}");
+    assert_eq!(crowd.audit(&cluster).await.resets, 0);
+
+    cluster.nodes[..3].iter_mut().for_each(Process::start);
+    cluster.wait_ready().await;
+}
+
+#[tokio::test]
+async fn shards_that_wait_for_a_lost_machine_go_on_only_when_the_risk_is_accepted() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let crowd = Crowd::start(&cluster).await;
+    let lost = node_index(cluster.wait_ready().await.map.directory.writer);
+    let machine = cluster.machine(lost);
+    let too_soon = cluster.cli(&["stop-waiting", &machine, "--accept-data-loss"]).await;
+    assert!(String::from_utf8_lossy(&too_soon.stderr).contains("is not lost"), "{too_soon:?}");
+
+    cluster.nodes.iter_mut().for_each(Process::kill);
+    (0..3).filter(|node| *node != lost).for_each(|node| cluster.nodes[node].start());
+    let not_all_waiting = |status: &Status| {
+        let replicas = status.reports.values().flat_map(|report| &report.replicas);
+        (replicas.filter(|replica| replica.role == Role::Starting).count() != 10)
+            .then(|| "some do not wait".into())
+    };
+    cluster.operator.wait_until(PATIENCE, not_all_waiting).await.unwrap();
+
+    let warned = cluster.cli(&["stop-waiting", &machine]).await;
+    let warning = String::from_utf8_lossy(&warned.stderr);
+    assert!(
+        !warned.status.success() && warning.contains("5 groups wait") && warning.contains("may be lost"),
+        "{warning}"
+    );
+    cluster.operator.wait_until(PATIENCE, not_all_waiting).await.unwrap();
+
+    let accepted = cluster.cli(&["stop-waiting", &machine, "--accept-data-loss"]).await;
+    assert!(accepted.status.success(), "{accepted:?}");
+    crowd.carry_on().await;
+    // Both disks were current, so nothing is lost.
+    assert_eq!(crowd.audit(&cluster).await.resets, 0);
+}
