@@ -28,9 +28,10 @@ impl Layout<'_> {
             let free = self.sites.iter().filter(|(_, site)| site.takes(slot.group));
             // The best node is waited for if it is busy, or those that are free would get all the peers.
             let best = free.filter(|(new, _)| self.fits(slot, old, **new)).min_by_key(|(new, site)| {
+                let is_leaving = self.shares_machine(**new, &slot.placement.leaving, old);
                 let shares_directory =
                     slot.group == Group::Directory && site.member.holds != Holds::Directory;
-                (shares_directory, self.peers_over(slot, old, **new), site.replicas)
+                (is_leaving, shares_directory, self.peers_over(slot, old, **new), site.replicas)
             });
             if let Some((&new, _)) = best.filter(|(_, site)| site.copying < REPAIRS_AT_ONCE) {
                 rare!("replica rebuilt elsewhere");
@@ -107,8 +108,12 @@ impl Layout<'_> {
 
     /// Whether `new` may take the place of `old`.
     fn fits(&self, slot: &Slot, old: NodeId, new: NodeId) -> bool {
+        new != old && !self.shares_machine(new, &slot.placement.replicas, old)
+    }
+
+    fn shares_machine(&self, new: NodeId, replicas: &[(ReplicaId, NodeId)], except: NodeId) -> bool {
         let machine = |node: NodeId| &self.sites[&node].member.machine;
-        new != old && slot.placement.nodes().all(|node| node == old || machine(node) != machine(new))
+        replicas.iter().any(|(_, node)| *node != except && machine(*node) == machine(new))
     }
 
     /// How far that would take the nodes that gain a peer beyond the peers wanted.
@@ -127,6 +132,8 @@ impl Layout<'_> {
         self.count(index, -1);
         let Slot { placement, activity, .. } = &mut self.slots[index];
         let fresh = ReplicaId(placement.newest().0 + 1);
+        // A node that came back may be all that is left to replace its own replacement. It starts afresh.
+        placement.leaving.retain(|(_, node)| *node != new);
         placement.leaving.extend(placement.replicas.extract_if(.., |(_, node)| *node == old));
         placement.replicas.push((fresh, new));
         if placement.writer == old {

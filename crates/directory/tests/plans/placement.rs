@@ -114,6 +114,18 @@ fn a_replacement_that_is_lost_in_its_turn_is_replaced() {
 }
 
 #[test]
+fn a_node_that_comes_back_replaces_its_own_lost_replacement() {
+    let mut stage = Stage::new(1, 1, 4);
+    stage.silent.insert(NodeId(3));
+    while stage.map().placements[0].leaving.is_empty() {
+        stage.run(1);
+    }
+    stage.silent = [NodeId(4)].into();
+    stage.settle();
+    assert_eq!(stage.map().placements[0].nodes().collect::<Vec<_>>(), [1, 2, 3].map(NodeId));
+}
+
+#[test]
 fn a_planner_that_was_paused_or_is_new_blames_nobody() {
     let mut stage = Stage::new(4, 4, 5);
     stage.run(5);
