@@ -5,6 +5,7 @@
 //!
 //! One client's calls to one row form a line. They are sent without waiting for answers, but never past
 //! one that is waiting, and each names the one before it so that the shard keeps the order too.
+//! Only the head of a line tries again by itself, since whatever stopped it would stop the rest.
 
 use crate::connection::ClientId;
 use crate::context::Context;
@@ -23,6 +24,8 @@ const RESEND_AFTER: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
 /// After this many pauses for an envelope, ask its source again: the departure may have been undone.
 const PAUSES_FOR_AN_ENVELOPE: u32 = 10;
+/// How many of the calls that waited behind another are sent when it ends. Any of them may move the row again.
+const BURST: usize = 16;
 const ROUTES_LAST: Duration = Duration::from_secs(120);
 const ROUTES_LIMIT: usize = 1 << 20;
 /// A ticket is an errand's serial number, with the attempt's in these low bits.
@@ -150,13 +153,20 @@ impl Router {
             flying: None,
         };
         self.errands.insert(serial, errand);
-        self.resume(cx, serial);
+        self.resume(cx, serial, 1);
     }
 
-    /// Sends an errand if it is its turn, and then those that were waiting behind it.
-    fn resume(&mut self, cx: &mut Context, first: u64) {
+    fn retry(&mut self, cx: &mut Context, serial: u64) {
+        if self.errands.get(&serial).is_some_and(|errand| errand.previous.is_none()) {
+            self.resume(cx, serial, 1);
+        }
+    }
+
+    /// Sends an errand if it is its turn, and then those that were waiting behind it, up to `most` in all.
+    fn resume(&mut self, cx: &mut Context, first: u64, most: usize) {
         let mut next = Some(first);
-        while let Some(serial) = next {
+        for _ in 0..most {
+            let Some(serial) = next else { return };
             let Some(errand) = self.errands.get(&serial).filter(|errand| errand.flying.is_none()) else {
                 return;
             };
@@ -242,7 +252,7 @@ impl Router {
                 }
             }
         }
-        if is_news { self.resume(cx, serial) } else { self.pause(cx.now, serial) }
+        if is_news { self.retry(cx, serial) } else { self.pause(cx.now, serial) }
     }
 
     fn pause(&mut self, now: Moment, serial: u64) {
@@ -268,7 +278,7 @@ impl Router {
             route.unanswered_since = None;
         }
         self.finished.push_back(Finished { client, ask, began, result });
-        next.into_iter().for_each(|next| self.resume(cx, next));
+        next.into_iter().for_each(|next| self.resume(cx, next, BURST));
     }
 
     pub fn next_pause(&self) -> Option<Moment> {
@@ -280,7 +290,7 @@ impl Router {
         while let Some(Reverse((_, serial))) =
             self.next_pause().filter(|until| *until <= cx.now).and_then(|_| self.pauses.pop())
         {
-            self.resume(cx, serial);
+            self.retry(cx, serial);
         }
     }
 
@@ -312,7 +322,7 @@ impl Router {
                 errand.flying = None;
             }
         }
-        late.into_iter().for_each(|serial| self.resume(cx, serial));
+        late.into_iter().for_each(|serial| self.retry(cx, serial));
         if now >= self.next_forgetting || self.routes.len() > ROUTES_LIMIT {
             self.next_forgetting = now + ROUTES_LAST;
             let is_crowded = self.routes.len() > ROUTES_LIMIT;

@@ -4,7 +4,9 @@ use crate::faults::Fault;
 use crate::gateways::{Downward, Upward};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use zonedb_model::{Message, Moment, Peer};
+use std::fmt;
+use zonedb_model::{Message, Moment, Peer, codec};
+use zonedb_node::wire::{Header, Item};
 
 /// A place on the servers' network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -20,6 +22,8 @@ pub enum Event {
         to: Host,
         from: Peer,
         message: Box<Message>,
+        /// A gateway is answered on its own connection, which its next start does not have.
+        addressee: Peer,
     },
     Wake(Host),
     Start(Host),
@@ -40,6 +44,21 @@ pub enum Event {
     Strike(Box<Fault>),
     /// The operator, the auditor and the run itself look around.
     Round,
+}
+
+/// For the trace. Nodes are named by their index, which is one below their `NodeId`.
+impl fmt::Display for Event {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self::Deliver { to, from, message, .. } = self else { return write!(f, "{self:?}") };
+        match from {
+            Peer::Node(id) => write!(f, "Node({}) to {to:?}: ", id.0 - 1)?,
+            other => write!(f, "{other:?} to {to:?}: ")?,
+        }
+        let Message::Replication(packet) = &**message else { return write!(f, "{message:?}") };
+        let Ok((header, items)) = Header::read(packet) else { return write!(f, "{message:?}") };
+        write!(f, "{:?} at map {}", header.health, header.map_version)?;
+        codec::each::<Item>(items).flatten().try_for_each(|item| write!(f, "\n{:20}{item:?}", ""))
+    }
 }
 
 #[derive(Default)]

@@ -39,8 +39,8 @@ pub fn node_id(index: usize) -> NodeId {
 }
 
 impl Sim {
-    pub fn send(&mut self, (sender, from): (Host, Peer), to: Peer, message: Message) {
-        let Some(to) = self.host_of(to) else { return };
+    pub fn send(&mut self, (sender, from): (Host, Peer), addressee: Peer, message: Message) {
+        let Some(to) = self.host_of(addressee) else { return };
         let weather =
             if self.now < self.network.weather_until { self.network.weather } else { Weather::default() };
         let link = self.network.links.entry((sender, to)).or_default();
@@ -58,12 +58,12 @@ impl Sim {
         let message = Box::new(message);
         if self.dice.chance(weather.doubling) && !matches!(*message, Message::Request(_)) {
             let again = at + self.dice.up_to(weather.detour);
-            self.agenda.add(again, Event::Deliver { to, from, message: message.clone() });
+            self.agenda.add(again, Event::Deliver { to, from, message: message.clone(), addressee });
         }
-        self.agenda.add(at, Event::Deliver { to, from, message });
+        self.agenda.add(at, Event::Deliver { to, from, message, addressee });
     }
 
-    fn host_of(&self, peer: Peer) -> Option<Host> {
+    pub fn host_of(&self, peer: Peer) -> Option<Host> {
         match peer {
             Peer::Node(id) => Some(Host::Node(id.0 as usize - 1)),
             Peer::Seed(index) => Some(Host::Node(usize::from(index))),

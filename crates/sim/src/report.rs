@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
-use zonedb_checker::{Counts, Record, Rules, Setting};
+use zonedb_checker::{Counts, Record, Rules, Setting, ShardLog};
 use zonedb_model::planted::{self, Bug};
 use zonedb_model::{Moment, codec, rare};
 
@@ -60,6 +60,14 @@ pub fn run(seed: u64, options: Options) -> Report {
     }
 }
 
+fn print_log(log: &ShardLog) {
+    let transactions =
+        log.batches.iter().flat_map(|batch| batch.txns().flatten().zip(batch.stories().flatten()));
+    for (position, (txn, story)) in (1..).zip(transactions) {
+        println!("{}@{position} {txn:?} {story:?}", log.shard);
+    }
+}
+
 fn judge(sim: &mut Sim) -> Report {
     // Taken first, because this thread may run another seed while it waits for the checker's.
     let rare = rare::take();
@@ -77,6 +85,9 @@ fn judge(sim: &mut Sim) -> Report {
         clients.push(client.transcript);
     }
     let record = Record { setting, logs: std::mem::take(&mut sim.auditor.logs), clients };
+    if sim.tracing {
+        record.logs.iter().for_each(print_log);
+    }
     codec::encode(&record).hash(&mut sim.digest);
     let verdict = zonedb_checker::check(&record);
     let failures: Vec<_> =

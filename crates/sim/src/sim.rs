@@ -162,15 +162,18 @@ impl Sim {
 
     fn handle(&mut self, event: Event) {
         if !matches!(event, Event::Wake(_) | Event::WakeClient(_) | Event::Act(_) | Event::Round) {
-            trace!(self, "{event:?}");
+            trace!(self, "{event}");
         }
         let now = self.now;
         match event {
-            Event::Deliver { to: Host::Node(index), from, message } => self.tell_node(index, from, *message),
-            Event::Deliver { to: Host::Gateway(index), from, message } => {
+            Event::Deliver { to, addressee, .. } if self.host_of(addressee) != Some(to) => {}
+            Event::Deliver { to: Host::Node(index), from, message, .. } => {
+                self.tell_node(index, from, *message)
+            }
+            Event::Deliver { to: Host::Gateway(index), from, message, .. } => {
                 self.tell_gateway(index, from, *message)
             }
-            Event::Deliver { to: Host::Operator, from, message } => self.tell_operator(from, *message),
+            Event::Deliver { to: Host::Operator, from, message, .. } => self.tell_operator(from, *message),
             Event::Wake(host) if self.process(host).wake > now => {}
             Event::Wake(Host::Node(index)) => self.poll_node(index),
             Event::Wake(Host::Gateway(index)) => self.poll_gateway(index),

@@ -99,14 +99,29 @@ impl<'a> Reckoning<'a, '_> {
         if let Some(held) = self.from.row(id) {
             self.follow(held);
         }
-        for (timeline, after, last) in self.spans() {
-            for version in timeline.versions_between(id, after, last) {
-                let is_birth = |edit: &Edit| edit.old.is_none() && !matches!(edit.kind, Kind::Arrive(_));
-                if version.made_by.is_some_and(|edit| is_birth(timeline.edit(edit))) {
-                    self.begin(Held { timeline, version });
-                }
-            }
+        self.births(id).into_iter().for_each(|held| self.begin(held));
+    }
+
+    /// The rows of this key that were created after the first frontier. A row that it held may have been
+    /// deleted, and the next created in a home that it lacks.
+    fn births(&self, id: RowId) -> Vec<Held<'a>> {
+        let (history, first) = (self.from.history, self.from.row(id));
+        let mut spans = self.spans();
+        let home = history.setting.grid.home(id.key());
+        if let (Some(first), Some(timeline), Some(last)) = (first, history.timeline(home), self.end.get(home))
+            && !self.from.frontier.contains(home)
+        {
+            let before =
+                timeline.versions_of(id).filter(|version| timeline.stamp(version.from) <= first.stamp());
+            spans.push((timeline, before.map(|version| version.from).max().unwrap_or(timeline.base), last));
         }
+        let is_birth = |edit: &Edit| edit.old.is_none() && !matches!(edit.kind, Kind::Arrive(_));
+        let versions = spans.into_iter().flat_map(|(timeline, after, last)| {
+            timeline.versions_between(id, after, last).map(move |version| Held { timeline, version })
+        });
+        versions
+            .filter(|held| held.version.made_by.is_some_and(|edit| is_birth(held.timeline.edit(edit))))
+            .collect()
     }
 
     fn owner(&mut self, owner: RowId) {
@@ -130,8 +145,9 @@ impl<'a> Reckoning<'a, '_> {
     /// Where the owner was, from its arrival to its departure, outside the first frontier.
     fn stays_elsewhere(&self, owner: RowId) -> Vec<Span<'a>> {
         let mut stays = Vec::new();
-        let mut next = self.from.row(owner);
-        while let Some(Held { timeline, version }) = next {
+        let mut lives = self.from.row(owner).into_iter().chain(self.births(owner));
+        let mut next = None;
+        while let Some(Held { timeline, version }) = next.or_else(|| lives.next()) {
             if version.bound.is_none() && !self.from.frontier.contains(timeline.shard) {
                 let last = self.end.get(timeline.shard).unwrap_or_default().min(version.until);
                 stays.push((timeline, version.from.previous(), last));

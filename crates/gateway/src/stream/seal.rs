@@ -12,6 +12,7 @@ use bytes::Bytes;
 use siphasher::sip::SipHasher24;
 use smallvec::SmallVec;
 use std::hash::Hasher;
+use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, HistoryId, Key, codec, rare};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
@@ -90,6 +91,9 @@ impl Stream {
                 .map(|selection| selection.nearest().and_then(|_| reaches.next()?))
                 .collect();
             self.live.push(Query { subscription, plan, reaches });
+        }
+        if Bug::ResumeOffByOne.is_planted() {
+            self.frontier = self.frontier.iter().map(|(shard, position)| (shard, position.next())).collect();
         }
         (self.anchors, self.may_shrink, self.owes_frame) = (anchors, true, true);
         true

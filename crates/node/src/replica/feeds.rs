@@ -15,6 +15,7 @@ use zonedb_model::feed::{
     EXPIRES_AFTER, Ending, FeedEvent, FeedId, Outline, Part, RETENTION_SLACK, Since, Start,
 };
 use zonedb_model::log::Batch;
+use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, Message, Moment, Peer, Position, Sieve, rare};
 use zonedb_shard::Rows;
 
@@ -141,11 +142,12 @@ impl Replica {
     pub(super) fn pump_feeds(&mut self, node: &mut Commons) -> Option<Moment> {
         let mut feeds = std::mem::take(&mut self.feeds);
         let (mut starved, mut prepared) = (false, Prepared::default());
+        let upto = if Bug::FeedUncommitted.is_planted() { self.log().end().index } else { self.applied };
         for feed in &mut feeds {
             while !matches!(feed.stage, Stage::Batches { .. }) && node.budgets.feed_bytes > 0 {
                 self.pump_picture(node, feed);
             }
-            starved |= !feed.pump_batches(node, self.log(), self.applied, &mut prepared);
+            starved |= !feed.pump_batches(node, self.log(), upto, &mut prepared);
         }
         self.feeds = feeds;
         starved.then(|| node.now + PAUSE)

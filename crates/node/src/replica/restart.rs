@@ -19,6 +19,7 @@ use crate::wire::{Note, Testimony};
 use raft::eraftpb::Entry;
 use rand::Rng;
 use std::time::Duration;
+use zonedb_model::planted::Bug;
 use zonedb_model::{Moment, NodeId, rare};
 
 /// A vote for no replica, which uses up a term's.
@@ -160,6 +161,8 @@ impl Replica {
         let unfounded = inquiry.memberships().next().is_none();
         let enough = if unfounded {
             founders.as_ref().is_some_and(|founders| founders.seats().all(excused))
+        } else if Bug::TrustRestartedDisk.is_planted() {
+            true
         } else if inquiry.sum.settled.voters.iter().any(|seat| node.is_retired(self.group, seat.replica)) {
             // The map knows of a later membership than anyone has named.
             false

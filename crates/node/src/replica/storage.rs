@@ -15,6 +15,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use zonedb_model::codec::{self, Malformed};
+use zonedb_model::planted::Bug;
 use zonedb_model::{ReplicaId, rare};
 
 /// The most notes that wait for a sync. Later ones are dropped, as the network might have done.
@@ -153,6 +154,7 @@ impl Replica {
     pub(super) fn vouch(&mut self, node: &mut Commons, to: Seat, note: Note) {
         let write = match note {
             Note::Append { .. } | Note::Offer { .. } => self.storage.ballot_write,
+            Note::Appended { .. } if Bug::AcknowledgeBeforeSync.is_planted() => self.storage.ballot_write,
             _ => self.storage.last_write,
         };
         if node.writes.is_synced(write) {
