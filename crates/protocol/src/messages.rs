@@ -12,6 +12,9 @@ use zonedb_model::{Cells, Frontier, Grid, HistoryId, Key, Position, SessionId, S
 pub const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
 /// A client sends something at least this often.
 pub const PING_EVERY: Duration = Duration::from_secs(10);
+/// A row remembers this many of a session's outcomes. So a client holds a call back while its number is
+/// this far above `settled_below`, or the first answer to an earlier one could be forgotten.
+pub const CALL_WINDOW: u64 = 1024;
 /// The largest message that a client may send.
 pub const CLIENT_MESSAGE_LIMIT_BYTES: usize = 128 * 1024;
 

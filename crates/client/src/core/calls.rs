@@ -7,7 +7,7 @@ use super::link::NEVER;
 use super::{Config, Effect, Event, TooManyCalls};
 use std::collections::VecDeque;
 use zonedb_model::{Cells, Frontier, Moment, Timestamp, rare};
-use zonedb_protocol::{Answer, Call, ClientMessage, Error, ErrorCode};
+use zonedb_protocol::{Answer, CALL_WINDOW, Call, ClientMessage, Error, ErrorCode};
 
 #[derive(Default)]
 pub(super) struct Calls {
@@ -63,12 +63,15 @@ impl Calls {
         Ok(number)
     }
 
-    /// Sends those that this connection has not carried, once the gateway's time is known.
+    /// Sends those in the window that this connection has not carried, once the gateway's time is known.
     pub fn send(&mut self, now: Moment, effects: &mut VecDeque<Effect>) {
         let (Some((time, read_at)), Some(oldest)) = (self.clock, self.unanswered.front()) else { return };
         let settled_below = oldest.number;
         let first = self.unanswered.partition_point(|call| call.number <= self.sent_through);
-        for call in self.unanswered.range_mut(first..) {
+        for call in
+            self.unanswered.range_mut(first..).take_while(|call| call.number < settled_below + CALL_WINDOW)
+        {
+            self.sent_through = call.number;
             call.attempts += 1;
             effects.push_back(Effect::Send(ClientMessage::Call(Call {
                 number: call.number,
@@ -78,7 +81,6 @@ impl Calls {
                 born: *call.born.get_or_insert(time + (now - read_at)),
             })));
         }
-        self.sent_through = self.last_number;
     }
 
     pub fn on_answer(&mut self, number: u64, mut answer: Answer) -> Option<Event> {

@@ -283,6 +283,7 @@ impl Core {
             ServerMessage::Frame(frame) => self.on_frame(now, &frame, observer),
             ServerMessage::Answer { number, answer } => {
                 self.events.extend(self.calls.on_answer(number, answer));
+                self.send_calls(now);
             }
             ServerMessage::Heartbeat => {}
             ServerMessage::Welcome(welcome) => self.on_welcome(now, *welcome),
@@ -325,6 +326,7 @@ impl Core {
             None => {}
         }
         self.calls.expire(now, &mut self.events);
+        self.send_calls(now);
         self.deadline()
     }
 }

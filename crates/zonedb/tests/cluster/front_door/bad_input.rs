@@ -158,7 +158,11 @@ async fn a_flood_from_a_client_that_never_reads_takes_bounded_memory_and_every_c
         };
         reader.read(&mut buffer[..count], sender, note).unwrap();
     }
-    assert!(matches!(outcomes[&1], Answer::Committed { .. }), "{:?}", outcomes[&1]);
+    let position = |answer: &Answer| {
+        if let Answer::Committed { position, .. } = answer { Some(*position) } else { None }
+    };
+    let commits: Vec<_> = outcomes.values().filter_map(position).collect();
+    assert!(!commits.is_empty() && commits.is_sorted_by(|earlier, later| earlier < later));
     assert!(
         outcomes.values().any(|it| matches!(it, Answer::Refused(error) if error.code == ErrorCode::Limit))
     );

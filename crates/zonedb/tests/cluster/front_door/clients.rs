@@ -234,3 +234,24 @@ async fn call_and_subscribe_work_from_the_command_line() {
     let op = next_op().await;
     assert_eq!((&op["position"], &op["row"]["at"]), (&answer["position"], &json!({ "x": 150.0, "y": 2.5 })));
 }
+
+#[tokio::test]
+async fn thousands_of_calls_whose_answers_were_lost_each_get_their_first_answer() {
+    let cluster = Cluster::start(Shape::default()).await;
+    let client = player(&cluster, Key(1)).await;
+    client.set_reading(false);
+    let calls: Vec<_> = (0..3000).map(|_| client.call("join", json!({}))).collect();
+    let answered =
+        async || cluster.gateways[0].metric("gateway_answers_total").await.filter(|count| *count > 1024.0);
+    eventually("the answers that are to be lost", answered).await;
+    client.with_core(|core, now| {
+        core.go_offline();
+        core.go_online(now);
+    });
+    client.set_reading(true);
+    let mut positions = Vec::new();
+    for call in calls {
+        positions.push(call.await.unwrap().position.0);
+    }
+    assert!(positions.iter().copied().eq(positions[0]..positions[0] + 3000));
+}
