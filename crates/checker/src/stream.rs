@@ -126,6 +126,8 @@ pub struct Stream<'h> {
     pub fast_since: Option<Moment>,
     failed: Vec<SubscriptionId>,
     schema: Option<Arc<Schema>>,
+    /// A game that has come and gone on this connection, since the last frame, redefined one of its queries.
+    was_redefined: bool,
     marks: Vec<Mark>,
 }
 
@@ -169,6 +171,7 @@ impl<'h> Stream<'h> {
             fast_since: Some(Moment(0)),
             failed: Vec::new(),
             schema: None,
+            was_redefined: false,
             marks: Vec::new(),
         }
     }
@@ -181,7 +184,7 @@ impl<'h> Stream<'h> {
     pub fn is_redefined(&self) -> bool {
         let differs =
             |watch: &Watch| self.schema().query_named(&watch.subscription.query) != watch.query.as_ref();
-        self.watches.values().any(|(watch, _)| differs(watch))
+        self.was_redefined || self.watches.values().any(|(watch, _)| differs(watch))
     }
 
     /// What each subscription that it still wants is owed, from its frontier to `end`.
@@ -212,6 +215,7 @@ impl<'h> Stream<'h> {
 
     fn on_hello(&mut self, now: Moment, hello: Hello) {
         (self.connected_at, self.away, self.answered_at_hello) = (now, false, self.answered.clone());
+        self.was_redefined = false;
         self.asked.clear();
         self.unsubscribed.clear();
         let Some(token) = hello.token else {
@@ -261,7 +265,9 @@ impl<'h> Stream<'h> {
                 ..
             } => self.answered.raise(shard, position),
             ServerMessage::Welcome(welcome) => self.schema = welcome.schema.or(self.schema.take()),
-            ServerMessage::Game { schema, .. } => self.schema = Some(schema),
+            ServerMessage::Game { schema, .. } => {
+                (self.was_redefined, self.schema) = (self.is_redefined(), Some(schema))
+            }
             ServerMessage::SubscriptionFailed { id, .. } => {
                 self.asked.remove(&id);
                 self.watches.remove(&id);
@@ -302,6 +308,7 @@ impl<'h> Stream<'h> {
         self.asked.retain(|id, _| !self.watches.contains_key(id) && !frame.ended.contains(id));
         end.iter().for_each(|(shard, position)| self.seen.raise(shard, position));
         (self.frontier, self.cut, self.presented) = (frame.frontier.clone(), to, Presented::Nothing);
+        self.was_redefined = false;
         let watches = self.watches.values().map(|(watch, _)| watch.clone()).collect();
         self.marks.push(Mark { frontier: frame.frontier.clone(), seal: frame.seal.clone(), watches });
     }

@@ -9,7 +9,7 @@ use crate::sim::{NEVER, Phase, Sim, trace};
 use zonedb_checker::{self as checker, Detail, Transcript};
 use zonedb_client::{self as client, Config, Core, Effect, Saved};
 use zonedb_model::{Key, Moment, Position, Row};
-use zonedb_protocol::{Answer, ClientMessage, Token};
+use zonedb_protocol::{Answer, ClientMessage, ServerMessage, Token};
 
 pub struct Client {
     pub core: Core,
@@ -26,6 +26,8 @@ pub struct Client {
     pub is_slow: bool,
     /// A token and its results, to go back to.
     pub saved: Option<Saved>,
+    /// It has gone back to those, and has had no frame since.
+    pub is_rewound: bool,
     /// Its next token is damaged on the way.
     pub forges: bool,
     /// A call that it made after the faults has been acknowledged.
@@ -51,6 +53,7 @@ impl Client {
             trickling_until: Moment(0),
             is_slow: false,
             saved: None,
+            is_rewound: false,
             forges: false,
             has_probed: false,
         }
@@ -58,7 +61,7 @@ impl Client {
 
     /// Puts its cache in its transcript, for the checker to hold against the frames.
     pub fn record_results(&mut self, now: Moment) {
-        for (subscription, rows) in self.core.results() {
+        for (subscription, rows) in self.core.results().filter(|_| !self.is_rewound) {
             let rows = rows.iter().map(|(id, cells)| Row { id, cells: cells.to_cells() }).collect();
             self.transcript.push(now, &checker::Event::Holds(subscription.id, rows));
         }
@@ -102,6 +105,7 @@ impl Sim {
             Downward::Closed => client.core.on_closed(now),
             Downward::Message(message) => {
                 client.transcript.received(now, &message);
+                client.is_rewound &= !matches!(*message, ServerMessage::Frame(_));
                 client.core.on_message(now, *message, &mut ());
                 self.mark_read(id);
             }

@@ -29,8 +29,6 @@ pub struct Operator {
     tickets: u64,
     /// The steps of founding that are still to come, last first. Each waits for the one before.
     steps: Vec<Vec<Task>>,
-    /// The last node that it may have drained.
-    pub drained: Option<usize>,
 }
 
 impl Operator {
@@ -45,7 +43,7 @@ impl Operator {
             vec![Task::Order(Order::Directory(publish))],
             vec![Task::Order(Order::Found(Box::new(map)))],
         ];
-        Self { tasks: BTreeMap::new(), tickets: 0, steps, drained: None }
+        Self { tasks: BTreeMap::new(), tickets: 0, steps }
     }
 
     pub fn add(&mut self, task: Task) {

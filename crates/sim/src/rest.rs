@@ -47,7 +47,7 @@ impl Sim {
         trace!(self, "the storm is over");
         self.phase = Phase::Healed { since: self.now };
         self.nodes.iter_mut().for_each(|node| node.doomed = None);
-        self.drain(None);
+
         for shard in self.scenario.grid.shards() {
             self.operator.add(Task::Load(shard, Load { id: self.dice.bits(), rows: Vec::new() }));
         }
@@ -59,6 +59,9 @@ impl Sim {
         if waited >= OVERRIDE_AFTER && !without.is_empty() {
             let node = self.dice.roll(0..self.nodes.len());
             self.order_once(node, Order::Override { without });
+        }
+        if self.operator.is_idle() {
+            self.undrain();
         }
         let unrest = self.unrest();
         self.auditor.wants_pictures |= unrest.is_ok();
@@ -98,7 +101,7 @@ impl Sim {
             if !placement.leaving.is_empty()
                 || placement.nodes().any(|node| self.is_destroyed(node.0 as usize - 1))
             {
-                return Err(format!("{group} is still being moved or repaired"));
+                return Err(format!("{group} is still being moved or repaired: {placement:?}"));
             }
         }
         Ok(())

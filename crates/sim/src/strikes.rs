@@ -10,8 +10,8 @@ use crate::sim::{NEVER, Phase, Sim, trace};
 use std::collections::BTreeSet;
 use zonedb_checker::Event as Recorded;
 use zonedb_gateway::Gateway;
-use zonedb_model::Moment;
 use zonedb_model::operator::{DirectoryOrder, Order};
+use zonedb_model::{Moment, NodeId};
 use zonedb_node::Node;
 
 impl Sim {
@@ -43,7 +43,10 @@ impl Sim {
             What::SetClock(host, skew) => {
                 has_struck = std::mem::replace(&mut self.process(host).skew_micros, skew) != skew
             }
-            What::Drain(node) => self.drain(Some(node)),
+            What::Drain(node) => {
+                self.undrain();
+                self.drain(node_id(node), true);
+            }
             What::Publish => self.publish(),
             What::Client(index, mishap) => self.befall(index, mishap, until),
         }
@@ -121,15 +124,15 @@ impl Sim {
         }
     }
 
-    /// Puts back the node that was drained before.
-    pub fn drain(&mut self, node: Option<usize>) {
-        let before =
-            std::mem::replace(&mut self.operator.drained, node).filter(|&before| Some(before) != node);
-        for (node, draining) in [(before, false), (node, true)] {
-            let order =
-                node.map(|node| Order::Directory(DirectoryOrder::Drain { node: node_id(node), draining }));
-            order.into_iter().for_each(|order| self.operator.add(Task::Order(order)));
-        }
+    fn drain(&mut self, node: NodeId, draining: bool) {
+        self.operator.add(Task::Order(Order::Directory(DirectoryOrder::Drain { node, draining })));
+    }
+
+    /// Puts back in use every node that the map has as drained.
+    pub fn undrain(&mut self) {
+        let members = self.newest_map().into_iter().flat_map(|map| &map.nodes);
+        let drained: Vec<_> = members.filter(|(_, member)| member.draining).map(|(&id, _)| id).collect();
+        drained.into_iter().for_each(|node| self.drain(node, false));
     }
 
     fn publish(&mut self) {
@@ -160,7 +163,10 @@ impl Sim {
                 client.transcript.push(now, &Recorded::Away);
                 client.away_until = until;
                 match (mishap, client.saved.replace(client.core.save())) {
-                    (Mishap::Rewind, Some(saved)) => client.core.restore(saved),
+                    (Mishap::Rewind, Some(saved)) => {
+                        client.core.restore(saved);
+                        client.is_rewound = true;
+                    }
                     (Mishap::LoseToken, _) => client.core.discard_token(),
                     (Mishap::ForgeToken, _) => client.forges = true,
                     _ => {}

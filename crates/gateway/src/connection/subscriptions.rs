@@ -77,8 +77,12 @@ impl Connection {
                 continue;
             }
             rare!("gateway: a query is redefined");
+            // One that has had no snapshot has nothing to take back.
+            let was_live = self.stream.is_live(subscription.id);
             self.stream.remove(subscription.id);
-            self.stream.cut(Reset::Redefined);
+            if was_live {
+                self.stream.cut(Reset::Redefined);
+            }
             if let Some(plan) = plan {
                 self.stream.subscribe(subscription, plan);
             }

@@ -100,6 +100,11 @@ impl Stream {
         self.live.iter().chain(&self.starting).map(|query| (&query.subscription, &query.plan))
     }
 
+    /// Whether a subscription has had its snapshot.
+    pub fn is_live(&self, id: SubscriptionId) -> bool {
+        self.live.iter().any(|query| query.subscription.id == id)
+    }
+
     /// Where each anchor is, or is going.
     pub fn anchors(&self) -> impl Iterator<Item = (RowId, ShardId)> {
         self.anchors.iter().map(|anchor| (anchor.row, anchor.whereabouts.shard()))
