@@ -31,7 +31,7 @@ impl Auditor {
         self.openings += 1;
         let feed = FeedId { shard, opening: self.openings };
         self.open.insert((node, shard), feed);
-        let back = if self.openings % 3 == 0 { 20 } else { 0 };
+        let back = if self.openings.is_multiple_of(3) { 20 } else { 0 };
         super::open(feed, Start::After(Position(self.end(shard).0.saturating_sub(back))))
     }
 

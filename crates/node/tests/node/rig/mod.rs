@@ -157,7 +157,7 @@ impl Rig {
         }
         for at in 0..self.hosts.len() {
             let id = NodeId(at as u32);
-            if self.now.0 % 100_000 == 0 && self.hosts[at].node.is_some() && !self.hosts[at].paused {
+            if self.now.0.is_multiple_of(100_000) && self.hosts[at].node.is_some() && !self.hosts[at].paused {
                 let reads = self.grid.shards().map(|shard| (AUDITOR, self.auditor.keep_reading(id, shard)));
                 self.hosts[at].inbox.extend(reads);
             }
