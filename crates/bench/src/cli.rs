@@ -42,7 +42,7 @@ pub struct Run {
 
 #[derive(Subcommand)]
 pub enum Verb {
-    /// Found a cluster on nodes that are running and empty, publish Driftmere, and load a workload's rows
+    /// Found a cluster on servers that are running and empty, publish Driftmere, and load a workload's rows
     SetUp {
         #[command(flatten)]
         workload: WorkloadArgs,

@@ -23,6 +23,10 @@ mod scoreboard;
 mod verbs;
 mod workload;
 
+pub use bots::diary;
+pub use cluster::Injury;
+pub use part::{Recording, load, save};
+
 use anyhow::{Result, bail};
 use clap::Parser;
 use cli::{Cli, Verb};

@@ -11,6 +11,7 @@ mod line;
 mod routine;
 mod walk;
 mod wire;
+mod witness;
 
 pub use line::NEVER;
 
@@ -27,6 +28,7 @@ use mio::{Events, Poll, Registry, Token};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::fmt::Display;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
@@ -106,6 +108,10 @@ impl Shared<'_> {
         if let Some(total) = slot.and_then(|slot| self.tally.traffic[group].get_mut(slot)) {
             total.add(traffic);
         }
+    }
+
+    fn incident(&mut self, now: Moment, what: impl Display) {
+        self.tally.incident(format!("{}{what}", if now < self.zero { "before time 0, " } else { "" }));
     }
 
     fn violation(&mut self, violation: Violation) {

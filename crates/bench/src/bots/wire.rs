@@ -16,7 +16,6 @@ use zonedb_protocol::websocket::{self, Opcode};
 
 /// What a limited link may have in flight. The kernel doubles it.
 const NARROW_WINDOW_BYTES: usize = 8 * 1024;
-const WIDE_WINDOW_BYTES: usize = 1024 * 1024;
 /// Loopback's own segments are larger than a narrow window.
 const SEGMENT_BYTES: u32 = 1400;
 /// A mask hides nothing from a gateway, and there are no proxies here to fool.
@@ -29,7 +28,6 @@ pub struct Wire {
     closing: bool,
     ended: bool,
     upgraded: bool,
-    narrow: bool,
     /// The start of a message that has not all come.
     partial: Vec<u8>,
     unsent: Vec<u8>,
@@ -43,12 +41,14 @@ pub enum Heard<'a> {
 }
 
 impl Wire {
-    /// `may_narrow` is for a bot whose link is, or may later be, limited.
+    /// `may_narrow` is for a bot whose link is, or may later be, limited. A window cannot be taken back
+    /// once it is offered, so it is narrow from the start.
     pub fn connect(now: Moment, address: SocketAddr, line: &mut Line, may_narrow: bool) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_nodelay(true)?;
         if may_narrow {
             socket.set_tcp_mss(SEGMENT_BYTES)?;
+            socket.set_recv_buffer_size(NARROW_WINDOW_BYTES)?;
         }
         let mut wire = Self {
             stream: TcpStream::from_std(socket.into()),
@@ -56,13 +56,11 @@ impl Wire {
             closing: false,
             ended: false,
             upgraded: false,
-            narrow: false,
             partial: Vec::new(),
             unsent: Vec::new(),
             arriving: VecDeque::new(),
             leaving: VecDeque::new(),
         };
-        wire.fit(line);
         match SockRef::from(&wire.stream).connect(&address.into()) {
             Err(error) if error.raw_os_error() != Some(nix::libc::EINPROGRESS) => return Err(error),
             _ => {}
@@ -82,15 +80,6 @@ impl Wire {
     pub fn abandon(mut self, registry: &Registry) -> TcpStream {
         let _ = registry.deregister(&mut self.stream);
         self.stream
-    }
-
-    /// Sizes the window for the link as it now is.
-    pub fn fit(&mut self, line: &Line) {
-        if self.narrow != line.is_limited() {
-            self.narrow = line.is_limited();
-            let bytes = if self.narrow { NARROW_WINDOW_BYTES } else { WIDE_WINDOW_BYTES };
-            let _ = SockRef::from(&self.stream).set_recv_buffer_size(bytes);
-        }
     }
 
     pub fn notice(&mut self, readable: bool, closing: bool) {

@@ -116,7 +116,11 @@ impl Conductor<'_> {
                 let mut rng = self.plan.random(Purpose::Follower, firing.number);
                 status.followers(shard).choose(&mut rng).copied().into_iter().collect()
             }
-            Role::Followers | Role::Gateway => status.followers(shard),
+            // Also those that are still catching up.
+            Role::Followers | Role::Gateway => match status.writer(shard) {
+                Some(writer) => status.map.placement(shard).nodes().filter(|node| *node != writer).collect(),
+                None => Vec::new(),
+            },
         };
         nodes.into_iter().map(|node| (node.0 as usize - 1, Injury::groups_on(&status.map, node))).collect()
     }

@@ -81,6 +81,8 @@ struct Expectation {
     min: Option<f64>,
     max: Option<f64>,
     met: bool,
+    /// For a latency, how many samples it rests on.
+    samples: u64,
 }
 
 /// In milliseconds.
@@ -163,7 +165,7 @@ impl Report {
         let rows: Vec<_> = series.iter().zip(&outcome.sums.figures).zip(values).collect();
         let (asked, usual) = rows.split_at(workload.expects.len());
         let expectations: Vec<_> =
-            asked.iter().map(|((expect, _), value)| Expectation::of(expect, *value)).collect();
+            asked.iter().map(|((expect, figure), value)| Expectation::of(expect, figure, *value)).collect();
         let timed = usual.iter().filter(|((_, figure), _)| figure.latencies.samples > 0);
         let totals = usual.iter().filter(|((series, _), _)| !series.metric.is_latency());
         let totals: BTreeMap<_, _> =
@@ -289,7 +291,7 @@ fn group_rows(plan: &Plan, outcome: &Outcome, totals: &BTreeMap<String, Amount>)
 }
 
 impl Expectation {
-    fn of(expect: &Expect, value: Amount) -> Self {
+    fn of(expect: &Expect, figure: &Figure, value: Amount) -> Self {
         let within = |value: f64| {
             expect.min.is_none_or(|min| value >= min) && expect.max.is_none_or(|max| value <= max)
         };
@@ -299,6 +301,7 @@ impl Expectation {
             min: expect.min,
             max: expect.max,
             met: value.0.is_some_and(within),
+            samples: figure.latencies.samples,
         }
     }
 }

@@ -12,7 +12,7 @@ impl Display for Amount {
             None => "no samples".to_owned(),
             Some(value) if value.fract() == 0.0 || value >= 1000.0 => format!("{value:.0}"),
             Some(value) if value >= 1.0 => format!("{value:.1}"),
-            Some(value) if value >= 0.1 => format!("{value:.2}"),
+            Some(value) if value >= 0.01 => format!("{value:.3}"),
             Some(value) => format!("{value:.5}"),
         })
     }

@@ -305,3 +305,6 @@ fn default_backoff() -> [f64; 2] {
 fn kinds_with_hp() -> Vec<Kind> {
     vec![Kind::Player, Kind::Npc]
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,10 @@
+//! The real program, run on the small workloads. Each key and event of the format must show in the record.
+//!
+//! Nothing here judges speed: the bounds on time are lower ones, which a busy machine cannot break.
+
+mod command;
+mod habits;
+mod links;
+mod machines;
+mod parts;
+mod support;
