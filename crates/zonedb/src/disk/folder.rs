@@ -89,7 +89,7 @@ impl Folder {
         self.identity.cluster
     }
 
-    /// Once in a folder's life. From then on the node talks to no other cluster, even if it loses its map.
+    /// From then on the node talks to no other cluster, even if it loses its map.
     pub fn set_cluster(&mut self, cluster: HistoryId) -> io::Result<()> {
         let identity = Identity { cluster: Some(cluster), ..self.identity };
         write_identity(&self.path, identity)?;

@@ -180,7 +180,7 @@ impl Driver {
         let Some(map) = self.node.map().filter(|map| map.version != self.map_version) else { return };
         self.map_version = map.version;
         self.net.set_map(map);
-        if self.folder.cluster().is_none()
+        if self.folder.cluster() != Some(map.world.history)
             && let Err(error) = self.folder.set_cluster(map.world.history)
         {
             tracing::warn!("cannot yet record which cluster this is: {error}");

@@ -1,0 +1,53 @@
+# One log and one sync for a node
+
+**The problem.** A node holds a thousand replicas or more, has one processor, and must sync before it
+acknowledges. A sync costs about 0.1 ms of processor and 0.3 ms of waiting, so there can be a few thousand a second,
+however many calls there are.
+
+**What we do** (`crates/zonedb/src/disk`). The core hands over one write a turn, for all its groups. A thread takes every
+write that is waiting, makes one raft-engine batch of them, and syncs it. There is no timer and no batch size to tune:
+an idle node syncs at once, and a busy or slow one syncs more at a time. Checkpoints and the purging of old files have a
+second thread, at a lower priority. Messages to followers leave before the write is handed over, so that on one
+processor the syncs overlap (reasoned, not measured).
+
+## How a file grows
+
+Append and `fdatasync`, 1,500 times each, taking turns, on ext4 in a 32-core virtual machine that was busy with other work.
+
+| The file is | 200 B: median | processor | 4 KiB: median | processor |
+|---|---|---|---|---|
+| grown by each write | 379 µs | 122 µs | 625 µs | 196 µs |
+| **lengthened ahead, with a hole** | **300 µs** | **94 µs** | **498 µs** | **151 µs** |
+| allocated ahead (`fallocate`) | 301 µs | 92 µs | 502 µs | 145 µs |
+| written before, as a recycled file is | 355 µs | 135 µs | 409 µs | 151 µs |
+
+We had guessed that recycled files would be twice as fast. They were slower for small writes and a fifth faster for large
+ones, which is within this machine's noise. Without recycling a file is only ever appended to, so "drop what is not synced"
+is one truncation. That is what [the test switches](test-switches.md) and recovery from a failed sync both rest on.
+
+## What raft-engine 0.4.2 needed
+
+| Found by | What it does | What we do |
+|---|---|---|
+| Fuzzing | No checksum covers the alignment in a file's header. One flipped bit made it allocate until the process aborted, as it would at every start | Ours is always 0, so we put it back before opening |
+| Reading | A failed sync panics, so a full disk would stop the process | Our file layer remembers the error, reports success, and fails all that follows. The log asks it before acknowledging |
+| Reading | Its cache of the last block is per thread and keyed by file number, so a reopened log could be read from the old one | Recovery reads on a new thread |
+| Reading | A trim is not kept when its file is purged, so rewritten records can come back | Each group stores its floor as a value |
+| Reading | Every tenth purge or so copies the old records of busy groups, which are about to be trimmed anyway | Purge only when the log has doubled |
+| Reading | After a kill it reads writes that were never synced, and takes them for durable | Every file is synced as it is opened |
+
+Our first rule for purging also counted a purge that had done nothing, and let a log with 5 MiB wanted grow past 128 MiB.
+`a_trimmed_log_gives_its_room_back_and_keeps_what_is_quiet` caught it.
+
+## Damage
+
+| Where | What happens |
+|---|---|
+| The newest file's end, or the frame of any batch in it | The file is cut there. That makes an older disk, which every start suspects anyway |
+| A batch's records | The groups that have records in it are cleared and copied from other replicas |
+| A checkpoint | A copy goes to `corrupt/`, and the group is cleared and copied |
+| The frame of a batch in an older file | Nobody knows whose it was. Log and checkpoints go to `corrupt/`, and the node starts empty |
+
+A node reads its disk only at start, so damage is found only then: there is no scrubbing. With one replica there is
+nobody to copy from. A disk that the node's own log has filled is not emptied by it, and a node that is *started* on a
+full disk exits and says so.
