@@ -11,13 +11,10 @@ mod harness;
 mod many_zones;
 mod metrics;
 mod moves;
-<<<<<<< HEAD
 mod operating;
+mod peers;
 mod pitfalls;
 mod planted;
 mod reshaping;
 mod resuming;
-=======
-mod peers;
->>>>>>> f12a31e (Fuzz the messages between servers, against a running node too)
 mod starting;
