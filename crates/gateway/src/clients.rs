@@ -3,12 +3,12 @@
 //! Connections sit in lanes. A *round* serves each lane once, and the lanes are spread evenly over one
 //! *tick*, so the work is smooth and each frame ends at the latest position there is. A write to a socket
 //! costs far more than what it carries, so the tick is the one dial: it grows with the frames that the last
-//! round sent. A quiet gateway sweeps every millisecond or two, and a full one at `Config::longest_tick`.
+//! round sent. Neighbours in the world are neighbours in the sweep, so what one reads is in the cache
+//! for the next. A quiet gateway sweeps every millisecond or two, and a full one at `Config::longest_tick`.
 
 use crate::connection::{ClientId, Connection};
 use crate::effects::ConnectionId;
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 use zonedb_model::{FastMap, Key, Moment, SessionId};
 
@@ -21,9 +21,16 @@ const IDLE_TICK: Duration = Duration::from_millis(100);
 const TICK_A_FRAME: Duration = Duration::from_micros(12);
 const TICK_A_CONNECTION: Duration = Duration::from_micros(3);
 
+pub type Lane = smallvec::SmallVec<[ClientId; LANE]>;
+
+/// How often the sweep is sorted again.
+const SORT_EVERY: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub struct Clients {
     slots: Vec<Option<Connection>>,
+    /// The sweep's order, with each connection's place in the world. Some may have closed.
+    order: Vec<(u64, ClientId)>,
     /// The lowest is used first, which keeps the lanes full.
     free: BTreeSet<usize>,
     by_id: FastMap<ConnectionId, usize>,
@@ -38,6 +45,7 @@ struct Sweep {
     tick: Duration,
     lane: usize,
     due: Moment,
+    next_sort: Moment,
     /// As of this round's start: the time, the feeds' version, and the frames ever sent.
     began: (Moment, u64, u64),
 }
@@ -58,6 +66,7 @@ impl Clients {
         let connection = make(ClientId { slot: slot as u32, serial: self.serial });
         assert!(self.by_id.insert(connection.id, slot).is_none(), "the driver gave two connections one name");
         self.by_session.insert((connection.caller, connection.session), connection.client);
+        self.order.push((u64::MAX, connection.client));
         self.slots[slot].insert(connection)
     }
 
@@ -79,11 +88,7 @@ impl Clients {
     }
 
     pub fn get(&mut self, client: ClientId) -> Option<&mut Connection> {
-        self.in_slot(client.slot as usize).filter(|connection| connection.client == client)
-    }
-
-    pub fn in_slot(&mut self, slot: usize) -> Option<&mut Connection> {
-        self.slots.get_mut(slot)?.as_mut()
+        self.slots.get_mut(client.slot as usize)?.as_mut().filter(|connection| connection.client == client)
     }
 
     pub fn of_session(&mut self, caller: Key, session: SessionId) -> Option<&mut Connection> {
@@ -92,6 +97,10 @@ impl Clients {
 
     pub fn iter(&self) -> impl Iterator<Item = &Connection> {
         self.slots.iter().flatten()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Connection> {
+        self.slots.iter_mut().flatten()
     }
 
     pub fn hurry(&mut self, client: ClientId) {
@@ -109,31 +118,49 @@ impl Clients {
     /// When the next lane is due, given the feeds' version.
     pub fn next_lane_at(&self, version: u64) -> Option<Moment> {
         let Sweep { lane, due, began: (began, seen, _), .. } = self.sweep;
-        (!self.slots.is_empty())
+        (!self.order.is_empty())
             .then(|| if lane == 0 && version == seen { due.max(began + IDLE_TICK) } else { due })
     }
 
-    /// The slots of the next lane, if it is due.
+    /// How long the round that is under way has taken.
+    pub fn round_age(&self, now: Moment) -> Duration {
+        if self.sweep.lane == 0 { Duration::ZERO } else { now - self.sweep.began.0 }
+    }
+
+    /// The next lane's connections, if it is due.
     pub fn next_lane(
         &mut self,
         now: Moment,
         version: u64,
         frames: u64,
         longest_tick: Duration,
-    ) -> Option<Range<usize>> {
+    ) -> Option<Lane> {
         self.next_lane_at(version).filter(|due| *due <= now)?;
-        let (sweep, lanes) = (&mut self.sweep, self.slots.len().div_ceil(LANE));
-        if sweep.lane == 0 {
-            let tick = TICK_A_FRAME * (frames - sweep.began.2).min(1 << 20) as u32
-                + TICK_A_CONNECTION * self.by_id.len() as u32;
-            sweep.tick = tick.min(longest_tick).max(SHORTEST_TICK);
-            sweep.began = (now, version, frames);
+        if self.sweep.lane == 0 {
+            self.begin_round(now, version, frames, longest_tick);
         }
-        let first = sweep.lane * LANE;
+        let (sweep, lanes) = (&mut self.sweep, self.order.len().div_ceil(LANE).max(1));
+        let lane = self.order.iter().skip(sweep.lane * LANE).take(LANE).map(|(_, client)| *client).collect();
         sweep.lane = if sweep.lane + 1 < lanes { sweep.lane + 1 } else { 0 };
         // Lanes that are a little late catch up. After a long delay, the round just starts from now.
         let earliest = Moment(now.0.saturating_sub(sweep.tick.as_micros() as u64 / 4));
         sweep.due = sweep.due.max(earliest) + sweep.tick / lanes as u32;
-        Some(first..first + LANE)
+        Some(lane)
+    }
+
+    fn begin_round(&mut self, now: Moment, version: u64, frames: u64, longest_tick: Duration) {
+        let sweep = &mut self.sweep;
+        let sent = (frames - sweep.began.2).min(1 << 20) as u32;
+        let tick = TICK_A_FRAME * sent + TICK_A_CONNECTION * self.by_id.len() as u32;
+        (sweep.tick, sweep.began) = (tick.min(longest_tick).max(SHORTEST_TICK), (now, version, frames));
+        if now >= sweep.next_sort {
+            sweep.next_sort = now + SORT_EVERY;
+            let slots = &self.slots;
+            self.order.retain_mut(|(place, client)| {
+                let connection = slots.get(client.slot as usize).and_then(Option::as_ref);
+                connection.filter(|it| it.client == *client).map(|it| *place = it.place_in_sweep()).is_some()
+            });
+            self.order.sort_by_key(|(place, _)| *place);
+        }
     }
 }

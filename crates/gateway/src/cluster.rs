@@ -1,7 +1,8 @@
 //! What a gateway knows of the nodes: the map, who probably writes each shard, and who answers.
 //!
 //! All of it is a guess that costs time when wrong, and nothing else. Silence is counted in unanswered
-//! pings, not in seconds, so a gateway that was itself paused does not wake up blaming everyone.
+//! pings, not in seconds, so a gateway that was itself paused does not wake up blaming everyone. A pong
+//! can be stuck behind a busy feed, so a node that says anything at all is given longer to send one.
 
 use crate::effects::{Effect, Effects};
 use std::collections::BTreeMap;
@@ -12,6 +13,8 @@ use zonedb_model::{Message, Moment, NodeId, Peer, ShardId};
 const PING_EVERY: Duration = Duration::from_millis(100);
 const SILENT_AFTER_PINGS: u32 = 4;
 const CUT_OFF_AFTER_PINGS: u32 = 15;
+/// How many more pings may go unanswered while other messages come.
+const GRACE_PINGS: u32 = 15;
 /// A node that has not been needed for this long is no longer pinged.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
@@ -21,8 +24,8 @@ pub struct Cluster {
     /// By shard.
     writers: Vec<NodeId>,
     links: BTreeMap<NodeId, Link>,
-    /// Rounds of pings since any node answered.
-    unanswered: u32,
+    /// Of all nodes together.
+    silence: Silence,
     rounds: usize,
     next_round: Moment,
     next_map_request: Moment,
@@ -31,12 +34,29 @@ pub struct Cluster {
 struct Link {
     needed: Moment,
     has_answered: bool,
+    silence: Silence,
+}
+
+/// Rounds of pings since the last pong, and since the last message of any kind.
+#[derive(Clone, Copy, Default)]
+struct Silence {
     unanswered: u32,
+    unheard: u32,
+}
+
+impl Silence {
+    fn lengthen(&mut self) {
+        (self.unanswered, self.unheard) = (self.unanswered.saturating_add(1), self.unheard.saturating_add(1));
+    }
+
+    fn exceeds(self, pings: u32) -> bool {
+        self.unheard > pings || self.unanswered > pings + GRACE_PINGS
+    }
 }
 
 impl Link {
     fn is_silent(&self) -> bool {
-        self.unanswered > SILENT_AFTER_PINGS
+        self.silence.exceeds(SILENT_AFTER_PINGS)
     }
 }
 
@@ -48,7 +68,7 @@ impl Cluster {
             seeds,
             writers,
             links,
-            unanswered: 0,
+            silence: Silence::default(),
             rounds: 0,
             next_round: now,
             next_map_request: now,
@@ -60,7 +80,7 @@ impl Cluster {
     }
 
     pub fn is_cut_off(&self) -> bool {
-        self.unanswered > CUT_OFF_AFTER_PINGS
+        self.silence.exceeds(CUT_OFF_AFTER_PINGS)
     }
 
     pub fn is_silent(&self, node: NodeId) -> bool {
@@ -71,7 +91,7 @@ impl Cluster {
     pub fn reach(&mut self, now: Moment, node: NodeId, effects: &mut Effects) -> bool {
         let link = self.links.entry(node).or_insert_with(|| {
             effects.send(node, Message::Ping);
-            Link { needed: now, has_answered: false, unanswered: 1 }
+            Link { needed: now, has_answered: false, silence: Silence { unanswered: 1, unheard: 1 } }
         });
         link.needed = now;
         link.has_answered && !link.is_silent()
@@ -79,7 +99,7 @@ impl Cluster {
 
     /// Some node that answers, and not the same one each time.
     pub fn any_node(&self) -> Option<NodeId> {
-        let answering = self.links.iter().filter(|(_, link)| link.has_answered && link.unanswered <= 1);
+        let answering = self.links.iter().filter(|(_, link)| link.has_answered && link.silence.unheard <= 1);
         let nodes: Vec<_> = answering.map(|(node, _)| *node).collect();
         nodes.get(self.rounds % nodes.len().max(1)).copied()
     }
@@ -102,10 +122,17 @@ impl Cluster {
         turn.clone().find(|node| !self.is_silent(*node)).or(turn.next()).unwrap_or(node)
     }
 
-    pub fn on_pong(&mut self, now: Moment, node: NodeId, map_version: u64, effects: &mut Effects) {
-        self.unanswered = 0;
+    pub fn hear(&mut self, node: NodeId) {
+        self.silence.unheard = 0;
         if let Some(link) = self.links.get_mut(&node) {
-            (link.has_answered, link.unanswered) = (true, 0);
+            link.silence.unheard = 0;
+        }
+    }
+
+    pub fn on_pong(&mut self, now: Moment, node: NodeId, map_version: u64, effects: &mut Effects) {
+        self.silence = Silence::default();
+        if let Some(link) = self.links.get_mut(&node) {
+            (link.has_answered, link.silence) = (true, Silence::default());
         }
         let have = self.map.as_ref().map_or(0, |map| map.version);
         if map_version > have && now >= self.next_map_request {
@@ -116,7 +143,7 @@ impl Cluster {
 
     pub fn on_link_down(&mut self, node: NodeId) {
         if let Some(link) = self.links.get_mut(&node) {
-            link.unanswered = link.unanswered.max(SILENT_AFTER_PINGS + 1);
+            link.silence.unheard = link.silence.unheard.max(SILENT_AFTER_PINGS + 1);
         }
     }
 
@@ -137,13 +164,15 @@ impl Cluster {
         self.rounds += 1;
         self.links.retain(|_, link| now - link.needed < FORGET_AFTER);
         for (node, link) in &mut self.links {
-            link.unanswered = link.unanswered.saturating_add(1);
+            link.silence.lengthen();
             effects.send(*node, Message::Ping);
         }
-        if self.unanswered > 0 || self.links.is_empty() || self.map.is_none() {
+        if self.silence.unanswered > 0 || self.links.is_empty() || self.map.is_none() {
             self.look_further(now, effects);
         }
-        self.unanswered = self.unanswered.saturating_add(u32::from(self.map.is_some()));
+        if self.map.is_some() {
+            self.silence.lengthen();
+        }
         self.next_round
     }
 

@@ -34,4 +34,6 @@ pub struct Services {
     pub hand_overs: Allowance,
     /// The sweep has no time to spare.
     pub is_full: bool,
+    /// It has fallen far behind.
+    pub is_overloaded: bool,
 }

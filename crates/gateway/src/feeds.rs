@@ -333,9 +333,11 @@ impl Feeds {
     /// Call every few tens of milliseconds.
     pub fn upkeep(&mut self, cx: &mut Context) {
         let now = cx.now;
+        // Freeing a mirror takes a millisecond or more, and many tend to fall idle together.
+        let mut may_drop = true;
         for shard in self.feeds.keys().copied().collect::<Vec<_>>() {
             let (feed, writer) = (&self.feeds[&shard], cx.cluster.writer(shard));
-            if now - feed.wanted > LINGER {
+            if now - feed.wanted > LINGER && std::mem::take(&mut may_drop) {
                 cx.effects.send(feed.node, Message::FeedRequest(FeedRequest::Close(feed.id)));
                 self.feeds.remove(&shard);
                 self.mirrors[usize::from(shard.0)] = None;

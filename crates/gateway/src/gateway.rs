@@ -22,6 +22,8 @@ const UPKEEP_EVERY: Duration = Duration::from_millis(50);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// Snapshots and catch-ups served in one `poll`, after a lane of live frames.
 const URGENT_A_POLL: usize = 8;
+/// While a round of the sweep is this late, calls are refused: they are what makes frames.
+const OVERLOADED_AFTER: Duration = Duration::from_millis(400);
 const HAND_OVERS_A_SECOND: u32 = 1000;
 /// A gateway that is stopping waits this long for a client's answers before it sends the client away.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
@@ -55,6 +57,7 @@ impl Gateway {
     pub fn on_message(&mut self, now: Moment, from: Peer, message: Message) {
         let (Peer::Node(node), cx) = (from, &mut self.cx) else { return };
         cx.now = now;
+        cx.cluster.hear(node);
         match (message, &mut self.services) {
             (Message::FeedEvent(event), Some(services)) => services.feeds.on_event(cx, node, event),
             (Message::Reply(reply), Some(services)) => services.router.on_reply(cx, reply),
@@ -93,6 +96,7 @@ impl Gateway {
             workbench: Workbench::default(),
             hand_overs: Allowance::new(HAND_OVERS_A_SECOND, 64),
             is_full: false,
+            is_overloaded: false,
         });
         if schema.is_none() && (had_leases || !has_leases) {
             return;
@@ -175,8 +179,8 @@ impl Gateway {
             self.upkeep();
         }
         let lane = self.clients.next_lane(now, version, self.cx.metrics.frames, self.cx.config.longest_tick);
-        for slot in lane.into_iter().flatten() {
-            if let Some(client) = self.clients.in_slot(slot).filter(|it| !it.is_urgent).map(|it| it.client) {
+        for client in lane.into_iter().flatten() {
+            if self.clients.get(client).is_some_and(|connection| !connection.is_urgent) {
                 self.with(client, Connection::take_turn);
             }
         }
@@ -207,6 +211,12 @@ impl Gateway {
         let now = cx.now;
         self.next_upkeep = now + UPKEEP_EVERY;
         services.is_full = self.clients.tick() >= cx.config.longest_tick;
+        services.is_overloaded = self.clients.round_age(now) > cx.config.longest_tick + OVERLOADED_AFTER;
+        if services.is_overloaded {
+            // A client that heard nothing would go to another gateway, and make things worse there.
+            rare!("gateway: overloaded");
+            self.clients.iter_mut().for_each(|connection| connection.keep_alive(cx));
+        }
         services.feeds.upkeep(cx);
         services.router.upkeep(cx);
         while let Some((_, client, presence)) = self.absent.pop_front_if(|(until, _, _)| *until <= now) {

@@ -220,9 +220,12 @@ impl Cells {
     }
 
     fn build(write: impl FnOnce(&mut Vec<u8>)) -> Self {
-        let mut bytes = Vec::with_capacity(128);
-        write(&mut bytes);
-        Self(bytes.into())
+        thread_local!(static SCRATCH: std::cell::RefCell<Vec<u8>> = const { std::cell::RefCell::new(Vec::new()) });
+        SCRATCH.with_borrow_mut(|bytes| {
+            bytes.clear();
+            write(bytes);
+            Self(bytes[..].into())
+        })
     }
 }
 

@@ -71,8 +71,8 @@ impl Connection {
         {
             return Err(Error::new(ErrorCode::Limit, "this connection is sending too many calls"));
         }
-        if services.router.bytes() >= limits.all_unanswered_bytes {
-            return Err(Error::new(ErrorCode::Overloaded, "this gateway has too many calls waiting"));
+        if services.is_overloaded || services.router.bytes() >= limits.all_unanswered_bytes {
+            return Err(Error::new(ErrorCode::Overloaded, "this gateway has too much to do"));
         }
         let unknown =
             || Error::new(ErrorCode::UnknownName, format!("the game has no call `{:.64}`", call.name));

@@ -48,6 +48,14 @@ impl Connection {
         !self.pace.stalled.is_empty()
     }
 
+    /// For a connection whose turn is long in coming.
+    pub fn keep_alive(&mut self, cx: &mut Context) {
+        if !self.is_blocked && cx.now - self.pace.beat > HEARTBEAT_EVERY {
+            self.pace.beat = cx.now;
+            cx.effects.tell(self.id, ServerMessage::Heartbeat);
+        }
+    }
+
     /// On `Err` the connection is to be closed.
     pub fn take_turn(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         self.is_urgent = false;

@@ -152,11 +152,20 @@ impl Connection {
         Some(Presence { row, session: self.session, connection: self.number, gateway: cx.config.id, online })
     }
 
-    /// The zone that this client's own row is in, or else the first that it watches.
+    /// The zone that this client's own row is in, or else one that it watches.
     pub fn zone(&self) -> Option<ShardId> {
         let own =
             self.stream.anchors().chain(self.stream.sightings()).find(|(row, _)| row.key() == self.caller);
-        own.map(|(_, shard)| shard).or_else(|| self.stream.frontier().shards().next())
+        let is_anchored = |shard: &ShardId| self.stream.anchors().any(|(_, other)| other == *shard);
+        let watched = || self.stream.frontier().shards().min_by_key(is_anchored);
+        own.map(|(_, shard)| shard).or_else(watched)
+    }
+
+    /// Sorts by zone, and within it by patches of 32 m.
+    pub fn place_in_sweep(&self) -> u64 {
+        let patch =
+            self.stream.centre().map_or(0, |centre| (centre.y as u64 >> 15) << 16 | centre.x as u64 >> 15);
+        self.zone().map_or(u64::MAX, |zone| u64::from(zone.0) << 32 | patch)
     }
 
     fn check_idle(&self, now: Moment) -> Result<(), Error> {

@@ -4,6 +4,7 @@
 //! from where to where. Streams run over the marks, and open only the events that may concern them.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU8;
 use std::ops::Range;
 use zonedb_model::{Cells, ColumnSet, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp};
 use zonedb_protocol::At;
@@ -15,15 +16,42 @@ pub struct Version {
     pub since: Position,
 }
 
+/// In this order, so that sending an update reads only the first half.
+#[repr(C)]
 pub struct Event {
-    pub at: At,
     pub stamp: Stamp,
-    pub id: RowId,
-    pub kind: Kind,
-    pub old: Option<Version>,
-    pub new: Option<Cells>,
     /// If there is both an old and a new value: the columns that differ.
     pub changed: ColumnSet,
+    /// The same change as an `Op::Update`, encoded once for all who see it.
+    pub update: Option<Packed>,
+    pub kind: Kind,
+    pub at: At,
+    pub id: RowId,
+    pub old: Option<Version>,
+    pub new: Option<Cells>,
+}
+
+/// An op that is short enough to be kept in place.
+#[derive(Clone, Copy)]
+pub struct Packed {
+    bytes: [u8; 31],
+    length: NonZeroU8,
+}
+
+impl Packed {
+    pub fn new(op: &[u8]) -> Option<Self> {
+        let mut bytes = [0; 31];
+        bytes.get_mut(..op.len())?.copy_from_slice(op);
+        Some(Self { bytes, length: NonZeroU8::new(op.len() as u8)? })
+    }
+
+    #[inline]
+    pub fn write(&self, out: &mut Vec<u8>) {
+        // A copy of a fixed size is two instructions, and one of a variable size is a call.
+        let end = out.len() + usize::from(self.length.get());
+        out.extend_from_slice(&self.bytes);
+        out.truncate(end);
+    }
 }
 
 impl Event {

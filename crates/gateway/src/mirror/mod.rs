@@ -10,7 +10,7 @@ mod history;
 mod picture;
 mod timeline;
 
-pub use history::{Event, History, Kind, Mark, Spot, Version};
+pub use history::{Event, History, Kind, Mark, Packed, Spot, Version};
 pub use picture::Picture;
 
 use buckets::Buckets;
@@ -22,7 +22,7 @@ use zonedb_model::{
     Cells, ColumnSet, FastMap, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp,
     TableId,
 };
-use zonedb_protocol::At;
+use zonedb_protocol::{At, Op};
 
 pub struct Mirror {
     pub shard: ShardId,
@@ -40,6 +40,7 @@ pub struct Mirror {
     released: VecDeque<(Transit, Position, Position)>,
     needs: Timeline,
     received: Timeline,
+    scratch: Vec<u8>,
 }
 
 /// A row that a search found. Its cells are looked up only if someone asks.
@@ -73,6 +74,7 @@ impl Mirror {
             released: VecDeque::new(),
             needs: Timeline::default(),
             received: Timeline::default(),
+            scratch: Vec::new(),
         }
     }
 
@@ -90,12 +92,14 @@ impl Mirror {
             self.received.raise(from, position, seq.0);
         }
         for change in txn.changes {
-            let mut changed = ColumnSet::ALL;
+            let (at, mut changed, mut update) = (At { shard: self.shard, position }, ColumnSet::ALL, None);
             let (id, kind, new) = match change {
                 Change::Insert(row) => (row.id, Kind::Local, Some(row.cells)),
                 Change::Delete(row) => (row.id, Kind::Local, None),
                 Change::Update { id, new, .. } => {
-                    changed = new.view().columns();
+                    self.scratch.clear();
+                    Op::Update { at, id, cells: new.view() }.pack(ColumnSet::ALL, &mut self.scratch);
+                    (changed, update) = (new.view().columns(), Packed::new(&self.scratch));
                     (id, Kind::Local, Some(self.rows[&id].cells.view().patch(new.view())))
                 }
                 Change::Arrive(row) => {
@@ -115,8 +119,7 @@ impl Mirror {
             };
             let stays = new.clone().filter(|_| !matches!(kind, Kind::Depart { .. }));
             let old = self.set(id, stays.map(|cells| Version { cells, since: position }));
-            let at = At { shard: self.shard, position };
-            self.history.push_event(Event { at, stamp: txn.stamp, id, kind, old, new, changed });
+            self.history.push_event(Event { at, stamp: txn.stamp, id, kind, old, new, changed, update });
         }
         self.history.end_txn(txn.stamp, now);
     }

@@ -102,7 +102,7 @@ impl<'s> Lens<'s> {
                     |cells: Option<&Cells>| cells.is_some_and(|cells| self.selection.passes(mark.id, cells));
                 let (was, is) = (was && passes(event.old()), is && passes(event.new.as_ref()));
                 is_disturbed |= was != is || last_in_view == Some(mark.id);
-                section.change(self.selection, event, was, is);
+                section.change(self.selection.columns(mark.id), event, was, is);
             }
         }
         is_disturbed
@@ -162,6 +162,20 @@ impl<'s> Lens<'s> {
         }
     }
 
+    /// A lens on all that either of two sees, if they overlap enough for one search to be cheaper than two.
+    fn widened_to(&self, other: &Self) -> Option<Self> {
+        let (mine, theirs) = (self.bounds, other.bounds);
+        let min = Point { x: mine.min.x.min(theirs.min.x), y: mine.min.y.min(theirs.min.y) };
+        let bounds =
+            Rect { min, max: Point { x: mine.max.x.max(theirs.max.x), y: mine.max.y.max(theirs.max.y) } };
+        let size = |rect: Rect| i64::from(rect.max.x - rect.min.x) * i64::from(rect.max.y - rect.min.y);
+        (size(bounds) < size(mine) + size(theirs)).then_some(Self {
+            selection: self.selection,
+            bounds,
+            circle: None,
+        })
+    }
+
     /// Writes the rows that leave and enter as the view turns from this lens over the shards of `before`
     /// to `new` over those of `after`. The two cuts agree wherever both have a shard.
     pub fn turn_to<'a>(
@@ -172,6 +186,15 @@ impl<'s> Lens<'s> {
         grid: &Grid,
         section: &mut Section,
     ) {
+        if let Some(both) = self.widened_to(new).filter(|_| std::ptr::eq(before, after)) {
+            return both.search(after, grid, |found, _| {
+                match (self.covers(found.id, found.point), new.covers(found.id, found.point)) {
+                    (true, false) => section.leave(found.id),
+                    (false, true) => section.enter(self.selection, found.id, found.cells()),
+                    _ => {}
+                }
+            });
+        }
         self.search(before, grid, |found, _| {
             if !new.covers(found.id, found.point) {
                 section.leave(found.id);

@@ -289,7 +289,12 @@ fn followed_changes<'a>(
             for event in events.filter(|event| !matches!(event.kind, Kind::Arrive { .. })) {
                 let matches =
                     |cells: Option<&Cells>| cells.is_some_and(|cells| selection.passes(event.id, cells));
-                section.change(selection, event, matches(event.old()), matches(event.new.as_ref()));
+                section.change(
+                    selection.columns(event.id),
+                    event,
+                    matches(event.old()),
+                    matches(event.new.as_ref()),
+                );
             }
         }
         Scope::OwnedBy(row) => {
@@ -301,7 +306,7 @@ fn followed_changes<'a>(
                     cells.is_some_and(|cells| owner.owns(cells) && selection.passes(event.id, cells))
                 };
                 section.change(
-                    selection,
+                    selection.columns(event.id),
                     event,
                     was_followed && matches(event.old()),
                     matches(event.new.as_ref()),

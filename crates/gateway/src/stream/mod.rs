@@ -110,6 +110,11 @@ impl Stream {
         self.anchors.iter().map(|anchor| (anchor.row, anchor.whereabouts.shard()))
     }
 
+    /// Where its first anchor with a position is.
+    pub fn centre(&self) -> Option<zonedb_model::Point> {
+        self.anchors.iter().find_map(|anchor| anchor.point)
+    }
+
     /// Where the anchors of the subscriptions that are starting have been found.
     pub fn sightings(&self) -> impl Iterator<Item = (RowId, ShardId)> {
         self.found().map(|(row, shard, _)| (row, shard))

@@ -28,8 +28,7 @@ impl<'a, 'o> Section<'a, 'o> {
 
     /// Notes a change, given whether the row matched before it and after it.
     #[inline]
-    pub fn change(&mut self, selection: &Selection, event: &'a Event, was: bool, is: bool) {
-        let columns = selection.columns(event.id);
+    pub fn change(&mut self, columns: ColumnSet, event: &'a Event, was: bool, is: bool) {
         match (was, is) {
             (false, true) => self.changes.push((event, Effect::Insert, columns)),
             (true, false) => self.changes.push((event, Effect::Remove, columns)),
@@ -43,7 +42,11 @@ impl<'a, 'o> Section<'a, 'o> {
     /// Writes the changes. The order of their stamps keeps each shard's order and each row's.
     pub fn end_changes(&mut self) {
         self.changes.sort_by_key(|(event, _, _)| event.stamp);
-        for (event, effect, columns) in self.changes.drain(..) {
+        for &(event, effect, columns) in &self.changes {
+            if let (Effect::Update, Some(update), true) = (effect, &event.update, columns == event.changed) {
+                update.write(self.out);
+                continue;
+            }
             let (at, id) = (event.at, event.id);
             let cells = || event.new.as_ref().expect("a row that matches exists").view();
             let op = match effect {
