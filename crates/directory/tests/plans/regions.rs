@@ -53,6 +53,20 @@ fn tell(what: &str, stage: &Stage, moved: f64) {
 }
 
 #[test]
+fn an_empty_world_is_shared_out_as_soon_as_gateways_report() {
+    let mut stage = Stage::new(15, 10, 3);
+    for gateways in 1..=8 {
+        stage.gateways.insert(GatewayId(gateways));
+        stage.run(1);
+        assert_eq!(stage.map().regions.len(), 150);
+        for id in &stage.gateways {
+            let zones = stage.map().regions.keys().filter(|zone| stage.map().serves(*id, **zone)).count();
+            assert!(zones.abs_diff(150 / gateways as usize) <= 1, "gateway {id} of {gateways} has {zones}");
+        }
+    }
+}
+
+#[test]
 fn regions_are_even_within_three_seconds_and_then_stay() {
     let mut stage = peopled(15, 10, 8, 27_500);
     stage.clients.extend([ShardId(82); 2500]);
