@@ -12,7 +12,8 @@ use zonedb_model::query::QueryDef;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Frontier, Key, Moment, Row, SessionId};
 use zonedb_protocol::{
-    Answer, ClientMessage, Frame, Hello, Section, ServerMessage, Subscription, SubscriptionId, Token,
+    Answer, ClientMessage, ErrorCode, Frame, Hello, Section, ServerMessage, Subscription, SubscriptionId,
+    Token,
 };
 
 /// A subscription that has had its snapshot.
@@ -87,6 +88,8 @@ impl Part<'_, '_> {
 pub enum Sight<'s, 'h> {
     Step(&'s Step<'s, 'h>),
     Holds(SubscriptionId, Vec<Row>),
+    /// The gateway is about to end a subscription with an error.
+    Failure(&'s Stream<'h>, SubscriptionId, ErrorCode),
 }
 
 /// A subscription that is waiting for its snapshot.
@@ -140,6 +143,12 @@ impl<'h> Stream<'h> {
                 Event::Sent(message) => stream.on_sent(now, message.into_owned()),
                 Event::Received(message) => match message.into_owned() {
                     ServerMessage::Frame(frame) => stream.on_frame(now, &frame, None, &mut look),
+                    ServerMessage::SubscriptionFailed { id, error } => {
+                        look(Sight::Failure(&stream, id, error.code));
+                        stream.asked.remove(&id);
+                        stream.watches.remove(&id);
+                        stream.failed.push(id);
+                    }
                     other => stream.on_received(other),
                 },
                 Event::Skimmed(frame, changes) => stream.on_frame(now, &frame, Some(&changes), &mut look),
@@ -266,12 +275,7 @@ impl<'h> Stream<'h> {
             } => self.answered.raise(shard, position),
             ServerMessage::Welcome(welcome) => self.schema = welcome.schema.or(self.schema.take()),
             ServerMessage::Game { schema, .. } => {
-                (self.was_redefined, self.schema) = (self.is_redefined(), Some(schema))
-            }
-            ServerMessage::SubscriptionFailed { id, .. } => {
-                self.asked.remove(&id);
-                self.watches.remove(&id);
-                self.failed.push(id);
+                (self.was_redefined, self.schema) = (self.is_redefined(), Some(schema));
             }
             _ => {}
         }

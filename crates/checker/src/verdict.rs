@@ -107,6 +107,7 @@ counts! {
     rows_in_transit,
     resumes,
     resets,
+    failed_subscriptions,
     /// Calls and frames that rest on a part of the logs that was not recorded.
     skipped,
 }
@@ -147,7 +148,8 @@ impl Verdict {
         self
     }
 
-    pub(crate) fn add(&mut self, violation: Violation) {
+    /// For a violation that was found elsewhere, such as by a client itself.
+    pub fn add(&mut self, violation: Violation) {
         *self.broken.entry(violation.promise).or_default() += 1;
         self.keep(violation);
     }

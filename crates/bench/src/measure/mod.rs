@@ -130,7 +130,7 @@ pub fn judge(recording: &Recording) -> Result<Outcome> {
     let history = History::new(&record.setting, &record.logs);
     let mut verdict = history.check(&record.clients);
     let deeds = history.deeds();
-    verdict.violations.extend(recording.tally.violations.iter().cloned());
+    recording.tally.violations.iter().for_each(|violation| verdict.add(violation.clone()));
     let survey = Survey {
         plan,
         recording,

@@ -135,6 +135,7 @@ impl<'h> Reading<'_, '_, 'h> {
             dues.into_iter().flatten().map(|due| ((due.at(), due.id()), Some(due))).collect();
         let (mut reached, mut aimed_anew, mut scratch) =
             (Frontier::default(), self.part.is_fresh(), Vec::new());
+        let mut entered = Vec::new();
         for op in self.part.section.into_iter().flat_map(|section| section.ops.iter()) {
             let Ok(op) = op else {
                 self.flaw(None, None, Fault::Malformed);
@@ -144,6 +145,11 @@ impl<'h> Reading<'_, '_, 'h> {
             self.change(cache, at, id, verb, cells);
             let Some(at) = at else {
                 aimed_anew = true;
+                if verb == Verb::Insert {
+                    entered.push(id);
+                } else if entered.contains(&id) {
+                    self.flaw(Some(id), None, Fault::Wrong("it entered only to leave".into()));
+                }
                 continue;
             };
             if aimed_anew || reached.get(at.shard) > Some(at.position) {

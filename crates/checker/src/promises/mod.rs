@@ -90,6 +90,7 @@ impl History {
         let mut caches = Caches::default();
         let stream = Stream::walk(self, client, |sight| match sight {
             Sight::Step(step) => check_step(step, &mut caches, verdict),
+            Sight::Failure(stream, id, code) => streams::s6_no_cut_by_failure(stream, id, code, verdict),
             Sight::Holds(id, rows) => results::r1_true_in_cache(&caches, id, &rows, verdict),
         });
         streams::s5_own_writes_are_passed(&stream, verdict);

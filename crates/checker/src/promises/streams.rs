@@ -5,7 +5,7 @@ use super::progress;
 use crate::stream::{Presented, Step, Stream};
 use crate::{Promise, Verdict, Violation};
 use zonedb_model::{Frontier, Position, ShardId};
-use zonedb_protocol::{At, Reset};
+use zonedb_protocol::{At, ErrorCode, Reset, SubscriptionId};
 
 impl Flaw {
     pub fn breaks(&self, promise: Promise, what: &str) -> Violation {
@@ -183,6 +183,15 @@ pub fn s6_explicit_cuts(step: &Step, verdict: &mut Verdict) {
     }
     for had in step.behind(&step.stream.seen) {
         verdict.add(step.breaks(Promise::S6, "a snapshot is older than what the client had").at(had));
+    }
+}
+
+/// S6. A subscription that has begun fails only if its query is redefined or its result outgrows a limit.
+pub fn s6_no_cut_by_failure(stream: &Stream, id: SubscriptionId, code: ErrorCode, verdict: &mut Verdict) {
+    verdict.counts.failed_subscriptions += 1;
+    if stream.watches.contains_key(&id) && !stream.is_redefined() && code != ErrorCode::Limit {
+        let what = format!("subscription {} had begun, and failed as {code:?}", id.0);
+        verdict.add(Promise::S6.broken(what).frontier(&stream.frontier));
     }
 }
 

@@ -11,6 +11,7 @@ mod harness;
 mod many_zones;
 mod metrics;
 mod moves;
+mod odd_rows;
 mod operating;
 mod peers;
 mod pitfalls;

@@ -23,6 +23,7 @@ use zonedb_model::{
 };
 use zonedb_operator::{Tail, TailFrom, Tailed};
 use zonedb_protocol::SubscriptionId;
+use zonedb_script::Sources;
 
 pub const A: ShardId = ShardId(0);
 pub const B: ShardId = ShardId(1);
@@ -82,6 +83,15 @@ impl Stage {
         let mut setting = Setting::new(GRID, schema, Rules::Driftmere, cluster.shape.retention, epoch);
         setting.clock_error = Duration::from_millis(10);
         Self { cluster, relays, players: Vec::new(), logs, started, setting }
+    }
+
+    /// Driftmere with more calls, whose effects the checker does not know.
+    pub async fn with_calls(source: &str) -> Self {
+        let sources = Sources::single(&format!("{}\n{source}", zonedb_script::DRIFTMERE));
+        let game = zonedb_script::compile(&sources, None).unwrap();
+        let mut stage = Self::with(Shape { game: Some(game), ..Self::shape() }).await;
+        stage.setting.rules = Rules::Any;
+        stage
     }
 
     pub fn gateway(&self, index: usize) -> SocketAddr {
@@ -254,11 +264,11 @@ pub fn at(x: impl Into<f64>, y: impl Into<f64>) -> Point {
     Point::from_metres(x.into(), y.into()).unwrap()
 }
 
-fn request<const N: usize>(name: &'static str, args: [Value; N]) -> Request {
+pub fn request<const N: usize>(name: &'static str, args: [Value; N]) -> Request {
     (name, Cells::numbered(args))
 }
 
-fn key(id: RowId) -> Value {
+pub fn key(id: RowId) -> Value {
     Value::Int(id.key().0 as i64)
 }
 

@@ -4,7 +4,7 @@ use super::*;
 use std::time::Duration;
 use zonedb_checker::Outage;
 use zonedb_model::log::Change;
-use zonedb_protocol::{At, ClientMessage, Reset};
+use zonedb_protocol::{At, ClientMessage, Error, ErrorCode, Reset};
 
 impl Forgery {
     /// The walker's first arrival in B.
@@ -127,6 +127,16 @@ fn s6_a_snapshot_that_is_not_told_as_a_cut() {
 }
 
 #[test]
+fn s6_a_subscription_that_fails_for_no_reason() {
+    is_caught_as(Promise::S6, |forgery| {
+        let (id, error) =
+            (forgery.frame_with(95).sections[0].subscription, Error::new(ErrorCode::Overloaded, ""));
+        let failure = Event::Received(Cow::Owned(ServerMessage::SubscriptionFailed { id, error }));
+        forgery.clients[WATCHER].push((forgery.record.setting.due.unwrap(), failure));
+    });
+}
+
+#[test]
 fn s7_a_forged_token_that_is_accepted() {
     is_caught_as(Promise::S7, |forgery| {
         for (_, event) in &mut forgery.clients[WATCHER] {
@@ -158,6 +168,18 @@ fn r1_a_row_that_should_not_be_there() {
         forgery.edit_step(95, |ops, step| {
             let Op::Update { cells, .. } = ops[step] else { unreachable!() };
             ops.push(Op::Enter { id: RowId::new(PLAYER, Key(99)), cells });
+        });
+    });
+}
+
+#[test]
+fn r1_a_row_that_is_let_slip_within_one_frame() {
+    is_caught_as(Promise::R1, |forgery| {
+        forgery.edit_step(95, |ops, step| {
+            let (Op::Update { cells, .. }, id) = (ops[step], RowId::new(PLAYER, Key(99))) else {
+                unreachable!()
+            };
+            ops.extend([Op::Enter { id, cells }, Op::Leave { id }]);
         });
     });
 }
