@@ -76,7 +76,7 @@ const CHECKED: &str = "cells are checked when they are made";
 
 impl<'a> CellsRef<'a> {
     /// Checks and takes cells off the front of `bytes`.
-    #[inline]
+    #[inline(always)]
     pub fn take(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
         let start = *bytes;
         for _ in ColumnSet(take_varint(bytes)?).iter() {
@@ -252,15 +252,20 @@ impl CellsBuf {
     }
 
     /// Lays `patch` over these cells.
-    #[inline]
+    #[inline(always)]
     pub fn patch(&mut self, patch: CellsRef) {
         if self.overwrite(patch).is_none() {
-            *self = self.view().patch(patch).view().into();
+            self.rebuild(patch);
         }
     }
 
+    #[inline(never)]
+    fn rebuild(&mut self, patch: CellsRef) {
+        *self = self.view().patch(patch).view().into();
+    }
+
     /// Gives up at the first value that is new or of another size. Those before it stay written.
-    #[inline]
+    #[inline(always)]
     fn overwrite(&mut self, patch: CellsRef) -> Option<()> {
         let (bytes, mut new) = (&mut self.0[..], patch.0);
         let mut wanted = take_varint(&mut new).ok()?;

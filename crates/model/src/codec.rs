@@ -43,11 +43,32 @@ pub fn put_varint(mut number: u64, out: &mut Vec<u8>) {
     out.push(number as u8);
 }
 
-#[inline]
+#[inline(always)]
 pub fn take_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+    // Most are this short, and a client reads four for each op.
+    let (number, rest) = match **bytes {
+        [a @ ..0x80, ref rest @ ..] => (a.into(), rest),
+        [a, b @ ..0x80, ref rest @ ..] => (low_bits(a) | low_bits(b) << 7, rest),
+        [a, b, c @ ..0x80, ref rest @ ..] => (low_bits(a) | low_bits(b) << 7 | low_bits(c) << 14, rest),
+        [a, b, c, d @ ..0x80, ref rest @ ..] => {
+            (low_bits(a) | low_bits(b) << 7 | low_bits(c) << 14 | low_bits(d) << 21, rest)
+        }
+        _ => return take_long_varint(bytes),
+    };
+    *bytes = rest;
+    Ok(number)
+}
+
+#[inline(always)]
+fn low_bits(byte: u8) -> u64 {
+    (byte & 0x7f).into()
+}
+
+#[inline]
+fn take_long_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
     let mut number = 0;
     for (index, &byte) in bytes.iter().enumerate().take(10) {
-        number |= u64::from(byte & 0x7f) << (7 * index);
+        number |= low_bits(byte) << (7 * index);
         if byte < 0x80 {
             *bytes = &bytes[index + 1..];
             return Ok(number);

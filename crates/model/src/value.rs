@@ -107,7 +107,7 @@ impl Value {
 }
 
 /// Takes one packed value off the front of `bytes` without building it.
-#[inline]
+#[inline(always)]
 pub(crate) fn take_packed<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
     let start = *bytes;
     let Some((&LIST, rest)) = start.split_first() else { return take_scalar(bytes) };
@@ -118,7 +118,7 @@ pub(crate) fn take_packed<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malforme
     Ok(&start[..start.len() - bytes.len()])
 }
 
-#[inline]
+#[inline(always)]
 fn take_scalar<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
     let start = *bytes;
     match *bytes.split_off_first().ok_or(Malformed)? {

@@ -71,7 +71,7 @@ impl<'a> Op<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn take(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
         let head = take_varint(bytes)?;
         let shard = ShardId(u16::try_from(head >> 3).map_err(|_| Malformed)?);

@@ -69,7 +69,7 @@ impl Rows {
         match op {
             Op::Update { id, cells, .. } => {
                 let row = self.0.get_mut(&id).ok_or(Violation::RowLacked(id))?;
-                let old = O::ROWS.then(|| row.clone());
+                let old = O::ROWS.then(|| CellsBuf::from(row.view()));
                 row.patch(cells);
                 observer.op(subscription, op, row.view());
                 if let Some(old) = old {
