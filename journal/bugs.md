@@ -5,3 +5,5 @@
 | `publish` waited for ever for nodes that hold only the directory, which never load a game | `scripts/many-processes.sh` | `calls_streams_resumes_and_failovers_go_on_without_the_directory` |
 | A shard stayed short of a replica for ever if its replacement was lost too, and the only spare node was the one being replaced | Reading the planner against the code that changes members | `a_node_that_comes_back_replaces_its_own_lost_replacement` |
 | With over 1,024 calls unanswered, a committed call that was sent again got *unknown*: clients allowed 4,096, and rows remember 1,024 | Comparing the limits, after a flood test failed once | `thousands_of_calls_whose_answers_were_lost_each_get_their_first_answer` |
+| A node panicked if it trimmed a log after a restart and before its first commit | Random faults on the node's core, first seed | `no_storm_loses_a_call_or_stops_a_shard` |
+| A new leader whose followers both needed snapshots never served them, because it waited for its first commit | The same, seed 13 | `no_storm_loses_a_call_or_stops_a_shard` |
