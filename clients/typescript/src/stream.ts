@@ -154,6 +154,8 @@ export class Stream {
   }
 
   private checkEnd({ frontier, left, reset }: Frame): void {
+    // A gateway that cannot believe a token does not know how far the client had got.
+    if (reset === "bad_token") return;
     for (const [shard, to] of [...frontier, ...left]) {
       const from = this.frontier.get(shard) ?? this.floors.get(shard) ?? 0;
       if (to < from) throw new Violation(`S1: shard ${shard} went back from ${from} to ${to}`);

@@ -124,5 +124,11 @@ fn apart(
 
 /// The first node writes.
 fn placement(nodes: Vec<NodeId>) -> Placement {
-    Placement { writer: nodes[0], replicas: (1..).map(ReplicaId).zip(nodes).collect(), leaving: Vec::new() }
+    let newest = ReplicaId(nodes.len() as u64);
+    Placement {
+        writer: nodes[0],
+        newest,
+        replicas: (1..).map(ReplicaId).zip(nodes).collect(),
+        leaving: Vec::new(),
+    }
 }

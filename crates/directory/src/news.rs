@@ -43,6 +43,7 @@ struct NodeNews {
 pub struct GroupNews {
     pub writer: NodeId,
     pub voters: Vec<ReplicaId>,
+    pub map_version: u64,
     /// Transactions a second.
     pub load: f64,
     term: u64,
@@ -89,11 +90,11 @@ impl News {
         }
         (node.heard, node.disk) = (now, report.disk);
         for replica in report.replicas.into_iter().filter(|replica| replica.role == Role::Writer) {
-            self.on_writer(now, report.id, replica);
+            self.on_writer(now, report.id, report.map_version, replica);
         }
     }
 
-    fn on_writer(&mut self, now: Moment, writer: NodeId, report: ReplicaReport) {
+    fn on_writer(&mut self, now: Moment, writer: NodeId, map_version: u64, report: ReplicaReport) {
         let ReplicaReport { group, term, position, voters, .. } = report;
         let load = match self.groups.get(&group) {
             // A deposed writer, unless the later one has long been silent: an override may take a term back.
@@ -104,7 +105,8 @@ impl News {
             }
             None => 0.0,
         };
-        self.groups.insert(group, GroupNews { writer, voters, load, term, position, heard: now });
+        self.groups
+            .insert(group, GroupNews { writer, voters, map_version, load, term, position, heard: now });
     }
 
     pub fn on_gateway_report(&mut self, now: Moment, report: GatewayReport) {

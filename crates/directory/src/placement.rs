@@ -29,11 +29,14 @@ impl Placer {
         let mut layout = Layout::new(map, health, |group, placement| {
             let news = news.group(now, group)?;
             let arrived = |(replica, _): &(ReplicaId, NodeId)| news.voters.contains(replica);
+            // If a change was taken back, a writer that had not heard so may have gone on with it after its report.
+            let was_taken_back = placement.replicas.iter().all(|(replica, _)| *replica != placement.newest);
             Some(Activity {
                 writer: news.writer,
                 load: news.load,
                 settled: news.voters.len() == placement.replicas.len()
-                    && placement.replicas.iter().all(arrived),
+                    && placement.replicas.iter().all(arrived)
+                    && (!was_taken_back || news.map_version >= map.version),
                 resting: self.resting_until.contains_key(&group),
             })
         });
@@ -61,6 +64,7 @@ pub fn settle(map: &mut Map) {
         }
         for Slot { group, mut placement, .. } in layout.slots {
             placement.leaving.clear();
+            placement.newest = ReplicaId(placement.replicas.len() as u64);
             placement.replicas.iter_mut().zip(1..).for_each(|((replica, _), id)| *replica = ReplicaId(id));
             map.edit(Edit::Placement(group, placement));
         }

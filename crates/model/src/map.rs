@@ -169,24 +169,22 @@ impl fmt::Display for Group {
 
 /// Where a group should be. Its writer brings that about, so the truth may lag.
 ///
-/// A group's founders are replicas 1 to `World::replicas`. Each change of `replicas` brings in an id above all
-/// that the group has had, so a writer whose group has a member above `newest()` knows its map to be stale.
+/// A group's founders are replicas 1 to `World::replicas`. A change of `replicas` brings in a new highest id, or
+/// takes back one that is leaving. So a writer whose group has a member above `newest` knows its map to be stale.
 /// No node appears twice in `replicas` and `leaving` together.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Placement {
     pub replicas: Vec<(ReplicaId, NodeId)>,
     /// Replaced, but perhaps still members. They are listed until the writer reports that its committed members
-    /// are exactly `replicas`. A replica that is in neither list, and not above `newest()`, may be deleted.
+    /// are exactly `replicas`. A replica that is in neither list, and not above `newest`, may be deleted.
     pub leaving: Vec<(ReplicaId, NodeId)>,
+    /// The highest id that the group has had.
+    pub newest: ReplicaId,
     /// Who should write while it is well. One of `replicas`.
     pub writer: NodeId,
 }
 
 impl Placement {
-    pub fn newest(&self) -> ReplicaId {
-        self.replicas.iter().map(|(replica, _)| *replica).max().unwrap_or_default()
-    }
-
     /// Every node that may have a replica, those that are leaving last.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.replicas.iter().chain(&self.leaving).map(|(_, node)| *node)

@@ -122,7 +122,7 @@ impl Commons {
     pub fn is_retired(&self, group: GroupId, replica: ReplicaId) -> bool {
         self.map().placement_of(group.into()).is_none_or(|placement| {
             let listed = placement.replicas.iter().chain(&placement.leaving).any(|(id, _)| *id == replica);
-            !listed && replica <= placement.newest()
+            !listed && replica <= placement.newest
         })
     }
 

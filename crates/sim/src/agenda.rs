@@ -27,6 +27,7 @@ pub enum Event {
     },
     Wake(Host),
     Start(Host),
+    Resume(Host),
     /// `life` counts the node's starts, so that the next is not told of this one's writes.
     Sync {
         node: usize,

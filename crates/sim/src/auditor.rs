@@ -136,7 +136,7 @@ impl Sim {
         for node in 0..self.nodes.len() {
             let host = &self.nodes[node];
             let Some(map) = host.core.as_ref().and_then(|core| core.map()) else { continue };
-            if self.now < host.process.paused_until {
+            if host.process.pause.is_some() {
                 continue;
             }
             let is_here = |shard: &ShardId| map.placement(*shard).nodes().any(|id| id == node_id(node));

@@ -5,11 +5,12 @@ use crate::bot::Bot;
 use crate::dice::{Dice, millis};
 use crate::gateways::{Downward, Upward, url};
 use crate::scenario::Scenario;
-use crate::sim::{NEVER, Phase, Sim, trace};
+use crate::sim::{EPOCH, NEVER, Phase, Sim, trace};
+use std::sync::Arc;
 use zonedb_checker::{self as checker, Detail, Transcript};
 use zonedb_client::{self as client, Config, Core, Effect, Saved};
-use zonedb_model::{Key, Moment, Position, Row};
-use zonedb_protocol::{Answer, ClientMessage, ServerMessage, Token};
+use zonedb_model::{Cells, HistoryId, Key, Moment, Position, Row, ShardId};
+use zonedb_protocol::{Answer, ClientMessage, Frame, Ops, Section, ServerMessage, Token, Welcome};
 
 pub struct Client {
     pub core: Core,
@@ -40,7 +41,10 @@ impl Client {
         (config.credential, config.resend) = (caller.to_string(), dice.chance(0.9));
         config.backoff_limit = millis(dice.pick(&[400, 3_000]));
         config.call_limit = millis(dice.pick(&[2_000, 60_000, 60_000]));
-        let core = Core::new(config);
+        let mut core = Core::new(config);
+        if dice.chance(0.05) {
+            visit_another_history(&mut core, caller, scenario);
+        }
         Self {
             transcript: Transcript::new(caller, core.session(), Detail::Everything),
             core,
@@ -188,6 +192,30 @@ impl Sim {
             self.send_up(id, Upward::Closed);
         }
     }
+}
+
+/// Leaves a client with a token and positions from a cluster that was here before this one.
+fn visit_another_history(core: &mut Core, caller: Key, scenario: &Scenario) {
+    let (now, schema) = (Moment(0), Some(Arc::new(scenario.edition.game(1).schema.clone())));
+    let (history, grid) = (HistoryId(0), scenario.grid);
+    let welcome = Welcome { caller, credential: None, history, grid, time: EPOCH, game_version: 1, schema };
+    let frame = Frame {
+        frontier: [(ShardId(0), Position(1 << 30))].into_iter().collect(),
+        left: [(ShardId(1), Position(1 << 30))].into_iter().collect(),
+        seal: "another history's seal".into(),
+        sections: vec![Section {
+            subscription: core.subscribe("inventory", Cells::default()),
+            fresh: true,
+            ops: Ops::default(),
+        }],
+        ..Frame::default()
+    };
+    core.go_online(now);
+    core.on_open(now);
+    core.on_message(now, ServerMessage::Welcome(Box::new(welcome)), &mut ());
+    core.on_message(now, ServerMessage::Frame(frame), &mut ());
+    core.go_offline();
+    while core.next_effect().is_some() {}
 }
 
 fn forge(token: &mut Token, dice: &mut Dice) {

@@ -109,7 +109,12 @@ impl Sim {
         self.poll_again(Host::Gateway(index), next);
         for effect in effects {
             match effect {
-                Effect::Send(to, message) => self.send((Host::Gateway(index), me), to, message),
+                Effect::Send(to, mut message) => {
+                    if let Message::GatewayReport(report) = &mut message {
+                        report.crowds.iter_mut().for_each(|(_, crowd)| *crowd *= self.scenario.crowd_factor);
+                    }
+                    self.send((Host::Gateway(index), me), to, message);
+                }
                 Effect::Tell(id, message) => self.tell_client(index, id, message),
                 Effect::Close(id) => self.send_down(id.0 as usize, Downward::Closed),
             }

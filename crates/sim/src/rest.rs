@@ -6,6 +6,7 @@
 
 use crate::agenda::Event;
 use crate::clients::Client;
+use crate::faults::Mishap;
 use crate::network::node_id;
 use crate::operator::Task;
 use crate::sim::{NEVER, Phase, Sim, trace};
@@ -19,6 +20,9 @@ const FOUNDING_LIMIT: Duration = Duration::from_secs(20);
 const HEALING_LIMIT: Duration = Duration::from_secs(90);
 /// By then the operator has concluded that a destroyed machine will not come back.
 const OVERRIDE_AFTER: Duration = Duration::from_secs(3);
+
+/// Clocks that are further off than this are set right when the faults end. The rest stay wrong.
+const LASTING_CLOCK_ERROR: Duration = Duration::from_secs(10);
 
 impl Sim {
     pub fn advance_phase(&mut self) {
@@ -47,6 +51,13 @@ impl Sim {
         trace!(self, "the storm is over");
         self.phase = Phase::Healed { since: self.now };
         self.nodes.iter_mut().for_each(|node| node.doomed = None);
+        if self.scenario.clock_error > LASTING_CLOCK_ERROR {
+            self.servers().into_iter().for_each(|host| self.process(host).skew_micros = 0);
+            // A client reads the time from a gateway when it connects.
+            for index in 0..self.clients.len() {
+                self.befall(index, Mishap::Away, self.now);
+            }
+        }
 
         for shard in self.scenario.grid.shards() {
             self.operator.add(Task::Load(shard, Load { id: self.dice.bits(), rows: Vec::new() }));

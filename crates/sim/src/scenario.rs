@@ -32,6 +32,8 @@ pub struct Scenario {
     pub clock_error: Duration,
 
     pub clients: usize,
+    /// In the gateways' reports each client counts as this many, so that regions are worth redrawing.
+    pub crowd_factor: u32,
     /// The mean time between one client's deeds.
     pub deed_gap: Duration,
     pub deeds: Vec<(Deed, u32)>,
@@ -77,6 +79,7 @@ impl Scenario {
             sync_time: Duration::from_micros(dice.pick(&[300, 1_500, 8_000, 25_000])),
             clock_error: millis(dice.pick(&[0, 0, 0, 300, 3_000, 7_200_000])),
             clients,
+            crowd_factor: dice.pick(&[1, 500]),
             deed_gap: stormy_for * clients as u32 / dice.roll(600..1200),
             deeds,
             payload_bytes: dice.pick(&[0, 4, 4, 40, 400]),

@@ -74,7 +74,8 @@ pub struct Process {
     /// How often it has started.
     pub life: u64,
     pub down_until: Moment,
-    pub paused_until: Moment,
+    /// While it is paused: until when, and what has come for it meanwhile.
+    pub pause: Option<(Moment, Vec<Event>)>,
     /// When it is next polled. Any other `Wake` is stale.
     pub wake: Moment,
     /// What its steady clock reads at `Moment(0)`.
@@ -139,8 +140,8 @@ impl Sim {
             self.now = at;
             self.events += 1;
             (at, discriminant(&event)).hash(&mut self.digest);
-            match self.paused_until(&event) {
-                Some(until) => self.agenda.add(until, event),
+            match self.backlog_for(&event) {
+                Some(backlog) => backlog.push(event),
                 None => self.handle(event),
             }
             if self.events > EVENT_LIMIT {
@@ -149,7 +150,7 @@ impl Sim {
         }
     }
 
-    fn paused_until(&mut self, event: &Event) -> Option<Moment> {
+    fn backlog_for(&mut self, event: &Event) -> Option<&mut Vec<Event>> {
         let host = match *event {
             Event::Deliver { to: Host::Operator, .. } => return None,
             Event::Deliver { to: host, .. } | Event::Wake(host) => host,
@@ -157,7 +158,18 @@ impl Sim {
             Event::Up(connection, _) => Host::Gateway(self.connections[connection].gateway),
             _ => return None,
         };
-        Some(self.process(host).paused_until).filter(|&until| self.now < until)
+        self.process(host).pause.as_mut().map(|(_, backlog)| backlog)
+    }
+
+    pub fn pause(&mut self, host: Host, until: Moment) {
+        let (end, _) = self.process(host).pause.get_or_insert_default();
+        *end = until.max(*end);
+        self.agenda.add(until, Event::Resume(host));
+    }
+
+    fn resume(&mut self, host: Host, now: Moment) {
+        let ended = self.process(host).pause.take_if(|(until, _)| *until <= now);
+        ended.into_iter().flat_map(|(_, backlog)| backlog).for_each(|event| self.handle(event));
     }
 
     fn handle(&mut self, event: Event) {
@@ -177,6 +189,7 @@ impl Sim {
             Event::Wake(host) if self.process(host).wake > now => {}
             Event::Wake(Host::Node(index)) => self.poll_node(index),
             Event::Wake(Host::Gateway(index)) => self.poll_gateway(index),
+            Event::Resume(host) => self.resume(host, now),
             Event::Start(host) if self.process(host).down_until > now => {}
             Event::Start(Host::Node(index)) => self.start_node(index),
             Event::Start(Host::Gateway(index)) => self.start_gateway(index),
@@ -236,7 +249,7 @@ impl Sim {
     /// Keeps a process that has stopped down until then, or for as long as it was to be anyway.
     pub fn start_at(&mut self, host: Host, at: Moment) {
         let process = self.process(host);
-        (process.down_until, process.paused_until) = (process.down_until.max(at), Moment(0));
+        (process.down_until, process.pause) = (process.down_until.max(at), None);
         self.agenda.add(at, Event::Start(host));
     }
 

@@ -26,7 +26,7 @@ impl Sim {
             }
             What::Doom(node) => self.nodes[node].doomed = Some(until),
             What::Restart(host) => self.restart(host, until),
-            What::Pause(host) => self.process(host).paused_until = until.max(self.process(host).paused_until),
+            What::Pause(host) => self.pause(host, until),
             What::CopyDisks => self.nodes.iter_mut().for_each(|node| node.disk.take_copy()),
             What::HarmDisks { machine, harm } => has_struck = self.harm(machine, harm, until),
             What::Destroy { machine } => {
@@ -64,7 +64,7 @@ impl Sim {
             Host::Node(index) => {
                 self.stop_node(index, back);
                 for gateway in (0..self.gateways.len()).filter(|_| !silently) {
-                    if self.gateways[gateway].process.paused_until <= self.now {
+                    if self.gateways[gateway].process.pause.is_none() {
                         self.with_gateway(gateway, |core, now| core.on_link_down(now, node_id(index)));
                     }
                 }
@@ -75,7 +75,7 @@ impl Sim {
 
     fn restart(&mut self, host: Host, until: Moment) {
         let away = until - self.now;
-        let is_paused = self.now.0 < self.process(host).paused_until.0;
+        let is_paused = self.process(host).pause.is_some();
         match host {
             _ if is_paused => {}
             Host::Node(index) if self.nodes[index].core.is_some() => {
@@ -141,7 +141,7 @@ impl Sim {
         self.operator.add(Task::Order(Order::Directory(DirectoryOrder::Publish { game, replacing })));
     }
 
-    fn befall(&mut self, index: usize, mishap: Mishap, until: Moment) {
+    pub fn befall(&mut self, index: usize, mishap: Mishap, until: Moment) {
         let (client, now) = (&mut self.clients[index], self.now);
         client.record_results(now);
         match mishap {
@@ -186,9 +186,7 @@ impl Sim {
             let after = self.dice.up_to(until - self.now);
             return self.schedule(after, What::Client(index, Mishap::Away), after / 8);
         }
-        if matches!(mishap, Mishap::Reset)
-            && self.gateways[connection.gateway].process.paused_until <= self.now
-        {
+        if matches!(mishap, Mishap::Reset) && self.gateways[connection.gateway].process.pause.is_none() {
             self.on_upward(id, Upward::Closed);
         }
         self.connections[id].severed = true;

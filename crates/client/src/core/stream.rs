@@ -8,7 +8,7 @@ use super::{Event, Observer, Violation};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use zonedb_model::{Cells, Frontier};
-use zonedb_protocol::{ClientMessage, Frame, Subscription, SubscriptionId, Token};
+use zonedb_protocol::{ClientMessage, Frame, Reset, Subscription, SubscriptionId, Token};
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -185,6 +185,10 @@ impl Stream {
     }
 
     fn check_end(&self, frame: &Frame) -> Result<(), Violation> {
+        // A gateway that cannot believe a token does not know how far the client had got.
+        if frame.reset == Some(Reset::BadToken) {
+            return Ok(());
+        }
         for (shard, to) in frame.frontier.iter().chain(frame.left.iter()) {
             let from = self.frontier.get(shard).or_else(|| self.floors.get(shard)).unwrap_or_default();
             if to < from {

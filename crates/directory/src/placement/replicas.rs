@@ -131,11 +131,13 @@ impl Layout<'_> {
     fn replace(&mut self, index: usize, old: NodeId, new: NodeId) {
         self.count(index, -1);
         let Slot { placement, activity, .. } = &mut self.slots[index];
-        let fresh = ReplicaId(placement.newest().0 + 1);
-        // A node that came back may be all that is left to replace its own replacement. It starts afresh.
-        placement.leaving.retain(|(_, node)| *node != new);
+        // A node that came back may be all that is left to replace its own replacement. It keeps its replica, which
+        // may still be a voter that the group cannot do without.
+        let kept = placement.leaving.extract_if(.., |(_, node)| *node == new).last();
+        let id = kept.map_or(ReplicaId(placement.newest.0 + 1), |(id, _)| id);
+        placement.newest = placement.newest.max(id);
         placement.leaving.extend(placement.replicas.extract_if(.., |(_, node)| *node == old));
-        placement.replicas.push((fresh, new));
+        placement.replicas.push((id, new));
         if placement.writer == old {
             // Whoever took over from a lost writer keeps the job. A live one hands it on once, to its successor.
             let staying = |writer: &NodeId| placement.replicas.iter().any(|(_, node)| node == writer);

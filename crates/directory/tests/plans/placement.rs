@@ -123,6 +123,7 @@ fn a_node_that_comes_back_replaces_its_own_lost_replacement() {
     stage.silent = [NodeId(4)].into();
     stage.settle();
     assert_eq!(stage.map().placements[0].nodes().collect::<Vec<_>>(), [1, 2, 3].map(NodeId));
+    assert_eq!(stage.map().placements[0].replicas[2].0.0, 3, "it keeps the replica that it had");
 }
 
 #[test]

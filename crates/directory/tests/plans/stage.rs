@@ -128,6 +128,7 @@ impl Stage {
         let is_up = |node: &NodeId| !self.silent.contains(node);
         let blank = |id| NodeReport {
             id,
+            map_version: map.version,
             disk: self.disks.get(&id).copied().unwrap_or_default(),
             ..Default::default()
         };
@@ -180,7 +181,10 @@ pub fn check(before: &Map, after: &Map) {
         assert_eq!(new.nodes().collect::<BTreeSet<_>>().len(), new.nodes().count());
         assert!(new.replicas.iter().any(|(_, node)| *node == new.writer));
         let fresh: Vec<_> = new.replicas.iter().filter(|replica| !old.replicas.contains(replica)).collect();
-        assert!(fresh.len() <= 1 && fresh.iter().all(|(id, _)| *id > old.newest()), "{old:?} became {new:?}");
+        assert!(
+            fresh.len() <= 1 && fresh.iter().all(|seat| seat.0 > old.newest || old.leaving.contains(seat)),
+            "{old:?} became {new:?}"
+        );
         assert!(fresh.iter().all(|(_, node)| after.nodes[node].holds.admits(group)));
     }
 }

@@ -73,7 +73,7 @@ impl Replica {
         if !self.log().proposed_members().is_empty() {
             return true;
         }
-        let stale_map = members.seats().any(|seat| seat.replica > placement.newest());
+        let stale_map = members.seats().any(|seat| seat.replica > placement.newest);
         let as_wanted = members.seats().count() == placement.replicas.len()
             && wanted.clone().all(|seat| members.voters.contains(&seat));
         if stale_map || as_wanted || node.writes.has_failed() {
