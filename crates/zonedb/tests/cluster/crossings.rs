@@ -146,7 +146,7 @@ async fn an_item_dropped_over_a_border_is_picked_up_from_the_other_side_by_one_o
 
 #[tokio::test]
 async fn a_subscription_taken_in_mid_move_shows_the_row_in_transit() {
-    let mut stage = Stage::new().await;
+    let mut stage = Stage::apart().await;
     let walker = stage.player(at(95, 50)).await;
     stage.hold(Hold::EnvelopesTo(B));
     walker.commit(walk(at(105, 50))).await;
@@ -163,7 +163,7 @@ async fn a_subscription_taken_in_mid_move_shows_the_row_in_transit() {
 
 #[tokio::test]
 async fn a_token_taken_in_mid_move_resumes_after_the_row_has_landed_and_moved_on() {
-    let mut stage = Stage::new().await;
+    let mut stage = Stage::apart().await;
     let (walker, watcher) = (walker(&mut stage).await, stage.onlooker(0));
     let (both, followed) = (watcher.subscribe(city(A, B)).await, watcher.subscribe(follow(&[&walker])).await);
     stage.hold(Hold::EnvelopesTo(B));
@@ -190,7 +190,7 @@ async fn a_token_taken_in_mid_move_resumes_after_the_row_has_landed_and_moved_on
 
 #[tokio::test]
 async fn a_view_that_leaves_the_source_zone_in_mid_move_keeps_it_until_the_row_lands() {
-    let mut stage = Stage::new().await;
+    let mut stage = Stage::apart().await;
     let (walker, watcher) = (stage.player(at(98, 50)).await, stage.player(at(110, 50)).await);
     let around = watcher.subscribe(view(20)).await;
     stage.hold(Hold::EnvelopesTo(B));
@@ -209,7 +209,7 @@ async fn a_view_that_leaves_the_source_zone_in_mid_move_keeps_it_until_the_row_l
 
 /// Kills a writer while a move from A to B is held at one of its steps.
 async fn fail_over_in_mid_move(shard: ShardId, held: Hold) {
-    let mut stage = Stage::new().await;
+    let mut stage = Stage::apart().await;
     let (walker, watcher) = (walker(&mut stage).await, stage.onlooker(1));
     let both = watcher.subscribe(city(A, B)).await;
     watcher.subscribe(follow(&[&walker])).await;

@@ -2,10 +2,9 @@
 //! `Stage::finish` checks every frame against the logs.
 
 use crate::harness::stage::*;
-use crate::harness::{Player, Shape, node_index};
+use crate::harness::{Player, node_index};
 use std::time::Duration;
 use zonedb_client::Event;
-use zonedb_model::ShardId;
 use zonedb_model::feed::RETENTION_SLACK;
 use zonedb_protocol::{Answer, At, Reset};
 use zonedb_script::Sources;
@@ -166,13 +165,10 @@ async fn a_feed_that_is_held_back_for_longer_than_retention_skips_nothing_silent
 /// Also Figma's first LiveGraph, where one shard's fault stopped everyone.
 #[tokio::test]
 async fn a_zone_without_a_majority_stalls_its_own_clients_and_no_others_on_the_gateway() {
-    let mut stage = Stage::with(Shape { nodes: 6, ..Stage::shape() }).await;
+    let mut stage = Stage::apart().await;
     let map = stage.operator.latest_map().await.unwrap();
     let down: Vec<_> = map.placement(A).nodes().take(2).collect();
-    let survives =
-        |zone: &ShardId| map.placement(*zone).nodes().filter(|node| down.contains(node)).count() < 2;
-    let well = GRID.shards().find(survives).expect("six nodes leave some zone its majority");
-    let (here, there) = (stage.centre(A), stage.centre(well));
+    let (here, there) = (stage.centre(A), stage.centre(B));
     let (stuck, free) = (stage.player(here).await, stage.player(there).await);
     let around_stuck = stuck.subscribe(view(20)).await;
     let around_free = free.subscribe(view(20)).await;
@@ -186,7 +182,7 @@ async fn a_zone_without_a_majority_stalls_its_own_clients_and_no_others_on_the_g
         free.commit(walk(point)).await;
         free.sees_at(around_free, &free, point).await;
     }
-    stage.onlooker(0).subscribe(city(well, well)).await;
+    stage.onlooker(0).subscribe(city(B, B)).await;
     free.is_told_of_stall(&[]).await;
 
     down.iter().for_each(|node| stage.nodes[node_index(*node)].start());

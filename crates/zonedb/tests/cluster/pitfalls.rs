@@ -28,7 +28,7 @@ async fn a_moved_row_stays_in_view_while_the_destinations_feed_lags() {
 /// Second Life's viewer, PR #6170: the old region's delete came late, and destroyed what had already crossed.
 #[tokio::test]
 async fn a_late_release_does_not_remove_a_row_that_has_come_back() {
-    let mut stage = Stage::new().await;
+    let mut stage = Stage::apart().await;
     let (walker, watcher) = (walker(&mut stage).await, stage.onlooker(1));
     let in_a = watcher.subscribe(city(A, A)).await;
     let is_released = |change: &Change| matches!(change, Change::Release(transit) if transit.row.cells.place() == Place::At(at(105, 50)));
@@ -48,7 +48,7 @@ async fn a_late_release_does_not_remove_a_row_that_has_come_back() {
 /// Halcyon #270: a second crossing, before the first was confirmed, broke the session.
 #[tokio::test]
 async fn further_crossings_may_be_asked_for_before_the_first_has_landed() {
-    let mut stage = Stage::new().await;
+    let mut stage = Stage::apart().await;
     let (walker, watcher) = (walker(&mut stage).await, stage.onlooker(1));
     let followed = watcher.subscribe(follow(&[&walker])).await;
     stage.hold(Hold::EnvelopesTo(B));

@@ -10,13 +10,14 @@
 
 use super::player::{Player, Request};
 use super::relay::{Hold, Relays};
-use super::{Cluster, GOLD, PATIENCE, Shape, eventually};
+use super::{Cluster, GOLD, PATIENCE, Shape, eventually, node_id};
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 use zonedb_checker::{Counts, Picture, Promise, Record, Rules, Setting, ShardLog, Verdict};
 use zonedb_model::log::Change;
+use zonedb_model::map::Map;
 use zonedb_model::request::NewRow;
 use zonedb_model::{
     Cells, Frontier, Grid, Key, Moment, Place, Point, Position, RowId, ShardId, TableId, Timestamp, Value,
@@ -63,15 +64,31 @@ impl Stage {
         Self::with(Self::shape()).await
     }
 
+    /// For holding a move between A and B: they share no node, so all that they send each other passes a relay.
+    pub async fn apart() -> Self {
+        Self::with(Self::shape_apart()).await
+    }
+
+    fn shape_apart() -> Shape {
+        let arrange = |map: &mut Map| {
+            for (index, placement) in map.placements.iter_mut().chain([&mut map.directory]).enumerate() {
+                let nodes = (3 * (index % 2)..).map(node_id);
+                placement.replicas.iter_mut().zip(nodes).for_each(|(replica, node)| replica.1 = node);
+                placement.writer = placement.replicas[index % 3].1;
+            }
+        };
+        Shape { nodes: 6, arrange, ..Self::shape() }
+    }
+
     pub async fn with_retention(retention: Duration) -> Self {
         Self::with(Shape { retention, ..Self::shape() }).await
     }
 
-    pub fn shape() -> Shape {
+    fn shape() -> Shape {
         Shape { grid: GRID, gateways: 2, ..Shape::default() }
     }
 
-    pub async fn with(shape: Shape) -> Self {
+    async fn with(shape: Shape) -> Self {
         let relays = Relays::default();
         let cluster = Cluster::start(Shape { relays: Some(relays.clone()), ..shape }).await;
         let logs = GRID.shards().map(|shard| ShardLog { shard, ..ShardLog::default() }).collect();
@@ -89,7 +106,7 @@ impl Stage {
     pub async fn with_calls(source: &str) -> Self {
         let sources = Sources::single(&format!("{}\n{source}", zonedb_script::DRIFTMERE));
         let game = zonedb_script::compile(&sources, None).unwrap();
-        let mut stage = Self::with(Shape { game: Some(game), ..Self::shape() }).await;
+        let mut stage = Self::with(Shape { game: Some(game), ..Self::shape_apart() }).await;
         stage.setting.rules = Rules::Any;
         stage
     }
@@ -132,6 +149,7 @@ impl Stage {
     }
 
     pub fn hold(&self, hold: Hold) {
+        assert!(matches!(hold, Hold::Feed(..)) || self.shape.nodes == 6, "envelopes are held only `apart`");
         self.relays.hold(hold);
     }
 

@@ -28,7 +28,7 @@ fn walker() -> RowId {
 /// The watcher sees one move in mid-flight, and then is away while the rest happens, so that it gets
 /// all that in one frame.
 async fn run() -> Record {
-    let mut stage = Stage::new().await;
+    let mut stage = Stage::apart().await;
     let walker = stage.player(at(90, 50)).await;
     let (neighbour, stranger) = (stage.player(at(80, 50)).await, stage.player(at(150, 50)).await);
     let (watcher, witness) = (stage.onlooker(0), stage.onlooker(0));
