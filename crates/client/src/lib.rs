@@ -4,7 +4,7 @@
 //! # async fn play() -> Result<(), zonedb_client::Error> {
 //! use zonedb_client::{Change, Client, json};
 //!
-//! let client = Client::builder(["ws://127.0.0.1:7400"]).connect().await?;
+//! let client = Client::builder(["ws://127.0.0.1:7420"]).connect().await?;
 //! client.call("join", json!({})).await?;
 //! let view = client
 //!     .subscribe_with("view", json!({ "radius": 100 }), |change| match change {

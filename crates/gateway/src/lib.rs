@@ -26,4 +26,4 @@ mod stream;
 pub use config::{Config, Limits};
 pub use effects::{Admitted, ConnectionId, Effect};
 pub use gateway::Gateway;
-pub use metrics::Metrics;
+pub use metrics::{Metrics, Spans};

@@ -1,5 +1,6 @@
 //! What a gateway counts.
 
+use std::ops::AddAssign;
 use std::time::Duration;
 
 #[derive(Clone, Debug, Default)]
@@ -13,13 +14,13 @@ pub struct Metrics {
     // Since the start.
     pub calls: u64,
     pub refusals: u64,
-    /// From taking a call to answering it, summed over `answers`.
-    pub answer_time: Duration,
+    /// From taking a call to answering it.
+    pub answer_time: Spans,
     pub answers: u64,
     pub frames: u64,
     pub frame_bytes: u64,
-    /// How long the oldest transaction that each frame covers had been in its mirror, summed over `frames`.
-    pub frame_wait: Duration,
+    /// How long the oldest transaction that each frame covers had been in its mirror.
+    pub frame_wait: Spans,
     /// Frames that stopped short in one shard because another had not caught up.
     pub holds: u64,
     pub resumes: u64,
@@ -28,4 +29,16 @@ pub struct Metrics {
     pub mirrored_txns: u64,
     pub pictures: u64,
     pub feeds_reopened: u64,
+}
+
+/// A histogram: entry `i` counts the spans of up to `1 << i` microseconds, and over half that.
+#[derive(Clone, Debug, Default)]
+pub struct Spans(pub [u64; 27]);
+
+impl AddAssign<Duration> for Spans {
+    #[inline]
+    fn add_assign(&mut self, span: Duration) {
+        let bucket = span.as_micros().next_power_of_two().ilog2() as usize;
+        self.0[bucket.min(self.0.len() - 1)] += 1;
+    }
 }

@@ -102,11 +102,13 @@ proptest! {
     }
 
     #[test]
-    fn a_json_token(place: Index, letter in "[A-Za-z0-9_-]{0,4}") {
-        let mut token = client_texts().pop().unwrap()["token"].as_str().unwrap().to_owned();
-        let start = place.index(token.len());
-        token.replace_range(start..token.len().min(start + letter.len()), &letter);
-        decode_json(json!({ "type": "hello", "token": token }).to_string().as_bytes());
+    fn a_corrupt_json_token_is_noticed(place: Index, letters in "[A-Za-z0-9_-]{0,4}") {
+        let good = client_texts().pop().unwrap()["token"].as_str().unwrap().to_owned();
+        let (mut token, start) = (good.clone(), place.index(good.len()));
+        token.replace_range(start..good.len().min(start + letters.len()), &letters);
+        let hello = json!({ "type": "hello", "token": token }).to_string();
+        let decoded = Translator::new(examples::SESSION).decode(hello.as_bytes(), None, examples::TIME);
+        prop_assert_eq!(decoded.is_ok(), token == good);
     }
 
     #[test]

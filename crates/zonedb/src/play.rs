@@ -42,7 +42,7 @@ pub struct SubscribeArgs {
 #[command(next_help_heading = "Reaching a gateway")]
 struct Player {
     /// The addresses of one or more gateways, separated by commas.
-    #[arg(long, env = "ZONEDB_URL", value_delimiter = ',', default_value = "ws://127.0.0.1:7400")]
+    #[arg(long, env = "ZONEDB_URL", value_delimiter = ',', default_value = "ws://127.0.0.1:7420")]
     url: Vec<String>,
     /// Be this player, by a JWT that is signed with --jwt-secret [default: a new guest].
     #[arg(long = "as", value_name = "SUBJECT", conflicts_with = "credential")]
@@ -148,7 +148,9 @@ impl Printer {
             writeln!(out, "{}", json!({ "op": "reset" }))?;
         }
         for op in frame.sections.iter().flat_map(|section| section.ops.iter().flatten()) {
-            writeln!(out, "{}", json::op_to_json(&self.schema, self.schema.query_named(&self.query), op))?;
+            let shown =
+                json::ShownOp { schema: &self.schema, query: self.schema.query_named(&self.query), op };
+            writeln!(out, "{}", serde_json::to_string(&shown)?)?;
         }
         if !frame.sections.is_empty() {
             writeln!(out, "{}", json!({ "frontier": json::frontier_to_json(&frame.frontier) }))?;

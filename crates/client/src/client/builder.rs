@@ -89,6 +89,7 @@ impl Builder {
         let state = State {
             core: Core::new(self.config),
             reading: true,
+            abandoned: false,
             answers: Default::default(),
             readiness: Default::default(),
             callbacks: Vec::new(),

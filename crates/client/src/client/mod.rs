@@ -70,6 +70,8 @@ type RowCallback = Box<dyn FnMut(&Change) + Send>;
 struct State {
     core: Core,
     reading: bool,
+    /// The task has ended, because a callback panicked or the runtime stopped. Nobody may wait for it.
+    abandoned: bool,
     answers: FastMap<u64, oneshot::Sender<Answer>>,
     readiness: FastMap<SubscriptionId, oneshot::Sender<Result<(), Error>>>,
     /// On their way to the task.
@@ -77,7 +79,7 @@ struct State {
 }
 
 impl Client {
-    /// Takes the URLs of one or more gateways, such as `ws://127.0.0.1:7400`.
+    /// Takes the URLs of one or more gateways, such as `ws://127.0.0.1:7420`.
     pub fn builder(gateways: impl IntoIterator<Item = impl Into<String>>) -> Builder {
         Builder::new(gateways.into_iter().map(Into::into).collect())
     }
@@ -198,7 +200,11 @@ impl Client {
     }
 
     fn change<T>(&self, work: impl FnOnce(&mut State, Moment) -> T) -> T {
-        let result = work(&mut self.shared.lock(), self.shared.now());
+        let mut state = self.shared.lock();
+        let result = work(&mut state, self.shared.now());
+        if state.abandoned {
+            state.abandon();
+        }
         self.shared.changed.notify_one();
         result
     }
@@ -239,6 +245,14 @@ impl Drop for Subscription {
 impl Drop for AbortOnDrop {
     fn drop(&mut self) {
         self.0.abort();
+    }
+}
+
+impl State {
+    fn abandon(&mut self) {
+        self.abandoned = true;
+        self.answers.clear();
+        self.readiness.clear();
     }
 }
 

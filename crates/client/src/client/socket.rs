@@ -116,9 +116,9 @@ mod tests {
     #[test]
     fn urls_have_default_ports_and_paths() {
         let parts = |url| Url::parse(url).map(|url| (url.secure, url.host, url.port, url.path));
-        assert_eq!(parts("ws://127.0.0.1:7400"), Ok((false, "127.0.0.1", 7400, "/")));
+        assert_eq!(parts("ws://127.0.0.1:7420"), Ok((false, "127.0.0.1", 7420, "/")));
         assert_eq!(parts("wss://play.example/g/1"), Ok((true, "play.example", 443, "/g/1")));
         assert_eq!(parts("ws://[::1]"), Ok((false, "::1", 80, "/")));
-        assert!(parts("127.0.0.1:7400").is_err());
+        assert!(parts("127.0.0.1:7420").is_err());
     }
 }

@@ -240,6 +240,12 @@ impl Task {
     }
 }
 
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.shared.lock().abandon();
+    }
+}
+
 impl Connection {
     fn send(&mut self, opcode: Opcode, payload: &[u8]) {
         put_frame(opcode, Some(random()), payload, &mut self.unsent);

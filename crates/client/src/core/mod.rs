@@ -269,7 +269,7 @@ impl Core {
     pub fn on_bytes(&mut self, now: Moment, bytes: &[u8], observer: &mut impl Observer) {
         match binary::decode_server(&Bytes::copy_from_slice(bytes)) {
             Ok(message) => self.on_message(now, message, observer),
-            Err(_) if self.link.is_open() => self.violated(now, Violation::Malformed),
+            Err(_) if self.link.is_open() => self.violated(now, Violation::Malformed, observer),
             Err(_) => {}
         }
     }
@@ -286,7 +286,7 @@ impl Core {
                 self.send_calls(now);
             }
             ServerMessage::Heartbeat => {}
-            ServerMessage::Welcome(welcome) => self.on_welcome(now, *welcome),
+            ServerMessage::Welcome(welcome) => self.on_welcome(now, *welcome, observer),
             ServerMessage::Game { version, schema } => self.on_game(version, schema),
             ServerMessage::SubscriptionFailed { id, error } => {
                 if self.stream.on_failed(id) {
@@ -305,7 +305,7 @@ impl Core {
             ServerMessage::Piece { bytes, last } => match self.pieces.add(&bytes, last) {
                 Ok(Some(whole)) => self.on_message(now, whole, observer),
                 Ok(None) => {}
-                Err(_) => self.violated(now, Violation::Malformed),
+                Err(_) => self.violated(now, Violation::Malformed, observer),
             },
         }
     }
@@ -343,14 +343,14 @@ impl Core {
         self.events.extend(frame.reset.map(Event::Reset).or(resumed));
         if let Err(violation) = self.stream.apply(frame, observer, &mut self.events) {
             self.events.truncate(had_events);
-            self.violated(now, violation);
+            self.violated(now, violation, observer);
         }
     }
 
-    fn on_welcome(&mut self, now: Moment, welcome: Welcome) {
+    fn on_welcome(&mut self, now: Moment, welcome: Welcome, observer: &mut impl Observer) {
         let Welcome { caller, credential, history, grid, time, game_version, schema } = welcome;
         let Some(schema) = schema.or_else(|| self.schema().cloned()) else {
-            return self.violated(now, Violation::Malformed);
+            return self.violated(now, Violation::Malformed, observer);
         };
         let known = Known { history, game_version };
         let before = self.world.replace(World { caller, grid, known, schema }).map(|world| world.known);
@@ -394,8 +394,9 @@ impl Core {
     }
 
     /// The results can no longer be trusted, so they are fetched afresh.
-    fn violated(&mut self, now: Moment, violation: Violation) {
+    fn violated(&mut self, now: Moment, violation: Violation, observer: &mut impl Observer) {
         self.events.push_back(Event::Violation(violation));
+        self.stream.drop_results(observer);
         self.stream.discard();
         self.fail(now, Disconnect::Violation);
     }

@@ -118,9 +118,13 @@ impl Stream {
         changes
     }
 
+    pub fn drop_results(&mut self, observer: &mut impl Observer) {
+        self.entries.iter_mut().for_each(|entry| _ = entry.drop_rows(observer));
+    }
+
     /// The positions that were seen stay, as floors.
     pub fn discard(&mut self) {
-        self.entries.iter_mut().for_each(|entry| entry.rows = None);
+        self.drop_results(&mut ());
         self.advance(&Frame::default());
     }
 
@@ -160,7 +164,7 @@ impl Stream {
     ) -> Result<(), Violation> {
         self.check_end(frame)?;
         if frame.reset.is_some() {
-            self.entries.iter_mut().for_each(|entry| _ = entry.drop_rows(observer));
+            self.drop_results(observer);
         }
         let order = Order::new(&self.frontier, frame);
         for section in &frame.sections {

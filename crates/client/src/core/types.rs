@@ -8,7 +8,7 @@ use zonedb_protocol::{Answer, At, ClientMessage, Error, Frame, Op, Reset, Subscr
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Such as `ws://127.0.0.1:7400`. At least one.
+    /// Such as `ws://127.0.0.1:7420`. At least one.
     pub gateways: Arc<[String]>,
     /// A JWT, or a guest's credential. Empty asks for a new guest.
     pub credential: String,
@@ -134,7 +134,7 @@ pub trait Observer {
     /// Each op once it is applied, with its row's cells as they now are, or last were if it has gone.
     fn op(&mut self, _subscription: SubscriptionId, _op: Op, _cells: CellsRef) {}
 
-    /// Each change of a result, also by a reset or by its end.
+    /// Each change of a result, also by a reset, a violation or its end. Not by `restore` or `discard_token`.
     fn row(
         &mut self,
         _subscription: SubscriptionId,

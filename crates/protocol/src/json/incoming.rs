@@ -2,13 +2,13 @@
 
 use super::{Bookmark, Translator, arguments};
 use crate::{
-    Answer, Call, ClientMessage, Error, ErrorCode, Hello, ServerMessage, Subscription, SubscriptionId,
+    Answer, Call, ClientMessage, Error, ErrorCode, Hello, Known, ServerMessage, Subscription, SubscriptionId,
 };
 use serde::Deserialize;
 use serde_json::Value as Json;
 use std::collections::BTreeMap;
 use zonedb_model::schema::{Field, Schema};
-use zonedb_model::{Cells, Frontier, Position, SessionId, ShardId, Timestamp};
+use zonedb_model::{Cells, Frontier, HistoryId, Position, SessionId, ShardId, Timestamp};
 
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
@@ -43,6 +43,8 @@ struct JsonHello {
     redirected: bool,
     token: Option<String>,
     answered: BTreeMap<String, Position>,
+    /// That of `answered`, for a client that has no token.
+    history: Option<HistoryId>,
 }
 
 impl Translator {
@@ -88,8 +90,9 @@ impl Translator {
         let answered = hello.answered.iter().map(|(shard, at)| Some((ShardId(shard.parse().ok()?), *at)));
         let answered =
             answered.collect::<Option<_>>().ok_or_else(|| goodbye("`answered` is by shard number"))?;
-        // The token's own frontier is left out until a frame bears it out: it may be forged.
-        (self.known, self.seen) = (known, floors.clone());
+        let known = known.or(hello.history.map(|history| Known { history, game_version: 0 }));
+        self.known = known;
+        self.seen = floors.iter().chain(token.iter().flat_map(|token| token.frontier.iter())).collect();
         let resumed = token.iter().flat_map(|token| &token.subscriptions);
         self.subscriptions
             .extend(resumed.map(|subscription| (subscription.id, (subscription.clone(), true))));

@@ -3,12 +3,14 @@
 //! The gateway does the bookkeeping that a binary client does for itself: it keeps a [`Translator`] for
 //! each such connection, and puts a whole token in each frame as one string.
 
+mod fields;
 mod incoming;
 mod outgoing;
-mod values;
+mod show;
 
-pub use outgoing::{frontier_to_json, op_to_json};
-pub use values::{arguments, row_to_json, schema_to_json, table_name, value_to_json};
+pub use fields::{arguments, schema_to_json};
+pub use outgoing::frontier_to_json;
+pub use show::{ShownOp, row_to_json, table_name, value_to_json};
 
 use crate::{Frame, Known, Subscription, SubscriptionId, Token};
 use base64::Engine;
@@ -31,7 +33,7 @@ pub struct Translator {
 
 type Begun = bool;
 
-/// What a JSON token holds.
+/// What a JSON token holds. A checksum follows it, since the seal does not cover the floors.
 #[derive(Serialize, Deserialize)]
 struct Bookmark {
     known: Option<Known>,
@@ -41,7 +43,15 @@ struct Bookmark {
 
 impl Bookmark {
     fn parse(text: &str) -> Option<Self> {
-        codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).ok()
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+        let (body, checksum) = bytes.split_last_chunk()?;
+        (crc32fast::hash(body).to_le_bytes() == *checksum).then(|| codec::decode(body).ok())?
+    }
+
+    fn text(&self) -> String {
+        let mut bytes = codec::encode(self);
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        BASE64_URL_SAFE_NO_PAD.encode(bytes)
     }
 }
 
@@ -71,6 +81,6 @@ impl Translator {
         });
         let mut floors = self.seen.clone();
         floors.retain(|shard| token.is_none() || !frame.frontier.contains(shard));
-        BASE64_URL_SAFE_NO_PAD.encode(codec::encode(&Bookmark { known: self.known, floors, token }))
+        Bookmark { known: self.known, floors, token }.text()
     }
 }

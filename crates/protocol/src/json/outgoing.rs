@@ -1,12 +1,12 @@
 //! What a JSON client is sent.
 
-use super::{Translator, row_to_json, schema_to_json, table_name, value_to_json};
-use crate::{Answer, Error, Frame, Known, Op, Ops, Reset, ServerMessage, SubscriptionId, Welcome};
+use super::{ShownOp, Translator, schema_to_json, value_to_json};
+use crate::{Answer, Error, Frame, Known, Ops, Reset, ServerMessage, SubscriptionId, Welcome};
 use serde::{Serialize, Serializer};
 use serde_json::{Value as Json, json};
+use zonedb_model::Frontier;
 use zonedb_model::query::QueryDef;
 use zonedb_model::schema::Schema;
-use zonedb_model::{ColumnSet, Frontier};
 
 impl Translator {
     /// Appends a message's text. It must see all that the client is sent, in order.
@@ -98,7 +98,6 @@ struct JsonSection<'a> {
     ops: JsonOps<'a>,
 }
 
-/// Written one op at a time, since a snapshot as a tree would take many times its size.
 struct JsonOps<'a> {
     ops: &'a Ops,
     schema: &'a Schema,
@@ -108,28 +107,8 @@ struct JsonOps<'a> {
 impl Serialize for JsonOps<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let ops = self.ops.iter().map(|op| op.expect("the gateway packed these ops"));
-        serializer.collect_seq(ops.map(|op| op_to_json(self.schema, self.query, op)))
+        serializer.collect_seq(ops.map(|op| ShownOp { schema: self.schema, query: self.query, op }))
     }
-}
-
-pub fn op_to_json(schema: &Schema, query: Option<&QueryDef>, op: Op) -> Json {
-    let (kind, at, id, cells) = match op {
-        Op::Insert { at, id, cells } => ("insert", Some(at), id, Some(cells)),
-        Op::Update { at, id, cells } => ("update", Some(at), id, Some(cells)),
-        Op::Remove { at, id } => ("remove", Some(at), id, None),
-        Op::Enter { id, cells } => ("enter", None, id, Some(cells)),
-        Op::Leave { id } => ("leave", None, id, None),
-    };
-    let mut json = json!({ "op": kind, "table": table_name(schema, id), "key": id.key() });
-    if let Some(at) = at {
-        (json["shard"], json["position"]) = (json!(at.shard), json!(at.position));
-    }
-    if let Some(cells) = cells {
-        let whole = query.filter(|_| !matches!(op, Op::Update { .. }));
-        let expected = whole.map_or(ColumnSet::NONE, |query| query.columns(id.table()));
-        json["row"] = row_to_json(schema, id, cells, expected).into();
-    }
-    json
 }
 
 pub fn frontier_to_json(frontier: &Frontier) -> Json {

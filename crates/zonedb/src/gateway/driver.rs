@@ -13,7 +13,8 @@ use anyhow::Result;
 use std::net::IpAddr;
 use std::time::Duration;
 use zonedb_gateway::{ConnectionId, Effect, Gateway};
-use zonedb_model::{Moment, Peer};
+use zonedb_model::feed::FeedEvent;
+use zonedb_model::{Message, Moment, Peer, Timestamp};
 use zonedb_net::{Event, Net};
 use zonedb_protocol::{Error, ErrorCode, Hello};
 
@@ -86,10 +87,10 @@ impl Driver {
 
     /// Returns when the next turn is due at the latest.
     fn turn(&mut self, events: &mut Vec<Event>) -> Result<Moment> {
-        let start = self.clock.now();
-        events.drain(..).for_each(|event| self.on_event(start, event));
+        let (start, wall) = (self.clock.now(), self.clock.wall());
+        events.drain(..).for_each(|event| self.on_event(start, wall, event));
         self.follow_map();
-        self.sockets.read(start, self.clock.wall())?;
+        self.sockets.read(start, wall)?;
         if start >= self.next_sweep {
             self.sweep(start);
         }
@@ -106,11 +107,14 @@ impl Driver {
                 break due;
             }
         };
-        self.metrics.turn_took(now - start);
+        self.metrics.turns += now - start;
         Ok(if self.sockets.has_work() { now } else { due.min(self.next_sweep) })
     }
 
-    fn on_event(&mut self, now: Moment, event: Event) {
+    fn on_event(&mut self, now: Moment, wall: Timestamp, event: Event) {
+        if let Event::Message(_, Message::FeedEvent(FeedEvent::Batch { batch, .. })) = &event {
+            self.metrics.feed_lag += wall - Timestamp(batch.stamp.0);
+        }
         match event {
             Event::Message(from, message) => self.core.on_message(now, from, message),
             Event::Broken(Peer::Node(node)) => self.core.on_link_down(now, node),

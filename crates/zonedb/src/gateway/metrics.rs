@@ -2,30 +2,32 @@
 
 use super::sockets::Counts;
 use crate::monitor::Monitor;
-use prometheus::local::LocalHistogram;
-use std::time::Duration;
+use zonedb_gateway::Spans;
 use zonedb_net::Traffic;
 
 pub struct Metrics {
     monitor: Monitor,
-    turns: LocalHistogram,
+    pub turns: Spans,
+    pub feed_lag: Spans,
     pub refused_sign_ins: u64,
 }
 
 impl Metrics {
     pub fn new(monitor: Monitor) -> Self {
-        let turns = monitor.latency("gateway_turn_seconds", "Turns of the loop, which all else waits for");
-        Self { monitor, turns: turns.local(), refused_sign_ins: 0 }
-    }
-
-    pub fn turn_took(&self, span: Duration) {
-        self.turns.observe(span.as_secs_f64());
+        Self { monitor, turns: Spans::default(), feed_lag: Spans::default(), refused_sign_ins: 0 }
     }
 
     #[rustfmt::skip]
     pub fn publish(&self, readiness: Result<(), &'static str>, core: &zonedb_gateway::Metrics, sockets: Counts, net: Traffic) {
-        self.turns.flush();
         self.monitor.set_ready(readiness);
+        for (name, help, spans) in [
+            ("gateway_answer_seconds", "From taking a call to answering it", &core.answer_time),
+            ("gateway_feed_lag_seconds", "From a transaction to its coming here, by two clocks", &self.feed_lag),
+            ("gateway_delivery_seconds", "From a frame's oldest change coming here to the frame", &core.frame_wait),
+            ("gateway_turn_seconds", "Turns of the loop, which all else waits for", &self.turns),
+        ] {
+            self.monitor.doubling_micros(name, help, &spans.0);
+        }
         for (name, help, value) in [
             ("gateway_sockets", "Clients' sockets, also those opening or closing", sockets.open as f64),
             ("gateway_buffered_bytes", "Held for sockets that are slow either way", sockets.held_bytes as f64),
@@ -41,10 +43,8 @@ impl Metrics {
             ("gateway_calls_total", "Calls taken", core.calls),
             ("gateway_refusals_total", "Calls refused", core.refusals),
             ("gateway_answers_total", "Calls answered", core.answers),
-            ("gateway_answer_microseconds_total", "From call to answer, summed", core.answer_time.as_micros() as u64),
             ("gateway_frames_total", "Frames made", core.frames),
             ("gateway_frame_bytes_total", "Their size", core.frame_bytes),
-            ("gateway_frame_wait_microseconds_total", "From feed to frame, summed", core.frame_wait.as_micros() as u64),
             ("gateway_holds_total", "Frames held back in one shard for another", core.holds),
             ("gateway_resumes_total", "Streams that went on from a token", core.resumes),
             ("gateway_resets_total", "Streams that were cut", core.resets),

@@ -27,10 +27,12 @@ use zonedb_gateway::{Config, Gateway};
 use zonedb_model::{GatewayId, Peer};
 use zonedb_net::Net;
 
+const FILES_SET_ASIDE: usize = 1000;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Where to take clients, and HTTP for /health, /ready and /metrics.
-    #[arg(long, env = "ZONEDB_LISTEN", default_value = "127.0.0.1:7400", value_name = "HOST:PORT")]
+    #[arg(long, env = "ZONEDB_LISTEN", default_value = "127.0.0.1:7420", value_name = "HOST:PORT")]
     listen: String,
     /// Where clients reach this very gateway, for others to send them here [default: from --listen].
     #[arg(long, env = "ZONEDB_URL", value_name = "ws[s]://HOST:PORT")]
@@ -87,7 +89,11 @@ pub async fn run(args: Args) -> Result<()> {
     let driver = Driver::new(
         Gateway::new(config, clock.now()),
         Net::new(args.access.net_config(Peer::Gateway(id))),
-        Sockets::new(listener, sockets::Config { tls, origins, connections_max: args.connections }, http)?,
+        Sockets::new(
+            listener,
+            sockets::Config { tls, origins, connections_max: fit_to_open_files(args.connections) },
+            http,
+        )?,
         SignIn::new(args.sign_in, derive_key(secret, "guests").as_ref())?,
         metrics::Metrics::new(monitor),
         clock,
@@ -112,6 +118,19 @@ fn public_url(given: Option<String>, address: SocketAddr, tls: bool) -> Result<S
         "clients cannot be sent to {address}: add --url, with the address at which they reach this gateway"
     );
     Ok(format!("{}://{address}", if tls { "wss" } else { "ws" }))
+}
+
+/// Clients must not take the files that are needed to reach nodes, and to answer `/health`.
+fn fit_to_open_files(connections: usize) -> usize {
+    let mut limit = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: 0 };
+    // SAFETY: `limit` is valid to write to.
+    unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) };
+    let files = usize::try_from(limit.rlim_cur).unwrap_or(usize::MAX);
+    let room = files.saturating_sub(FILES_SET_ASIDE).max(files / 2);
+    if room < connections {
+        tracing::info!("the limit on open files, `ulimit -n`, leaves room for only {room} clients");
+    }
+    room.min(connections)
 }
 
 /// The same on every gateway of a cluster, and of no use for any other purpose.

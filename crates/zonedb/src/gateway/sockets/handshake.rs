@@ -114,12 +114,12 @@ mod tests {
 
     #[test]
     fn on_loopback_only_local_pages_may_connect() {
-        let origins = origins(&[], "127.0.0.1:7400", "ws://127.0.0.1:7400");
-        for origin in ["http://localhost:5173", "http://127.0.0.1:7400", "http://[::1]:80"] {
-            assert!(origins.admit(origin, "127.0.0.1:7400"), "{origin}");
+        let origins = origins(&[], "127.0.0.1:7420", "ws://127.0.0.1:7420");
+        for origin in ["http://localhost:5173", "http://127.0.0.1:7420", "http://[::1]:80"] {
+            assert!(origins.admit(origin, "127.0.0.1:7420"), "{origin}");
         }
-        for origin in ["http://evil.example:7400", "http://localhost.evil.example", "null", ""] {
-            assert!(!origins.admit(origin, "evil.example:7400"), "{origin}");
+        for origin in ["http://evil.example:7420", "http://localhost.evil.example", "null", ""] {
+            assert!(!origins.admit(origin, "evil.example:7420"), "{origin}");
         }
     }
 

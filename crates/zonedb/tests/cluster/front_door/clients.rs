@@ -255,3 +255,33 @@ async fn thousands_of_calls_whose_answers_were_lost_each_get_their_first_answer(
     }
     assert!(positions.iter().copied().eq(positions[0]..positions[0] + 3000));
 }
+
+#[tokio::test]
+async fn a_callback_that_panics_leaves_nobody_waiting() {
+    let cluster = Cluster::start(Shape::default()).await;
+    let client = player(&cluster, Key(1)).await;
+    let subscribed = client.subscribe_with("inventory", json!({}), |_| panic!("a bug of the game's")).await;
+    assert!(matches!(subscribed, Err(Error::Unreachable(_))));
+    assert_eq!(client.call("join", json!({})).await, Err(Error::Unknown));
+}
+
+#[tokio::test]
+async fn readiness_and_metrics_follow_what_happens() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let (client, gateway) = (player(&cluster, Key(1)).await, &mut cluster.gateways[0]);
+    let _me = client.subscribe("inventory", json!({})).await.unwrap();
+    client.call("move", json!({ "to": { "x": 1, "y": 1 } })).await.unwrap();
+    client.with_core(|core, now| {
+        core.go_offline();
+        core.go_online(now);
+    });
+    for name in ["answer_seconds_count", "delivery_seconds_count", "feed_lag_seconds_sum", "resumes_total"] {
+        let counted = async || gateway.metric(&format!("gateway_{name}")).await.filter(|value| *value > 0.0);
+        assert!(eventually(name, counted).await < PATIENCE.as_secs_f64(), "{name}");
+    }
+    gateway.switch("isolate both");
+    eventually("it not to be ready", async || gateway.get("/ready").await.filter(|it| it.0 == 503)).await;
+    assert_eq!(gateway.get("/health").await.unwrap().0, 200);
+    gateway.switch("isolate off");
+    gateway.wait_ready().await;
+}

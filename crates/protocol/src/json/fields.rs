@@ -1,39 +1,11 @@
-//! Values, arguments and rows as plain JSON: by name, with points in metres and bytes in base64.
+//! The schema's fields in JSON: arguments that are read against them, and how they are described.
 
+use super::value_to_json;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use serde_json::{Map, Value as Json, json};
+use serde_json::{Value as Json, json};
 use zonedb_model::schema::{self, Field, Schema, Type};
-use zonedb_model::{Cells, CellsRef, ColumnSet, Key, Point, RowId, Value};
-
-pub fn value_to_json(schema: &Schema, value: &Value) -> Json {
-    match value {
-        Value::Null => Json::Null,
-        Value::Bool(flag) => json!(flag),
-        Value::Int(int) => json!(int),
-        Value::Float(float) => json!(float),
-        Value::Text(text) => json!(text),
-        Value::Bytes(bytes) => json!(BASE64_STANDARD.encode(bytes)),
-        Value::Point(point) => json!({ "x": point.metres().0, "y": point.metres().1 }),
-        Value::Row(id) => json!({ "table": table_name(schema, *id), "key": id.key() }),
-        Value::List(items) => items.iter().map(|item| value_to_json(schema, item)).collect(),
-    }
-}
-
-pub fn table_name(schema: &Schema, id: RowId) -> &str {
-    schema.table(id.table()).map_or("", |table| &table.name)
-}
-
-/// The key under the table's name for it, each column that is present, and the defaults of those
-/// `expected` that are not.
-pub fn row_to_json(schema: &Schema, id: RowId, cells: CellsRef, expected: ColumnSet) -> Map<String, Json> {
-    let Some(table) = schema.table(id.table()) else { return Map::new() };
-    let named = |(column, value)| Some((table.column(column)?.name.clone(), value_to_json(schema, &value)));
-    let key = (table.key_name.clone(), json!(id.key()));
-    let absent = table.columns.iter().filter(|column| (expected & !cells.columns()).contains(column.id));
-    let defaults = absent.map(|column| (column.id, column.default.clone().unwrap_or_default()));
-    std::iter::once(key).chain(cells.iter().chain(defaults).filter_map(named)).collect()
-}
+use zonedb_model::{Cells, Key, Point, RowId, Value};
 
 /// From an object with a member for each argument, or null for none. The error is a sentence for a person.
 pub fn arguments(schema: &Schema, params: &[Field], given: &Json) -> Result<Cells, String> {
