@@ -45,7 +45,7 @@ enum Verb {
     /// Hold replicas of shards and of the directory.
     Node(node::Args),
     /// Serve clients: take their calls, and keep their queries live.
-    Gateway(gateway::Args),
+    Gateway(Box<gateway::Args>),
     /// Make one of the game's calls, as a player.
     Call(play::CallArgs),
     /// Watch one of the game's queries, as a player: a line of JSON for each row and each change.
@@ -73,7 +73,7 @@ impl Verb {
             Self::Init(args) => project::init::run(args),
             Self::Generate(args) => project::generate::run(args),
             Self::Node(args) => node::run(args).await,
-            Self::Gateway(args) => gateway::run(args).await,
+            Self::Gateway(args) => gateway::run(*args).await,
             Self::Call(args) => play::call(args).await,
             Self::Subscribe(args) => play::subscribe(args).await,
             Self::Found(args) => operate::found::run(args).await,
