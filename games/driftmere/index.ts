@@ -37,10 +37,14 @@ export const teleport = call(player, { to: t.point() }, (ctx, { to }) => {
   ctx.update(player, ctx.caller, { at: to });
 });
 
-export const say = call(player, { payload: t.bytes(), ttl: t.float().default(10) }, (ctx, { payload, ttl }) => {
-  const line = ctx.insert(chat, { at: me(ctx).at, from: ctx.caller, payload });
-  ctx.setTimer(chat, line, fade, ttl * 1000);
-});
+export const say = call(
+  player,
+  { payload: t.bytes(), ttl: t.float().default(10) },
+  (ctx, { payload, ttl }) => {
+    const line = ctx.insert(chat, { at: me(ctx).at, from: ctx.caller, payload });
+    ctx.setTimer(chat, line, fade, ttl * 1000);
+  },
+);
 
 export const fade = handler({}, (ctx) => ctx.delete(chat, ctx.key));
 
@@ -141,7 +145,10 @@ export const city = query({ min: t.point(), max: t.point(), ...filters }, (q, ar
     .inside(args.min, args.max),
 );
 
-export const inventory = query({}, (q) => [q.from(player).keys(q.caller), q.from(item).ownedBy(player, q.caller)]);
+export const inventory = query({}, (q) => [
+  q.from(player).keys(q.caller),
+  q.from(item).ownedBy(player, q.caller),
+]);
 
 export const follow = query({ players: t.list(t.key()) }, (q, { players }) =>
   q.from(player.without("gold")).keys(players),

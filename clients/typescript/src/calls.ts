@@ -31,7 +31,8 @@ export class Calls {
   ) {}
 
   add(now: number, name: string, args: Uint8Array): number {
-    if (this.unanswered.size >= this.config.unansweredLimit) throw new Refusal("limit", "too many calls are unanswered");
+    if (this.unanswered.size >= this.config.unansweredLimit)
+      throw new Refusal("limit", "too many calls are unanswered");
     this.unanswered.set(++this.lastNumber, { name, args, attempts: 0, expires: now + this.config.callLimit });
     return this.lastNumber;
   }
@@ -45,7 +46,10 @@ export class Calls {
       if (!call) continue;
       call.attempts++;
       const born = (call.born ??= this.clock.time + Math.round((now - this.clock.readAt) * 1000));
-      effects.push({ type: "send", message: { type: "call", number, name: call.name, args: call.args, settledBelow, born } });
+      effects.push({
+        type: "send",
+        message: { type: "call", number, name: call.name, args: call.args, settledBelow, born },
+      });
     }
     this.sentThrough = this.lastNumber;
   }
@@ -54,7 +58,8 @@ export class Calls {
     if ("position" in answer) raise(this.answered, answer.shard, answer.position);
     const call = this.unanswered.get(number);
     // A refusal ends a call, so any earlier attempt went unanswered, and may have run.
-    if (call) this.end(number, answer.outcome === "refused" && call.attempts > 1 ? { outcome: "unknown" } : answer);
+    if (call)
+      this.end(number, answer.outcome === "refused" && call.attempts > 1 ? { outcome: "unknown" } : answer);
   }
 
   onDisconnect(): void {

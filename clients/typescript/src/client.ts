@@ -64,13 +64,25 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
   private lastState: State = "offline";
 
   /** It starts offline, and knows no game yet: `connect` is the way to make one. */
-  constructor({ token, storage, WebSocket = globalThis.WebSocket, ...config }: Options & { gateways: string[] }) {
+  constructor({
+    token,
+    storage,
+    WebSocket = globalThis.WebSocket,
+    ...config
+  }: Options & { gateways: string[] }) {
     super();
     if (!WebSocket) throw new TypeError('there is no WebSocket here: pass the one from the "ws" package');
     const [high, low] = crypto.getRandomValues(new Uint32Array(2));
     const session = (high >>> 11) * 2 ** 32 + low || 1;
-    this.core = new Core({ ...DEFAULTS, ...config, session, credential: typeof token === "string" ? token : "" });
-    this.driver = new Driver(this.core, WebSocket, typeof token === "function" ? token : undefined, (event) => this.onEvent(event));
+    this.core = new Core({
+      ...DEFAULTS,
+      ...config,
+      session,
+      credential: typeof token === "string" ? token : "",
+    });
+    this.driver = new Driver(this.core, WebSocket, typeof token === "function" ? token : undefined, (event) =>
+      this.onEvent(event),
+    );
   }
 
   /** The player's key. */
@@ -112,7 +124,10 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
   }
 
   /** Takes effect at most once, through any reconnect. It throws a `CallError` unless it commits. */
-  async call<Name extends keyof G["calls"] & string>(name: Name, ...[args]: Arguments<G["calls"][Name]>): Promise<Committed> {
+  async call<Name extends keyof G["calls"] & string>(
+    name: Name,
+    ...[args]: Arguments<G["calls"][Name]>
+  ): Promise<Committed> {
     const packed = pack("call", this.schema.calls, name, args);
     const number = this.driver.act((now) => this.core.call(now, name, packed));
     const answer = await new Promise<Answer>((resolve) => this.waiting.set(number, resolve));
@@ -218,5 +233,8 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
 function pack(what: string, declared: Signature[], name: string, args: any): Uint8Array {
   const found = declared.find((signature) => signature.name === name);
   if (found) return packArguments(name, found.params, args ?? {});
-  throw new Refusal("unknown_name", `the game has no ${what} \`${name}\`, only: ${declared.map(({ name }) => name).join(", ")}`);
+  throw new Refusal(
+    "unknown_name",
+    `the game has no ${what} \`${name}\`, only: ${declared.map(({ name }) => name).join(", ")}`,
+  );
 }

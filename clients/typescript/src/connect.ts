@@ -26,7 +26,8 @@ export async function connect<G extends Game = Game>(options: Options = {}): Pro
 async function gatewaysOfThisPage(): Promise<string[]> {
   const response = globalThis.window && (await fetch("/zonedb/gateways.json"));
   const gateways = response?.ok && (await response.json().catch(() => undefined));
-  if (!gateways) throw new TypeError('say where the cluster is: connect({ gateways: ["ws://127.0.0.1:7420"] })');
+  if (!gateways)
+    throw new TypeError('say where the cluster is: connect({ gateways: ["ws://127.0.0.1:7420"] })');
   return gateways;
 }
 

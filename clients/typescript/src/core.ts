@@ -7,7 +7,14 @@ import { Malformed } from "./bytes.js";
 import { Calls } from "./calls.js";
 import type { Config, Disconnect, Effect, Event } from "./events.js";
 import { Link } from "./link.js";
-import { type ClientMessage, decode, type Frame, type Refusal, type ServerMessage, type Welcome } from "./messages.js";
+import {
+  type ClientMessage,
+  decode,
+  type Frame,
+  type Refusal,
+  type ServerMessage,
+  type Welcome,
+} from "./messages.js";
 import { Violation } from "./rows.js";
 import type { Schema } from "./schema.js";
 import { Stream } from "./stream.js";
@@ -162,7 +169,8 @@ export class Core {
     this.link.onWelcome();
     this.calls.clock = { time: welcome.time, readAt: now };
     this.events.push({ type: "connected" });
-    if (otherHistory || (before && before.gameVersion !== welcome.gameVersion)) this.events.push({ type: "game" });
+    if (otherHistory || (before && before.gameVersion !== welcome.gameVersion))
+      this.events.push({ type: "game" });
     this.sendCalls(now);
   }
 
@@ -190,7 +198,8 @@ export class Core {
 
   /** A call that may be sent again need not wait for the welcome, which saves a hand-over a round trip. */
   private sendCalls(now: number): void {
-    if (this.link.state === "welcomed" || (this.link.isOpen && this.config.resend)) this.calls.send(now, this.effects);
+    if (this.link.state === "welcomed" || (this.link.isOpen && this.config.resend))
+      this.calls.send(now, this.effects);
   }
 
   private fail(now: number, why: Disconnect): void {

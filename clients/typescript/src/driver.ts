@@ -42,7 +42,7 @@ export class Driver {
 
   private tellAll(): void {
     this.telling = true;
-    for (let event; (event = this.core.events.shift()); ) this.tell(event);
+    for (let event; (event = this.core.events.shift());) this.tell(event);
     this.telling = false;
   }
 
@@ -81,7 +81,8 @@ export class Driver {
   private wakeAt(at: number): void {
     if (this.timer && this.timer.at <= at && at !== Infinity) return;
     clearTimeout(this.timer?.id);
-    this.timer = at === Infinity ? undefined : { at, id: setTimeout(() => this.wake(at), at - performance.now()) };
+    this.timer =
+      at === Infinity ? undefined : { at, id: setTimeout(() => this.wake(at), at - performance.now()) };
   }
 
   private wake(at: number): void {

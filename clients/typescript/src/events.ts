@@ -37,7 +37,8 @@ export const DEFAULTS = {
   unansweredLimit: 4096,
 } satisfies Partial<Config>;
 
-export type Effect = { type: "connect"; url: string } | { type: "send"; message: ClientMessage } | { type: "close" };
+export type Effect =
+  { type: "connect"; url: string } | { type: "send"; message: ClientMessage } | { type: "close" };
 
 /** A change makes a new object, so a row that has been handed out never changes. */
 export type Row = Readonly<Record<string, Value>>;

@@ -72,7 +72,9 @@ export class Link {
 
   private get giveUpAt(): number {
     const { silenceLimit, connectLimit } = this.config;
-    return this.hasSocket ? this.lastHeard + (this.state === "welcomed" ? silenceLimit : connectLimit) : Infinity;
+    return this.hasSocket
+      ? this.lastHeard + (this.state === "welcomed" ? silenceLimit : connectLimit)
+      : Infinity;
   }
 
   private get pingAt(): number {

@@ -47,7 +47,16 @@ export type ClientMessage =
   | { type: "ping" };
 
 const RESETS = ["expired", "bad_token", "redefined"] as const;
-const CODES = ["protocol", "unauthorized", "unknown_name", "bad_arguments", "limit", "overloaded", "unavailable", "idle"] as const;
+const CODES = [
+  "protocol",
+  "unauthorized",
+  "unknown_name",
+  "bad_arguments",
+  "limit",
+  "overloaded",
+  "unavailable",
+  "idle",
+] as const;
 
 export type Reset = (typeof RESETS)[number];
 
@@ -106,7 +115,9 @@ export type ServerMessage =
   | { type: "piece"; bytes: Uint8Array; last: boolean };
 
 export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
-  const out = new Writer().varint(["hello", "call", "subscribe", "unsubscribe", "ping"].indexOf(message.type));
+  const out = new Writer().varint(
+    ["hello", "call", "subscribe", "unsubscribe", "ping"].indexOf(message.type),
+  );
   const request = ({ id, query, args }: Request) => out.varint(id).text(query).bytes(args);
   const frontier = (positions: Frontier) => {
     const sorted = [...positions].sort(([a], [b]) => a - b);
@@ -170,7 +181,12 @@ const SERVER_MESSAGES: ((reader: Reader) => ServerMessage)[] = [
 ];
 
 const ANSWERS: ((reader: Reader) => Answer)[] = [
-  (r) => ({ outcome: "committed", shard: r.varint(), position: r.varint(), value: readValue(new Reader(r.bytes())) }),
+  (r) => ({
+    outcome: "committed",
+    shard: r.varint(),
+    position: r.varint(),
+    value: readValue(new Reader(r.bytes())),
+  }),
   (r) => ({ outcome: "rejected", shard: r.varint(), position: r.varint(), reason: r.text() }),
   (r) => ({ outcome: "refused", error: readRefusal(r) }),
   () => ({ outcome: "unknown" }),

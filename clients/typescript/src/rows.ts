@@ -33,12 +33,19 @@ export function applySection(
     const old = rows.get(key);
     const broken = (promise: string, how: string) => new Violation(`${promise}: ${table.name} ${key} ${how}`);
     if (kind >= ENTER) changesOver = true;
-    else if (changesOver || !admits(shard, position)) throw broken("S1", `changed out of order, at ${shard}:${position}`);
+    else if (changesOver || !admits(shard, position))
+      throw broken("S1", `changed out of order, at ${shard}:${position}`);
     if (kind === INSERT || kind === ENTER ? old : !old) {
-      throw broken("S3", old ? "came again while the client held it" : "changed or left while the client lacked it");
+      throw broken(
+        "S3",
+        old ? "came again while the client held it" : "changed or left while the client lacked it",
+      );
     }
 
-    const row = kind === REMOVE || kind === LEAVE ? undefined : readCells(reader, table, kind === UPDATE ? old! : blank(table, key));
+    const row =
+      kind === REMOVE || kind === LEAVE
+        ? undefined
+        : readCells(reader, table, kind === UPDATE ? old! : blank(table, key));
     if (row) rows.set(key, row);
     else rows.delete(key);
     changes.push({ subscription: section.subscription, table: table.name, key, old, row });

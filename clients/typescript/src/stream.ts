@@ -4,7 +4,14 @@
 // result, and only a frame changes which those are, so that a token always fits its seal.
 
 import type { Change, Event, Result } from "./events.js";
-import { type ClientMessage, type Frame, type Frontier, raise, type Request, type Token } from "./messages.js";
+import {
+  type ClientMessage,
+  type Frame,
+  type Frontier,
+  raise,
+  type Request,
+  type Token,
+} from "./messages.js";
 import { applySection, shownBy, Violation } from "./rows.js";
 import type { Schema } from "./schema.js";
 
@@ -80,7 +87,9 @@ export class Stream {
     for (const entry of unwanted) entry.intent = "unwanted";
     return [
       ...unwanted.map(({ request }) => ({ type: "unsubscribe" as const, id: request.id })),
-      ...this.entries.filter((entry) => !entry.result).map(({ request }) => ({ type: "subscribe" as const, ...request })),
+      ...this.entries
+        .filter((entry) => !entry.result)
+        .map(({ request }) => ({ type: "subscribe" as const, ...request })),
     ];
   }
 
@@ -132,11 +141,17 @@ export class Stream {
       throw error;
     }
 
-    const ended = this.entries.filter((entry) => entry.intent === "failed" || frame.ended.includes(entry.request.id));
-    const ready = frame.sections.filter((section) => section.fresh && this.entry(section.subscription)?.intent === "wanted");
+    const ended = this.entries.filter(
+      (entry) => entry.intent === "failed" || frame.ended.includes(entry.request.id),
+    );
+    const ready = frame.sections.filter(
+      (section) => section.fresh && this.entry(section.subscription)?.intent === "wanted",
+    );
     const news: Event[] = [
       ...ready.map((section) => ({ type: "ready" as const, id: section.subscription })),
-      ...ended.filter((entry) => entry.result).map((entry) => ({ type: "ended" as const, id: entry.request.id })),
+      ...ended
+        .filter((entry) => entry.result)
+        .map((entry) => ({ type: "ended" as const, id: entry.request.id })),
     ];
     this.report(changes.concat(ended.flatMap(dropResult)));
     this.events.push(...news);
@@ -161,7 +176,8 @@ export class Stream {
       if (to < from) throw new Violation(`S1: shard ${shard} went back from ${from} to ${to}`);
     }
     const dropped = [...this.frontier.keys()].find((shard) => !frontier.has(shard) && !left.has(shard));
-    if (dropped !== undefined && !reset) throw new Violation(`S2: the frame does not say where it ended in shard ${dropped}`);
+    if (dropped !== undefined && !reset)
+      throw new Violation(`S2: the frame does not say where it ended in shard ${dropped}`);
   }
 
   private advance({ frontier, left, seal }: Pick<Frame, "frontier" | "left" | "seal">): void {

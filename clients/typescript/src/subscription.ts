@@ -6,7 +6,9 @@ import type { Refusal } from "./messages.js";
 import type { Key } from "./values.js";
 
 type Inserted<Tables> = { [Name in keyof Tables]: [table: Name, row: Tables[Name]] }[keyof Tables];
-type Updated<Tables> = { [Name in keyof Tables]: [table: Name, row: Tables[Name], old: Tables[Name]] }[keyof Tables];
+type Updated<Tables> = {
+  [Name in keyof Tables]: [table: Name, row: Tables[Name], old: Tables[Name]];
+}[keyof Tables];
 
 /** Row listeners hear every change, in order, once the whole of its frame is in `rows`. */
 type Events<Tables> = {

@@ -55,7 +55,8 @@ export function readRowId(reader: Reader): { table: number; key: Key } {
 /** Throws a `TypeError` that says what is wrong, so that a mistake never reaches the network. */
 export function packArguments(name: string, params: Field[], given: Record<string, unknown>): Uint8Array {
   const fail = (problem: string) => {
-    const each = (param: Field) => `${param.name}${param.absent === undefined ? "" : "?"}: ${describe(param.type)}`;
+    const each = (param: Field) =>
+      `${param.name}${param.absent === undefined ? "" : "?"}: ${describe(param.type)}`;
     return new TypeError(`${problem}: \`${name}\` takes { ${params.map(each).join(", ")} }`);
   };
   const stray = Object.keys(given).find((key) => !params.some((param) => param.name === key));

@@ -2,6 +2,7 @@
 
 (ctx, getters) => {
   for (const method of Object.values(ctx)) Object.freeze(method);
-  for (const [name, get] of Object.entries(getters)) Object.defineProperty(ctx, name, { get: Object.freeze(get) });
+  for (const [name, get] of Object.entries(getters))
+    Object.defineProperty(ctx, name, { get: Object.freeze(get) });
   return Object.freeze(ctx);
 };

@@ -19,7 +19,17 @@
   }
 
   function removeWhatOutlivesACall() {
-    const globals = ["eval", "Promise", "queueMicrotask", "Atomics", "SharedArrayBuffer", "BigInt", "BigInt64Array", "BigUint64Array", "AsyncDisposableStack"];
+    const globals = [
+      "eval",
+      "Promise",
+      "queueMicrotask",
+      "Atomics",
+      "SharedArrayBuffer",
+      "BigInt",
+      "BigInt64Array",
+      "BigUint64Array",
+      "AsyncDisposableStack",
+    ];
     for (const name of globals) delete globalThis[name];
     for (const name of ["stackTraceLimit", "prepareStackTrace"]) delete Error[name];
     delete Array.fromAsync;
@@ -35,7 +45,9 @@
   function askTheHost() {
     const Clock = Date;
     globalThis.Date = Clock.prototype.constructor = function Date(...args) {
-      return new.target ? construct(Clock, args.length ? args : [now()], new.target) : new Clock(now()).toUTCString();
+      return new.target
+        ? construct(Clock, args.length ? args : [now()], new.target)
+        : new Clock(now()).toUTCString();
     };
     Object.assign(Date, { prototype: Clock.prototype, now, parse: Clock.parse, UTC: Clock.UTC });
     for (const name of Object.getOwnPropertyNames(Date.prototype)) {
@@ -49,19 +61,29 @@
   function meterBuiltIns() {
     const size = (value) => Number(value?.length ?? value?.size) || 0;
     const meter = (owner, names, cost) => {
-      for (const name of names.split(" ")) wrap(owner, name, (self, args) => charge(cost(size(self), size(args[0]), args)));
+      for (const name of names.split(" "))
+        wrap(owner, name, (self, args) => charge(cost(size(self), size(args[0]), args)));
     };
-    const walks = "concat copyWithin fill flat includes indexOf join lastIndexOf reverse slice splice toReversed toSpliced with";
+    const walks =
+      "concat copyWithin fill flat includes indexOf join lastIndexOf reverse slice splice toReversed toSpliced with";
     for (const { prototype } of [Array, TypedArray]) {
       meter(prototype, walks + " set toLocaleString", (n, m) => (n + m) / 4);
       meter(prototype, "shift unshift", (n) => n / 64);
       meter(prototype, "sort toSorted", (n) => n * Math.log2(n + 1));
     }
     // A search may compare the whole needle at every place.
-    meter(String.prototype, "includes indexOf lastIndexOf replace replaceAll split", (n, m) => (n * (1 + Math.min(m, n))) / 32);
+    meter(
+      String.prototype,
+      "includes indexOf lastIndexOf replace replaceAll split",
+      (n, m) => (n * (1 + Math.min(m, n))) / 32,
+    );
     meter(String.prototype, "endsWith startsWith", (n, m) => m / 32);
     meter(String.prototype, "isWellFormed localeCompare normalize trim trimEnd trimStart", (n) => n / 32);
-    meter(Set.prototype, "difference intersection isDisjointFrom isSubsetOf isSupersetOf symmetricDifference union", (n, m) => n + m);
+    meter(
+      Set.prototype,
+      "difference intersection isDisjointFrom isSubsetOf isSupersetOf symmetricDifference union",
+      (n, m) => n + m,
+    );
     meter(JSON, "parse", (_, m) => m / 4);
     meter(Array, "from", (_, m) => m);
   }
@@ -126,16 +148,32 @@
   globalThis.__zonedb_here = () => {};
   globalThis.__zonedb_thrown = thrown;
   globalThis.__zonedb_keep = (variables, assigned) => {
-    if (assigned) throw new TypeError(`\`${assigned}\` would keep its value between calls: keep state in a table`);
+    if (assigned)
+      throw new TypeError(`\`${assigned}\` would keep its value between calls: keep state in a table`);
     kept.push(...Object.entries(variables));
   };
-  wrap(Function.prototype, "bind", (target, args) => loading && kept.push(["a bound function", () => [target, args]]));
+  wrap(
+    Function.prototype,
+    "bind",
+    (target, args) => loading && kept.push(["a bound function", () => [target, args]]),
+  );
 
   return function seal(library, exports) {
     loading = false;
     globalThis.__zonedb_keep = undefined;
-    const iterators = [[].values(), ""[Symbol.iterator](), new Map().keys(), new Set().keys(), "".matchAll(/./g), [].values().take(1), Iterator.from({ next() {} })];
-    freezeAll([globalThis, function* () {}, ...iterators.map(getPrototypeOf), ...Object.values(library)], () => []);
+    const iterators = [
+      [].values(),
+      ""[Symbol.iterator](),
+      new Map().keys(),
+      new Set().keys(),
+      "".matchAll(/./g),
+      [].values().take(1),
+      Iterator.from({ next() {} }),
+    ];
+    freezeAll(
+      [globalThis, function* () {}, ...iterators.map(getPrototypeOf), ...Object.values(library)],
+      () => [],
+    );
     for (const [name, read] of kept.splice(0)) freezeConstant(name, read);
     for (const name of Object.keys(exports)) freezeConstant(`\`${name}\``, () => exports[name]);
   };

@@ -83,7 +83,12 @@ declare module "zonedb" {
     ownedBy<T extends AnyTable>(table: T, owner: Key): Row<T>[];
     /** This zone's rows with that value in an `.indexed()` column. */
     find<T extends AnyTable, C extends keyof Row<T>>(table: T, column: C, value: Row<T>[C]): Row<T>[];
-    between<T extends AnyTable, C extends keyof Row<T>>(table: T, column: C, min: Row<T>[C], max: Row<T>[C]): Row<T>[];
+    between<T extends AnyTable, C extends keyof Row<T>>(
+      table: T,
+      column: C,
+      min: Row<T>[C],
+      max: Row<T>[C],
+    ): Row<T>[];
 
     /** Leave the key out to have a new one made. Give one only in a call or message addressed to that key. */
     insert<T extends AnyTable>(table: T, row: Partial<Row<T>> & Omit<Given<T["__fields"]>, "id">): Key;
@@ -95,7 +100,13 @@ declare module "zonedb" {
     /** Runs `handler` on that row, once, wherever it is, in a later transaction. */
     send<F extends Fields>(table: AnyTable, key: Key, handler: Handler<F>, args?: Given<F>): void;
     /** Runs `handler` on a row of this zone later, wherever it is by then. Setting it again replaces it. */
-    setTimer<F extends Fields>(table: AnyTable, key: Key, handler: Handler<F>, delayMs: number, args?: Given<F>): void;
+    setTimer<F extends Fields>(
+      table: AnyTable,
+      key: Key,
+      handler: Handler<F>,
+      delayMs: number,
+      args?: Given<F>,
+    ): void;
     cancelTimer<F extends Fields>(table: AnyTable, key: Key, handler: Handler<F>): void;
 
     /** Ends the transaction, undoes it, and tells the caller why. It cannot be caught. */
@@ -118,9 +129,16 @@ declare module "zonedb" {
   /** The first field is the key. At most one is a position or an owner. Export it: that gives it its name. */
   export function table<F extends Fields>(fields: F): Table<F>;
   /** What clients may do. It runs as one transaction, in the zone that holds the caller's row of `table`. */
-  export function call<F extends Fields>(table: AnyTable, params: F, run: (ctx: Context, args: Values<F>) => Plain | Plain[] | void): Call<F>;
+  export function call<F extends Fields>(
+    table: AnyTable,
+    params: F,
+    run: (ctx: Context, args: Values<F>) => Plain | Plain[] | void,
+  ): Call<F>;
   /** What messages and timers run. No client can. */
-  export function handler<F extends Fields>(params: F, run: (ctx: Context, args: Values<F>) => void): Handler<F>;
+  export function handler<F extends Fields>(
+    params: F,
+    run: (ctx: Context, args: Values<F>) => void,
+  ): Handler<F>;
   /** Runs on the caller's row of `table` when a player comes online, and not when it merely reconnects. */
   export function onConnect(table: AnyTable, run: (ctx: Context) => void): unknown;
   export function onDisconnect(table: AnyTable, run: (ctx: Context) => void): unknown;
@@ -138,7 +156,10 @@ declare module "zonedb" {
     where(column: string, test: "==" | "!=" | "<" | "<=" | ">" | ">=", value: Operand<Plain>): this;
   }
   export interface Unscoped extends Select {
-    within(radius: Operand<number>): { of(table: AnyTable, key: Operand<Key>): Around; of(point: Operand<Point>): Around };
+    within(radius: Operand<number>): {
+      of(table: AnyTable, key: Operand<Key>): Around;
+      of(point: Operand<Point>): Around;
+    };
     /** From `min` up to, and not including, `max`. */
     inside(min: Operand<Point>, max: Operand<Point>): Scoped;
     keys(keys: Operand<Key> | Operand<Key[]>): Scoped;

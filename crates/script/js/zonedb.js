@@ -25,7 +25,10 @@ class Type {
 const plain = (kind) => () => new Type({ kind });
 
 function int(min = Number.MIN_SAFE_INTEGER, max = Number.MAX_SAFE_INTEGER) {
-  need(Number.isSafeInteger(min) && Number.isSafeInteger(max) && min <= max, "t.int takes a least and a greatest integer");
+  need(
+    Number.isSafeInteger(min) && Number.isSafeInteger(max) && min <= max,
+    "t.int takes a least and a greatest integer",
+  );
   return new Type({ kind: { int: [min, max] } });
 }
 
@@ -47,7 +50,10 @@ export const t = {
   owner: (owner) => place(false, numberOf(owner)),
   positionOrOwner: (owner) => place(true, numberOf(owner)),
   list(item) {
-    need(item instanceof Type && !item.spec.kind.list && !item.spec.kind.place, "a list holds plain values, as in t.list(t.key())");
+    need(
+      item instanceof Type && !item.spec.kind.list && !item.spec.kind.place,
+      "a list holds plain values, as in t.list(t.key())",
+    );
     return new Type({ kind: { list: item.spec.kind } });
   },
 };
@@ -107,7 +113,8 @@ class Handler extends Declaration {
 }
 
 export const table = (columns) => new Table({ table: fieldsOf(columns) });
-export const call = (on, params, run) => new Call({ call: { table: numberOf(on), params: fieldsOf(params) } }, runnable(run));
+export const call = (on, params, run) =>
+  new Call({ call: { table: numberOf(on), params: fieldsOf(params) } }, runnable(run));
 export const handler = (params, run) => new Handler({ handler: fieldsOf(params) }, runnable(run));
 export const onConnect = (on, run) => new Declaration({ connect: numberOf(on) }, runnable(run));
 export const onDisconnect = (on, run) => new Declaration({ disconnect: numberOf(on) }, runnable(run));
@@ -117,7 +124,10 @@ class Operand {
     this.spec = spec;
   }
   [Symbol.toPrimitive]() {
-    need(false, "a query is declared once, before its arguments are known: pass them on, and compute nothing from them");
+    need(
+      false,
+      "a query is declared once, before its arguments are known: pass them on, and compute nothing from them",
+    );
   }
 }
 
@@ -132,17 +142,24 @@ class Select {
   }
   where(column, test, value) {
     need(["==", "!=", "<", "<=", ">", ">="].includes(test), "a filter's test is one of == != < <= > >=");
-    return new Select({ ...this.spec, filters: [...this.spec.filters, { column, test, value: operand(value) }] });
+    return new Select({
+      ...this.spec,
+      filters: [...this.spec.filters, { column, test, value: operand(value) }],
+    });
   }
   within(radius) {
     const around = (centre) => scoped(this, { within: { centre, radius: operand(radius) } });
     return {
-      of: (on, key) => around(on instanceof Table ? { row: [on.number, operand(key)] } : { point: operand(on) }),
+      of: (on, key) =>
+        around(on instanceof Table ? { row: [on.number, operand(key)] } : { point: operand(on) }),
     };
   }
   nearest(count) {
     need(this.spec.scope?.within, ".nearest() follows .within(radius).of(...)");
-    return new Select({ ...this.spec, scope: { within: { ...this.spec.scope.within, nearest: operand(count) } } });
+    return new Select({
+      ...this.spec,
+      scope: { within: { ...this.spec.scope.within, nearest: operand(count) } },
+    });
   }
   inside(min, max) {
     return scoped(this, { inside: [operand(min), operand(max)] });
@@ -163,7 +180,9 @@ function scoped(select, scope) {
 const builder = {
   caller: new Operand("caller"),
   from(...tables) {
-    const sources = tables.map((on) => (on instanceof Source ? on : { table: numberOf(on), shown: false, names: [] }));
+    const sources = tables.map((on) =>
+      on instanceof Source ? on : { table: numberOf(on), shown: false, names: [] },
+    );
     return new Select({ sources, filters: [] });
   },
 };
@@ -172,7 +191,10 @@ export function query(types, build) {
   const params = fieldsOf(types);
   const args = Object.fromEntries(params.map(({ name }, param) => [name, new Operand({ param })]));
   const selects = [runnable(build)(builder, args)].flat().map((select) => {
-    need(select?.spec?.scope, "a query returns q.from(...) with .within(...).of(...), .inside(), .keys() or .ownedBy()");
+    need(
+      select?.spec?.scope,
+      "a query returns q.from(...) with .within(...).of(...), .inside(), .keys() or .ownedBy()",
+    );
     return select.spec;
   });
   return new Declaration({ query: { params, selects } });

@@ -1,6 +1,13 @@
 // The console's own client. It is an ordinary guest, so it can do only what the game lets any player.
 
-import { connect, type Field, type Point, type Query, type Signature, type Subscription } from "zonedb-client";
+import {
+  connect,
+  type Field,
+  type Point,
+  type Query,
+  type Signature,
+  type Subscription,
+} from "zonedb-client";
 import { fillSelect, find, make } from "./dom.js";
 
 /** The first query is tried on at most this many zones each way. */
@@ -14,7 +21,10 @@ export async function startGuest(onDots: (dots: Point[][]) => void): Promise<voi
   };
   const db = await connect({ storage });
   const { columns, rows, zoneSize } = db.grid;
-  const corner = { x: Math.min(columns, FIRST_WATCHED_ZONES) * zoneSize, y: Math.min(rows, FIRST_WATCHED_ZONES) * zoneSize };
+  const corner = {
+    x: Math.min(columns, FIRST_WATCHED_ZONES) * zoneSize,
+    y: Math.min(rows, FIRST_WATCHED_ZONES) * zoneSize,
+  };
 
   /** Something valid to start from. Two points make a rectangle. */
   const example = (params: Field[]) => {
@@ -22,7 +32,11 @@ export async function startGuest(onDots: (dots: Point[][]) => void): Promise<voi
     const points = needed.filter(isPoint).length > 1 ? [{ x: 0, y: 0 }, corner] : [];
     const plain = { bool: false, float: 30, string: "", bytes: "", list: [], key: db.me, place: null };
     const value = ({ type }: Field) =>
-      type.kind === "int" ? Math.min(Math.max(1, type.min), type.max) : type.kind === "point" ? (points.shift() ?? { x: 10, y: 10 }) : plain[type.kind];
+      type.kind === "int"
+        ? Math.min(Math.max(1, type.min), type.max)
+        : type.kind === "point"
+          ? (points.shift() ?? { x: 10, y: 10 })
+          : plain[type.kind];
     return JSON.stringify(Object.fromEntries(needed.map((param) => [param.name, value(param)])));
   };
 
@@ -33,7 +47,8 @@ export async function startGuest(onDots: (dots: Point[][]) => void): Promise<voi
   });
 
   let watched: { query: Query; subscription: Subscription<any> } | undefined;
-  const areasFirst = () => db.schema.queries.toSorted((a, b) => b.params.filter(isPoint).length - a.params.filter(isPoint).length);
+  const areasFirst = () =>
+    db.schema.queries.toSorted((a, b) => b.params.filter(isPoint).length - a.params.filter(isPoint).length);
   const refreshQueries = form("#watch", areasFirst, example, async (query, args) => {
     const subscription = db.subscribe(query.name, args);
     watched?.subscription.unsubscribe();
@@ -44,11 +59,15 @@ export async function startGuest(onDots: (dots: Point[][]) => void): Promise<voi
 
   db.on("game", () => (refreshCalls(), refreshQueries()));
   db.on("frame", (frontier) => {
-    find("#frontier").replaceChildren(...[...frontier].map(([shard, position]) => make("span", `${shard} `, make("b", String(position)))));
+    find("#frontier").replaceChildren(
+      ...[...frontier].map(([shard, position]) => make("span", `${shard} `, make("b", String(position)))),
+    );
     const { query, subscription } = watched!;
     const places = query.tables.map((table) => {
       const place = table.columns.find((column) => column.type.kind === "place")?.name ?? "";
-      return [...subscription.rows(table.name).values()].map((row) => row[place]).filter((at) => at?.x !== undefined);
+      return [...subscription.rows(table.name).values()]
+        .map((row) => row[place])
+        .filter((at) => at?.x !== undefined);
     });
     onDots(places);
   });
@@ -71,18 +90,24 @@ function form<T extends Signature>(
     if (!choice) return "The game has none.";
     const args = JSON.parse(input.value || "{}");
     for (const { name, type } of choice.params) {
-      if (type.kind === "bytes" && typeof args[name] === "string") args[name] = new TextEncoder().encode(args[name]);
+      if (type.kind === "bytes" && typeof args[name] === "string")
+        args[name] = new TextEncoder().encode(args[name]);
     }
     return submit(choice, args);
   };
   select.onchange = suggest;
   find(id).onsubmit = async (event) => {
     event.preventDefault();
-    find(`${id} .hint`).textContent = await run().catch((error) => `${error.answer?.outcome ?? "Not sent"}: ${error.message}`);
+    find(`${id} .hint`).textContent = await run().catch(
+      (error) => `${error.answer?.outcome ?? "Not sent"}: ${error.message}`,
+    );
   };
   const refresh = () => {
     const before = select.value;
-    fillSelect(select, choices().map(({ name }) => name));
+    fillSelect(
+      select,
+      choices().map(({ name }) => name),
+    );
     if (select.value !== before) suggest();
   };
   refresh();

@@ -21,8 +21,14 @@ function showHealth(text: string, state: string): void {
 
 function showZone(status: Status): void {
   const { writer, followers, position } = status.zones[chosen];
-  const facts = { Zone: chosen, Writer: writer === null ? "none" : `node ${writer}`, Followers: followers.join(", "), Position: position };
-  const fact = ([name, value]: [string, unknown]) => make("div", make("dt", name), make("dd", String(value ?? "–")));
+  const facts = {
+    Zone: chosen,
+    Writer: writer === null ? "none" : `node ${writer}`,
+    Followers: followers.join(", "),
+    Position: position,
+  };
+  const fact = ([name, value]: [string, unknown]) =>
+    make("div", make("dt", name), make("dd", String(value ?? "–")));
   find("#zone dl").replaceChildren(...Object.entries(facts).map(fact));
   Object.assign(find("#kill"), { hidden: !status.mayKill, disabled: writer === null });
   drawMap(canvas, status, chosen, dots);
@@ -32,15 +38,27 @@ function showStatus(status: Status): void {
   const { zones, nodes, gateways, trouble } = status;
   const load = (some: Status["zones"]) => some.reduce((sum, zone) => sum + zone.load, 0).toLocaleString("en");
   showHealth(trouble ?? "healthy", trouble ? "" : "up");
-  find("#summary").textContent = `${zones.length} zones · ${load(zones)} transactions a second · game version ${status.gameVersion}`;
+  find("#summary").textContent =
+    `${zones.length} zones · ${load(zones)} transactions a second · game version ${status.gameVersion}`;
   const nodeRow = (node: Status["nodes"][0]) => {
     const [swatch, written] = [make("i"), zones.filter((zone) => zone.writer === node.id)];
     swatch.style.background = `hsl(${hueOf(status, node.id)} 60% 58%)`;
-    return [make("span", swatch, `node ${node.id}`), pill(node.state), node.address, written.length, node.replicas, `${load(written)}/s`];
+    return [
+      make("span", swatch, `node ${node.id}`),
+      pill(node.state),
+      node.address,
+      written.length,
+      node.replicas,
+      `${load(written)}/s`,
+    ];
   };
   fillTable("#nodes", ["Node", "State", "Address", "Writes", "Replicas", "Load"], nodes.map(nodeRow));
   const byUrl = gateways.toSorted((a, b) => a.url.localeCompare(b.url));
-  fillTable("#gateways", ["Address", "Clients", "Zones mirrored"], byUrl.map(({ url, clients, zones }) => [url, clients, zones]));
+  fillTable(
+    "#gateways",
+    ["Address", "Clients", "Zones mirrored"],
+    byUrl.map(({ url, clients, zones }) => [url, clients, zones]),
+  );
   fillSelect(table, status.tables);
   showZone(status);
 }
@@ -53,7 +71,8 @@ async function askStatus(): Promise<void> {
   if (isFirst) {
     chosen = status.zones.reduce((best, zone, shard, all) => (zone.load > all[best].load ? shard : best), 0);
     startGuest((latest) => drawMap(canvas, status!, chosen, (dots = latest))).catch((error) => {
-      find("#watch .hint").textContent = find("#call .hint").textContent = `This page cannot be a guest: ${error.message}`;
+      find("#watch .hint").textContent = find("#call .hint").textContent =
+        `This page cannot be a guest: ${error.message}`;
     });
   }
   showStatus(status);
@@ -62,10 +81,18 @@ async function askStatus(): Promise<void> {
 async function askRows(): Promise<void> {
   if (!table.value) return;
   const zone = chosen;
-  const { position, count, columns, rows } = await api<Rows>(`zones/${zone}/tables/${encodeURIComponent(table.value)}`);
-  const text = (value: any) => (value?.x !== undefined ? `${value.x.toFixed(2)}, ${value.y.toFixed(2)}` : JSON.stringify(value));
-  find("#rows-title").textContent = `Zone ${zone}: ${count} ${count === 1 ? "row" : "rows"} at position ${position}`;
-  fillTable("#rows", columns, rows.map((row) => columns.map((column) => text(row[column]))));
+  const { position, count, columns, rows } = await api<Rows>(
+    `zones/${zone}/tables/${encodeURIComponent(table.value)}`,
+  );
+  const text = (value: any) =>
+    value?.x !== undefined ? `${value.x.toFixed(2)}, ${value.y.toFixed(2)}` : JSON.stringify(value);
+  find("#rows-title").textContent =
+    `Zone ${zone}: ${count} ${count === 1 ? "row" : "rows"} at position ${position}`;
+  fillTable(
+    "#rows",
+    columns,
+    rows.map((row) => columns.map((column) => text(row[column]))),
+  );
 }
 
 /** The slower the answers, the rarer the questions, so that a console never burdens a busy gateway. */
@@ -85,7 +112,8 @@ canvas.onclick = ({ offsetX, offsetY }) => {
 find("#kill").onclick = async () => {
   const killed = api<{ killed: number }>(`zones/${chosen}/kill-writer`, "POST");
   find("#killed").textContent = await killed.then(
-    ({ killed }) => `Node ${killed} was killed. Its zones elect new writers, nobody is disconnected, and it starts again shortly.`,
+    ({ killed }) =>
+      `Node ${killed} was killed. Its zones elect new writers, nobody is disconnected, and it starts again shortly.`,
     (error) => error.message,
   );
 };

@@ -14,7 +14,8 @@ export function hueOf(status: Status, node: number): number {
 }
 
 export function zoneAt({ grid }: Status, canvas: HTMLCanvasElement, x: number, y: number): number {
-  const index = (pixels: number, count: number) => Math.min(Math.floor((pixels * grid.columns) / canvas.clientWidth), count - 1);
+  const index = (pixels: number, count: number) =>
+    Math.min(Math.floor((pixels * grid.columns) / canvas.clientWidth), count - 1);
   return index(y, grid.rows) * grid.columns + index(x, grid.columns);
 }
 
@@ -38,7 +39,11 @@ export function drawMap(canvas: HTMLCanvasElement, status: Status, chosen: numbe
     Object.assign(pen, { strokeStyle: "#fff", lineWidth: 1.5 });
     if (shard === chosen) pen.stroke();
     if (side < LABELLED_SIDE) return;
-    Object.assign(pen, { fillStyle: `hsl(${hue} 70% 78%)`, font: "11px system-ui, sans-serif", textAlign: "left" });
+    Object.assign(pen, {
+      fillStyle: `hsl(${hue} 70% 78%)`,
+      font: "11px system-ui, sans-serif",
+      textAlign: "left",
+    });
     pen.fillText(`Zone ${shard}`, x + 12, y + 22);
     pen.fillText(writer === null ? "no writer" : `node ${writer}`, x + 12, y + side - 13);
     pen.textAlign = "right";

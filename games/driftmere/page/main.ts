@@ -12,6 +12,9 @@ const STEP_METRES = 0.6;
 const element = <T extends HTMLElement>(id: string) => document.getElementById(id) as T;
 const show = (id: string, text: unknown) => void (element(id).textContent = String(text));
 
+// `zonedb dev` puts the admin token in the address that it prints.
+element<HTMLAnchorElement>("console").hash = location.hash;
+
 let noticeTimer = 0;
 function notice(error: Error): void {
   show("notice", error.message);
@@ -71,7 +74,9 @@ function inWorld({ x, y }: Point): Point {
 // Everything else acts on the nearest thing of its kind.
 
 function nearest<Kind extends "player" | "npc" | "item">(...kinds: Kind[]) {
-  const all = kinds.flatMap((kind) => [...view.rows(kind).values()].map(({ id, at }) => ({ kind, id, far: distance(at as Point, me().at) })));
+  const all = kinds.flatMap((kind) =>
+    [...view.rows(kind).values()].map(({ id, at }) => ({ kind, id, far: distance(at as Point, me().at) })),
+  );
   const found = all.filter(({ id, far }) => id !== db.me && far <= REACH).sort((a, b) => a.far - b.far)[0];
   if (!found) throw new Error(`no ${kinds.join(" or ")} is within reach`);
   return found;
@@ -114,7 +119,10 @@ function showStatus(): void {
   show("hp", me().hp);
   show("gold", me().gold);
   show("gems", inventory.rows("item").size);
-  show("seen", (["player", "npc", "prop", "item", "chat"] as const).reduce((sum, kind) => sum + view.rows(kind).size, 0));
+  show(
+    "seen",
+    (["player", "npc", "prop", "item", "chat"] as const).reduce((sum, kind) => sum + view.rows(kind).size, 0),
+  );
   drawFrontier(element("frontier"), db, me().at, SIGHT);
 }
 

@@ -11,10 +11,29 @@ const GROUNDS = ["#17332f", "#1a3a2e", "#163039", "#1f382b"];
 const FONT = "system-ui, sans-serif";
 
 /** A number below `limit` that is the same for a key in every tab. */
-const pick = (key: Key, limit: number) => (Math.imul((key % 2 ** 31) ^ (key / 2 ** 31), 0x9e3779b1) >>> 9) % limit;
+const pick = (key: Key, limit: number) =>
+  (Math.imul((key % 2 ** 31) ^ (key / 2 ** 31), 0x9e3779b1) >>> 9) % limit;
 
 export function nameOf(key: Key): string {
-  const starts = ["Al", "Bry", "Cor", "Del", "El", "Fen", "Gar", "Hal", "Is", "Jor", "Kes", "Lin", "Mar", "Nor", "Or", "Per", "Ros"];
+  const starts = [
+    "Al",
+    "Bry",
+    "Cor",
+    "Del",
+    "El",
+    "Fen",
+    "Gar",
+    "Hal",
+    "Is",
+    "Jor",
+    "Kes",
+    "Lin",
+    "Mar",
+    "Nor",
+    "Or",
+    "Per",
+    "Ros",
+  ];
   const ends = ["a", "den", "ric", "wen", "is", "ton", "ley", "mund", "ia", "ot", "win"];
   return starts[pick(key, starts.length)] + ends[pick(key, ends.length)];
 }
@@ -33,7 +52,14 @@ function polygon(pen: Pen, colour: string, ...corners: [number, number][]): void
   pen.fill();
 }
 
-function label(pen: Pen, text: string, x: number, y: number, colour: string, font = `600 12px ${FONT}`): void {
+function label(
+  pen: Pen,
+  text: string,
+  x: number,
+  y: number,
+  colour: string,
+  font = `600 12px ${FONT}`,
+): void {
   Object.assign(pen, { fillStyle: colour, font, textAlign: "center" });
   pen.fillText(text, x, y);
 }
@@ -113,7 +139,10 @@ export class Scene {
 
   private at(point: Point, draw: () => void): void {
     this.pen.save();
-    this.pen.translate((point.x - this.camera.x) * PIXELS_A_METRE, (point.y - this.camera.y) * PIXELS_A_METRE);
+    this.pen.translate(
+      (point.x - this.camera.x) * PIXELS_A_METRE,
+      (point.y - this.camera.y) * PIXELS_A_METRE,
+    );
     draw();
     this.pen.restore();
   }
@@ -125,7 +154,10 @@ export class Scene {
     this.lastTime = time;
     this.camera = this.drawn.get(db.me) ?? this.camera;
 
-    const [width, height] = [Math.round(innerWidth * devicePixelRatio), Math.round(innerHeight * devicePixelRatio)];
+    const [width, height] = [
+      Math.round(innerWidth * devicePixelRatio),
+      Math.round(innerHeight * devicePixelRatio),
+    ];
     if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
     pen.reset();
     pen.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, width / 2, height / 2);
@@ -134,9 +166,12 @@ export class Scene {
     for (const { id, at } of view.rows("prop").values()) this.at(at, () => tree(pen, id));
     for (const { at } of view.rows("item").values()) this.at(at as Point, () => gem(pen));
     for (const { at, hp } of view.rows("npc").values()) this.at(at, () => wisp(pen, hp));
-    for (const { id, hp } of view.rows("player").values()) this.at(this.drawn.get(id)!, () => figure(pen, id, hp, id === db.me));
+    for (const { id, hp } of view.rows("player").values())
+      this.at(this.drawn.get(id)!, () => figure(pen, id, hp, id === db.me));
     for (const { at, from, payload } of view.rows("chat").values()) {
-      this.at(this.drawn.get(from) ?? at, () => bubble(pen, new TextDecoder().decode(payload.subarray(0, 240))));
+      this.at(this.drawn.get(from) ?? at, () =>
+        bubble(pen, new TextDecoder().decode(payload.subarray(0, 240))),
+      );
     }
     this.drawMist();
   }
@@ -156,7 +191,8 @@ export class Scene {
     const side = zoneSize * PIXELS_A_METRE;
     const eachZone = (draw: (shard: number, x: number, y: number) => void) => {
       for (let y = 0; y < rows; y++) {
-        for (let x = 0; x < columns; x++) this.at({ x: x * zoneSize, y: y * zoneSize }, () => draw(y * columns + x, x, y));
+        for (let x = 0; x < columns; x++)
+          this.at({ x: x * zoneSize, y: y * zoneSize }, () => draw(y * columns + x, x, y));
       }
     };
     eachZone((shard, x, y) => {
@@ -191,12 +227,17 @@ export function drawFrontier(canvas: HTMLCanvasElement, db: Client<Game>, me: Po
   const side = canvas.width / Math.max(columns, rows);
   pen.reset();
   for (let shard = 0; shard < columns * rows; shard++) {
-    const [x, y, position] = [(shard % columns) * side, Math.floor(shard / columns) * side, db.frontier.get(shard)];
+    const [x, y, position] = [
+      (shard % columns) * side,
+      Math.floor(shard / columns) * side,
+      db.frontier.get(shard),
+    ];
     pen.fillStyle = db.stalledOn.includes(shard) ? "#7f2d3f" : position === undefined ? "#182133" : "#17494a";
     pen.beginPath();
     pen.roundRect(x + 3, y + 3, side - 6, side - 6, 10);
     pen.fill();
-    if (position !== undefined) label(pen, String(position), x + side / 2, y + side / 2 + 8, "#b6f5ea", "22px ui-monospace, monospace");
+    if (position !== undefined)
+      label(pen, String(position), x + side / 2, y + side / 2 + 8, "#b6f5ea", "22px ui-monospace, monospace");
   }
   const scale = side / zoneSize;
   disc(pen, me.x * scale, me.y * scale, sight * scale, "#ffffff10");

@@ -68,7 +68,9 @@ async fn serve(data: &Path, settings: &Settings, mut source: Source) -> Result<(
 
     let Grid { columns, rows, zone_mm } = ready.map.world.grid;
     println!("\nzonedb is running {source} on {NODES} nodes and {GATEWAYS} gateways.\n");
-    println!("  Open      http://{}/", settings.gateways[0]);
+    // Driftmere's page has a link to the console. A developer's own page is never given the token.
+    let token = if source.is_driftmere() { format!("#{}", settings.admin_token) } else { String::new() };
+    println!("  Open      http://{}/{token}", settings.gateways[0]);
     println!("  Console   http://{}/console#{}", settings.gateways[0], settings.admin_token);
     println!("  Connect   ws://{}/  or  ws://{}/", settings.gateways[0], settings.gateways[1]);
     println!("  World     {columns} by {rows} zones of {} m, kept in {}", zone_mm / 1000, data.display());

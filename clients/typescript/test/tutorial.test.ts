@@ -1,0 +1,86 @@
+// Follows docs/tutorial.md, with the very code that it shows.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { appendFileSync, existsSync, mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
+import { join, resolve } from "node:path";
+import { test } from "node:test";
+import { Dev, screenshot, typeCheck } from "./dev.js";
+
+const tutorial = readFileSync("../../docs/tutorial.md", "utf8");
+
+/** A block is headed `ts FILE`, to add to that file, or `diff FILE`, to change it. */
+const blocks = [...tutorial.matchAll(/^```(ts|js|diff) (\S+)\n(.*?)^```/gms)];
+
+function followNextBlock(folder: string): void {
+  const [, language, name, code] = blocks.shift()!;
+  const path = join(folder, name);
+  if (language !== "diff") return appendFileSync(path, existsSync(path) ? `\n${code}` : code);
+  const marked = (mark: string) =>
+    code
+      .split("\n")
+      .filter((line) => line[0] === mark)
+      .map((line) => line.slice(1))
+      .join("\n");
+  const text = readFileSync(path, "utf8");
+  assert.ok(text.includes(marked("-")), `${name} does not have the line that the tutorial changes`);
+  writeFileSync(path, text.replace(marked("-"), marked("+")));
+}
+
+test("from `zonedb init` to the end of the tutorial", async (t) => {
+  const dev = new Dev(t);
+  dev.run("init");
+  assert.throws(() => dev.run("init"), /exists already/);
+  typeCheck(dev.folder);
+  await dev.start();
+  const tabs = [await dev.tab(dev.links.open), await dev.tab(dev.links.open)];
+  for (const tab of tabs) await tab.getByText("live, 2 in sight").waitFor();
+  for (let step = 0; step < 12; step++)
+    await tabs[0].click("canvas", { position: { x: 220 + 25 * step, y: 300 + 60 * Math.sin(step / 2) } });
+  await screenshot(tabs[1], "fireflies");
+
+  const shows = async (message: string) => {
+    assert.ok(tutorial.includes(message), `the tutorial does not show "${message}"`);
+    await dev.prints(message);
+  };
+  followNextBlock(dev.folder);
+  await shows("the rows that exist have no value for the new column `firefly.glow`");
+  followNextBlock(dev.folder);
+  await shows("Published version 2");
+  followNextBlock(dev.folder);
+  await dev.prints("Published version 3");
+  followNextBlock(dev.folder);
+  await dev.prints("Published version 4");
+  for (const tab of tabs) await tab.getByText("live, 2 in sight").waitFor();
+
+  followNextBlock(dev.folder);
+  typeCheck(dev.folder);
+  await tabs[0].reload();
+  await tabs[0].getByText("live, 2 in sight").waitFor();
+  await tabs[0].keyboard.press("g");
+  await tabs[0].waitForFunction(() => document.title === "Glow: 9");
+  await dev.prints("now has 11");
+
+  followNextBlock(dev.folder);
+  mkdirSync(join(dev.folder, "node_modules"));
+  symlinkSync(resolve("."), join(dev.folder, "node_modules/zonedb-client"));
+  symlinkSync(resolve("node_modules/ws"), join(dev.folder, "node_modules/ws"));
+  const said = execFileSync(process.execPath, ["bot.mjs", dev.links.gateways[0]], {
+    cwd: dev.folder,
+    encoding: "utf8",
+  });
+  assert.equal(said, "glow 10\nglow 7\nglow 10\n");
+  assert.deepEqual([blocks, dev.pageErrors], [[], []]);
+});
+
+test("Driftmere, its page and the console agree with their types", (t) => {
+  const dev = new Dev(t);
+  dev.run("generate", resolve("../../games/driftmere"), "--out", "bindings.ts");
+  const [fresh, committed] = [join(dev.folder, "bindings.ts"), "../../games/driftmere/page/bindings.ts"];
+  assert.equal(
+    readFileSync(committed, "utf8"),
+    readFileSync(fresh, "utf8"),
+    "run `zonedb generate games/driftmere`",
+  );
+  typeCheck("../../games");
+});

@@ -1,0 +1,125 @@
+// Replays what the Rust client did, and expects the same bytes, events and rows after every step.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { Core } from "../src/core.js";
+import { DEFAULTS, type Effect, type Event } from "../src/events.js";
+import { encode } from "../src/messages.js";
+import type { Saved } from "../src/stream.js";
+import { packArguments } from "../src/values.js";
+
+type Step = { do: [string, ...any[]]; effects: string[]; events: unknown[]; rows: object };
+type Scene = { name: string; session: number; resend: boolean; steps: Step[] };
+
+const scenes: Scene[] = JSON.parse(readFileSync("../vectors.json", "utf8"));
+
+/** The vectors have values as the JSON protocol has them. */
+function asJson(value: unknown): unknown {
+  const replace = (_: string, value: any) => {
+    if (value instanceof Uint8Array) return Buffer.from(value).toString("base64");
+    return value?.owner === undefined ? value : { table: "hero", key: value.owner };
+  };
+  return JSON.parse(JSON.stringify(value, replace));
+}
+
+function describeEffect(effect: Effect): string {
+  if (effect.type === "send") return `send ${Buffer.from(encode(effect.message)).toString("hex")}`;
+  return effect.type === "connect" ? `connect ${effect.url}` : "close";
+}
+
+function describeEvent(event: Event): unknown[] {
+  if (event.type === "answer") {
+    const { answer, number } = event;
+    return answer.outcome === "committed"
+      ? ["committed", number, answer.shard, answer.position, answer.value]
+      : [answer.outcome, number];
+  }
+  const { type, id, why, error, shards } = event as any;
+  return [type, id, why?.replace("_", ""), error?.code, shards].filter((part) => part !== undefined);
+}
+
+function player({ session, resend }: Scene) {
+  const core = new Core({
+    ...DEFAULTS,
+    gateways: ["ws://first"],
+    backoff: [0, 0],
+    backoffLimit: 0,
+    session,
+    resend,
+  });
+  let now = 0;
+  let saved: Saved;
+  const pack = (kind: "calls" | "queries", name: string, args: any) => {
+    const { params } = core.world!.schema[kind].find((signature) => signature.name === name)!;
+    return packArguments(name, params, args.y ? { ...args, y: Buffer.from(args.y, "base64") } : args);
+  };
+  const inputs: Record<string, (...args: any[]) => unknown> = {
+    online: () => core.goOnline(now),
+    offline: () => core.goOffline(),
+    open: () => core.onOpen(now),
+    closed: () => core.onClosed(now),
+    save: () => (saved = core.stream.save()),
+    restore: () => (core.goOffline(), core.stream.restore(saved)),
+    discard: () => (core.goOffline(), core.stream.discard()),
+    wait: (ms) => core.poll((now += ms)),
+    call: (name, args) => core.call(now, name, pack("calls", name, args)),
+    subscribe: (name, args) => core.subscribe(name, pack("queries", name, args)),
+    unsubscribe: (id) => core.unsubscribe(id),
+    receive: (hex) => core.onBytes(now, new Uint8Array(Buffer.from(hex, "hex"))),
+  };
+  return { core, inputs };
+}
+
+function rowsOf(core: Core): Map<string, unknown> {
+  const rows = new Map();
+  for (const { id } of core.stream.token?.subscriptions ?? []) {
+    for (const [table, byKey] of Object.entries(core.stream.result(id)!)) {
+      for (const [key, row] of byKey) rows.set(`${id} ${table} ${key}`, row);
+    }
+  }
+  return rows;
+}
+
+for (const scene of scenes) {
+  test(scene.name, () => {
+    const { core, inputs } = player(scene);
+    // What an application would hold if it knew only what its row listeners were told.
+    const told = new Map<string, unknown>();
+    for (const step of scene.steps) {
+      const [input, ...args] = step.do;
+      inputs[input](...args);
+      const events = core.events.splice(0);
+      for (const { subscription, table, key, old, row } of events.flatMap((event) =>
+        "changes" in event ? event.changes : [],
+      )) {
+        const name = `${subscription} ${table} ${key}`;
+        assert.deepEqual(told.get(name), old);
+        if (row) told.set(name, row);
+        else told.delete(name);
+      }
+      assert.deepEqual(told, rowsOf(core));
+      const outcome = {
+        do: step.do,
+        effects: core.effects.splice(0).map(describeEffect),
+        events: events.filter(({ type }) => type !== "changes" && type !== "frame").map(describeEvent),
+        rows: Object.fromEntries(told),
+      };
+      assert.deepEqual(asJson(outcome), step);
+    }
+  });
+}
+
+test("a message that is cut short anywhere is a violation, and no crash", () => {
+  for (const scene of scenes.slice(0, 3)) {
+    scene.steps.forEach(({ do: [input, hex] }, index) => {
+      for (let length = 0; input === "receive" && length < hex.length; length += 2) {
+        const { core, inputs } = player(scene);
+        for (const step of scene.steps.slice(0, index)) inputs[step.do[0]](...step.do.slice(1));
+        core.events.length = 0;
+        inputs.receive(hex.slice(0, length));
+        assert.equal(core.events[0].type, "violation");
+      }
+    });
+  }
+});

@@ -1,0 +1,198 @@
+//! `clients/vectors.json`: what this client does in a set of scenes, for every other client to do too.
+//!
+//! After a deliberate change: `UPDATE_VECTORS=1 cargo test -p zonedb-client --test vectors`.
+
+mod recorder;
+
+use recorder::Scene;
+use serde_json::{Value as Json, json};
+use zonedb_model::{Cells, ColumnId, ColumnSet, Frontier, Key, Point, Position, RowId, ShardId, TableId, Value};
+use zonedb_protocol::{Answer, At, Error, ErrorCode, Frame, Op, Ops, Reset, Section, ServerMessage, SubscriptionId};
+
+const GAME: &str = r#"
+import { call, onConnect, query, t, table } from "zonedb";
+const all = { b: t.bool(), i: t.int(), f: t.float(), s: t.string(), y: t.bytes(), k: t.key(), p: t.point(),
+  l: t.list(t.i32()), o: t.u8().optional(), d: t.string().default("usual") };
+export const hero = table({ id: t.key(), at: t.position(), hp: t.u8().default(9).indexed(), gold: t.u32().default(5) });
+export const thing = table({ name: t.key(), at: t.positionOrOwner(hero), ...all });
+export const echo = call(hero, all, () => {}).addressedTo("k");
+export const ping = call(hero, {}, () => {});
+export const hello = onConnect(hero, () => {});
+export const near = query({ k: t.u8().optional() }, (q, { k }) =>
+  q.from(hero.without("gold"), thing).where("hp", "<", 3).within(9).of(hero, q.caller).nearest(k));
+export const mine = query({}, (q) => [q.from(hero).keys(q.caller), q.from(thing).ownedBy(hero, 7)]);
+export const fixed = query({ only: t.list(t.string()) }, (q, { only }) => [
+  q.from(hero).only(only).inside({ x: 0, y: 0 }, { x: 1, y: 1 }), q.from(thing).within(1).of({ x: 2, y: 2 })]);
+"#;
+
+fn hero(key: u64) -> RowId {
+    RowId::new(TableId(0), Key(key))
+}
+
+fn at(shard: u16, position: u64) -> At {
+    At { shard: ShardId(shard), position: Position(position) }
+}
+
+fn standing(x: i32) -> Cells {
+    Cells::numbered([Value::Point(Point { x, y: -x })])
+}
+
+fn frontier(positions: &[(u16, u64)]) -> Frontier {
+    let mut frontier = Frontier::default();
+    positions.iter().for_each(|(shard, position)| frontier.set(ShardId(*shard), Position(*position)));
+    frontier
+}
+
+fn section(id: u32, fresh: bool, ops: &[Op]) -> Section {
+    let mut packed = Vec::new();
+    ops.iter().for_each(|op| op.pack(ColumnSet::ALL, &mut packed));
+    Section { subscription: SubscriptionId(id), fresh, ops: Ops(packed.into()) }
+}
+
+fn frame(positions: &[(u16, u64)], sections: impl Into<Vec<Section>>) -> Frame {
+    let seal = format!("{positions:?}").into();
+    Frame { frontier: frontier(positions), seal, sections: sections.into(), ..Frame::default() }
+}
+
+fn snapshot(id: u32, key: u64) -> Section {
+    section(id, true, &[Op::Enter { id: hero(key), cells: standing(1).view() }])
+}
+
+fn answer(number: u64, answer: Answer) -> ServerMessage {
+    ServerMessage::Answer { number, answer }
+}
+
+fn committed(number: u64, value: Value) -> ServerMessage {
+    answer(number, Answer::Committed { shard: ShardId(300), position: Position(number << 40), value })
+}
+
+fn error(code: ErrorCode) -> Error {
+    Error::new(code, "no")
+}
+
+/// Connected, with hero 1 in the result of subscription 1.
+fn watching(name: &str) -> Scene {
+    let mut scene = Scene::connected(name, true);
+    scene.subscribe("near", json!({})).frame(frame(&[(0, 5), (1, 5)], [snapshot(1, 1)]));
+    scene
+}
+
+fn values() -> Scene {
+    let mut scene = watching("every type of value, in arguments, rows and answers");
+    let largest = Key::LIMIT as i64 - 1;
+    for (number, int) in (1..).zip([0, 127, 128, -1, -65, largest, -largest]) {
+        let args = json!({ "b": int > 0, "i": int, "f": int as f64 / 8.0, "s": "\u{feff}žluť 🦀", "y": "AP8=", "k": int.abs(),
+            "p": { "x": -0.0005, "y": 999_999.999 }, "l": [1, -300], "o": null });
+        scene.call("echo", args).receive(committed(number, Value::Int(int)));
+    }
+    let values = [Value::Bool(true), Value::Int(-largest), Value::Float(0.1), Value::Text("é".into()), Value::Bytes(vec![1, 2])];
+    let more = [Value::Int(largest), Value::Point(Point { x: 1, y: i32::MIN }), Value::List(vec![Value::Int(-1)])];
+    let cells = Cells::numbered([Value::Row(hero(Key::LIMIT - 1))].into_iter().chain(values).chain(more));
+    let keys = [0, 31, 32, Key::FIRST_MINTED - 1, Key::FIRST_MINTED, Key::LIMIT - 1];
+    let things = keys.map(|key| Op::Enter { id: RowId::new(TableId(1), Key(key)), cells: cells.view() });
+    scene.subscribe("mine", json!({})).subscribe("fixed", json!({ "only": ["hero"] }));
+    scene.frame(frame(&[(0, 5), (1, 5)], [snapshot(2, 1), section(3, true, &things)]));
+    scene
+}
+
+fn changes() -> Scene {
+    let mut scene = watching("changes, a shard that is left, a resume, pieces and an end");
+    let (moved, hurt) = (standing(2), Cells::new([(ColumnId(1), Value::Int(1))]));
+    let ops = [
+        Op::Update { at: at(0, 6), id: hero(1), cells: moved.view() },
+        Op::Insert { at: at(1, 7), id: hero(2), cells: moved.view() },
+        Op::Update { at: at(0, 6), id: hero(1), cells: hurt.view() },
+        Op::Remove { at: at(1, 8), id: hero(2) },
+        Op::Enter { id: hero(3), cells: moved.view() },
+        Op::Leave { id: hero(1) },
+    ];
+    scene.frame(Frame { left: frontier(&[(1, 9)]), ..frame(&[(0, 6), (200, 1)], [section(1, false, &ops)]) });
+    scene.receive(ServerMessage::Stalled(vec![ShardId(200)])).receive(ServerMessage::Stalled(vec![]));
+    scene.step("save").step("closed").subscribe("mine", json!({})).reconnect();
+    scene.in_pieces(ServerMessage::Frame(frame(&[(0, 7), (200, 1)], [snapshot(2, 1)])));
+    scene.step("closed").unsubscribe(1).reconnect();
+    scene.frame(Frame { ended: vec![SubscriptionId(1)], ..frame(&[(0, 7), (200, 2)], []) });
+    scene.step("restore").step("online").step("open").step("discard").step("online").step("open");
+    scene
+}
+
+fn resets() -> Scene {
+    let mut scene = watching("resets, failed subscriptions, a new game and another world");
+    for reset in [Reset::Expired, Reset::Redefined] {
+        scene.frame(Frame { reset: Some(reset), ..frame(&[(0, 50)], [snapshot(1, 2)]) });
+    }
+    scene.subscribe("mine", json!({}));
+    scene.receive(ServerMessage::SubscriptionFailed { id: SubscriptionId(2), error: error(ErrorCode::Limit) });
+    let schema = scene.schema.clone();
+    scene.receive(ServerMessage::Game { version: 2, schema }).step("closed").wait(0).step("open").welcome(8);
+    scene.frame(Frame { reset: Some(Reset::BadToken), ..frame(&[(0, 1)], [snapshot(1, 3)]) });
+    scene.receive(ServerMessage::SubscriptionFailed { id: SubscriptionId(1), error: error(ErrorCode::UnknownName) });
+    scene.frame(frame(&[(0, 2)], [])).step("closed").reconnect();
+    scene
+}
+
+fn calls(resend: bool) -> Scene {
+    let mut scene = Scene::connected(&format!("calls through a reconnect, with resend {resend}"), resend);
+    for _ in 0..5 {
+        scene.call("ping", json!({})).wait(3);
+    }
+    let rejected = Answer::Rejected { shard: ShardId(2), position: Position(4), reason: "no".into() };
+    scene.receive(answer(2, rejected)).receive(answer(3, Answer::Refused(error(ErrorCode::Overloaded))));
+    scene.step("closed").call("ping", json!({})).reconnect();
+    scene.receive(committed(1, Value::List(vec![Value::Null, Value::Float(0.5)]))).receive(committed(1, Value::Null));
+    scene.receive(answer(4, Answer::Refused(error(ErrorCode::Unavailable)))).receive(answer(5, Answer::Unknown));
+    scene.step("offline").call("ping", json!({})).wait(59_999).wait(1);
+    scene
+}
+
+fn connections() -> Scene {
+    let mut scene = watching("pings, silence, hand-overs and goodbyes");
+    for _ in 0..7 {
+        scene.wait(1499).receive(ServerMessage::Heartbeat);
+    }
+    let redirect = || ServerMessage::Redirect { url: "ws://other".into() };
+    scene.receive(redirect()).step("open").welcome(7).wait(1500).wait(0).wait(1999).wait(1).reconnect();
+    scene.receive(ServerMessage::Redirect { url: "ws://first".into() }).step("open").welcome(7);
+    scene.receive(redirect()).step("closed").reconnect().receive(redirect()).step("open");
+    scene.receive(ServerMessage::Goodbye(error(ErrorCode::Idle))).reconnect();
+    scene.receive(ServerMessage::Goodbye(error(ErrorCode::Unauthorized))).wait(5000);
+    scene
+}
+
+fn violations() -> impl Iterator<Item = Scene> {
+    let cells = standing(3);
+    let update = |position, key| Op::Update { at: at(0, position), id: hero(key), cells: cells.view() };
+    let changing = |ops: &[Op]| frame(&[(0, 9), (1, 5)], [section(1, false, ops)]);
+    let enter = |key| Op::Enter { id: hero(key), cells: cells.view() };
+    let cut_short = Section { ops: Ops(vec![1].into()), ..section(1, false, &[]) };
+    let broken = [
+        ("a position goes back", frame(&[(0, 4), (1, 5)], [])),
+        ("a shard is dropped", frame(&[(0, 5)], [])),
+        ("a change comes again", changing(&[update(5, 1)])),
+        ("two changes are swapped", changing(&[update(8, 1), update(7, 1)])),
+        ("a change is beyond the frame", changing(&[update(10, 1)])),
+        ("a change follows an entry", changing(&[enter(2), update(6, 1)])),
+        ("a row comes twice", changing(&[enter(1)])),
+        ("a row that is lacking changes", changing(&[update(6, 2)])),
+        ("a snapshot comes unasked", frame(&[(0, 5), (1, 5)], [snapshot(1, 1)])),
+        ("an op is cut short", frame(&[(0, 5), (1, 5)], [cut_short])),
+    ];
+    broken.into_iter().map(|(name, frame)| {
+        let mut scene = watching(&format!("a violation: {name}"));
+        scene.frame(frame).reconnect();
+        scene
+    })
+}
+
+#[test]
+fn the_shared_vectors_are_what_this_client_does() {
+    let scenes = [values(), changes(), resets(), calls(true), calls(false), connections()].into_iter().chain(violations());
+    let scenes: Vec<_> = scenes.map(|scene| scene.finish()).collect();
+    let text = format!("[\n{}\n]\n", scenes.join(",\n"));
+    serde_json::from_str::<Json>(&text).unwrap();
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/vectors.json");
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(path, &text).unwrap();
+    }
+    assert!(std::fs::read_to_string(path).unwrap() == text, "the client or the protocol has changed: see this file's head");
+}
