@@ -6,6 +6,9 @@
 import type { Config, Effect, Event } from "./events.js";
 import { type Answer, raise, Refusal } from "./messages.js";
 
+/** A row remembers this many outcomes, so a call further than this from the oldest unanswered one waits. */
+const WINDOW = 1024;
+
 interface Unanswered {
   name: string;
   args: Uint8Array;
@@ -37,11 +40,12 @@ export class Calls {
     return this.lastNumber;
   }
 
-  /** Sends those that this connection has not carried, once the gateway's time is known. */
+  /** Sends those in the window that this connection has not carried, once the gateway's time is known. */
   send(now: number, effects: Effect[]): void {
     const [settledBelow] = this.unanswered.keys();
     if (!this.clock || settledBelow === undefined) return;
-    for (let number = Math.max(settledBelow, this.sentThrough + 1); number <= this.lastNumber; number++) {
+    const last = Math.min(this.lastNumber, settledBelow + WINDOW - 1);
+    for (let number = Math.max(settledBelow, this.sentThrough + 1); number <= last; number++) {
       const call = this.unanswered.get(number);
       if (!call) continue;
       call.attempts++;
@@ -51,7 +55,7 @@ export class Calls {
         message: { type: "call", number, name: call.name, args: call.args, settledBelow, born },
       });
     }
-    this.sentThrough = this.lastNumber;
+    this.sentThrough = last;
   }
 
   onAnswer(number: number, answer: Answer): void {

@@ -118,6 +118,7 @@ export class Core {
     if (due === "ping") this.send({ type: "ping" });
     if (due === "give up") this.fail(now, "silent");
     this.calls.giveUp((call) => call.expires <= now);
+    this.sendCalls(now);
   }
 
   private onMessage(now: number, message: ServerMessage): void {
@@ -125,7 +126,8 @@ export class Core {
       case "frame":
         return this.onFrame(message);
       case "answer":
-        return this.calls.onAnswer(message.number, message.answer);
+        this.calls.onAnswer(message.number, message.answer);
+        return this.sendCalls(now);
       case "welcome":
         return this.onWelcome(now, message);
       case "game":

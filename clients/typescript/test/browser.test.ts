@@ -71,7 +71,7 @@ test("a player who crosses a border while servers die is in every frame of anoth
   const seenAt = () => watcher.evaluate((key) => game.view.rows("player").get(key)?.at.x, key);
 
   await walker.keyboard.down("d");
-  await until("a held key walks the player over the border", async () => (await seenAt()) > 129);
+  await walker.waitForFunction(() => game.view.rows("player").get(game.db.me).at.x > 129);
   await walker.keyboard.up("d");
   await walker.evaluate(() => game.db.call("move", { to: { x: 132.25, y: 116 } }));
   await until("the walk has ended", async () => (await seenAt()) === 132.25);

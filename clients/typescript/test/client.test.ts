@@ -20,6 +20,8 @@ function jwt(secret: string, sub: string): string {
 test("on a running cluster", async (t) => {
   const dev = await new Dev(t).start();
   const [site, adminToken] = [new URL(dev.links.open).origin, new URL(dev.links.console).hash.slice(1)];
+  const config = readFileSync(join(dev.folder, "zonedb-data/config.toml"), "utf8");
+  const setting = (before: string) => config.match(new RegExp(`^${before}"(.*?)"`, "m"))![1];
   const [ann, bob] = [await dev.player(), await dev.player()];
   await Promise.all([ann.call("join"), bob.call("join", { at: { x: 200, y: 200 } })]);
   const purse = bob.subscribe("inventory");
@@ -70,9 +72,7 @@ test("on a running cluster", async (t) => {
   });
 
   await t.test("a token is renewed for each connection, and a forged one is refused", async () => {
-    const [, secret] = readFileSync(join(dev.folder, "zonedb-data/config.toml"), "utf8").match(
-      /jwt-secret = "(.*)"/,
-    )!;
+    const secret = setting("jwt-secret = ");
     let renewals = 0;
     const player = await dev.player({ token: async () => (renewals++, jwt(secret, "42")) });
     const before = renewals;
@@ -123,13 +123,23 @@ test("on a running cluster", async (t) => {
   });
 
   await t.test("a gateway that dev did not start kills nothing", async (t) => {
-    const args = ["gateway", "--config", "zonedb-data/config.toml", "--listen", "127.0.0.1:0"];
-    const gateway = spawn(ZONEDB, args, { cwd: dev.folder, stdio: ["ignore", "pipe", "ignore"] });
+    const args = [
+      "gateway",
+      "--listen",
+      "127.0.0.1:0",
+      "--join",
+      setting("join = \\[\\s*"),
+      "--secret",
+      setting("secret = "),
+      "--admin-token",
+      adminToken,
+    ];
+    const gateway = spawn(ZONEDB, args, { stdio: ["ignore", "pipe", "ignore"] });
     t.after(() => gateway.kill("SIGKILL"));
     const [line] = await once(gateway.stdout, "data");
-    const api = `http://${String(line).match(/ws:\/\/(\S+)/)![1]}/console/api`;
+    const api = `http://${String(line).match(/ws:\/\/([^/\s]+)/)![1]}/console/api`;
     const headers = { authorization: `Bearer ${adminToken}` };
-    assert.equal((await (await fetch(`${api}/status`, { headers })).json()).mayKill, false);
+    assert.equal((await (await fetch(`${api}/status`, { headers })).json()).may_kill, false);
     assert.equal((await fetch(`${api}/zones/0/kill-writer`, { method: "POST", headers })).status, 403);
   });
 });

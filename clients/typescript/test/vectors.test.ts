@@ -123,3 +123,18 @@ test("a message that is cut short anywhere is a violation, and no crash", () => 
     });
   }
 });
+
+test("a call waits while 1,024 before it may need their answers remembered", () => {
+  const { core, inputs } = player(scenes[0]);
+  for (const step of scenes[0].steps.slice(0, 3)) inputs[step.do[0]](...step.do.slice(1));
+  const sent = () =>
+    core.effects.splice(0).filter((effect) => effect.type === "send" && effect.message.type === "call")
+      .length;
+  const answerUnknown = (number: number) => inputs.receive(`010${number}03`);
+  for (let count = 0; count < 1030; count++) inputs.call("ping", {});
+  assert.equal(sent(), 1024);
+  answerUnknown(2);
+  assert.equal(sent(), 0);
+  answerUnknown(1);
+  assert.equal(sent(), 2);
+});

@@ -90,7 +90,7 @@ declare module "zonedb" {
       max: Row<T>[C],
     ): Row<T>[];
 
-    /** Leave the key out to have a new one made. Give one only in a call or message addressed to that key. */
+    /** Leave the key out to have a new one made. Give one only in a call or hook addressed to that key. */
     insert<T extends AnyTable>(table: T, row: Partial<Row<T>> & Omit<Given<T["__fields"]>, "id">): Key;
     /** Changes the columns given, and leaves the others. */
     update<T extends AnyTable>(table: T, key: Key, changes: Partial<Row<T>>): void;

@@ -217,7 +217,7 @@ impl Converter {
             if value.is_array() { list(value, |item| self.untyped(item))? } else { self.untyped(value)? };
         let small = |read: &Value| Cells::numbered([read.clone()]).view().bytes().len() <= Row::LIMIT_BYTES;
         read.filter(small).map_or_else(
-            || self.fail("a call may return a boolean, number, string, Uint8Array or point, or a list of them, up to 64 KiB"),
+            || self.fail("a call may return a boolean, number, string, Uint8Array or point, or a list of them, and not a large one"),
             Ok,
         )
     }

@@ -1,16 +1,24 @@
 // The routes of site/console.rs, and the admin token that they need.
 
-import type { Grid } from "zonedb-client";
-
 export interface Status {
-  grid: Grid;
-  gameVersion: number;
+  columns: number;
+  rows: number;
+  zone_size: number;
+  game_version: number;
   tables: string[];
   trouble: string | null;
-  mayKill: boolean;
+  may_kill: boolean;
   zones: { writer: number | null; followers: number[]; position: number | null; load: number }[];
-  nodes: { id: number; address: string; machine: string; state: string; replicas: number }[];
-  gateways: { url: string; clients: number | null; zones: number | null }[];
+  nodes: {
+    id: number;
+    address: string;
+    machine: string;
+    state: string;
+    replicas: number;
+    writers: number;
+    load: number;
+  }[];
+  gateways: { url: string; clients: number | null; mirrors: number | null }[];
 }
 
 export interface Rows {
@@ -22,7 +30,7 @@ export interface Rows {
 
 export class Unauthorized extends Error {}
 
-// A game's page has the same origin, and its scripts must not find the token. So it stays in this tab.
+// Kept for this tab only, and apart from the tabs that the game is opened in.
 const TOKEN = "zonedb.admin";
 
 export const setToken = (token: string) => sessionStorage.setItem(TOKEN, token);

@@ -12,8 +12,9 @@ import { fillSelect, find, make } from "./dom.js";
 
 /** The first query is tried on at most this many zones each way. */
 const FIRST_WATCHED_ZONES = 4;
+const SHOW_EVERY_MS = 100;
 
-/** Wires up the forms for calls and queries. `onDots` gets the watched rows' positions after each frame. */
+/** Wires up the forms for calls and queries. `onDots` gets the watched rows' positions. */
 export async function startGuest(onDots: (dots: Point[][]) => void): Promise<void> {
   const storage = {
     getItem: (key: string) => sessionStorage.getItem(`console.${key}`),
@@ -58,11 +59,12 @@ export async function startGuest(onDots: (dots: Point[][]) => void): Promise<voi
   });
 
   db.on("game", () => (refreshCalls(), refreshQueries()));
-  db.on("frame", (frontier) => {
+  setInterval(() => {
+    if (!watched || document.hidden) return;
     find("#frontier").replaceChildren(
-      ...[...frontier].map(([shard, position]) => make("span", `${shard} `, make("b", String(position)))),
+      ...[...db.frontier].map(([shard, position]) => make("span", `${shard} `, make("b", String(position)))),
     );
-    const { query, subscription } = watched!;
+    const { query, subscription } = watched;
     const places = query.tables.map((table) => {
       const place = table.columns.find((column) => column.type.kind === "place")?.name ?? "";
       return [...subscription.rows(table.name).values()]
@@ -70,7 +72,7 @@ export async function startGuest(onDots: (dots: Point[][]) => void): Promise<voi
         .filter((at) => at?.x !== undefined);
     });
     onDots(places);
-  });
+  }, SHOW_EVERY_MS);
   find<HTMLFormElement>("#watch").requestSubmit();
 }
 

@@ -30,35 +30,36 @@ function showZone(status: Status): void {
   const fact = ([name, value]: [string, unknown]) =>
     make("div", make("dt", name), make("dd", String(value ?? "–")));
   find("#zone dl").replaceChildren(...Object.entries(facts).map(fact));
-  Object.assign(find("#kill"), { hidden: !status.mayKill, disabled: writer === null });
+  Object.assign(find("#kill"), { hidden: !status.may_kill, disabled: writer === null });
   drawMap(canvas, status, chosen, dots);
 }
 
 function showStatus(status: Status): void {
   const { zones, nodes, gateways, trouble } = status;
-  const load = (some: Status["zones"]) => some.reduce((sum, zone) => sum + zone.load, 0).toLocaleString("en");
+  const load = zones.reduce((sum, zone) => sum + zone.load, 0).toLocaleString("en");
   showHealth(trouble ?? "healthy", trouble ? "" : "up");
   find("#summary").textContent =
-    `${zones.length} zones · ${load(zones)} transactions a second · game version ${status.gameVersion}`;
-  const nodeRow = (node: Status["nodes"][0]) => {
-    const [swatch, written] = [make("i"), zones.filter((zone) => zone.writer === node.id)];
-    swatch.style.background = `hsl(${hueOf(status, node.id)} 60% 58%)`;
+    `${zones.length} zones · ${load} transactions a second · game version ${status.game_version}`;
+  const nodeRow = ({ id, state, address, writers, replicas, load }: Status["nodes"][0]) => {
+    const swatch = make("i");
+    swatch.style.background = `hsl(${hueOf(status, id)} 60% 58%)`;
     return [
-      make("span", swatch, `node ${node.id}`),
-      pill(node.state),
-      node.address,
-      written.length,
-      node.replicas,
-      `${load(written)}/s`,
+      make("span", swatch, `node ${id}`),
+      pill(state.toLowerCase()),
+      address,
+      writers,
+      replicas,
+      `${load}/s`,
     ];
   };
   fillTable("#nodes", ["Node", "State", "Address", "Writes", "Replicas", "Load"], nodes.map(nodeRow));
-  const byUrl = gateways.toSorted((a, b) => a.url.localeCompare(b.url));
-  fillTable(
-    "#gateways",
-    ["Address", "Clients", "Zones mirrored"],
-    byUrl.map(({ url, clients, zones }) => [url, clients, zones]),
-  );
+  // A gateway that was restarted is on the map twice, until its old lease ends.
+  const gatewayRow = (url: string) => {
+    const heard = gateways.find((gateway) => gateway.url === url && gateway.clients !== null);
+    return [url, pill(heard ? "up" : "silent"), heard?.clients, heard?.mirrors];
+  };
+  const urls = [...new Set(gateways.map(({ url }) => url))].sort();
+  fillTable("#gateways", ["Gateway", "State", "Clients", "Zones mirrored"], urls.map(gatewayRow));
   fillSelect(table, status.tables);
   showZone(status);
 }

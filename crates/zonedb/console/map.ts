@@ -13,7 +13,7 @@ export function hueOf(status: Status, node: number): number {
   return HUES[index] ?? (index * 137) % 320;
 }
 
-export function zoneAt({ grid }: Status, canvas: HTMLCanvasElement, x: number, y: number): number {
+export function zoneAt(grid: Status, canvas: HTMLCanvasElement, x: number, y: number): number {
   const index = (pixels: number, count: number) =>
     Math.min(Math.floor((pixels * grid.columns) / canvas.clientWidth), count - 1);
   return index(y, grid.rows) * grid.columns + index(x, grid.columns);
@@ -21,7 +21,7 @@ export function zoneAt({ grid }: Status, canvas: HTMLCanvasElement, x: number, y
 
 /** `dots` has a list of positions for each table. The first table's stand out. */
 export function drawMap(canvas: HTMLCanvasElement, status: Status, chosen: number, dots: Point[][]): void {
-  const { columns, rows, zoneSize } = status.grid;
+  const { columns, rows, zone_size: zoneSize } = status;
   const side = canvas.clientWidth / columns;
   canvas.width = canvas.clientWidth * devicePixelRatio;
   canvas.height = side * rows * devicePixelRatio;

@@ -129,6 +129,4 @@ function showStatus(): void {
 let resumes = 0;
 db.on("resumed", () => show("resumes", ++resumes));
 db.on("stopped", notice);
-db.on("frame", showStatus);
-db.on("state", showStatus);
-showStatus();
+setInterval(showStatus, 100);

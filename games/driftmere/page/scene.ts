@@ -35,7 +35,8 @@ export function nameOf(key: Key): string {
     "Ros",
   ];
   const ends = ["a", "den", "ric", "wen", "is", "ton", "ley", "mund", "ia", "ot", "win"];
-  return starts[pick(key, starts.length)] + ends[pick(key, ends.length)];
+  // With a number, or two namesakes would look like one player in two places.
+  return `${starts[pick(key, starts.length)]}${ends[pick(key, ends.length)]} ${key % 100}`;
 }
 
 function disc(pen: Pen, x: number, y: number, radius: number, colour: string): void {
@@ -87,8 +88,9 @@ function gem(pen: Pen): void {
 
 function wisp(pen: Pen, hp: number): void {
   disc(pen, 0, 0, 17, "#a78bfa22");
-  disc(pen, 0, 0, 9, "#a78bfa");
-  for (const x of [-3, 3]) disc(pen, x, -1, 1.6, "#1e1b4b");
+  disc(pen, 0, -2, 9, "#ddd6fe");
+  polygon(pen, "#ddd6fe", [-9, -2], [9, -2], [9, 11], [4.5, 7], [0, 11], [-4.5, 7], [-9, 11]);
+  for (const x of [-3, 3]) disc(pen, x, -2, 1.6, "#1e1b4b");
   health(pen, hp, 16);
 }
 
@@ -200,8 +202,7 @@ export class Scene {
       pen.fillRect(0, 0, side, side);
     });
     eachZone((shard) => {
-      Object.assign(pen, { strokeStyle: "#5eead466", lineWidth: 1.5 });
-      pen.setLineDash([8, 8]);
+      Object.assign(pen, { strokeStyle: "#5eead440", lineWidth: 1.5 });
       pen.strokeRect(0, 0, side, side);
       for (const x of [44, side - 44]) {
         for (const y of [24, side - 15]) label(pen, `ZONE ${shard}`, x, y, "#5eead499");

@@ -34,5 +34,10 @@ function draw() {
   document.querySelector("#state")!.textContent = `${db.state}, ${nearby.rows("firefly").size} in sight`;
 }
 
-db.on("frame", draw);
-db.on("state", draw);
+// Changes may come faster than the screen shows them.
+let drawing = 0;
+function redraw() {
+  drawing ||= requestAnimationFrame(() => ((drawing = 0), draw()));
+}
+db.on("frame", redraw);
+db.on("state", redraw);

@@ -6,8 +6,12 @@ mod recorder;
 
 use recorder::Scene;
 use serde_json::{Value as Json, json};
-use zonedb_model::{Cells, ColumnId, ColumnSet, Frontier, Key, Point, Position, RowId, ShardId, TableId, Value};
-use zonedb_protocol::{Answer, At, Error, ErrorCode, Frame, Op, Ops, Reset, Section, ServerMessage, SubscriptionId};
+use zonedb_model::{
+    Cells, ColumnId, ColumnSet, Frontier, Key, Point, Position, RowId, ShardId, TableId, Value,
+};
+use zonedb_protocol::{
+    Answer, At, Error, ErrorCode, Frame, Op, Ops, Reset, Section, ServerMessage, SubscriptionId,
+};
 
 const GAME: &str = r#"
 import { call, onConnect, query, t, table } from "zonedb";
@@ -85,8 +89,15 @@ fn values() -> Scene {
             "p": { "x": -0.0005, "y": 999_999.999 }, "l": [1, -300], "o": null });
         scene.call("echo", args).receive(committed(number, Value::Int(int)));
     }
-    let values = [Value::Bool(true), Value::Int(-largest), Value::Float(0.1), Value::Text("é".into()), Value::Bytes(vec![1, 2])];
-    let more = [Value::Int(largest), Value::Point(Point { x: 1, y: i32::MIN }), Value::List(vec![Value::Int(-1)])];
+    let values = [
+        Value::Bool(true),
+        Value::Int(-largest),
+        Value::Float(0.1),
+        Value::Text("é".into()),
+        Value::Bytes(vec![1, 2]),
+    ];
+    let more =
+        [Value::Int(largest), Value::Point(Point { x: 1, y: i32::MIN }), Value::List(vec![Value::Int(-1)])];
     let cells = Cells::numbered([Value::Row(hero(Key::LIMIT - 1))].into_iter().chain(values).chain(more));
     let keys = [0, 31, 32, Key::FIRST_MINTED - 1, Key::FIRST_MINTED, Key::LIMIT - 1];
     let things = keys.map(|key| Op::Enter { id: RowId::new(TableId(1), Key(key)), cells: cells.view() });
@@ -122,11 +133,15 @@ fn resets() -> Scene {
         scene.frame(Frame { reset: Some(reset), ..frame(&[(0, 50)], [snapshot(1, 2)]) });
     }
     scene.subscribe("mine", json!({}));
-    scene.receive(ServerMessage::SubscriptionFailed { id: SubscriptionId(2), error: error(ErrorCode::Limit) });
+    scene
+        .receive(ServerMessage::SubscriptionFailed { id: SubscriptionId(2), error: error(ErrorCode::Limit) });
     let schema = scene.schema.clone();
     scene.receive(ServerMessage::Game { version: 2, schema }).step("closed").wait(0).step("open").welcome(8);
     scene.frame(Frame { reset: Some(Reset::BadToken), ..frame(&[(0, 1)], [snapshot(1, 3)]) });
-    scene.receive(ServerMessage::SubscriptionFailed { id: SubscriptionId(1), error: error(ErrorCode::UnknownName) });
+    scene.receive(ServerMessage::SubscriptionFailed {
+        id: SubscriptionId(1),
+        error: error(ErrorCode::UnknownName),
+    });
     scene.frame(frame(&[(0, 2)], [])).step("closed").reconnect();
     scene
 }
@@ -139,8 +154,12 @@ fn calls(resend: bool) -> Scene {
     let rejected = Answer::Rejected { shard: ShardId(2), position: Position(4), reason: "no".into() };
     scene.receive(answer(2, rejected)).receive(answer(3, Answer::Refused(error(ErrorCode::Overloaded))));
     scene.step("closed").call("ping", json!({})).reconnect();
-    scene.receive(committed(1, Value::List(vec![Value::Null, Value::Float(0.5)]))).receive(committed(1, Value::Null));
-    scene.receive(answer(4, Answer::Refused(error(ErrorCode::Unavailable)))).receive(answer(5, Answer::Unknown));
+    scene
+        .receive(committed(1, Value::List(vec![Value::Null, Value::Float(0.5)])))
+        .receive(committed(1, Value::Null));
+    scene
+        .receive(answer(4, Answer::Refused(error(ErrorCode::Unavailable))))
+        .receive(answer(5, Answer::Unknown));
     scene.step("offline").call("ping", json!({})).wait(59_999).wait(1);
     scene
 }
@@ -186,7 +205,9 @@ fn violations() -> impl Iterator<Item = Scene> {
 
 #[test]
 fn the_shared_vectors_are_what_this_client_does() {
-    let scenes = [values(), changes(), resets(), calls(true), calls(false), connections()].into_iter().chain(violations());
+    let scenes = [values(), changes(), resets(), calls(true), calls(false), connections()]
+        .into_iter()
+        .chain(violations());
     let scenes: Vec<_> = scenes.map(|scene| scene.finish()).collect();
     let text = format!("[\n{}\n]\n", scenes.join(",\n"));
     serde_json::from_str::<Json>(&text).unwrap();
@@ -194,5 +215,8 @@ fn the_shared_vectors_are_what_this_client_does() {
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(path, &text).unwrap();
     }
-    assert!(std::fs::read_to_string(path).unwrap() == text, "the client or the protocol has changed: see this file's head");
+    assert!(
+        std::fs::read_to_string(path).unwrap() == text,
+        "the client or the protocol has changed: see this file's head"
+    );
 }

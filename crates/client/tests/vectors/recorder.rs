@@ -34,9 +34,11 @@ impl Scene {
     pub fn connected(name: &str, resend: bool) -> Self {
         let game = zonedb_script::compile(&Sources::single(crate::GAME), None).unwrap();
         let (backoff, backoff_limit) = (Duration::ZERO..=Duration::ZERO, Duration::ZERO);
-        let core = Core::new(Config { backoff, backoff_limit, resend, ..Config::new(["ws://first".into()], 1) });
+        let core =
+            Core::new(Config { backoff, backoff_limit, resend, ..Config::new(["ws://first".into()], 1) });
         let head = format!(r#""name": {name:?}, "session": {}, "resend": {resend}"#, core.session());
-        let mut scene = Self { schema: game.schema.into(), core, now: Moment(0), saved: None, head, steps: vec![] };
+        let mut scene =
+            Self { schema: game.schema.into(), core, now: Moment(0), saved: None, head, steps: vec![] };
         scene.step("online").step("open").welcome(7);
         scene
     }
@@ -126,7 +128,9 @@ impl Scene {
         let effects: Vec<_> = effects.collect();
         let events: Vec<_> = std::iter::from_fn(|| self.core.next_event()).collect();
         let events: Vec<_> = events.iter().map(|event| self.describe(event)).collect();
-        self.steps.push(json!({ "do": input, "effects": effects, "events": events, "rows": self.rows() }).to_string());
+        self.steps.push(
+            json!({ "do": input, "effects": effects, "events": events, "rows": self.rows() }).to_string(),
+        );
         self
     }
 
@@ -153,8 +157,12 @@ impl Scene {
         for (subscription, rows) in self.core.results() {
             let selects = &self.schema.query_named(&subscription.query).unwrap().selects;
             for (id, cells) in rows.iter() {
-                let source = selects.iter().flat_map(|select| &select.sources).find(|source| source.table == id.table());
-                let name = format!("{} {} {}", subscription.id.0, json::table_name(&self.schema, id), id.key());
+                let source = selects
+                    .iter()
+                    .flat_map(|select| &select.sources)
+                    .find(|source| source.table == id.table());
+                let name =
+                    format!("{} {} {}", subscription.id.0, json::table_name(&self.schema, id), id.key());
                 all[name] = json::row_to_json(&self.schema, id, cells, source.unwrap().columns).into();
             }
         }

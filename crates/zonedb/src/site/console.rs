@@ -1,6 +1,7 @@
 //! The console's data. Every route needs the admin token, since it shows all rows and all their columns.
 
 use crate::access::Access;
+use crate::operate::status::Summary;
 use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
@@ -14,8 +15,8 @@ use std::fmt::Display;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use zonedb_model::{ColumnSet, FastMap, Peer, ShardId};
-use zonedb_operator::{Operator, Status, TailFrom, Tailed};
+use zonedb_model::{ColumnSet, Peer, ShardId};
+use zonedb_operator::{Operator, TailFrom, Tailed};
 use zonedb_protocol::json::row_to_json;
 
 const ROWS_SHOWN: usize = 100;
@@ -67,52 +68,12 @@ fn unavailable(why: impl Display) -> Failure {
 
 async fn status(State(console): State<Arc<Console>>) -> Reply {
     let status = console.operator().status().await.map_err(unavailable)?;
-    let grid = status.map.world.grid;
-    Ok(Json(json!({
-        "grid": { "columns": grid.columns, "rows": grid.rows, "zoneSize": f64::from(grid.zone_mm) / 1000.0 },
-        "gameVersion": status.map.game_version,
-        "tables": Value::from_iter(status.map.game.schema.tables.iter().map(|table| table.name.as_str())),
-        "trouble": status.unreadiness(),
-        "mayKill": console.dev_data.is_some(),
-        "zones": zones(&status),
-        "nodes": nodes(&status),
-        "gateways": gateways(&status),
-    })))
-}
-
-fn zones(status: &Status) -> Value {
-    let loads: FastMap<_, _> = status.overview.iter().flat_map(|overview| overview.loads.clone()).collect();
-    let zone = |shard| {
-        json!({
-            "writer": status.writer(shard),
-            "followers": status.followers(shard),
-            "position": status.position(shard),
-            "load": loads.get(&shard).unwrap_or(&0),
-        })
-    };
-    status.map.world.grid.shards().map(zone).collect()
-}
-
-fn nodes(status: &Status) -> Value {
-    let nodes = status.map.nodes.iter().map(|(id, member)| {
-        let report = status.reports.get(id);
-        let state = match report {
-            None => "down",
-            Some(_) if member.draining => "draining",
-            Some(_) => "up",
-        };
-        let replicas = report.map_or(0, |report| report.replicas.len());
-        json!({ "id": id, "address": member.address, "machine": member.machine, "state": state, "replicas": replicas })
-    });
-    nodes.collect()
-}
-
-fn gateways(status: &Status) -> Value {
-    let gateways = status.map.gateways.iter().map(|(id, entry)| {
-        let load = status.overview.iter().flat_map(|overview| &overview.gateways).find(|load| load.id == *id);
-        json!({ "url": entry.url, "clients": load.map(|load| load.clients), "zones": load.map(|load| load.mirrors) })
-    });
-    gateways.collect()
+    let mut reply = json!(Summary::of(&status));
+    reply["zone_size"] = json!(f64::from(status.map.world.grid.zone_mm) / 1000.0);
+    reply["tables"] = status.map.game.schema.tables.iter().map(|table| table.name.as_str()).collect();
+    reply["trouble"] = json!(status.unreadiness());
+    reply["may_kill"] = json!(console.dev_data.is_some());
+    Ok(Json(reply))
 }
 
 async fn rows(State(console): State<Arc<Console>>, Path((shard, table)): Path<(ShardId, String)>) -> Reply {
