@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use zonedb_model::query::QueryDef;
 use zonedb_model::schema::Schema;
-use zonedb_model::{Frontier, Key, Moment, Row, SessionId};
+use zonedb_model::{Frontier, HistoryId, Key, Moment, Row, SessionId};
 use zonedb_protocol::{
     Answer, ClientMessage, ErrorCode, Frame, Hello, Section, ServerMessage, Subscription, SubscriptionId,
     Token,
@@ -131,6 +131,8 @@ pub struct Stream<'h> {
     schema: Option<Arc<Schema>>,
     /// A game that has come and gone on this connection, since the last frame, redefined one of its queries.
     was_redefined: bool,
+    /// The history that its last hello's positions were of.
+    claimed_history: Option<HistoryId>,
     marks: Vec<Mark>,
 }
 
@@ -181,6 +183,7 @@ impl<'h> Stream<'h> {
             failed: Vec::new(),
             schema: None,
             was_redefined: false,
+            claimed_history: None,
             marks: Vec::new(),
         }
     }
@@ -225,6 +228,7 @@ impl<'h> Stream<'h> {
     fn on_hello(&mut self, now: Moment, hello: Hello) {
         (self.connected_at, self.away, self.answered_at_hello) = (now, false, self.answered.clone());
         self.was_redefined = false;
+        self.claimed_history = hello.known.map(|known| known.history);
         self.asked.clear();
         self.unsubscribed.clear();
         let Some(token) = hello.token else {
@@ -273,7 +277,12 @@ impl<'h> Stream<'h> {
                 answer: Answer::Committed { shard, position, .. } | Answer::Rejected { shard, position, .. },
                 ..
             } => self.answered.raise(shard, position),
-            ServerMessage::Welcome(welcome) => self.schema = welcome.schema.or(self.schema.take()),
+            ServerMessage::Welcome(welcome) => {
+                if self.claimed_history.is_some_and(|claimed| claimed != welcome.history) {
+                    self.seen = Frontier::default();
+                }
+                self.schema = welcome.schema.or(self.schema.take());
+            }
             ServerMessage::Game { schema, .. } => {
                 (self.was_redefined, self.schema) = (self.is_redefined(), Some(schema));
             }

@@ -33,6 +33,7 @@ kinds! {
     Blackout: 2,
     Restart: 3,
     Pause: 5,
+Starve: 3,
     HarmDisk: 8,
     /// The schedule in which plain Raft loses committed calls to one rolled-back disk.
     Amnesia: 3,
@@ -67,6 +68,11 @@ pub enum What {
     Doom(usize),
     Restart(Host),
     Pause(Host),
+    Starve(Host, Duration),
+    /// Two machines go at once.
+    Outage {
+        machines: [usize; 2],
+    },
     CopyDisks,
     HarmDisks {
         machine: usize,
@@ -108,6 +114,8 @@ pub enum Mishap {
     NewSession,
 }
 
+/// The first few delay a client without its transcript showing why.
+const UNTIMELY_MISHAPS: usize = 4;
 const MISHAPS: [Mishap; 11] = {
     use Mishap::*;
     [Reset, HalfOpen, BlackHole, LateUplink, Deaf, Trickle, Away, Rewind, LoseToken, ForgeToken, NewSession]
@@ -132,6 +140,15 @@ impl Sim {
             let gap = if self.dice.chance(0.3) { millis(100) } else { self.scenario.fault_gap * 14 / 5 };
             self.agenda.add(self.now + self.dice.up_to(gap), Event::DrawFault);
         }
+    }
+
+    pub fn draw_outage(&mut self) {
+        let count = self.scenario.founders;
+        let first = self.dice.roll(0..count);
+        let machines =
+            [first, (first + self.dice.roll(1..count)) % count].map(|node| self.scenario.machines[node]);
+        let (after, lasts) = (self.dice.span(200, 1_500), self.dice.span(4_000, 8_000));
+        self.schedule(after, What::Outage { machines }, lasts);
     }
 
     pub fn schedule(&mut self, after: Duration, what: What, lasts: Duration) {
@@ -160,6 +177,7 @@ impl Sim {
             }
             Kind::Restart => What::Restart(host),
             Kind::Pause => What::Pause(host),
+            Kind::Starve => What::Starve(host, dice.span(2, 600)),
             Kind::HarmDisk => What::HarmDisks { machine, harm: dice.pick(&HARMS) },
             Kind::Amnesia => self.draw_amnesia(),
             Kind::Destroy => What::Destroy { machine },
@@ -184,7 +202,10 @@ impl Sim {
             }
             Kind::Drain => What::Drain(node),
             Kind::Publish => What::Publish,
-            Kind::Client => What::Client(dice.roll(0..self.clients.len()), dice.pick(&MISHAPS)),
+            Kind::Client => {
+                let mishaps = if self.scenario.is_timed { &MISHAPS[UNTIMELY_MISHAPS..] } else { &MISHAPS };
+                What::Client(dice.roll(0..self.clients.len()), dice.pick(mishaps))
+            }
         }
     }
 

@@ -38,6 +38,10 @@ pub fn node_id(index: usize) -> NodeId {
     NodeId(index as u32 + 1)
 }
 
+pub fn node_index(id: NodeId) -> usize {
+    id.0 as usize - 1
+}
+
 impl Sim {
     pub fn send(&mut self, (sender, from): (Host, Peer), addressee: Peer, message: Message) {
         let Some(to) = self.host_of(addressee) else { return };
@@ -65,7 +69,7 @@ impl Sim {
 
     pub fn host_of(&self, peer: Peer) -> Option<Host> {
         match peer {
-            Peer::Node(id) => Some(Host::Node(id.0 as usize - 1)),
+            Peer::Node(id) => Some(Host::Node(node_index(id))),
             Peer::Seed(index) => Some(Host::Node(usize::from(index))),
             Peer::Gateway(id) => self.gateways.iter().position(|gateway| gateway.id == id).map(Host::Gateway),
             Peer::Operator(_) => Some(Host::Operator),

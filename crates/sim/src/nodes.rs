@@ -26,7 +26,8 @@ pub struct SimNode {
 }
 
 pub fn member(scenario: &Scenario, index: usize) -> Member {
-    Member::new(format!("node{index}"), format!("machine{}", scenario.machines[index]), Holds::Both)
+    let holds = if index == 0 && scenario.has_keeper { Holds::Directory } else { Holds::Both };
+    Member::new(format!("node{index}"), format!("machine{}", scenario.machines[index]), holds)
 }
 
 impl Sim {

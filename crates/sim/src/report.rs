@@ -10,6 +10,9 @@ use zonedb_checker::{Counts, Record, Rules, Setting, ShardLog};
 use zonedb_model::planted::{self, Bug};
 use zonedb_model::{Moment, codec, rare};
 
+/// In a timed run, the longest that a client may wait for what touches no outage. It covers a failover.
+const PATIENCE: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     pub planted: Option<Bug>,
@@ -76,6 +79,8 @@ fn judge(sim: &mut Sim) -> Report {
     let schema = scenario.edition.game(1).schema.clone();
     let setting = Setting {
         clock_error: scenario.clock_error,
+        outages: std::mem::take(&mut sim.outages),
+        patience: scenario.is_timed.then_some(PATIENCE),
         due: sim.failure.is_none().then_some(sim.now),
         ..Setting::new(scenario.grid, schema, rules, scenario.retention, EPOCH)
     };

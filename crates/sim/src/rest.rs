@@ -7,7 +7,7 @@
 use crate::agenda::Event;
 use crate::clients::Client;
 use crate::faults::Mishap;
-use crate::network::node_id;
+use crate::network::{node_id, node_index};
 use crate::operator::Task;
 use crate::sim::{NEVER, Phase, Sim, trace};
 use std::time::Duration;
@@ -45,6 +45,9 @@ impl Sim {
             self.agenda.add(self.now, Event::Act(index));
         }
         self.agenda.add(self.now + self.dice.up_to(self.scenario.fault_gap), Event::DrawFault);
+        if self.scenario.is_timed {
+            self.draw_outage();
+        }
     }
 
     fn heal(&mut self) {
@@ -110,7 +113,7 @@ impl Sim {
     fn misplaced(&self, map: &Map) -> Result<(), String> {
         for (group, placement) in map.groups() {
             if !placement.leaving.is_empty()
-                || placement.nodes().any(|node| self.is_destroyed(node.0 as usize - 1))
+                || placement.nodes().any(|node| self.is_destroyed(node_index(node)))
             {
                 return Err(format!("{group} is still being moved or repaired: {placement:?}"));
             }
@@ -136,7 +139,7 @@ impl Sim {
     fn missing_picture(&self) -> Result<(), String> {
         for (group, placement) in self.newest_map().into_iter().flat_map(Map::groups) {
             let Group::Shard(shard) = group else { continue };
-            let mut nodes = placement.nodes().map(|node| node.0 as usize - 1);
+            let mut nodes = placement.nodes().map(node_index);
             if let Some(node) = nodes.find(|&node| !self.auditor.has_whole_picture(node, shard)) {
                 return Err(format!("Node({node}) does not show all of {group}"));
             }

@@ -20,6 +20,8 @@ pub struct Scenario {
     pub machines: Vec<usize>,
     /// The nodes after these join while the faults go on.
     pub founders: usize,
+    /// The first node holds nothing but the directory.
+    pub has_keeper: bool,
     pub gateways: usize,
     pub steers: bool,
     pub changes_a_frame: usize,
@@ -39,6 +41,8 @@ pub struct Scenario {
     pub deeds: Vec<(Deed, u32)>,
     pub payload_bytes: usize,
 
+    /// The servers' only fault is one outage, so the checker can judge how long things took (C8, L2, L3).
+    pub is_timed: bool,
     pub stormy_for: Duration,
     pub fault_gap: Duration,
     pub faults: Vec<(Kind, u32)>,
@@ -63,7 +67,9 @@ impl Scenario {
         deeds.push((Deed::Move, 10));
         let mut faults = lean(dice, Kind::ALL.iter().map(|&kind| (kind, kind.weight())));
         faults.push((Kind::Crash, 1));
-        Self {
+        let stormy = Self {
+            is_timed: false,
+            has_keeper: machines.starts_with(&[0, 1, 2, 3, 4]) && founders > 4 && dice.chance(0.3),
             grid: Grid { columns, rows, zone_mm: 64_000 },
             edition,
             retention: millis(dice.pick(&[500, 2_000, 5_000, 60_000, 60_000])),
@@ -86,7 +92,14 @@ impl Scenario {
             stormy_for,
             fault_gap: stormy_for / dice.roll(6..24),
             faults,
-        }
+        };
+        if dice.chance(0.08) { stormy.into_timed() } else { stormy }
+    }
+
+    fn into_timed(mut self) -> Self {
+        self.machines.truncate(self.founders);
+        let (clock_error, faults) = (Duration::ZERO, vec![(Kind::Client, 1)]);
+        Self { is_timed: true, clock_error, faults, limits: Limits::default(), ..self }
     }
 
     pub fn nodes_on(&self, machine: usize) -> Vec<usize> {

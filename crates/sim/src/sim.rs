@@ -13,7 +13,7 @@ use rustc_hash::FxHasher;
 use std::hash::Hash;
 use std::mem::discriminant;
 use std::time::Duration;
-use zonedb_checker::Transcript;
+use zonedb_checker::{Outage, Transcript};
 use zonedb_model::{Moment, Timestamp};
 
 /// The true wall clock at `Moment(0)`.
@@ -60,6 +60,8 @@ pub struct Sim {
     pub auditor: Auditor,
     /// The machine whose disks have lost something that has not yet been made good.
     pub harmed: Option<usize>,
+    /// The times in which groups were certainly without a majority, if the run is to judge C8 and L3.
+    pub outages: Vec<Outage>,
     pub faults: u64,
     pub events: u64,
     pub healing_took: Duration,
@@ -81,6 +83,8 @@ pub struct Process {
     /// What its steady clock reads at `Moment(0)`.
     pub origin: u64,
     pub skew_micros: i64,
+    /// Until then it is short of CPU, and each of its turns comes this much late.
+    pub starved: (Moment, Duration),
 }
 
 impl Process {
@@ -90,6 +94,10 @@ impl Process {
 
     pub fn wall(&self, now: Moment) -> Timestamp {
         Timestamp((EPOCH.0 + now.0).saturating_add_signed(self.skew_micros))
+    }
+
+    fn lateness(&self, now: Moment) -> Duration {
+        if now < self.starved.0 { self.starved.1 } else { Duration::ZERO }
     }
 
     pub fn start(&mut self, dice: &mut Dice) {
@@ -115,6 +123,7 @@ impl Sim {
             operator: Operator::new(&scenario, &mut dice),
             auditor: Auditor::new(scenario.grid),
             harmed: None,
+            outages: Vec::new(),
             faults: 0,
             events: 0,
             healing_took: Duration::ZERO,
@@ -229,9 +238,10 @@ impl Sim {
 
     /// After an input.
     pub fn poll_soon(&mut self, host: Host) {
-        let latest = self.now + TURN;
-        if self.process(host).wake > latest {
-            let at = self.now + self.dice.up_to(TURN);
+        let now = self.now;
+        let soonest = now + self.process(host).lateness(now);
+        if self.process(host).wake > soonest + TURN {
+            let at = soonest + self.dice.up_to(TURN);
             self.process(host).wake = at;
             self.agenda.add(at, Event::Wake(host));
         }
@@ -239,8 +249,9 @@ impl Sim {
 
     /// After a poll, which has asked for the next at `wanted` by the process's own clock.
     pub fn poll_again(&mut self, host: Host, wanted: Moment) {
-        let soonest = self.now + TURN / 10;
+        let now = self.now;
         let process = self.process(host);
+        let soonest = now + TURN / 10 + process.lateness(now);
         let at = Moment(wanted.0.saturating_sub(process.origin)).max(soonest);
         process.wake = at;
         self.agenda.add(at, Event::Wake(host));

@@ -4,12 +4,13 @@ use crate::agenda::Host;
 use crate::disk::Harm;
 use crate::faults::{Fault, Mishap, What};
 use crate::gateways::Upward;
-use crate::network::{Link, node_id};
+use crate::network::{Link, node_id, node_index};
 use crate::operator::Task;
 use crate::sim::{NEVER, Phase, Sim, trace};
 use std::collections::BTreeSet;
-use zonedb_checker::Event as Recorded;
+use zonedb_checker::{Event as Recorded, Outage};
 use zonedb_gateway::Gateway;
+use zonedb_model::map::{Group, Map, Placement};
 use zonedb_model::operator::{DirectoryOrder, Order};
 use zonedb_model::{Moment, NodeId};
 use zonedb_node::Node;
@@ -27,6 +28,8 @@ impl Sim {
             What::Doom(node) => self.nodes[node].doomed = Some(until),
             What::Restart(host) => self.restart(host, until),
             What::Pause(host) => self.pause(host, until),
+            What::Starve(host, by) => self.process(host).starved = (until, by),
+            What::Outage { machines } => self.put_out(machines, until),
             What::CopyDisks => self.nodes.iter_mut().for_each(|node| node.disk.take_copy()),
             What::HarmDisks { machine, harm } => has_struck = self.harm(machine, harm, until),
             What::Destroy { machine } => {
@@ -70,6 +73,24 @@ impl Sim {
                 }
             }
             Host::Operator => {}
+        }
+    }
+
+    fn put_out(&mut self, machines: [usize; 2], until: Moment) {
+        let nodes = machines.map(|machine| self.scenario.nodes_on(machine)).concat();
+        let is_out = |placement: &Placement| {
+            placement.nodes().filter(|id| nodes.contains(&node_index(*id))).count() > 1
+        };
+        let out =
+            self.newest_map().into_iter().flat_map(Map::groups).filter(|(_, placement)| is_out(placement));
+        let shards = out.map(|(group, _)| if let Group::Shard(shard) = group { Some(shard) } else { None });
+        self.outages = shards.map(|shard| Outage { shard, from: self.now, until }).collect();
+        for index in nodes {
+            match self.dice.roll(0..3) {
+                0 => self.pause(Host::Node(index), until),
+                1 => self.nodes[index].disk.full_until = until,
+                _ => self.stop_node(index, until),
+            }
         }
     }
 
