@@ -45,8 +45,10 @@ pub const DUE_AFTER: Duration = Duration::from_secs(3);
 /// for waking it, as it would not for a player. The price, half a nap on average, is in every latency.
 const NAP: Duration = Duration::from_micros(200);
 const READ_BYTES: usize = 128 * 1024;
-/// Few enough that calls are not kept waiting behind reads.
-const EVENTS_A_TURN: usize = 128;
+/// More than a process has sockets, so that a turn's length is the longest that any of them waits.
+const EVENTS_A_TURN: usize = 1 << 16;
+/// A turn that read fewer sockets than this is followed by a nap.
+const BUSY_EVENTS: usize = 64;
 const VIOLATIONS_KEPT: usize = 20;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -134,13 +136,17 @@ struct Troupe<'a> {
     /// An entry counts only while it equals its bot's in `wakes`.
     timers: BinaryHeap<Reverse<(Moment, usize)>>,
     wakes: Vec<Moment>,
+}
+
+struct Sockets {
+    poll: Poll,
     events: Events,
 }
 
 pub fn play(job: &Job) -> Result<Harvest> {
     let (plan, game) = (Plan::new(job.source.clone())?, Driftmere::new(job.schema.clone()));
     let scoreboard = Scoreboard::open(&job.scoreboard, plan.grid.zone_count(), job.gateways.len())?;
-    let mut poll = Poll::new()?;
+    let poll = Poll::new()?;
     let registry = poll.registry().try_clone()?;
     let (groups, slots) =
         (plan.workload.groups.len(), (plan.duration() + CONVERGENCE).as_micros() as u64 / SLOT_US);
@@ -166,88 +172,91 @@ pub fn play(job: &Job) -> Result<Harvest> {
     let hands = job.members.iter().zip(cues::deal(&plan, &job.members)).enumerate();
     let bots: Vec<_> =
         hands.map(|(index, (member, cues))| Bot::new(Token(index), *member, cues, &shared)).collect();
-    let (wakes, events) = (vec![NEVER; bots.len()], Events::with_capacity(EVENTS_A_TURN));
-    Troupe { shared, bots, timers: BinaryHeap::new(), wakes, events }.play(&mut poll)
+    let (wakes, mut sockets) =
+        (vec![NEVER; bots.len()], Sockets { poll, events: Events::with_capacity(EVENTS_A_TURN) });
+    Troupe { shared, bots, timers: BinaryHeap::new(), wakes }.play(&mut sockets)
 }
 
 impl<'a> Troupe<'a> {
-    fn play(mut self, poll: &mut Poll) -> Result<Harvest> {
+    fn play(mut self, sockets: &mut Sockets) -> Result<Harvest> {
         let (start, count) = (host::now(), self.bots.len());
         for index in 0..count {
-            self.run_until(poll, start + self.shared.job.ramp.mul_f64(index as f64 / count as f64))?;
+            self.run_until(sockets, start + self.shared.job.ramp.mul_f64(index as f64 / count as f64))?;
             self.touch(index, |bot, now, shared| bot.prepare(now, shared));
         }
         let zero = loop {
             match self.shared.scoreboard.zero() {
                 Some(zero) => break zero,
-                None => self.run_until(poll, host::now() + Duration::from_millis(10))?,
+                None => self.run_until(sockets, host::now() + Duration::from_millis(10))?,
             }
         };
         let end = zero + self.shared.plan.duration();
         (self.shared.zero, self.shared.end) = (zero, end);
-        self.run_until(poll, zero)?;
+        self.run_until(sockets, zero)?;
         (0..count).for_each(|index| self.touch(index, |bot, _, shared| bot.begin(zero, shared)));
         for second in
             (0..).map(|second| zero + Duration::from_secs(second)).take_while(|second| *second < end)
         {
-            self.run_until(poll, second)?;
+            self.run_until(sockets, second)?;
             self.take_census();
         }
-        self.run_until(poll, end)?;
+        self.run_until(sockets, end)?;
         (0..count).for_each(|index| {
             self.touch(index, |bot, now, shared| {
                 bot.follow_routine(now, shared);
                 bot.wind_down(now);
             })
         });
-        self.run_until(poll, end + DUE_AFTER)?;
+        self.run_until(sockets, end + DUE_AFTER)?;
         let due = self.shared.acknowledged();
-        self.run_until(poll, end + CONVERGENCE)?;
+        self.run_until(sockets, end + CONVERGENCE)?;
         let now = host::now();
         let (diaries, transcripts) =
             self.bots.into_iter().map(|bot| bot.finish(now, &due, &mut self.shared)).unzip();
         Ok(Harvest { diaries, transcripts, tally: self.shared.tally })
     }
 
-    fn run_until(&mut self, poll: &mut Poll, until: Moment) -> Result<()> {
+    fn run_until(&mut self, sockets: &mut Sockets, until: Moment) -> Result<()> {
         while let began = host::now()
             && began < until
         {
             self.shared.acknowledged = None;
-            match poll.poll(&mut self.events, Some(Duration::ZERO)) {
+            match sockets.poll.poll(&mut sockets.events, Some(Duration::ZERO)) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?,
             }
-            let mut ready = 0;
-            for event in &self.events {
+            let (mut now, mut ready) = (self.fire_timers(), 0);
+            for event in &sockets.events {
                 let index = event.token().0;
-                self.bots[index].on_socket(host::now(), event, &mut self.shared);
+                self.bots[index].on_socket(now, event, &mut self.shared);
                 schedule(&mut self.timers, &mut self.wakes[index], index, self.bots[index].deadline());
-                ready += 1;
+                // Calls are not kept waiting behind the rest of the reads.
+                (now, ready) = (self.fire_timers(), ready + 1);
             }
-            let now = host::now();
-            self.fire_timers(now);
             if began >= self.shared.zero {
-                self.shared.tally.turns.record(Some(host::now() - began), 1);
+                self.shared.tally.turns.record(Some(now - began), 1);
             }
-            if ready < EVENTS_A_TURN {
+            if ready < BUSY_EVENTS {
                 let next = self.timers.peek().map_or(until, |Reverse((wake, _))| until.min(*wake));
-                std::thread::sleep(NAP.min(next - host::now()));
+                std::thread::sleep(NAP.min(next - now));
             }
         }
         Ok(())
     }
 
-    /// A bot that is due again at once waits for the next turn.
-    fn fire_timers(&mut self, now: Moment) {
+    /// A bot that is due again at once waits for the next call of this. Returns the time.
+    fn fire_timers(&mut self) -> Moment {
+        let (now, mut fired) = (host::now(), false);
         while let Some(&Reverse((wake, index))) = self.timers.peek().filter(|Reverse((wake, _))| *wake < now)
         {
             self.timers.pop();
             if self.wakes[index] == wake {
                 self.wakes[index] = NEVER;
                 self.touch(index, |_, _, _| {});
+                fired = true;
             }
         }
+        if fired { host::now() } else { now }
     }
 
     fn touch(&mut self, index: usize, first: impl FnOnce(&mut Bot<'a>, Moment, &mut Shared<'a>)) {
