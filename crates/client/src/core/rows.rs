@@ -8,6 +8,9 @@ use std::collections::hash_map::Entry;
 use zonedb_model::{CellsBuf, CellsRef, FastMap, Frontier, Position, RowId, ShardId};
 use zonedb_protocol::{At, Frame, Op, Section, SubscriptionId};
 
+/// A section this long touches so many of the rows that it pays to fetch them all.
+const WARM_FROM_BYTES_A_ROW: usize = 4;
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Rows(FastMap<RowId, CellsBuf>);
 
@@ -44,6 +47,9 @@ impl Rows {
     ) -> Result<(), Violation> {
         let subscription = section.subscription;
         let mut changes_over = section.fresh;
+        if section.ops.0.len() >= self.0.len() * WARM_FROM_BYTES_A_ROW {
+            self.warm();
+        }
         for op in section.ops.iter() {
             let op = op.map_err(|_| Violation::Malformed)?;
             match op {
@@ -57,6 +63,13 @@ impl Rows {
             self.apply_op(subscription, op, observer)?;
         }
         Ok(())
+    }
+
+    /// Among thousands of clients in one process, these rows have left the processor's cache since the last
+    /// frame. A sweep fetches them side by side, where look-ups would wait for each in turn.
+    fn warm(&self) {
+        let touch = |(id, cells): (RowId, CellsRef)| id.key().0 ^ cells.bytes().len() as u64;
+        std::hint::black_box(self.iter().map(touch).fold(0, |all, one| all ^ one));
     }
 
     #[inline(always)]
