@@ -7,3 +7,4 @@
 | With over 1,024 calls unanswered, a committed call that was sent again got *unknown*: clients allowed 4,096, and rows remember 1,024 | Comparing the limits, after a flood test failed once | `thousands_of_calls_whose_answers_were_lost_each_get_their_first_answer` |
 | A node panicked if it trimmed a log after a restart and before its first commit | Random faults on the node's core, first seed | `no_storm_loses_a_call_or_stops_a_shard` |
 | A new leader whose followers both needed snapshots never served them, because it waited for its first commit | The same, seed 13 | `no_storm_loses_a_call_or_stops_a_shard` |
+| The tokio client took its own hold-up, or a long upload, for a silent gateway, and the reconnect turned refusals into unknowns | The test of overload, on a starved machine | `crashes::a_client_that_was_held_up_does_not_blame_its_gateway` |

@@ -17,7 +17,7 @@ picture until its position commits, or throw it away if it doesn't.
 Indexes by owner, position and column belong to the writer and are built when first asked. A follower has only a hash map
 from id to packed cells.
 
-**Measured** by `cargo run --release -p zonedb-shard --example cost`, three runs each, on a shared 32-core virtual machine:
+**Measured** by `cargo run --release -p zonedb-shard --example shard_cost`, three runs each, on a shared 32-core virtual machine:
 3,000,000 moves of random players, 50 to a batch, with native logic in place of the script.
 
 | Players in the zone | Call records | Writer, µs a call | Follower, µs a call | Taking an image |

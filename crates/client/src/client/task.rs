@@ -43,6 +43,8 @@ struct Connection {
     pieces: Pieces,
     /// Bounded by the core's limit on unanswered calls.
     unsent: Vec<u8>,
+    /// How much of that has in fact been sent. Removing it after each write would take quadratic time.
+    written: usize,
     unflushed: bool,
 }
 
@@ -76,11 +78,33 @@ impl Task {
         loop {
             self.settle();
             let step = self.wait(&mut buffer).await;
-            if let Err(error) = step.and_then(|step| self.take(step, &mut buffer)) {
-                self.report_trouble(error.to_string());
-                self.shared.lock().core.on_closed(self.shared.now());
+            self.take_or_close(step, &mut buffer);
+            let now = self.shared.now();
+            if self.shared.lock().core.deadline() <= now {
+                let step = self.read_what_has_come(&mut buffer).await;
+                self.take_or_close(step, &mut buffer);
             }
-            self.shared.lock().core.poll(self.shared.now());
+            self.shared.lock().core.poll(now);
+        }
+    }
+
+    fn take_or_close(&mut self, step: io::Result<Step>, buffer: &mut [u8]) {
+        if let Err(error) = step.and_then(|step| self.take(step, buffer)) {
+            self.report_trouble(error.to_string());
+            self.shared.lock().core.on_closed(self.shared.now());
+        }
+    }
+
+    /// A client that was busy writing, or whose thread was held up, must not take that for silence.
+    async fn read_what_has_come(&mut self, buffer: &mut [u8]) -> io::Result<Step> {
+        // Only so does the runtime look at the socket.
+        tokio::task::yield_now().await;
+        let reading = self.shared.lock().reading;
+        let read = async { Some(self.connection.incoming.as_mut().filter(|_| reading)?.read(buffer).await) };
+        tokio::select! {
+            biased;
+            Some(count) = read => count.map(Step::Read),
+            () = std::future::ready(()) => Ok(Step::Woken),
         }
     }
 
@@ -89,17 +113,17 @@ impl Task {
             let state = self.shared.lock();
             (state.core.deadline(), state.reading)
         };
-        let Connection { dialling, incoming, outgoing, unsent, unflushed, .. } = &mut self.connection;
+        let Connection { dialling, incoming, outgoing, unsent, written, unflushed, .. } =
+            &mut self.connection;
         let write = async {
             let outgoing = outgoing.as_mut().filter(|_| *unflushed)?;
             Some(if unsent.is_empty() {
                 outgoing.flush().await.map(|()| 0)
             } else {
-                outgoing.write(unsent).await
+                outgoing.write(&unsent[*written..]).await
             })
         };
         let read = async { Some(incoming.as_mut().filter(|_| reading)?.read(buffer).await) };
-        // Reading goes before the timer, so that our own lateness is not taken for silence.
         tokio::select! {
             biased;
             Some(stream) = async { Some(dialling.as_mut()?.await) } => stream.map(Step::Dialled),
@@ -122,7 +146,12 @@ impl Task {
             Step::Read(0) => return Err(io::Error::other("the gateway closed the connection")),
             Step::Read(count) => self.on_bytes(&mut buffer[..count])?,
             Step::Wrote(0) => connection.unflushed = !connection.unsent.is_empty(),
-            Step::Wrote(count) => drop(connection.unsent.drain(..count)),
+            Step::Wrote(count) => {
+                connection.written += count;
+                if connection.written * 2 >= connection.unsent.len() {
+                    connection.unsent.drain(..std::mem::take(&mut connection.written));
+                }
+            }
             Step::Woken => {}
         }
         Ok(())

@@ -3,7 +3,7 @@
 use crate::harness::{Cluster, Crowd, Process, Shape, Tally, eventually, node_index};
 use std::collections::HashSet;
 use std::time::Duration;
-use zonedb_client::{Error, json};
+use zonedb_client::{Disconnect, Error, Event, json};
 use zonedb_model::log::Cause;
 use zonedb_model::map::Group;
 use zonedb_model::{Key, ShardId};
@@ -163,4 +163,19 @@ async fn a_rolling_restart_fails_no_call_and_resets_no_stream() {
     }
     crowd.carry_on().await;
     assert_eq!(crowd.audit(&cluster).await, Tally::default());
+}
+
+#[tokio::test]
+async fn a_client_that_was_held_up_does_not_blame_its_gateway() {
+    let cluster = Cluster::start(Shape::default()).await;
+    let (events, mut heard) = tokio::sync::mpsc::unbounded_channel();
+    let builder = cluster.client_builder(Key(1)).on_event(move |event| drop(events.send(event.clone())));
+    let client = builder.connect().await.unwrap();
+    // A game that loads a level on the client's thread, for longer than a gateway may be silent.
+    let answer = client.call("join", json!({}));
+    std::thread::sleep(Duration::from_secs(2));
+    answer.await.unwrap();
+    while let Ok(event) = heard.try_recv() {
+        assert_ne!(event, Event::Disconnected(Disconnect::Silent));
+    }
 }

@@ -169,7 +169,8 @@ async fn play(client: Client, grid: Grid, shared: Arc<Shared>) -> Vec<Made> {
         }
         if stopping || unanswered.len() == UNANSWERED_MAX {
             let Some((gift_to, answer)) = unanswered.pop_front() else { return made };
-            let answer = answer.await;
+            let answer =
+                answer.await.inspect_err(|error| println!("player {me}, call {}: {error}", made.len() + 1));
             shared.commits[me as usize - 1].fetch_add(answer.is_ok().into(), Relaxed);
             made.push(Made { gift_to, answer });
         }

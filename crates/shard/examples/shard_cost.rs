@@ -1,4 +1,4 @@
-//! What a shard itself costs, without a script, Raft or a disk: `cargo run --release -p zonedb-shard --example cost`.
+//! What a shard itself costs, without a script, Raft or a disk: `cargo run --release -p zonedb-shard --example shard_cost`.
 
 // A measurement needs the clock that the crate itself may not read.
 #![allow(clippy::disallowed_types)]
