@@ -137,7 +137,7 @@ impl<'a> Layout<'a> {
         // A copy to a node that has gone silent costs nothing, and must not hold up the others.
         if let Some(activity) = activity
             && !placement.leaving.is_empty()
-            && let Some((_, newcomer)) = placement.replicas.iter().max()
+            && let Some((_, newcomer)) = placement.replicas.last()
             && self.sites[newcomer].health == Health::Well
         {
             for node in BTreeSet::from([*newcomer, activity.writer]) {

@@ -7,8 +7,8 @@
 use crate::effects::{Effect, Effects};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::map::{Map, MapUpdate};
-use zonedb_model::{Message, Moment, NodeId, Peer, ShardId};
+use zonedb_model::map::{Map, MapUpdate, Placement};
+use zonedb_model::{GatewayId, Message, Moment, NodeId, Peer, ShardId};
 
 const PING_EVERY: Duration = Duration::from_millis(100);
 const SILENT_AFTER_PINGS: u32 = 4;
@@ -61,7 +61,7 @@ impl Link {
 }
 
 impl Cluster {
-    pub fn new(seeds: u16, now: Moment) -> Self {
+    pub fn new(id: GatewayId, seeds: u16, now: Moment) -> Self {
         let (writers, links) = Default::default();
         Self {
             map: None,
@@ -69,7 +69,8 @@ impl Cluster {
             writers,
             links,
             silence: Silence::default(),
-            rounds: 0,
+            // Or all the idle gateways would turn to the same node.
+            rounds: usize::from(id.0 as u16),
             next_round: now,
             next_map_request: now,
         }
@@ -101,7 +102,8 @@ impl Cluster {
     pub fn any_node(&self) -> Option<NodeId> {
         let answering = self.links.iter().filter(|(_, link)| link.has_answered && link.silence.unheard <= 1);
         let nodes: Vec<_> = answering.map(|(node, _)| *node).collect();
-        nodes.get(self.rounds % nodes.len().max(1)).copied()
+        // It is asked once every ten rounds.
+        nodes.get(self.rounds / 10 % nodes.len().max(1)).copied()
     }
 
     pub fn writer(&self, shard: ShardId) -> NodeId {
@@ -150,8 +152,13 @@ impl Cluster {
     /// Returns whether the map changed.
     pub fn on_map(&mut self, update: MapUpdate) -> bool {
         let changed = Map::update(&mut self.map, update);
-        if let Some(map) = self.map.as_ref().filter(|_| self.writers.is_empty()) {
-            self.writers = map.placements.iter().map(|placement| placement.writer).collect();
+        if let Some(map) = self.map.as_ref().filter(|_| changed) {
+            // A node that has lost its replica may be gone for good, and a call would wait to find that out.
+            let guess = |(shard, placement): (usize, &Placement)| {
+                let old = self.writers.get(shard).copied();
+                placement.nodes().find(|node| Some(*node) == old).unwrap_or(placement.writer)
+            };
+            self.writers = map.placements.iter().enumerate().map(guess).collect();
         }
         changed
     }

@@ -42,7 +42,7 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(config: Config, now: Moment) -> Self {
-        let cluster = Cluster::new(config.seeds, now);
+        let cluster = Cluster::new(config.id, config.seeds, now);
         Self {
             cx: Context { now, config, cluster, effects: Effects::default(), metrics: Metrics::default() },
             services: None,

@@ -8,8 +8,8 @@ use zonedb_model::{NodeId, ReplicaId, ShardId, rare};
 
 /// The pace of repair: a node sends or takes this many replicas at a time.
 const REPAIRS_AT_ONCE: usize = 4;
-/// Spreading is in less of a hurry, and leaves room for repairs.
-const SPREADS_AT_ONCE: usize = 2;
+/// Draining and spreading are in less of a hurry, and leave room for repairs.
+const MOVES_AT_ONCE: usize = 2;
 /// Each of these looks at every node or every group, on a thread that may have calls to run.
 const SEARCHES_A_ROUND_MAX: usize = 32;
 /// A node gets more peers than this only if there is no other way to repair a group or to fill a node.
@@ -22,9 +22,12 @@ impl Layout<'_> {
         let mut searches = 0;
         for index in 0..self.slots.len() {
             let slot = &self.slots[index];
-            let Some(old) = self.misplaced(slot).filter(|_| self.may_copy(slot, REPAIRS_AT_ONCE)) else {
+            let Some(old) = self.misplaced(slot) else { continue };
+            let at_once =
+                if self.sites[&old].health == Health::Lost { REPAIRS_AT_ONCE } else { MOVES_AT_ONCE };
+            if !self.may_copy(slot, at_once) {
                 continue;
-            };
+            }
             let free = self.sites.iter().filter(|(_, site)| site.takes(slot.group));
             // The best node is waited for if it is busy, or those that are free would get all the peers.
             let best = free.filter(|(new, _)| self.fits(slot, old, **new)).min_by_key(|(new, site)| {
@@ -33,7 +36,7 @@ impl Layout<'_> {
                     slot.group == Group::Directory && site.member.holds != Holds::Directory;
                 (is_leaving, shares_directory, self.peers_over(slot, old, **new), site.replicas)
             });
-            if let Some((&new, _)) = best.filter(|(_, site)| site.copying < REPAIRS_AT_ONCE) {
+            if let Some((&new, _)) = best.filter(|(_, site)| site.copying < at_once) {
                 rare!("replica rebuilt elsewhere");
                 self.replace(index, old, new);
                 searches += 1;
@@ -67,7 +70,7 @@ impl Layout<'_> {
         let tolerance = (mean / EVEN_WITHIN).max(1);
 
         takers.retain(|(replicas, node)| {
-            replicas + tolerance < most && self.sites[node].copying < SPREADS_AT_ONCE
+            replicas + tolerance < most && self.sites[node].copying < MOVES_AT_ONCE
         });
         let mut moved = 0;
         for (_, new) in takers.into_iter().take(SEARCHES_A_ROUND_MAX) {
@@ -90,7 +93,7 @@ impl Layout<'_> {
             let gap = self.sites[&old].replicas.checked_sub(has).filter(|gap| *gap > tolerance)?;
             let calm = slot.placement.leaving.is_empty()
                 && slot.placement.nodes().all(|node| self.sites[&node].health == Health::Well);
-            if !calm || !self.may_copy(slot, SPREADS_AT_ONCE) || !self.fits(slot, old, new) {
+            if !calm || !self.may_copy(slot, MOVES_AT_ONCE) || !self.fits(slot, old, new) {
                 return None;
             }
             let over = self.peers_over(slot, old, new);
