@@ -6,6 +6,7 @@ use crate::disk::Harm;
 use crate::network::Weather;
 use crate::sim::{Phase, Sim};
 use std::time::Duration;
+use zonedb_model::ShardId;
 
 macro_rules! kinds {
     ($($(#[$doc:meta])* $kind:ident: $weight:literal,)*) => {
@@ -45,6 +46,10 @@ Starve: 3,
     /// Holds back one link, which is how feeds get far apart.
     StallLink: 8,
     SlowLink: 4,
+/// One shard's feeds lag behind the others'.
+HoldFeed: 8,
+/// Rows and letters stay in transit, or unreleased, while the rest goes on.
+LoseMail: 5,
     Weather: 5,
     JumpClock: 4,
     Drain: 3,
@@ -89,6 +94,9 @@ pub enum What {
     Stall(Vec<(Host, Host)>),
     Slow(Vec<(Host, Host)>, Duration),
     Weather(Weather),
+    HoldFeed(ShardId),
+    /// The envelopes or acknowledgements that this shard sends are lost.
+    LoseMail(ShardId),
     SetClock(Host, i64),
     Drain(usize),
     Publish,
@@ -158,6 +166,7 @@ impl Sim {
     fn draw_what(&mut self, kind: Kind) -> What {
         let (servers, dice) = (self.servers(), &mut self.dice);
         let (host, node) = (dice.pick(&servers), dice.roll(0..self.nodes.len()));
+        let shard = ShardId(dice.roll(0..self.scenario.grid.zone_count() as u16));
         let machine = self.scenario.machines[node];
         let others: Vec<_> = servers.iter().copied().filter(|&other| other != host).collect();
         match kind {
@@ -177,7 +186,7 @@ impl Sim {
             }
             Kind::Restart => What::Restart(host),
             Kind::Pause => What::Pause(host),
-            Kind::Starve => What::Starve(host, dice.span(2, 600)),
+            Kind::Starve => What::Starve(host, millis(dice.pick(&[3, 30, 150, 600]))),
             Kind::HarmDisk => What::HarmDisks { machine, harm: dice.pick(&HARMS) },
             Kind::Amnesia => self.draw_amnesia(),
             Kind::Destroy => What::Destroy { machine },
@@ -189,6 +198,8 @@ impl Sim {
                 self.divide(&one, &other)
             }
             Kind::StallLink => What::Stall(vec![(Host::Node(node), host)]),
+            Kind::HoldFeed => What::HoldFeed(shard),
+            Kind::LoseMail => What::LoseMail(shard),
             Kind::SlowLink => What::Slow(links(&[host], &others), dice.span(5, 400)),
             Kind::Weather => What::Weather(Weather {
                 loss: dice.pick(&[0.0, 0.01, 0.1, 0.3]),

@@ -10,6 +10,7 @@ use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
 use zonedb_model::{GatewayId, Key, Message, Moment, Peer};
 use zonedb_protocol::{ClientMessage, ServerMessage};
 
+pub const LONGEST_LATENCY: Duration = millis(40);
 const SEAL_KEY: [u8; 16] = *b"a simulated key.";
 
 #[derive(Default)]
@@ -151,7 +152,7 @@ impl Sim {
             gateway,
             caller,
             accepted: None,
-            latency: self.dice.span(1, 40),
+            latency: self.dice.span(1, LONGEST_LATENCY.as_millis() as u64),
             up_at: self.now,
             down_at: self.now,
             unread: 0,

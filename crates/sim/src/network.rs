@@ -6,13 +6,19 @@
 use crate::agenda::{Event, Host};
 use crate::sim::Sim;
 use std::time::Duration;
-use zonedb_model::{FastMap, Message, Moment, NodeId, Peer};
+use zonedb_model::feed::FeedEvent;
+use zonedb_model::{FastMap, Message, Moment, NodeId, Peer, ShardId};
+use zonedb_node::wire::{Item, sift};
+use zonedb_shard::Ack;
 
 #[derive(Default)]
 pub struct Network {
     pub links: FastMap<(Host, Host), Link>,
     pub weather: Weather,
     pub weather_until: Moment,
+    pub feeds_held_until: FastMap<ShardId, Moment>,
+    /// Until when, and from which shard.
+    pub mail_lost: (Moment, ShardId),
 }
 
 /// One way.
@@ -32,6 +38,28 @@ pub struct Weather {
     /// The chance that a message takes up to `detour` longer, and is overtaken.
     pub straying: f64,
     pub detour: Duration,
+}
+
+impl Network {
+    /// The faults that pick on one shard. Returns when the message comes, and what is left of it.
+    fn meddle(&self, now: Moment, at: Moment, message: Message) -> (Moment, Message) {
+        let (lost_until, unlucky) = self.mail_lost;
+        match &message {
+            Message::FeedEvent(FeedEvent::Batch { feed, .. }) => {
+                (self.feeds_held_until.get(&feed.shard).map_or(at, |&until| at.max(until)), message)
+            }
+            Message::Replication(packet) if now < lost_until => {
+                let is_lost = |item: &Item| matches!(*item, Item::Envelopes { from, .. } | Item::Ack(Ack { from, .. }) if from == unlucky);
+                (
+                    at,
+                    Message::Replication(
+                        sift(packet, |item| !is_lost(item)).expect("a node made this packet"),
+                    ),
+                )
+            }
+            _ => (at, message),
+        }
+    }
 }
 
 pub fn node_id(index: usize) -> NodeId {
@@ -59,6 +87,7 @@ impl Sim {
             at = at.max(link.last_arrival);
             link.last_arrival = at;
         }
+        let (at, message) = self.network.meddle(self.now, at, message);
         let message = Box::new(message);
         if self.dice.chance(weather.doubling) && !matches!(*message, Message::Request(_)) {
             let again = at + self.dice.up_to(weather.detour);

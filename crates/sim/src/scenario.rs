@@ -60,8 +60,9 @@ impl Scenario {
         }
         let founders = machines.len();
         machines.extend(dice.chance(0.2).then_some(founders));
-        let (clients, stormy_for) =
-            (dice.roll(3..=7), millis(dice.pick(&[6_000, 8_000, 10_000, 12_000, 24_000])));
+        // A gateway serves its clients in lanes of 32.
+        let clients = if dice.chance(0.01) { 40 } else { dice.roll(3..=7) };
+        let stormy_for = millis(dice.pick(&[6_000, 8_000, 10_000, 12_000, 24_000]));
         let deeds = Deed::ALL.iter().filter(|deed| edition == Edition::Extended || deed.is_in_driftmere());
         let mut deeds = lean(dice, deeds.map(|&deed| (deed, deed.weight())));
         deeds.push((Deed::Move, 10));

@@ -46,6 +46,8 @@ impl Sim {
             What::SetClock(host, skew) => {
                 has_struck = std::mem::replace(&mut self.process(host).skew_micros, skew) != skew
             }
+            What::HoldFeed(shard) => _ = self.network.feeds_held_until.insert(shard, until),
+            What::LoseMail(shard) => self.network.mail_lost = (until, shard),
             What::Drain(node) => {
                 self.undrain();
                 self.drain(node_id(node), true);

@@ -1,0 +1,88 @@
+//! The simulator passes on the code as it is, repeats itself, and finds each bug that is planted.
+
+use std::num::NonZero;
+use std::ops::ControlFlow;
+use zonedb_model::planted::Bug;
+use zonedb_sim::{Options, Report, Summary, failed_seeds, run, run_seeds};
+
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+fn all_pass(seeds: &[u64]) -> Summary {
+    let summary = run_seeds(seeds, threads(), Options::default(), |_| ControlFlow::Continue(()));
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    summary
+}
+
+#[test]
+fn five_hundred_seeds_pass_and_are_no_easy_ride() {
+    let summary = all_pass(&Vec::from_iter(1..=500));
+    let [calls, moves, faults] =
+        [summary.calls, summary.moves, summary.faults].map(|total| total / summary.seeds);
+    assert!(calls >= 1000 && moves >= 100 && faults >= 10, "{summary}");
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    all_pass(&failed_seeds());
+}
+
+#[test]
+fn a_seed_repeats_exactly_on_another_thread_and_after_other_seeds() {
+    let reports = |seeds: &[u64]| seeds.iter().map(|&seed| run(seed, Options::default())).collect::<Vec<_>>();
+    let forwards = reports(&[1, 2, 3, 4, 5, 6]);
+    let mut backwards =
+        std::thread::scope(|scope| scope.spawn(|| reports(&[6, 5, 4, 3, 2, 1])).join().unwrap());
+    backwards.reverse();
+    assert_eq!(forwards, backwards);
+    assert!(forwards.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+}
+
+/// Some seed must break one of these promises with the bug, and pass without it.
+fn is_found(bug: Bug, promises: &[&str]) {
+    let shows = |why: &String| promises.iter().any(|promise| why.contains(promise));
+    let stop_when_found = |report: &Report| match &report.failure {
+        Some(why) if shows(why) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    let options = Options { planted: Some(bug), trace: false };
+    let summary = run_seeds(&Vec::from_iter(1..=2000), threads().min(4), options, stop_when_found);
+    let (&seed, _) = summary.failures.iter().find(|(_, why)| shows(why)).expect("the bug was not found");
+    all_pass(&[seed]);
+}
+
+#[test]
+fn it_finds_acknowledging_before_the_sync() {
+    is_found(Bug::AcknowledgeBeforeSync, &["C2", "C3"]);
+}
+
+#[test]
+fn it_finds_feeding_uncommitted_entries() {
+    is_found(Bug::FeedUncommitted, &["C2"]);
+}
+
+#[test]
+fn it_finds_an_arrival_that_needs_only_its_source() {
+    is_found(Bug::ArrivalNeedsOnlySource, &["R3"]);
+}
+
+#[test]
+fn it_finds_a_release_that_needs_nothing() {
+    is_found(Bug::ReleaseNeedsNothing, &["R4"]);
+}
+
+#[test]
+fn it_finds_trusting_a_restarted_disk() {
+    is_found(Bug::TrustRestartedDisk, &["C2", "C3"]);
+}
+
+#[test]
+fn it_finds_forgetting_recent_calls_in_a_move() {
+    is_found(Bug::ForgetCallsInMove, &["C5"]);
+}
+
+#[test]
+fn it_finds_a_resume_that_is_off_by_one() {
+    is_found(Bug::ResumeOffByOne, &["S4"]);
+}
