@@ -8,3 +8,5 @@
 | A node panicked if it trimmed a log after a restart and before its first commit | Random faults on the node's core, first seed | `no_storm_loses_a_call_or_stops_a_shard` |
 | A new leader whose followers both needed snapshots never served them, because it waited for its first commit | The same, seed 13 | `no_storm_loses_a_call_or_stops_a_shard` |
 | The tokio client took its own hold-up, or a long upload, for a silent gateway, and the reconnect turned refusals into unknowns | The test of overload, on a starved machine | `crashes::a_client_that_was_held_up_does_not_blame_its_gateway` |
+| A call that ran out of memory while building a cycle made the *next* call fail too | The test of bad logic | `memory_is_bounded` |
+| An endless loop that makes no calls was blamed on an earlier line | The test of bad logic | `endless_loops_end` |

@@ -20,6 +20,8 @@ Where the two differ on purpose:
 - A hidden column is absent from a row, as is one that has its default. Only the second may be filled in, or every stranger would seem to have 1,000 gold.
   So the client reads from the schema which columns each query shows.
 
+The Chromium test was shown to fail: with a client that drops its token on every reconnect, the watching tab misses steps.
+
 ## No build step
 
 The binary already has oxc for game logic, so a gateway strips the client's, the console's and the game's own page's TypeScript as it serves them.

@@ -1,7 +1,7 @@
 // Driftmere: walk, talk, fight, pick things up and give gold away, in a world of many zones.
 
 import { call, handler, query, t, table } from "zonedb";
-import type { Context, Row } from "zonedb";
+import type { Context, Point } from "zonedb";
 
 export const player = table({
   id: t.key(),
@@ -16,8 +16,6 @@ export const item = table({ id: t.key(), at: t.positionOrOwner(player), payload:
 export const chat = table({ id: t.key(), at: t.position(), from: t.key(), payload: t.bytes() });
 
 const me = (ctx: Context) => ctx.get(player, ctx.caller) ?? ctx.reject("join the game first");
-
-type Point = Row<typeof player>["at"];
 
 /** Positions are whole millimetres, so the edge of a range is given half of one. */
 const reaches = (from: Point, range: number, to: Point) =>
@@ -104,9 +102,9 @@ export const drop = call(player, { item: t.key() }, (ctx, { item: key }) => {
 
 // Gold. It leaves one purse in the transaction that sends it, and comes back if it cannot be received.
 
-function credit(ctx: Context, key: number, amount: number) {
-  const purse = ctx.get(player, key) ?? ctx.reject("there is no such player");
-  ctx.update(player, key, { gold: purse.gold + amount });
+function credit(ctx: Context, { amount }: { amount: number }) {
+  const purse = ctx.get(player, ctx.key) ?? ctx.reject("there is no such player");
+  ctx.update(player, ctx.key, { gold: purse.gold + amount });
 }
 
 export const give = call(player, { to: t.key(), amount: t.u32() }, (ctx, { to, amount }) => {
@@ -119,8 +117,7 @@ export const give = call(player, { to: t.key(), amount: t.u32() }, (ctx, { to, a
   else ctx.send(player, to, receive, { amount });
 });
 
-export const receive = handler({ amount: t.u32() }, (ctx, { amount }) => credit(ctx, ctx.key, amount)) //
-  .returned((ctx, { amount }) => credit(ctx, ctx.key, amount));
+export const receive = handler({ amount: t.u32() }, credit).returned(credit);
 
 // What a client may watch. Nobody sees another player's gold.
 

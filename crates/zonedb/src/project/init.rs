@@ -38,7 +38,7 @@ pub fn run(Args { folder }: Args) -> Result<()> {
     unpack(&FIREFLIES, &folder)?;
     write(&folder.join("tsconfig.json"), TSCONFIG)?;
     if !folder.join(".gitignore").exists() {
-        write(&folder.join(".gitignore"), format!("/{}\n", crate::config::DEV_DATA))?;
+        write(&folder.join(".gitignore"), format!("/{}\nnode_modules\n", crate::config::DEV_DATA))?;
     }
     generate::write_types(&folder)?;
     generate::write_bindings(&folder, None)?;
