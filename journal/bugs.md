@@ -10,3 +10,4 @@
 | The tokio client took its own hold-up, or a long upload, for a silent gateway, and the reconnect turned refusals into unknowns | The test of overload, on a starved machine | `crashes::a_client_that_was_held_up_does_not_blame_its_gateway` |
 | A call that ran out of memory while building a cycle made the *next* call fail too | The test of bad logic | `memory_is_bounded` |
 | An endless loop that makes no calls was blamed on an earlier line | The test of bad logic | `endless_loops_end` |
+| A gateway refused a call that had waited 1.5 s behind its player's earlier calls, although those were committing | The rolling restart, on a starved machine, and a trace of the router | `moves::calls_that_wait_long_behind_others_that_are_getting_through_are_not_refused` |

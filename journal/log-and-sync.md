@@ -51,3 +51,6 @@ Our first rule for purging also counted a purge that had done nothing, and let a
 A node reads its disk only at start, so damage is found only then: there is no scrubbing. With one replica there is
 nobody to copy from. A disk that the node's own log has filled is not emptied by it, and a node that is *started* on a
 full disk exits and says so.
+
+The tests fill a disk by a switch. Once, by hand, a node's folder was put on a 24 MiB `tmpfs` that was then really filled during a
+load. The load finished, the node gave up its writers and said why on `/ready`, and it was back within five seconds of the room being freed.

@@ -74,6 +74,13 @@ struct Route {
     awaiting: Option<Receipt>,
     used: Moment,
     unanswered_since: Option<Moment>,
+    answered: Moment,
+}
+
+impl Route {
+    fn new(shard: ShardId, now: Moment) -> Self {
+        Self { shard, awaiting: None, used: now, unanswered_since: None, answered: Moment(0) }
+    }
 }
 
 struct Errand {
@@ -129,7 +136,8 @@ impl Router {
     }
 
     pub fn learn(&mut self, now: Moment, row: RowId, shard: ShardId) {
-        self.routes.insert(row, Route { shard, awaiting: None, used: now, unanswered_since: None });
+        let answered = self.routes.get(&row).map_or(Moment(0), |route| route.answered);
+        self.routes.insert(row, Route { answered, ..Route::new(shard, now) });
     }
 
     pub fn start(&mut self, cx: &mut Context, client: ClientId, row: RowId, ask: Ask) {
@@ -184,12 +192,7 @@ impl Router {
 
     fn send(&mut self, cx: &mut Context, serial: u64, after: Option<u64>) {
         let errand = self.errands.get_mut(&serial).expect("the errand is under way");
-        let home = Route {
-            shard: self.grid.home(errand.row.key()),
-            awaiting: None,
-            used: cx.now,
-            unanswered_since: None,
-        };
+        let home = Route::new(self.grid.home(errand.row.key()), cx.now);
         let route = self.routes.entry(errand.row).or_insert(home);
         route.used = cx.now;
         route.unanswered_since.get_or_insert(cx.now);
@@ -275,7 +278,7 @@ impl Router {
         }
         self.bytes -= weight(&ask);
         if let (Some(route), Ok(Answer::Done { .. })) = (self.routes.get_mut(&row), &result) {
-            route.unanswered_since = None;
+            (route.unanswered_since, route.answered) = (None, cx.now);
         }
         self.finished.push_back(Finished { client, ask, began, result });
         next.into_iter().for_each(|next| self.resume(cx, next, BURST));
@@ -304,10 +307,13 @@ impl Router {
                     || cx.cluster.writer(shard) != node
             })
         };
-        let late = self
-            .errands
-            .iter()
-            .filter(|(_, errand)| now - errand.began > REFUSE_AFTER || is_lost(cx, errand));
+        // A call that only waits its turn, behind others that are getting through, is not stuck.
+        let is_stuck = |errand: &Errand| {
+            let answered = || self.routes.get(&errand.row).map_or(Moment(0), |route| route.answered);
+            let age = now - errand.began;
+            age > GIVE_UP_AFTER || age > REFUSE_AFTER && now - answered() > REFUSE_AFTER
+        };
+        let late = self.errands.iter().filter(|(_, errand)| is_stuck(errand) || is_lost(cx, errand));
         let mut late: Vec<u64> = late.map(|(serial, _)| *serial).collect();
         late.sort_unstable();
         // From the back, so that ending one errand does not send the next, which is just as late.

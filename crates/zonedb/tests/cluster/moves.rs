@@ -156,3 +156,19 @@ async fn changes(cluster: &Cluster, shard: ShardId) -> Vec<&'static str> {
     };
     changes.map(name).collect()
 }
+
+#[tokio::test]
+async fn calls_that_wait_long_behind_others_that_are_getting_through_are_not_refused() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    cluster.load_players([(PLAYER, cluster.centre(ShardId(0)))]).await;
+    let client = cluster.client(PLAYER).await;
+    settle(&cluster, &client, ShardId(0)).await;
+    for node in &mut cluster.nodes {
+        node.switch_now("slow_net 50").await;
+    }
+    // Each takes several of those delays, so the last waits longer than a call to a dead shard does.
+    let answers: Vec<_> = (1..=10).map(|hop| move_to(&cluster, &client, ShardId(hop % 4))).collect();
+    for (answer, hop) in answers.into_iter().zip(0..) {
+        assert_eq!(answer.await, Ok(ShardId(hop % 4)));
+    }
+}
