@@ -15,7 +15,7 @@ use zonedb_model::map::World;
 use zonedb_model::{Message, Moment, NodeId, Position, ShardId, Sieve, rare};
 
 /// A mirror outlives its last reader by this much, since readers come back.
-const LINGER: Duration = Duration::from_secs(15);
+const LINGER: Duration = Duration::from_secs(8);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// A feed whose node answers pings, and has not spoken of it for this long, is opened again.
 const FORGOTTEN_AFTER: Duration = Duration::from_millis(1500);
@@ -48,8 +48,10 @@ pub struct Feeds {
 struct Feed {
     id: FeedId,
     node: NodeId,
-    /// It only ever widens. The mirror's is narrower until the next picture has come.
+    /// When this changes, the mirror has the old one until the next picture has come.
     sieve: Sieve,
+    /// All that streams have wanted since some time.
+    used: (Sieve, Moment),
     /// While it is closed: when to open it.
     opens_at: Option<Moment>,
     heard: Moment,
@@ -94,18 +96,20 @@ impl Feeds {
         trouble.is_some_and(|(first, last)| last - first >= span && now - last < TROUBLE_LASTS)
     }
 
-    pub fn keep(&mut self, now: Moment, shard: ShardId) {
-        self.feeds.entry(shard).and_modify(|feed| feed.wanted = now);
+    pub fn keep(&mut self, now: Moment, shard: ShardId, sieve: Sieve) {
+        if let Some(feed) = self.feeds.get_mut(&shard) {
+            (feed.wanted, feed.used.0) = (now, feed.used.0 | sieve);
+        }
     }
 
     /// Starts, widens or keeps a mirror.
     pub fn want(&mut self, cx: &mut Context, Want { shard, since, sieve }: Want) {
-        let oldest = self.mirror(shard).map(|mirror| Since::Position(mirror.history.oldest()));
+        self.keep(cx.now, shard, sieve);
+        let head = self.since_head(shard);
         if let Some(feed) = self.feeds.get_mut(&shard) {
-            feed.wanted = cx.now;
             if !feed.sieve.includes(sieve) {
                 rare!("gateway: a sifted mirror is widened");
-                let since = oldest.or(feed.picture.take().and_then(|(since, _)| since)).or(since);
+                let since = feed.picture.take().and_then(|(since, _)| since).or(since).or(head);
                 feed.sieve = feed.sieve | sieve;
                 self.picture_again(cx, shard, since);
             }
@@ -115,6 +119,7 @@ impl Feeds {
             id: FeedId { shard, opening: 0 },
             node: cx.cluster.writer(shard),
             sieve,
+            used: (sieve, cx.now),
             opens_at: None,
             heard: cx.now,
             wanted: cx.now,
@@ -264,9 +269,28 @@ impl Feeds {
             Ending::Leaderless => self.fail(cx, shard, None),
             Ending::Trimmed => {
                 rare!("gateway: a mirror is behind a replica's log");
-                let since = self.mirror(shard).map(|mirror| Since::Position(mirror.head()));
-                self.picture_again(cx, shard, since);
+                self.picture_again(cx, shard, self.since_head(shard));
             }
+        }
+    }
+
+    /// Nodes send a little more of the past than they are asked for, which is enough for live streams.
+    fn since_head(&self, shard: ShardId) -> Option<Since> {
+        self.mirror(shard).map(|mirror| Since::Position(mirror.head()))
+    }
+
+    /// Stops mirroring the tables that nobody has wanted for a while.
+    fn narrow(&mut self, cx: &mut Context, shard: ShardId) {
+        let feed = self.feed(shard);
+        if cx.now - feed.used.1 < LINGER || feed.picture.is_some() || cx.now - feed.wanted > PIN_LASTS {
+            return;
+        }
+        let (used, _) = std::mem::replace(&mut feed.used, (Sieve::default(), cx.now));
+        if feed.sieve.has_a_table_beyond(used) && feed.pin.is_none_or(|(_, since)| cx.now - since > PIN_LASTS)
+        {
+            rare!("gateway: a mirror is narrowed");
+            feed.sieve = used;
+            self.picture_again(cx, shard, self.since_head(shard));
         }
     }
 
@@ -356,6 +380,7 @@ impl Feeds {
                 self.reopen_at(cx, shard, writer);
             }
             self.trim(now, shard);
+            self.narrow(cx, shard);
         }
         if now >= self.next_renewal {
             self.next_renewal = now + RENEW_EVERY;

@@ -35,6 +35,8 @@ pub struct Selection {
     /// One for each of `tables`.
     rules: SmallVec<[Rule; 4]>,
     pub is_filtered: bool,
+    /// `tables` again, a bit each.
+    table_bits: [u64; 4],
 }
 
 #[derive(Serialize)]
@@ -67,11 +69,12 @@ impl Selection {
         }
     }
 
-    /// The tables to mirror in the shards that this reads. A view that walks is near home, where all are wanted.
+    /// What to mirror in the zones of its area. A view that walks is near home, where all is wanted.
     pub fn sieve(&self) -> Sieve {
         match self.scope {
             Scope::Within { centre: Centre::Row(_), .. } => Sieve::ALL,
-            _ => Sieve::of(self.tables.iter().copied().chain(self.anchors().first().map(|row| row.table()))),
+            Scope::Keys(_) => Sieve::default(),
+            _ => Sieve::of(self.tables.iter().copied()),
         }
     }
 
@@ -81,7 +84,7 @@ impl Selection {
 
     #[inline]
     pub fn reads(&self, id: RowId) -> bool {
-        self.tables.contains(&id.table())
+        self.table_bits[usize::from(id.table().0 / 64)] >> (id.table().0 % 64) & 1 == 1
     }
 
     /// The columns that the client gets of a row that this selection reads.
@@ -98,6 +101,12 @@ impl Selection {
                 .filters
                 .iter()
                 .all(|(field, test, value)| holds(&field.read(cells), *test, value))
+    }
+
+    /// Whether a change of these columns can alter what `passes` says.
+    #[inline]
+    pub fn filters_on(&self, id: RowId, columns: ColumnSet) -> bool {
+        self.rule(id).filters.iter().any(|(field, _, _)| columns.contains(field.id))
     }
 
     #[inline]
@@ -176,7 +185,7 @@ impl Binding<'_> {
         let filters: Vec<_> = filters
             .filter(|(filter, value)| *value != Value::Null || !matches!(filter.value, Operand::Param(_)))
             .collect();
-        let (mut tables, mut rules) = (SmallVec::new(), SmallVec::new());
+        let (mut tables, mut rules, mut table_bits) = (SmallVec::new(), SmallVec::new(), [0; 4]);
         for (source, table) in sources {
             let wanted = only.as_ref().is_none_or(|names| names.iter().any(|name| named(name, table)));
             let bound = filters.iter().map(|(filter, value)| {
@@ -184,6 +193,7 @@ impl Binding<'_> {
             });
             if let Some(filters) = bound.collect::<Option<_>>().filter(|_| wanted) {
                 tables.push(table.id);
+                table_bits[usize::from(table.id.0 / 64)] |= 1 << (table.id.0 % 64);
                 rules.push(Rule { columns: source.columns, filters });
             }
         }
@@ -192,6 +202,7 @@ impl Binding<'_> {
             tables,
             rules,
             is_filtered: !filters.is_empty(),
+            table_bits,
         })
     }
 

@@ -29,7 +29,8 @@ impl Point {
 
     #[inline]
     pub fn distance_squared(self, other: Self) -> u64 {
-        u64::from(self.x.abs_diff(other.x)).pow(2) + u64::from(self.y.abs_diff(other.y)).pow(2)
+        let squared = |from: i32, to: i32| (i64::from(from) - i64::from(to)).unsigned_abs().pow(2);
+        squared(self.x, other.x).wrapping_add(squared(self.y, other.y))
     }
 }
 
@@ -51,7 +52,7 @@ impl Rect {
 
     #[inline]
     pub fn contains(&self, point: Point) -> bool {
-        (self.min.x..self.max.x).contains(&point.x) && (self.min.y..self.max.y).contains(&point.y)
+        (self.min.x <= point.x) & (point.x < self.max.x) & (self.min.y <= point.y) & (point.y < self.max.y)
     }
 
     /// The part of this rectangle that is in `other`. It may be empty, but is never inside out.
@@ -64,6 +65,7 @@ impl Rect {
     }
 
     /// The rectangle's point that is nearest to `point`. It must not be empty.
+    #[inline]
     pub fn nearest(&self, point: Point) -> Point {
         Point { x: point.x.clamp(self.min.x, self.max.x - 1), y: point.y.clamp(self.min.y, self.max.y - 1) }
     }

@@ -179,7 +179,7 @@ impl Connection {
                 return wants.iter().find(|want| !feeds.has(want)).map(|want| want.shard);
             }
             Lack::Progress(shard) => {
-                feeds.keep(cx.now, shard);
+                feeds.keep(cx.now, shard, Sieve::default());
                 return Some(shard);
             }
             Lack::Past(shard, since) if feeds.want_past(cx, shard, since) => return Some(shard),
@@ -198,13 +198,13 @@ impl Connection {
         let (now, feeds) = (cx.now, &mut services.feeds);
         self.pace.next_upkeep = now + UPKEEP_EVERY;
         self.check_idle(now)?;
-        for (shard, position) in self.stream.frontier().iter() {
-            feeds.keep(now, shard);
+        let grid = feeds.world().grid;
+        for ((shard, sieve), (_, position)) in self.stream.sieves(&grid).zip(self.stream.frontier().iter()) {
+            feeds.keep(now, shard, sieve);
             if self.pace.pins_history {
                 feeds.pin(now, shard, position);
             }
         }
-        let grid = feeds.world().grid;
         self.stream
             .zones_ahead(&grid)
             .for_each(|shard| feeds.want(cx, Want { shard, since: None, sieve: Sieve::ALL }));

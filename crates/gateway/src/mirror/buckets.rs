@@ -3,7 +3,7 @@
 use zonedb_model::{Point, Rect, RowId};
 
 /// The grid is doubled above four times this many rows a bucket, and halved below a quarter of it.
-const ROWS_A_BUCKET: usize = 4;
+const ROWS_A_BUCKET: usize = 8;
 const LONGEST_SIDE: usize = 256;
 
 pub struct Buckets {
@@ -54,16 +54,21 @@ impl Buckets {
         }
     }
 
+    /// Visits the rows near `area` whose points are wanted, which they are not outside it. Like a history's
+    /// marks, points are tested into a word first.
     #[inline]
-    pub fn search(&self, area: Rect, mut visit: impl FnMut(RowId, Point)) {
+    pub fn search(&self, area: Rect, wanted: impl Fn(Point) -> bool, mut visit: impl FnMut(RowId, Point)) {
         let (left, top) = self.cell(area.min);
         let (right, bottom) = self.cell(area.max);
         for y in top..=bottom {
-            for bucket in &self.buckets[y * self.side + left..=y * self.side + right] {
-                for &(point, id) in bucket {
-                    if area.contains(point) {
-                        visit(id, point);
-                    }
+            let buckets = &self.buckets[y * self.side + left..=y * self.side + right];
+            for chunk in buckets.iter().flat_map(|bucket| bucket.chunks(64)) {
+                let mut hits =
+                    chunk.iter().rev().fold(0, |hits, (point, _)| hits << 1 | u64::from(wanted(*point)));
+                while hits != 0 {
+                    let (point, id) = chunk[hits.trailing_zeros() as usize];
+                    visit(id, point);
+                    hits &= hits - 1;
                 }
             }
         }

@@ -3,10 +3,13 @@
 //! Each change is kept twice: whole, as an `Event`, and as a small `Mark` that says just which row went
 //! from where to where. Streams run over the marks, and open only the events that may concern them.
 
+use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::num::NonZeroU8;
 use std::ops::Range;
-use zonedb_model::{Cells, ColumnSet, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp};
+use zonedb_model::{
+    Cells, ColumnSet, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp, TableId,
+};
 use zonedb_protocol::At;
 
 #[derive(Clone)]
@@ -129,6 +132,8 @@ pub struct History {
     marks: VecDeque<Mark>,
     events: VecDeque<Event>,
     trimmed_events: usize,
+    /// By table.
+    last_changes: SmallVec<[Position; 8]>,
 }
 
 impl History {
@@ -140,6 +145,7 @@ impl History {
             marks: VecDeque::new(),
             events: VecDeque::new(),
             trimmed_events: 0,
+            last_changes: SmallVec::new(),
         }
     }
 
@@ -155,6 +161,9 @@ impl History {
     }
 
     pub fn push_event(&mut self, event: Event) {
+        let table = usize::from(event.id.table().0);
+        self.last_changes.resize(self.last_changes.len().max(table + 1), Position(0));
+        self.last_changes[table] = event.at.position;
         self.marks.push_back(Mark {
             id: event.id,
             from: Spot::of(event.old()),
@@ -189,19 +198,43 @@ impl History {
         upto: Position,
         wanted: impl Fn(&Mark) -> bool,
     ) -> impl Iterator<Item = &Event> {
-        self.marks(after, upto).filter(move |(mark, _)| wanted(mark)).map(|(_, index)| self.event(index))
+        self.marks(after, upto, wanted).map(|(_, event)| event)
     }
 
-    /// The marks of the same span, each with the index of its event.
+    /// The same, each with its mark. Marks are tested 64 at a time into a word, so that a test with no
+    /// branches of its own costs no wrong guesses.
     #[inline]
-    pub fn marks(&self, after: Position, upto: Position) -> impl Iterator<Item = (&Mark, usize)> {
-        let span = self.span(after, upto);
-        self.marks.range(span.clone()).zip(span)
+    pub fn marks(
+        &self,
+        after: Position,
+        upto: Position,
+        wanted: impl Fn(&Mark) -> bool,
+    ) -> impl Iterator<Item = (&Mark, &Event)> {
+        let Range { start: mut next, end } = self.span(after, upto);
+        let (front, back) = self.marks.as_slices();
+        let (mut first, mut hits) = (next, 0u64);
+        std::iter::from_fn(move || {
+            while hits == 0 {
+                if next == end {
+                    return None;
+                }
+                let rest = if next < front.len() { &front[next..] } else { &back[next - front.len()..] };
+                let chunk = &rest[..rest.len().min(end - next).min(64)];
+                hits = chunk.iter().rev().fold(0, |hits, mark| hits << 1 | u64::from(wanted(mark)));
+                (first, next) = (next, next + chunk.len());
+            }
+            let index = first + hits.trailing_zeros() as usize;
+            hits &= hits - 1;
+            Some((&self.marks[index], &self.events[index]))
+        })
     }
 
+    /// Whether any row of these tables has changed after `position`.
     #[inline]
-    pub fn event(&self, index: usize) -> &Event {
-        &self.events[index]
+    pub fn has_changed(&self, tables: &[TableId], position: Position) -> bool {
+        tables
+            .iter()
+            .any(|table| self.last_changes.get(usize::from(table.0)).is_some_and(|last| *last > position))
     }
 
     #[inline]

@@ -215,25 +215,28 @@ impl Mirror {
             .chain(self.overwritten(position, move |mark| mark.from == spot))
     }
 
-    /// Visits the rows of `tables` that were in `area` at `position`.
+    /// Visits the rows of `tables` whose points at `position` were in `area` and are wanted.
     #[inline]
     pub fn search_at<'a>(
         &'a self,
         position: Position,
         tables: &[TableId],
         area: Rect,
+        wanted: impl Fn(Point) -> bool,
         mut visit: impl FnMut(Found<'a>),
     ) {
         let is_head = position == self.head();
         for buckets in tables.iter().filter_map(|table| self.placed.get(usize::from(table.0))) {
-            buckets.search(area, |id, point| {
+            buckets.search(area, &wanted, |id, point| {
                 if is_head || self.rows[&id].since <= position {
                     visit(Found { id, point, cells: Err(self) });
                 }
             });
         }
         if !is_head {
-            let wanted = |mark: &Mark| mark.from.is_in(area) && tables.contains(&mark.id.table());
+            let wanted = |mark: &Mark| {
+                mark.from.is_in(area) && wanted(mark.from.point()) && tables.contains(&mark.id.table())
+            };
             for (id, cells) in self.overwritten(position, wanted) {
                 visit(Found::new(id, Spot::of(Some(cells)).point(), cells));
             }

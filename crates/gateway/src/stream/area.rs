@@ -66,13 +66,15 @@ impl<'s> Lens<'s> {
 
     #[inline]
     pub fn may_see(&self, mark: &Mark) -> bool {
-        (mark.from.is_in(self.bounds) | mark.to.is_in(self.bounds)) && self.selection.reads(mark.id)
+        (mark.from.is_in(self.bounds) | mark.to.is_in(self.bounds)) & self.selection.reads(mark.id)
     }
 
     #[inline]
     fn covers(&self, id: RowId, point: Point) -> bool {
-        self.bounds.contains(point)
-            && self.circle.is_none_or(|(centre, reach)| (centre.distance_squared(point), id) <= reach)
+        let Some((centre, (squared, last))) = self.circle else { return self.bounds.contains(point) };
+        // A spot that is no point lies outside the world, and so outside the bounds.
+        let distance = centre.distance_squared(point);
+        self.bounds.contains(point) & ((distance < squared) | ((distance == squared) & (id <= last)))
     }
 
     pub fn sees(&self, id: RowId, cells: &Cells) -> bool {
@@ -85,24 +87,29 @@ impl<'s> Lens<'s> {
     pub fn changes<'a>(&self, start: &Cut<'a>, end: &Cut<'a>, section: &mut Section<'a, '_>) -> bool {
         let last_in_view = self.circle.map(|(_, (_, id))| id);
         let mut is_disturbed = false;
-        for (mirror, after) in start.iter() {
-            for (mark, index) in
-                mirror.history.marks(after, end.at(mirror.shard).1).filter(|(mark, _)| self.may_see(mark))
+        let selection = self.selection;
+        for (mirror, after) in
+            start.iter().filter(|(mirror, after)| mirror.history.has_changed(&selection.tables, *after))
+        {
+            for (mark, event) in
+                mirror.history.marks(after, end.at(mirror.shard).1, |mark| self.may_see(mark))
             {
-                let (was, is) =
-                    (self.covers(mark.id, mark.from.point()), self.covers(mark.id, mark.to.point()));
-                if !(was || is) {
+                let id = mark.id;
+                let (mut was, mut is) =
+                    (self.covers(id, mark.from.point()), self.covers(id, mark.to.point()));
+                if !(was | is) || matches!(event.kind, Kind::Arrive { from } if start.frontier.contains(from))
+                {
                     continue;
                 }
-                let event = mirror.history.event(index);
-                if matches!(event.kind, Kind::Arrive { from } if start.frontier.contains(from)) {
-                    continue;
+                if selection.is_filtered {
+                    let passes =
+                        |cells: Option<&Cells>| cells.is_some_and(|cells| selection.passes(id, cells));
+                    let is_same = was && is && !selection.filters_on(id, event.changed);
+                    is = is && passes(event.new.as_ref());
+                    was = if is_same { is } else { was && passes(event.old()) };
                 }
-                let passes =
-                    |cells: Option<&Cells>| cells.is_some_and(|cells| self.selection.passes(mark.id, cells));
-                let (was, is) = (was && passes(event.old()), is && passes(event.new.as_ref()));
-                is_disturbed |= was != is || last_in_view == Some(mark.id);
-                section.change(self.selection.columns(mark.id), event, was, is);
+                is_disturbed |= (was != is) | (last_in_view == Some(id));
+                section.change(selection.columns(id), event, was, is);
             }
         }
         is_disturbed
@@ -111,26 +118,12 @@ impl<'s> Lens<'s> {
     /// Visits the matching rows of the true state at `cut`, each with the shard that has it.
     #[inline]
     pub fn search<'a>(&self, cut: &Cut<'a>, grid: &Grid, mut visit: impl FnMut(&Found<'a>, ShardId)) {
-        let selection = self.selection;
-        let mut test = |found: Found<'a>, shard| {
-            if self.covers(found.id, found.point)
-                && (!selection.is_filtered || selection.passes(found.id, found.cells()))
-            {
-                visit(&found, shard);
+        let is_near = |point| self.covers(RowId::default(), point);
+        search(self.selection, self.bounds, is_near, cut, grid, |found, shard| {
+            if self.covers(found.id, found.point) {
+                visit(found, shard);
             }
-        };
-        for (mirror, position) in grid.shards_in(self.bounds).filter_map(|shard| cut.get(shard)) {
-            mirror.search_at(position, &selection.tables, self.bounds, |found| test(found, mirror.shard));
-        }
-        for source in cut.frontier.shards() {
-            for row in
-                cut.transits_from(source).map(|transit| &transit.row).filter(|row| selection.reads(row.id))
-            {
-                point_of(Some(&row.cells))
-                    .into_iter()
-                    .for_each(|point| test(Found::new(row.id, point, &row.cells), source));
-            }
-        }
+        });
     }
 
     /// How far the `count` nearest rows reach at `cut`, or `None` if there are fewer. This lens has the whole
@@ -144,36 +137,23 @@ impl<'s> Lens<'s> {
         near: &mut Vec<Reach>,
     ) -> Option<Reach> {
         let (centre, (whole, _)) = self.circle?;
-        let mut squared = last.map_or(whole / 256, |(squared, _)| squared + squared / 5);
+        let mut squared = last.map_or(whole / 256, |(squared, _)| squared + squared / 8);
         loop {
             squared = squared.clamp(whole.min(1), whole);
             let bounds = Rect::around(centre, (squared as f64).sqrt() as i32 + 1).within(self.bounds);
             near.clear();
-            let lens =
-                Self { selection: self.selection, bounds, circle: Some((centre, (squared, RowId::LAST))) };
-            lens.search(cut, grid, |found, _| near.push((centre.distance_squared(found.point), found.id)));
+            let is_near = |point| centre.distance_squared(point) <= squared;
+            search(self.selection, bounds, is_near, cut, grid, |found, _| {
+                near.push((centre.distance_squared(found.point), found.id))
+            });
             if near.len() >= count {
-                return Some(*near.select_nth_unstable(count - 1).1);
+                return Some(nth_nearest(near, count, last.map_or(0, |(squared, _)| squared - squared / 8)));
             }
             if squared == whole {
                 return None;
             }
             squared = squared.saturating_mul(if near.len() * 2 < count { 4 } else { 2 });
         }
-    }
-
-    /// A lens on all that either of two sees, if they overlap enough for one search to be cheaper than two.
-    fn widened_to(&self, other: &Self) -> Option<Self> {
-        let (mine, theirs) = (self.bounds, other.bounds);
-        let min = Point { x: mine.min.x.min(theirs.min.x), y: mine.min.y.min(theirs.min.y) };
-        let bounds =
-            Rect { min, max: Point { x: mine.max.x.max(theirs.max.x), y: mine.max.y.max(theirs.max.y) } };
-        let size = |rect: Rect| i64::from(rect.max.x - rect.min.x) * i64::from(rect.max.y - rect.min.y);
-        (size(bounds) < size(mine) + size(theirs)).then_some(Self {
-            selection: self.selection,
-            bounds,
-            circle: None,
-        })
     }
 
     /// Writes the rows that leave and enter as the view turns from this lens over the shards of `before`
@@ -186,8 +166,15 @@ impl<'s> Lens<'s> {
         grid: &Grid,
         section: &mut Section,
     ) {
-        if let Some(both) = self.widened_to(new).filter(|_| std::ptr::eq(before, after)) {
-            return both.search(after, grid, |found, _| {
+        if let (Some(bounds), Some((from, (was, _))), Some((to, (is, _))), true) =
+            (self.bounds_with(new), self.circle, new.circle, std::ptr::eq(before, after))
+        {
+            // After a short step nearly every row is inside both circles or outside both.
+            let may_differ = |point| {
+                let (old, new) = (from.distance_squared(point), to.distance_squared(point));
+                !((old < was) & (new < is) | (old > was) & (new > is))
+            };
+            return search(self.selection, bounds, may_differ, after, grid, |found, _| {
                 match (self.covers(found.id, found.point), new.covers(found.id, found.point)) {
                     (true, false) => section.leave(found.id),
                     (false, true) => section.enter(self.selection, found.id, found.cells()),
@@ -206,4 +193,53 @@ impl<'s> Lens<'s> {
             }
         });
     }
+
+    /// Bounds around two lenses, if they overlap enough for one search to be cheaper than two.
+    fn bounds_with(&self, other: &Self) -> Option<Rect> {
+        let (mine, theirs) = (self.bounds, other.bounds);
+        let min = Point { x: mine.min.x.min(theirs.min.x), y: mine.min.y.min(theirs.min.y) };
+        let both =
+            Rect { min, max: Point { x: mine.max.x.max(theirs.max.x), y: mine.max.y.max(theirs.max.y) } };
+        let size = |rect: Rect| i64::from(rect.max.x - rect.min.x) * i64::from(rect.max.y - rect.min.y);
+        (size(both) < size(mine) + size(theirs)).then_some(both)
+    }
+}
+
+/// Visits the rows of the true state at `cut` that pass the filters and whose points are wanted. No point
+/// outside `bounds` may be.
+#[inline]
+fn search<'a>(
+    selection: &Selection,
+    bounds: Rect,
+    wanted: impl Fn(Point) -> bool,
+    cut: &Cut<'a>,
+    grid: &Grid,
+    mut visit: impl FnMut(&Found<'a>, ShardId),
+) {
+    let mut filter = |found: Found<'a>, shard| {
+        if !selection.is_filtered || selection.passes(found.id, found.cells()) {
+            visit(&found, shard);
+        }
+    };
+    for (mirror, position) in grid.shards_in(bounds).filter_map(|shard| cut.get(shard)) {
+        mirror.search_at(position, &selection.tables, bounds, &wanted, |found| filter(found, mirror.shard));
+    }
+    for source in cut.frontier.shards() {
+        for row in cut.transits_from(source).map(|transit| &transit.row).filter(|row| selection.reads(row.id))
+        {
+            if let Some(point) = point_of(Some(&row.cells)).filter(|point| wanted(*point)) {
+                filter(Found::new(row.id, point, &row.cells), source);
+            }
+        }
+    }
+}
+
+/// The `count`-th least. It is nearly always beyond `guess`, and then the many nearer ones need only be counted.
+fn nth_nearest(near: &mut Vec<Reach>, count: usize, guess: u64) -> Reach {
+    let inner = near.iter().filter(|(squared, _)| *squared < guess).count();
+    let skipped = if inner < count { inner } else { 0 };
+    if skipped > 0 {
+        near.retain(|(squared, _)| *squared >= guess);
+    }
+    *near.select_nth_unstable(count - skipped - 1).1
 }

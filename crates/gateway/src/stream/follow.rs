@@ -116,7 +116,7 @@ impl Trace {
                 return Err(Lack::Shards(vec![Want {
                     shard,
                     since: Some(self.since),
-                    sieve: Sieve::of([row.table()]),
+                    sieve: Sieve::of_row(row),
                 }]));
             };
             let history = &mirror.history;

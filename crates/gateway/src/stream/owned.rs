@@ -36,10 +36,16 @@ impl Owner<'_> {
     #[inline]
     pub fn is_touched(&self, start: &Cut, end: &Cut) -> bool {
         let spot = Spot::with(self.row);
-        start.iter().any(|(mirror, after)| {
-            let upto = end.at(mirror.shard).1;
-            mirror.history.events(after, upto, |mark| mark.from == spot || mark.to == spot).next().is_some()
-        })
+        start.iter().filter(|(mirror, after)| mirror.history.has_changed(&self.selection.tables, *after)).any(
+            |(mirror, after)| {
+                let upto = end.at(mirror.shard).1;
+                mirror
+                    .history
+                    .events(after, upto, |mark| (mark.from == spot) | (mark.to == spot))
+                    .next()
+                    .is_some()
+            },
+        )
     }
 
     /// The owner's rows in the true state at `cut`.

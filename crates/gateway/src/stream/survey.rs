@@ -49,8 +49,8 @@ impl Stream {
             for (row, shard, position) in self.found() {
                 lowest.raise(shard, position);
                 let selections = self.starting.iter().flat_map(|query| &query.plan.selections);
-                let sieve =
-                    join(selections.filter(|selection| selection.anchors().binary_search(&row).is_ok()));
+                let anchored = selections.filter(|selection| selection.anchors().binary_search(&row).is_ok());
+                let sieve = anchored.fold(Sieve::of_row(row), |sieve, selection| sieve | selection.sieve());
                 joining.push(Want { shard, since: Some(Since::Position(position)), sieve });
             }
         }
@@ -179,6 +179,11 @@ impl Stream {
         caps.min()
     }
 
+    /// What the stream reads in each shard of its frontier.
+    pub fn sieves(&self, grid: &Grid) -> impl Iterator<Item = (ShardId, Sieve)> {
+        self.frontier.shards().map(|shard| (shard, sieve_for(shard, self.live.iter(), &self.anchors, grid)))
+    }
+
     /// The zones that a view could soon reach, if it goes on moving.
     pub fn zones_ahead(&self, grid: &Grid) -> impl Iterator<Item = ShardId> {
         let selections = self.live.iter().flat_map(|query| &query.plan.selections);
@@ -193,30 +198,24 @@ impl Stream {
     }
 }
 
-fn join<'q>(selections: impl Iterator<Item = &'q Selection>) -> Sieve {
-    selections.fold(Sieve::default(), |sieve, selection| sieve | selection.sieve())
-}
-
-/// The tables that these queries read in a shard. An owner's rows may be in any shard of the frontier.
+/// What these queries read in a shard. An owner's rows may be in any shard of the frontier.
 fn sieve_for<'q>(
     shard: ShardId,
     queries: impl Iterator<Item = &'q Query>,
     anchors: &[Anchor],
     grid: &Grid,
 ) -> Sieve {
-    let selections = queries.flat_map(|query| &query.plan.selections);
-    let sieves = selections.filter_map(|selection| {
-        let is_here = |row: &RowId| {
-            anchors[index_of(anchors, *row)].whereabouts.shards(*row, grid).any(|other| other == shard)
-        };
-        if selection.anchors().iter().any(is_here)
+    let is_read = |selection: &&Selection| {
+        matches!(selection.scope, Scope::OwnedBy(_))
             || Lens::new(selection, anchors, None, grid).is_some_and(|lens| lens.overlaps(shard, grid))
-        {
-            return Some(selection.sieve());
-        }
-        matches!(selection.scope, Scope::OwnedBy(_)).then(|| Sieve::of(selection.tables.iter().copied()))
-    });
-    sieves.fold(Sieve::default(), |all, sieve| all | sieve)
+    };
+    let selections = queries.flat_map(|query| &query.plan.selections).filter(is_read).map(Selection::sieve);
+    let here = anchors
+        .iter()
+        .filter(|anchor| anchor.whereabouts.shards(anchor.row, grid).any(|other| other == shard));
+    selections
+        .chain(here.map(|anchor| Sieve::of_row(anchor.row)))
+        .fold(Sieve::default(), |all, sieve| all | sieve)
 }
 
 fn advance<'a>(anchor: &mut Anchor, trace: Trace, end: &Cut<'a>, grid: &Grid) -> Result<Path<'a>, Lack> {
