@@ -163,10 +163,8 @@ export class Core {
     if (!schema) throw new Malformed();
     this.world = { ...welcome, schema };
     const otherHistory = before && before.history !== welcome.history;
-    if (otherHistory) {
-      this.stream.forgetPositions();
-      this.calls.answered.clear();
-    }
+    this.stream.enter(welcome.history);
+    if (otherHistory) this.calls.answered.clear();
     this.config.credential = welcome.credential ?? this.config.credential;
     this.link.onWelcome();
     this.calls.clock = { time: welcome.time, readAt: now };

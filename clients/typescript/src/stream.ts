@@ -25,6 +25,7 @@ interface Entry {
 /** A token, with the results that it stands for. */
 export interface Saved {
   entries: Entry[];
+  history: number | undefined;
   frontier: Frontier;
   floors: Frontier;
   seal: Uint8Array;
@@ -39,6 +40,8 @@ export class Stream {
   /** By id. */
   private entries: Entry[] = [];
   private lastId = 0;
+  /** The one that its positions are of. */
+  private history: number | undefined;
   private seal: Uint8Array = new Uint8Array();
 
   constructor(private readonly events: Event[]) {}
@@ -99,20 +102,29 @@ export class Stream {
     this.advance(NOTHING);
   }
 
-  /** The results stay until the reset that is sure to come. */
-  forgetPositions(): void {
-    this.frontier = new Map();
-    this.floors = new Map();
+  /** Forgets the positions of any other history. The results stay until the reset that is sure to come. */
+  enter(history: number): void {
+    if ((this.history ?? history) !== history) [this.frontier, this.floors] = [new Map(), new Map()];
+    this.history = history;
   }
 
   save(): Saved {
     const entries = structuredClone(this.entries.filter((entry) => entry.result));
-    return { entries, frontier: this.frontier, floors: new Map(this.floors), seal: this.seal };
+    return {
+      entries,
+      history: this.history,
+      frontier: this.frontier,
+      floors: new Map(this.floors),
+      seal: this.seal,
+    };
   }
 
   restore(saved: Saved): void {
     this.discard();
     [this.frontier, this.floors, this.seal] = [saved.frontier, new Map(saved.floors), saved.seal];
+    const present = this.history;
+    this.history = saved.history;
+    if (present !== undefined) this.enter(present);
     for (const old of structuredClone(saved.entries)) {
       const entry = this.entry(old.request.id);
       if (entry) entry.result = old.result;

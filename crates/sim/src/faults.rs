@@ -4,7 +4,7 @@ use crate::agenda::{Event, Host};
 use crate::dice::millis;
 use crate::disk::Harm;
 use crate::network::Weather;
-use crate::sim::{Phase, Sim};
+use crate::sim::Sim;
 use std::time::Duration;
 use zonedb_model::ShardId;
 
@@ -138,7 +138,7 @@ fn links(from: &[Host], to: &[Host]) -> Vec<(Host, Host)> {
 
 impl Sim {
     pub fn draw_fault(&mut self) {
-        if matches!(self.phase, Phase::Stormy { .. }) {
+        if self.storm_ends().is_some() {
             let kind = self.dice.weighted(&self.scenario.faults);
             let lasts =
                 if self.dice.chance(0.1) { self.dice.span(2_000, 15_000) } else { self.dice.span(20, 2_500) };
@@ -215,7 +215,7 @@ impl Sim {
             Kind::Publish => What::Publish,
             Kind::Client => {
                 let mishaps = if self.scenario.is_timed { &MISHAPS[UNTIMELY_MISHAPS..] } else { &MISHAPS };
-                What::Client(dice.roll(0..self.clients.len()), dice.pick(mishaps))
+                What::Client(dice.roll(0..self.scenario.clients), dice.pick(mishaps))
             }
         }
     }

@@ -8,9 +8,9 @@ use crate::dice::Dice;
 use crate::network::node_id;
 use crate::nodes::member;
 use crate::scenario::Scenario;
-use crate::sim::Sim;
+use crate::sim::{Phase, Sim};
 use std::collections::BTreeMap;
-use zonedb_model::map::World;
+use zonedb_model::map::{Map, World};
 use zonedb_model::operator::{DirectoryOrder, Order, Response};
 use zonedb_model::request::{Answer, Ask, Decline, Load, NewRow, Outcome, Reply, Request};
 use zonedb_model::{Cells, HistoryId, Key, Message, Peer, RowId, ShardId, Value};
@@ -27,23 +27,20 @@ pub struct Operator {
     /// By ticket.
     tasks: BTreeMap<u64, Task>,
     tickets: u64,
+    first_map: Box<Map>,
     /// The steps of founding that are still to come, last first. Each waits for the one before.
     steps: Vec<Vec<Task>>,
 }
 
 impl Operator {
     pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
-        let Scenario { grid, retention, .. } = *scenario;
-        let world = World { history: HistoryId(dice.bits() >> 11), grid, replicas: 3, retention };
+        let Scenario { grid, retention, replicas, .. } = *scenario;
+        let world = World { history: HistoryId(dice.bits() >> 11), grid, replicas, retention };
         let founders = (0..scenario.founders).map(|index| (node_id(index), member(scenario, index)));
-        let map = zonedb_directory::found(world, founders.collect()).expect("there are three machines");
+        let map = zonedb_directory::found(world, founders.collect()).expect("there are machines enough");
         let publish = DirectoryOrder::Publish { game: scenario.edition.game(1).clone(), replacing: 0 };
-        let steps = vec![
-            first_rows(scenario, dice),
-            vec![Task::Order(Order::Directory(publish))],
-            vec![Task::Order(Order::Found(Box::new(map)))],
-        ];
-        Self { tasks: BTreeMap::new(), tickets: 0, steps }
+        let steps = vec![first_rows(scenario, dice), vec![Task::Order(Order::Directory(publish))]];
+        Self { tasks: BTreeMap::new(), tickets: 0, first_map: Box::new(map), steps }
     }
 
     pub fn add(&mut self, task: Task) {
@@ -91,13 +88,15 @@ fn first_rows(scenario: &Scenario, dice: &mut Dice) -> Vec<Task> {
 
 impl Sim {
     pub fn operate(&mut self) {
+        if self.phase == Phase::Founding && self.newest_map().is_none() {
+            return self.order_once(0, Order::Found(self.operator.first_map.clone()));
+        }
         let operator = &mut self.operator;
         if operator.tasks.is_empty() {
             operator.steps.pop().into_iter().flatten().for_each(|task| operator.add(task));
         }
         for ticket in Vec::from_iter(operator.tasks.keys().copied()) {
-            let is_founding = matches!(self.operator.tasks[&ticket], Task::Order(Order::Found(_)));
-            let node = if is_founding { 0 } else { self.dice.roll(0..self.nodes.len()) };
+            let node = self.dice.roll(0..self.nodes.len());
             self.attempt(ticket, Peer::Node(node_id(node)));
         }
     }

@@ -16,7 +16,7 @@ use zonedb_model::operator::Order;
 use zonedb_model::request::Load;
 use zonedb_model::{Key, Moment};
 
-const FOUNDING_LIMIT: Duration = Duration::from_secs(20);
+const FOUNDING_LIMIT: Duration = Duration::from_secs(30);
 const HEALING_LIMIT: Duration = Duration::from_secs(90);
 /// By then the operator has concluded that a destroyed machine will not come back.
 const OVERRIDE_AFTER: Duration = Duration::from_secs(3);
@@ -27,6 +27,7 @@ const LASTING_CLOCK_ERROR: Duration = Duration::from_secs(10);
 impl Sim {
     pub fn advance_phase(&mut self) {
         match self.phase {
+            Phase::Founding if self.storm_ends().is_some() => {}
             Phase::Founding if self.operator.is_idle() && self.auditor.under_way == 0 => self.begin_storm(),
             Phase::Founding if self.now - Moment(0) > FOUNDING_LIMIT => {
                 self.fail("the world was never loaded".into())
@@ -34,6 +35,15 @@ impl Sim {
             Phase::Stormy { until } if self.now >= until => self.heal(),
             Phase::Healed { since } => self.await_rest(self.now - since),
             _ => {}
+        }
+    }
+
+    /// `None` while no faults strike.
+    pub fn storm_ends(&self) -> Option<Moment> {
+        match self.phase {
+            Phase::Founding => Some(Moment(0) + self.scenario.stormy_founding).filter(|&end| self.now < end),
+            Phase::Stormy { until } => Some(until),
+            Phase::Healed { .. } | Phase::Over => None,
         }
     }
 

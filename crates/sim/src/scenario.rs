@@ -16,6 +16,7 @@ pub struct Scenario {
     pub grid: Grid,
     pub edition: Edition,
     pub retention: Duration,
+    pub replicas: u8,
     /// Each node's machine.
     pub machines: Vec<usize>,
     /// The nodes after these join while the faults go on.
@@ -43,6 +44,8 @@ pub struct Scenario {
 
     /// The servers' only fault is one outage, so the checker can judge how long things took (C8, L2, L3).
     pub is_timed: bool,
+    /// For this long from the start, faults strike the founding too.
+    pub stormy_founding: Duration,
     pub stormy_for: Duration,
     pub fault_gap: Duration,
     pub faults: Vec<(Kind, u32)>,
@@ -68,9 +71,18 @@ impl Scenario {
         deeds.push((Deed::Move, 10));
         let mut faults = lean(dice, Kind::ALL.iter().map(|&kind| (kind, kind.weight())));
         faults.push((Kind::Crash, 1));
+        let replicas = match dice.roll(0..30) {
+            0 => 1,
+            1..6 if machines[..founders].contains(&4) => 5,
+            _ => 3,
+        };
         let stormy = Self {
+            replicas,
+            stormy_founding: millis(if dice.chance(0.15) { 2_000 } else { 0 }),
             is_timed: false,
-            has_keeper: machines.starts_with(&[0, 1, 2, 3, 4]) && founders > 4 && dice.chance(0.3),
+            has_keeper: replicas == 3
+                && machines[..founders].starts_with(&[0, 1, 2, 3, 4])
+                && dice.chance(0.3),
             grid: Grid { columns, rows, zone_mm: 64_000 },
             edition,
             retention: millis(dice.pick(&[500, 2_000, 5_000, 60_000, 60_000])),
@@ -94,13 +106,20 @@ impl Scenario {
             fault_gap: stormy_for / dice.roll(6..24),
             faults,
         };
-        if dice.chance(0.08) { stormy.into_timed() } else { stormy }
+        if replicas == 3 && dice.chance(0.08) { stormy.into_timed() } else { stormy }
     }
 
     fn into_timed(mut self) -> Self {
         self.machines.truncate(self.founders);
         let (clock_error, faults) = (Duration::ZERO, vec![(Kind::Client, 1)]);
-        Self { is_timed: true, clock_error, faults, limits: Limits::default(), ..self }
+        Self {
+            is_timed: true,
+            stormy_founding: Duration::ZERO,
+            clock_error,
+            faults,
+            limits: Limits::default(),
+            ..self
+        }
     }
 
     pub fn nodes_on(&self, machine: usize) -> Vec<usize> {

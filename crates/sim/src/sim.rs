@@ -144,6 +144,7 @@ impl Sim {
             self.agenda.add(at, Event::Start(host));
         }
         self.agenda.add(self.now + ROUND_EVERY, Event::Round);
+        self.agenda.add(self.now + self.dice.up_to(3 * ROUND_EVERY), Event::DrawFault);
         while self.phase != Phase::Over {
             let (at, event) = self.agenda.pop();
             self.now = at;

@@ -17,11 +17,12 @@ use zonedb_node::Node;
 
 impl Sim {
     pub fn strike(&mut self, Fault { what, lasts }: Fault) {
-        let Phase::Stormy { until: calm } = self.phase else { return };
+        let Some(calm) = self.storm_ends() else { return };
         let until = (self.now + lasts).min(calm).max(self.now);
         // A fault that could not strike is not counted.
         let mut has_struck = true;
         match what {
+            What::Client(..) | What::Publish if self.phase == Phase::Founding => has_struck = false,
             What::Crash { hosts, silently } => {
                 hosts.into_iter().for_each(|host| self.crash(host, until, silently))
             }
@@ -115,7 +116,8 @@ impl Sim {
 
     /// Losing two of a shard's three disks is beyond the promises, so one machine must be whole before the next.
     fn harm(&mut self, machine: usize, harm: Harm, until: Moment) -> bool {
-        if *self.harmed.get_or_insert(machine) != machine {
+        let has_copies = self.scenario.replicas > 1 && self.phase != Phase::Founding;
+        if !has_copies || *self.harmed.get_or_insert(machine) != machine {
             return false;
         }
         for index in self.scenario.nodes_on(machine) {
@@ -126,7 +128,8 @@ impl Sim {
     }
 
     fn has_machines_to_spare(&self) -> bool {
-        BTreeSet::from_iter(&self.scenario.machines[..self.scenario.founders]).len() > 3
+        BTreeSet::from_iter(&self.scenario.machines[..self.scenario.founders]).len()
+            > usize::from(self.scenario.replicas) + usize::from(self.scenario.has_keeper)
     }
 
     pub fn look_after_harm(&mut self) {

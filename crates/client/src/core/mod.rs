@@ -354,9 +354,10 @@ impl Core {
         };
         let known = Known { history, game_version };
         let before = self.world.replace(World { caller, grid, known, schema }).map(|world| world.known);
+        self.stream.enter(history);
         if before.is_some_and(|before| before.history != history) {
             rare!("client: another history");
-            self.stream.forget_positions();
+
             self.calls.forget_positions();
         }
         if let Some(credential) = credential {

@@ -7,7 +7,7 @@ use super::rows::{Order, Rows};
 use super::{Event, Observer, Violation};
 use bytes::Bytes;
 use std::collections::VecDeque;
-use zonedb_model::{Cells, Frontier};
+use zonedb_model::{Cells, Frontier, HistoryId};
 use zonedb_protocol::{ClientMessage, Frame, Reset, Subscription, SubscriptionId, Token};
 
 #[derive(Default)]
@@ -15,6 +15,8 @@ pub(super) struct Stream {
     /// By id.
     entries: Vec<Entry>,
     last_id: u32,
+    /// The one that its positions are of.
+    history: Option<HistoryId>,
     frontier: Frontier,
     floors: Frontier,
     seal: Vec<u8>,
@@ -40,6 +42,7 @@ enum Intent {
 #[derive(Clone, Debug)]
 pub struct Saved {
     entries: Vec<Entry>,
+    history: Option<HistoryId>,
     frontier: Frontier,
     floors: Frontier,
     seal: Vec<u8>,
@@ -128,14 +131,17 @@ impl Stream {
         self.advance(&Frame::default());
     }
 
-    /// The results stay until the reset that is sure to come.
-    pub fn forget_positions(&mut self) {
-        (self.frontier, self.floors) = Default::default();
+    /// Forgets the positions of any other history. The results stay until the reset that is sure to come.
+    pub fn enter(&mut self, history: HistoryId) {
+        if self.history.replace(history).is_some_and(|before| before != history) {
+            (self.frontier, self.floors) = Default::default();
+        }
     }
 
     pub fn save(&self) -> Saved {
         Saved {
             entries: self.entries.iter().filter(|entry| entry.rows.is_some()).cloned().collect(),
+            history: self.history,
             frontier: self.frontier.clone(),
             floors: self.floors.clone(),
             seal: self.seal.clone(),
@@ -145,6 +151,9 @@ impl Stream {
     pub fn restore(&mut self, saved: Saved) {
         self.discard();
         (self.frontier, self.floors, self.seal) = (saved.frontier, saved.floors, saved.seal);
+        if let Some(present) = std::mem::replace(&mut self.history, saved.history) {
+            self.enter(present);
+        }
         for old in saved.entries {
             self.last_id = self.last_id.max(old.subscription.id.0);
             match self.entry(old.subscription.id) {
