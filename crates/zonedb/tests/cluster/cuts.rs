@@ -11,7 +11,7 @@ use zonedb_script::Sources;
 
 /// Says more than all the buffers between a gateway and a client can hold, in lines that soon fade.
 async fn flood(speaker: &Player) -> At {
-    speaker.pipeline(vec![say(50_000, 0.01); 60]).await;
+    speaker.commit_all(vec![say(50_000, 0.01); 60]).await;
     speaker.commit(say(1, 600.0)).await
 }
 

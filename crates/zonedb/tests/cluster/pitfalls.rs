@@ -2,9 +2,9 @@
 //! concern tokens and slow clients are in `resuming` and `cuts`. `Stage::finish` checks every frame.
 
 use crate::crossings::walker;
-use crate::harness::eventually;
 use crate::harness::relay::Hold;
 use crate::harness::stage::*;
+use crate::harness::{eventually, node_id};
 use zonedb_model::Place;
 use zonedb_model::log::Change;
 use zonedb_protocol::Answer;
@@ -139,12 +139,12 @@ async fn what_a_writer_does_while_it_is_cut_off_from_its_followers_is_never_show
     let (walker, watcher) = (stage.player(at(95, 50)).await, stage.onlooker(1));
     watcher.subscribe(city(A, B)).await;
     let traffic = walker.keep_calling(vec![say(10, 600.0), walk(at(94, 50)), walk(at(95, 50))]);
-    for direction in ["isolate out", "isolate in"] {
+    for _ in 0..2 {
         let writer = stage.writer(A).await;
-        stage.nodes[writer].switch(direction);
+        stage.hold(Hold::Replication(node_id(writer)));
         eventually("another writer", async || (stage.writer(A).await != writer).then_some(())).await;
         watcher.passes(walker.commit(say(1, 600.0)).await).await;
-        stage.nodes[writer].switch("isolate off");
+        stage.release();
         stage.wait_ready().await;
     }
     drop(traffic);

@@ -182,7 +182,7 @@ async fn a_long_catch_up_that_is_cut_off_after_every_frame_still_ends() {
     let mut stage = Stage::new().await;
     let (walker, watcher, _) = one_is_away(&mut stage).await;
     for _ in 0..6 {
-        walker.pipeline((0..1000).flat_map(|_| [walk(at(94, 50)), walk(at(95, 50))])).await;
+        walker.commit_all((0..2000).map(|step| walk(at(f64::from(step) / 100.0, 50))).collect()).await;
     }
     let last = walker.commit(say(1, 600.0)).await;
     let mut connections = 0;

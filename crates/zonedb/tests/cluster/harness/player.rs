@@ -154,6 +154,16 @@ impl Player {
         eventually("a call to commit", attempt).await
     }
 
+    /// Sends them all at once, and then those again that a busy machine made the gateway refuse.
+    pub async fn commit_all(&self, mut calls: Vec<Request>) {
+        let round = async || {
+            let mut answers = self.pipeline(calls.clone()).await.into_iter();
+            calls.retain(|_| !matches!(answers.next(), Some(Answer::Committed { .. })));
+            calls.is_empty().then_some(())
+        };
+        eventually("calls to commit", round).await;
+    }
+
     pub async fn subscribe(&self, (query, args): Request) -> SubscriptionId {
         let id = self.act(|core, _| core.subscribe(query, args));
         self.until("to get a snapshot", |state| state.core.rows(id).map(drop)).await;

@@ -6,11 +6,12 @@
 use super::{Port, Process};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use zonedb_model::feed::FeedEvent;
-use zonedb_model::{GatewayId, Message, Peer, ShardId, codec};
+use zonedb_model::{GatewayId, Message, NodeId, Peer, ShardId, codec};
 use zonedb_node::wire::{self, Item};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,6 +22,8 @@ pub enum Hold {
     AcksTo(ShardId),
     /// This shard's transactions and pictures, on their way to one gateway or to any.
     Feed(ShardId, Option<GatewayId>),
+    /// All that this node and the other nodes say to each other. Gateways still reach it.
+    Replication(NodeId),
 }
 
 #[derive(Clone, Default)]
@@ -42,11 +45,16 @@ impl Relays {
         let (front, behind) = (node.address, Port::reserve());
         node.set("--advertise", front);
         node.set("--listen", behind.address);
-        let listener = std::net::TcpListener::bind(front).unwrap();
-        listener.set_nonblocking(true).unwrap();
-        let (listener, relays) = (TcpListener::from_std(listener).unwrap(), self.clone());
+        let relays = self.clone();
         tokio::spawn(async move {
             let behind = behind;
+            // Another test that is starting a process may still hold the socket by which the port was tried.
+            let listener = loop {
+                match TcpListener::bind(front).await {
+                    Ok(listener) => break listener,
+                    Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+                }
+            };
             while let Ok((dialler, _)) = listener.accept().await {
                 tokio::spawn(relays.clone().join(dialler, behind.address));
             }
@@ -61,20 +69,22 @@ impl Relays {
         };
         let ((mut from_dialler, mut to_dialler), (mut from_node, mut to_node)) =
             (halves(dialler)?, halves(node)?);
-        let hello = pass_note(&mut from_dialler, &mut to_node).await?;
-        let (_version, peer): (u16, Peer) = codec::take(&mut &hello[..]).unwrap();
-        pass_note(&mut from_node, &mut to_dialler).await?;
+        let hellos = [
+            pass_note(&mut from_dialler, &mut to_node).await?,
+            pass_note(&mut from_node, &mut to_dialler).await?,
+        ];
+        let ends = hellos.map(|hello| codec::take::<(u16, Peer)>(&mut &hello[..]).unwrap().1);
         pass_note(&mut from_dialler, &mut to_node).await?;
         pass_note(&mut from_node, &mut to_dialler).await?;
         tokio::select! {
-            ended = self.pass_frames(peer, from_dialler, to_node) => ended,
-            ended = self.pass_frames(peer, from_node, to_dialler) => ended,
+            ended = self.pass_frames(ends, from_dialler, to_node) => ended,
+            ended = self.pass_frames(ends, from_node, to_dialler) => ended,
         }
     }
 
     async fn pass_frames(
         &self,
-        dialler: Peer,
+        ends: [Peer; 2],
         mut from: BufReader<OwnedReadHalf>,
         mut to: OwnedWriteHalf,
     ) -> std::io::Result<()> {
@@ -84,7 +94,7 @@ impl Relays {
             let holds = self.holds.lock().unwrap().clone();
             if !holds.is_empty() {
                 let passing =
-                    codec::each(&payload).filter_map(|message| sift(&holds, dialler, message.unwrap()));
+                    codec::each(&payload).filter_map(|message| sift(&holds, ends, message.unwrap()));
                 payload = passing.flat_map(|message| codec::encode(&message)).collect();
             }
             let header = [payload.len() as u32, crc32fast::hash(&payload)].map(u32::to_le_bytes);
@@ -102,9 +112,12 @@ async fn pass_note(from: &mut BufReader<OwnedReadHalf>, to: &mut OwnedWriteHalf)
     Ok(note)
 }
 
-/// What is left of a message on a connection that `dialler` made.
-fn sift(holds: &[Hold], dialler: Peer, message: Message) -> Option<Message> {
-    match (dialler, &message) {
+/// What is left of a message between a dialler and a node.
+fn sift(holds: &[Hold], ends: [Peer; 2], message: Message) -> Option<Message> {
+    let is_cut_off =
+        |hold: &Hold| matches!(hold, Hold::Replication(node) if ends.contains(&Peer::Node(*node)));
+    match (ends[0], &message) {
+        (_, Message::Replication(_)) if holds.iter().any(is_cut_off) => None,
         (
             Peer::Gateway(gateway),
             Message::FeedEvent(FeedEvent::Batch { feed, .. } | FeedEvent::Part { feed, .. }),

@@ -149,7 +149,10 @@ impl Stage {
     }
 
     pub fn hold(&self, hold: Hold) {
-        assert!(matches!(hold, Hold::Feed(..)) || self.shape.nodes == 6, "envelopes are held only `apart`");
+        assert!(
+            matches!(hold, Hold::Feed(..) | Hold::Replication(_)) || self.shape.nodes == 6,
+            "envelopes are held only `apart`"
+        );
         self.relays.hold(hold);
     }
 
