@@ -4,8 +4,8 @@
 //! So do all rows in transit, since they may be bound for a zone where the reader watches everything.
 
 use crate::codec::{self, Malformed};
-use crate::log::{Batch, Change};
-use crate::{RowId, TableId};
+use crate::log::{Change, Txn};
+use crate::{RowId, Stamp, TableId};
 use serde::{Deserialize, Serialize};
 use std::ops::BitOr;
 
@@ -52,23 +52,62 @@ impl Sieve {
         self.includes(Self::of_row(row))
     }
 
-    /// A batch's transactions, with only the changes that pass.
-    pub fn sift(self, batch: &Batch) -> Result<bytes::Bytes, Malformed> {
-        let mut txns = Vec::new();
-        for txn in batch.txns() {
-            let mut txn = txn?;
-            txn.changes.retain(|change| match change {
-                Change::Insert(row) | Change::Delete(row) | Change::Arrive(row) => self.passes(row.id),
-                Change::Update { id, .. } => self.passes(*id),
-                Change::Release(_) => true,
-                Change::Depart { transit, old } => {
-                    old.take_if(|_| !self.passes(transit.row.id));
-                    true
+    /// Appends a batch's transactions to `out`, with only the changes that pass. Returns whether anything is
+    /// left in them but their stamps.
+    pub fn sift(self, mut txns: &[u8], out: &mut Vec<u8>) -> Result<bool, Malformed> {
+        let mut news = false;
+        while !txns.is_empty() {
+            let start = txns;
+            match LoneUpdate::take(&mut txns) {
+                Some(update) if self.passes(update.id) => {
+                    out.extend_from_slice(&start[..start.len() - txns.len()]);
+                    news = true;
                 }
-            });
-            codec::append(&txn, &mut txns);
+                Some(LoneUpdate { stamp, .. }) => codec::append(&Txn { stamp, ..Txn::default() }, out),
+                None => {
+                    let mut txn: Txn = codec::take(&mut txns)?;
+                    txn.changes.retain(|change| self.keeps(change));
+                    news |= !txn.changes.is_empty() || !txn.needs.is_empty() || txn.received.is_some();
+                    codec::append(&txn, out);
+                }
+            }
         }
-        Ok(txns.into())
+        Ok(news)
+    }
+
+    fn keeps(self, change: &mut Change) -> bool {
+        match change {
+            Change::Insert(row) | Change::Delete(row) | Change::Arrive(row) => self.passes(row.id),
+            Change::Update { id, .. } => self.passes(*id),
+            Change::Release(_) => true,
+            Change::Depart { transit, old } => {
+                old.take_if(|_| !self.passes(transit.row.id));
+                true
+            }
+        }
+    }
+}
+
+/// How a [`Txn`] that only updates one row is encoded. Most are such, and this reads them without allocating.
+#[derive(Deserialize)]
+struct LoneUpdate<'a> {
+    stamp: Stamp,
+    /// One change, of the second kind.
+    head: [u8; 2],
+    id: RowId,
+    _old: &'a [u8],
+    _new: &'a [u8],
+    /// No needs, and no receipt.
+    tail: [u8; 2],
+}
+
+impl<'a> LoneUpdate<'a> {
+    fn take(txns: &mut &'a [u8]) -> Option<Self> {
+        let mut rest = *txns;
+        let update =
+            codec::take(&mut rest).ok().filter(|it: &Self| (it.head, it.tail) == ([1, 1], [0, 0]))?;
+        *txns = rest;
+        Some(update)
     }
 }
 
@@ -81,5 +120,24 @@ impl BitOr for Sieve {
             rows: self.rows | other.rows,
             row_tables: self.row_tables | other.row_tables,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Cells, Key, Value};
+
+    #[test]
+    fn the_short_cut_reads_what_the_log_writes() {
+        let id = RowId::new(TableId(3), Key(70_000));
+        let update = Change::Update { id, old: Cells::default(), new: Cells::numbered([Value::Int(9)]) };
+        let lone = Txn { stamp: Stamp(1 << 50), changes: [update.clone()].into(), ..Txn::default() };
+        let bytes = codec::encode(&lone);
+        let mut rest = &bytes[..];
+        assert!(LoneUpdate::take(&mut rest).is_some_and(|it| (it.stamp, it.id) == (lone.stamp, id)));
+        assert!(rest.is_empty());
+        let two = Txn { changes: vec![update; 2].into(), ..lone };
+        assert!(LoneUpdate::take(&mut &codec::encode(&two)[..]).is_none());
     }
 }

@@ -13,7 +13,6 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use zonedb_model::codec::Malformed;
-use zonedb_model::log::Batch;
 use zonedb_model::{Moment, Position, Stamp};
 
 /// Of two logs, the one that ends at the greater is the more up to date.
@@ -39,6 +38,12 @@ pub struct Slot {
     /// Of the last transaction in this entry or before it.
     pub position: Position,
     pub stamp: Stamp,
+}
+
+impl Slot {
+    pub fn payload(&self) -> Payload<'_> {
+        record::decode(&self.record).expect("it was read when it was appended").1
+    }
 }
 
 /// The bytes that a node may yet send to replicas that are catching up. All its logs share it.
@@ -95,18 +100,6 @@ impl Log {
 
     pub fn holds(&self, id: EntryId) -> bool {
         self.id_at(id.index) == Some(id)
-    }
-
-    pub fn payload(&self, index: u64) -> Option<Payload> {
-        let (_, payload) = record::decode(&self.slot(index)?.record).expect("it was read when appended");
-        Some(payload)
-    }
-
-    pub fn batch(&self, index: u64) -> Option<Batch> {
-        match self.payload(index)? {
-            Payload::Batch(batch) => Some(batch),
-            _ => None,
-        }
     }
 
     /// The index of the first entry that is not `before`, which must hold for a prefix of the log.

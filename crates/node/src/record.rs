@@ -9,15 +9,42 @@ use zonedb_model::log::Batch;
 use zonedb_model::{Position, Stamp};
 
 #[derive(Clone, Debug, PartialEq)]
-pub enum Payload {
+pub enum Payload<'a> {
     /// A new writer's first entry.
     Empty,
     Members(Members),
-    Batch(Batch),
+    Batch(BatchRef<'a>),
     /// The directory's first state.
-    Founding(Bytes),
+    Founding(&'a [u8]),
     /// A command for the directory.
-    Command(Bytes),
+    Command(&'a [u8]),
+}
+
+/// A [`Batch`], read where it lies.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct BatchRef<'a> {
+    pub first: Position,
+    pub count: u32,
+    pub stamp: Stamp,
+    pub txns: &'a [u8],
+    pub stories: &'a [u8],
+    pub books: &'a [u8],
+}
+
+impl<'a> BatchRef<'a> {
+    pub fn of(Batch { first, count, stamp, txns, stories, books }: &'a Batch) -> Self {
+        Self { first: *first, count: *count, stamp: *stamp, txns, stories, books }
+    }
+
+    pub fn last(self) -> Position {
+        Position(self.first.0 + u64::from(self.count) - 1)
+    }
+
+    /// Shares the memory of `record`, which it must have been read from.
+    pub fn share(self, record: &Bytes) -> Batch {
+        let [txns, stories, books] = [self.txns, self.stories, self.books].map(|it| record.slice_ref(it));
+        Batch { first: self.first, count: self.count, stamp: self.stamp, txns, stories, books }
+    }
 }
 
 const EMPTY: u64 = 0;
@@ -30,7 +57,7 @@ pub fn encode(term: u64, payload: &Payload) -> Bytes {
     match payload {
         Payload::Empty => pack(&[term, EMPTY], &[]),
         Payload::Members(members) => pack(&[term, MEMBERS], &[&codec::encode(members)]),
-        Payload::Batch(Batch { first, count, stamp, txns, stories, books }) => pack(
+        Payload::Batch(BatchRef { first, count, stamp, txns, stories, books }) => pack(
             &[term, BATCH, first.0, (*count).into(), stamp.0, txns.len() as u64, stories.len() as u64],
             &[txns, stories, books],
         ),
@@ -49,32 +76,31 @@ fn pack(numbers: &[u64], sections: &[&[u8]]) -> Bytes {
 }
 
 /// The record's term, and what it holds.
-pub fn decode(record: &Bytes) -> Result<(u64, Payload), Malformed> {
-    let mut rest = &record[..];
+pub fn decode(mut rest: &[u8]) -> Result<(u64, Payload<'_>), Malformed> {
     let term = take_varint(&mut rest)?;
     let payload = match take_varint(&mut rest)? {
         EMPTY => Payload::Empty,
         MEMBERS => Payload::Members(codec::decode(rest)?),
-        BATCH => Payload::Batch(decode_batch(record, rest)?),
-        FOUNDING => Payload::Founding(record.slice_ref(rest)),
-        COMMAND => Payload::Command(record.slice_ref(rest)),
+        BATCH => Payload::Batch(decode_batch(rest)?),
+        FOUNDING => Payload::Founding(rest),
+        COMMAND => Payload::Command(rest),
         _ => return Err(Malformed),
     };
     if term == 0 { Err(Malformed) } else { Ok((term, payload)) }
 }
 
-fn decode_batch(record: &Bytes, mut rest: &[u8]) -> Result<Batch, Malformed> {
+fn decode_batch(mut rest: &[u8]) -> Result<BatchRef<'_>, Malformed> {
     let mut number = || take_varint(&mut rest);
     let (first, count, stamp, txns, stories) = (number()?, number()?, number()?, number()?, number()?);
     if first == 0 || count == 0 || first.checked_add(count).is_none() {
         return Err(Malformed);
     }
-    Ok(Batch {
+    Ok(BatchRef {
         first: Position(first),
         count: count.try_into().map_err(|_| Malformed)?,
         stamp: Stamp(stamp),
-        txns: record.slice_ref(take_bytes(&mut rest, txns)?),
-        stories: record.slice_ref(take_bytes(&mut rest, stories)?),
-        books: record.slice_ref(rest),
+        txns: take_bytes(&mut rest, txns)?,
+        stories: take_bytes(&mut rest, stories)?,
+        books: rest,
     })
 }

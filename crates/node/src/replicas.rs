@@ -13,6 +13,16 @@ struct Hosted {
     alarm: Option<Moment>,
 }
 
+impl Hosted {
+    /// An alarm that is too early does no harm, and leaving it is cheaper than moving it.
+    fn wake_by(&mut self, at: Moment, group: GroupId, alarms: &mut BTreeSet<(Moment, GroupId)>) {
+        if self.alarm.is_none_or(|alarm| at < alarm) {
+            self.alarm.replace(at).map(|old| alarms.remove(&(old, group)));
+            alarms.insert((at, group));
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Replicas {
     hosted: FastMap<GroupId, Box<Hosted>>,
@@ -50,6 +60,16 @@ impl Replicas {
         Some(&mut hosted.replica)
     }
 
+    /// The replica will be advanced at `at`, or before.
+    pub fn touch_by(&mut self, group: GroupId, at: Moment, now: Moment) -> Option<&mut Replica> {
+        if at <= now {
+            return self.touch(group);
+        }
+        let hosted = self.hosted.get_mut(&group)?;
+        hosted.wake_by(at, group, &mut self.alarms);
+        Some(&mut hosted.replica)
+    }
+
     pub fn groups(&self) -> Vec<GroupId> {
         self.hosted.keys().copied().collect()
     }
@@ -77,11 +97,7 @@ impl Replicas {
             let Some(hosted) = self.hosted.get_mut(&group) else { continue };
             hosted.touched = false;
             let at = hosted.replica.advance(node);
-            // An alarm that is too early does no harm, and leaving it is cheaper than moving it.
-            if hosted.alarm.is_none_or(|alarm| at < alarm) {
-                hosted.alarm.replace(at).map(|old| self.alarms.remove(&(old, group)));
-                self.alarms.insert((at, group));
-            }
+            hosted.wake_by(at, group, &mut self.alarms);
         }
     }
 

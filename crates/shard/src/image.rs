@@ -60,8 +60,14 @@ impl Image {
 
 pub struct Rows(IntoIter<RowId, Cells>);
 
+impl ExactSizeIterator for Rows {}
+
 impl Iterator for Rows {
     type Item = Row;
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.0.size_hint()
+    }
 
     fn next(&mut self) -> Option<Row> {
         self.0.next().map(|(id, cells)| Row { id, cells })

@@ -1,5 +1,6 @@
 //! A shard as its node sees it. The writer's methods panic on a follower, and `apply` on a writer.
 
+use crate::image::Rows;
 use crate::index::Indexes;
 use crate::leases::LeaseWatch;
 use crate::state::State;
@@ -9,7 +10,9 @@ use crate::{Ack, Envelope, Image, Limits, Reception, chores, deliveries};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
+use zonedb_model::Sieve;
 use zonedb_model::codec::{self, Malformed};
+use zonedb_model::feed::Outline;
 use zonedb_model::log::Batch;
 use zonedb_model::logic::Logic;
 use zonedb_model::request::{Answer, Decline, Request};
@@ -97,6 +100,16 @@ impl Shard {
             writer.tail.rewind(&mut state);
         }
         Image(state)
+    }
+
+    /// What a reader with this sieve sees at `committed()`. It copies far less than an image.
+    pub fn picture(&self, sieve: Sieve) -> (Outline, Rows) {
+        let mut state = self.state.visible(sieve);
+        if let Some(writer) = &self.writer {
+            writer.tail.rewind_visible(&mut state, sieve);
+        }
+        let image = Image(state);
+        (image.outline(), image.into_rows())
     }
 
     /// Follower: takes the next committed batch. After an error the shard must be thrown away.

@@ -17,7 +17,7 @@ use zonedb_model::codec::{self, Malformed};
 use zonedb_model::log::{Batch, Change, Receipt, Txn};
 use zonedb_model::request::Outcome;
 use zonedb_model::{
-    Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Stamp, Timestamp,
+    Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Sieve, Stamp, Timestamp,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -114,6 +114,19 @@ impl State {
             needs: Frontier::default(),
             inbox: FastMap::default(),
             books: Books::default(),
+        }
+    }
+
+    /// A copy of just what a reader with this sieve sees. Of the books, that is the rows in transit.
+    pub fn visible(&self, sieve: Sieve) -> Self {
+        let passing = self.rows.iter().filter(|(id, _)| sieve.passes(**id));
+        let passing = || passing.map(|(id, cells)| (*id, cells.clone())).collect();
+        Self {
+            rows: if sieve == Sieve::ALL { self.rows.clone() } else { passing() },
+            needs: self.needs.clone(),
+            inbox: self.inbox.clone(),
+            books: Books { outbox: self.books.outbox.clone(), ..Books::default() },
+            ..*self
         }
     }
 

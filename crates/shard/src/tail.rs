@@ -8,7 +8,7 @@ use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;
 use zonedb_model::log::{Batch, Story, Txn};
-use zonedb_model::{Position, ShardId, Stamp, codec};
+use zonedb_model::{Position, ShardId, Sieve, Stamp, codec};
 
 pub struct Tail {
     committed: (Position, Stamp),
@@ -145,6 +145,16 @@ impl Tail {
         news.acks.sort_unstable_by_key(|ack| (ack.to, std::cmp::Reverse(ack.seq)));
         news.acks.dedup_by_key(|ack| ack.to);
         news
+    }
+
+    /// The same as `rewind`, for a copy made by `State::visible`.
+    pub fn rewind_visible(&self, state: &mut State, sieve: Sieve) {
+        let is_visible = |undo: &&Undo| match undo {
+            Undo::Row(id, _) => sieve.passes(*id),
+            other => matches!(other, Undo::Need(..) | Undo::Inbox(..) | Undo::Posted(_) | Undo::Delivered(_)),
+        };
+        self.undos.iter().rev().filter(is_visible).for_each(|undo| state.undo(undo.clone()));
+        (state.position, state.stamp) = self.committed;
     }
 
     /// Takes the writer's state, or a copy of it, back to the committed position.

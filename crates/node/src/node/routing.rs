@@ -3,7 +3,7 @@
 use super::Node;
 use crate::disk::GroupId;
 use crate::members::Seat;
-use crate::replica::Detail;
+use crate::parcel::Detail;
 use crate::replica::Replica;
 use crate::wire::{Header, Item, Note};
 use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest};
@@ -60,7 +60,8 @@ impl Node {
             return;
         }
         self.commons.metrics.requests += 1;
-        let taken = match self.replicas.touch(group) {
+        // Until its batch may be sealed, the replica has nothing to do about a request but run it.
+        let taken = match self.replicas.touch_by(group, self.commons.seal_at, self.commons.now) {
             Some(replica) => replica.on_request(&mut self.commons, from, request),
             None => Err(Decline::NotWriter(self.hint(group))),
         };

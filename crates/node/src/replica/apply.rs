@@ -56,17 +56,19 @@ impl Replica {
 
     /// Returns how much work it was, in transactions.
     fn apply_entry(&mut self, node: &mut Commons, index: u64) -> usize {
-        let payload = self.log().payload(index).expect("the log reaches back to what is applied");
-        match (payload, &mut self.machine) {
+        let slot = self.raft.store().slot(index).expect("the log reaches back to what is applied");
+        match (slot.payload(), &mut self.machine) {
             (Payload::Batch(batch), Machine::Shard(shard)) => {
-                shard.apply(&batch).expect("a committed batch follows on from the one before it");
+                shard
+                    .apply(&batch.share(&slot.record))
+                    .expect("a committed batch follows on from the one before it");
                 return batch.count as usize;
             }
             (Payload::Founding(state), Machine::Directory(directory @ None)) => {
-                *directory = Some(Box::new(Directory::restore(&state).expect("a committed map can be read")));
+                *directory = Some(Box::new(Directory::restore(state).expect("a committed map can be read")));
             }
             (Payload::Command(command), Machine::Directory(Some(directory))) => {
-                if let Some(delta) = directory.apply(&command) {
+                if let Some(delta) = directory.apply(command) {
                     node.learn(MapUpdate::Deltas(vec![delta]));
                 }
             }

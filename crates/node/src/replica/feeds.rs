@@ -6,27 +6,24 @@
 use super::Replica;
 use crate::commons::Commons;
 use crate::log::Log;
+use crate::parcel::{Detail, Parcel};
+use crate::picture::Picture;
 use crate::wire::Health;
-use bytes::Bytes;
-use std::iter::Peekable;
-use std::ops::Range;
 use std::time::Duration;
-use zonedb_model::feed::{
-    EXPIRES_AFTER, Ending, FeedEvent, FeedId, Outline, Part, RETENTION_SLACK, Since, Start,
-};
-use zonedb_model::log::Batch;
+use zonedb_model::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, Part, Since, Start};
 use zonedb_model::planted::Bug;
-use zonedb_model::{FastMap, Message, Moment, Peer, Position, Sieve, rare};
-use zonedb_shard::Rows;
+use zonedb_model::{Message, Moment, Peer, Position, rare};
 
 /// A replica that has had no leader for this long sends its readers elsewhere.
 const LEADERLESS_MAX: Duration = Duration::from_millis(600);
 /// How long a feed waits when the budget is spent.
-const PAUSE: Duration = Duration::from_millis(2);
-/// The least past that is sent beyond what was asked for, so that the next resumer finds it at the gateway.
-const EXTRA_PAST: Duration = Duration::from_secs(2);
-/// What a row or a batch is counted as, beyond its bytes.
-const OVERHEAD_BYTES: usize = 24;
+const BUDGET_WAIT: Duration = Duration::from_millis(2);
+/// How long transactions may wait when nothing in them passes the reader's sieve.
+const NO_NEWS_WAIT: Duration = Duration::from_millis(25);
+/// Each reader costs a socket write, so a replica that has many sends to them less often, and more at once.
+const UNPACED_FEEDS: usize = 16;
+const PAUSE_PER_FEED: Duration = Duration::from_micros(100);
+const PAUSE_MAX: Duration = Duration::from_millis(15);
 const FEEDS_MAX: usize = 4096;
 
 pub struct Feed {
@@ -37,34 +34,22 @@ pub struct Feed {
     stage: Stage,
 }
 
-/// What a reader gets of each batch.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Detail {
-    pub stories: bool,
-    pub sieve: Sieve,
-}
-
-/// The transactions of each entry that has just been sifted, for the next reader with the same sieve.
-type Prepared = FastMap<(u64, Sieve), Bytes>;
-
 enum Stage {
     /// The picture is taken when its turn comes.
     Queued(Option<Since>),
     Picture(Box<Picture>),
-    /// `level` says that it had all that was applied when last looked at.
-    Batches {
-        next: u64,
-        sent: Position,
-        level: bool,
-    },
+    Batches(Cursor),
 }
 
-struct Picture {
-    rows: Peekable<Rows>,
-    /// It ends just after the picture's own entry.
-    past: Range<u64>,
-    outline: Outline,
-    parts: u32,
+struct Cursor {
+    /// The next entry to read.
+    next: u64,
+    sent: Position,
+    /// It had read all that was applied when it was last pumped.
+    level: bool,
+    /// What it has read and not sent, and until when that may wait.
+    parcel: Parcel,
+    due: Option<Moment>,
 }
 
 impl Replica {
@@ -84,7 +69,7 @@ impl Replica {
             }
             Start::After(sent) => {
                 let next = self.log().first_not(|slot| slot.position <= sent).min(self.applied + 1);
-                Stage::Batches { next, sent, level: false }
+                Stage::Batches(Cursor::new(next, sent))
             }
         };
         self.feeds.push(Feed { reader, id, detail, renewed: node.now, stage });
@@ -104,7 +89,7 @@ impl Replica {
     pub fn renew_feed(&mut self, now: Moment, reader: Peer, id: FeedId) -> Option<Option<Position>> {
         let feed = self.feeds.iter_mut().find(|feed| (feed.reader, feed.id) == (reader, id))?;
         feed.renewed = now;
-        Some(if let Stage::Batches { sent, .. } = feed.stage { Some(sent) } else { None })
+        Some(if let Stage::Batches(cursor) = &feed.stage { Some(cursor.sent) } else { None })
     }
 
     pub(super) fn expire_feeds(&mut self, node: &Commons) {
@@ -120,7 +105,8 @@ impl Replica {
         if !self.may_serve(node) {
             self.end_feeds(node);
         } else if self.leaderless_for(node.now) >= LEADERLESS_MAX {
-            let drained = |feed: &mut Feed| matches!(feed.stage, Stage::Batches { level: true, .. });
+            let drained =
+                |feed: &mut Feed| matches!(feed.stage, Stage::Batches(Cursor { level: true, due: None, .. }));
             for feed in self.feeds.extract_if(.., drained) {
                 rare!("node: a feed ended for want of a leader");
                 end(node, feed.reader, feed.id, Ending::Leaderless);
@@ -132,136 +118,90 @@ impl Replica {
     pub(super) fn oldest_fed(&self) -> Option<u64> {
         let next = |feed: &Feed| match &feed.stage {
             Stage::Queued(_) => None,
-            Stage::Picture(picture) => Some(picture.past.start),
-            Stage::Batches { next, .. } => Some(*next),
+            Stage::Picture(picture) => Some(picture.next_entry()),
+            Stage::Batches(cursor) => Some(cursor.next),
         };
         self.feeds.iter().filter_map(next).min()
     }
 
-    /// Returns when to go on, if the budget ran out.
+    /// Returns when to go on, if anything is left to send.
     pub(super) fn pump_feeds(&mut self, node: &mut Commons) -> Option<Moment> {
+        if self.feeds.is_empty() || node.now < self.pump_at {
+            return self.feeds.first().map(|_| self.pump_at);
+        }
         let mut feeds = std::mem::take(&mut self.feeds);
-        let (mut starved, mut prepared) = (false, Prepared::default());
         let upto = if Bug::FeedUncommitted.is_planted() { self.log().end().index } else { self.applied };
+        let (effects, mut again) = (node.effects.len(), None);
         for feed in &mut feeds {
-            while !matches!(feed.stage, Stage::Batches { .. }) && node.budgets.feed_bytes > 0 {
+            while !matches!(feed.stage, Stage::Batches(_)) && node.budgets.feed_bytes > 0 {
                 self.pump_picture(node, feed);
             }
-            starved |= !feed.pump_batches(node, self.log(), upto, &mut prepared);
+            again = again.into_iter().chain(feed.pump_batches(node, self.log(), upto)).min();
+        }
+        if feeds.len() > UNPACED_FEEDS && node.effects.len() > effects {
+            self.pump_at = node.now + (PAUSE_PER_FEED * feeds.len() as u32).min(PAUSE_MAX);
         }
         self.feeds = feeds;
-        starved.then(|| node.now + PAUSE)
+        again
     }
 
     fn pump_picture(&mut self, node: &mut Commons, feed: &mut Feed) {
-        let bytes = match &mut feed.stage {
+        let work = match &mut feed.stage {
             Stage::Queued(since) => {
-                feed.stage = Stage::Picture(Box::new(self.take_picture(node, *since)));
-                self.machine.shard().row_count() * OVERHEAD_BYTES
+                let (shard, log) = (self.machine.shard(), self.raft.store());
+                let picture = Picture::take(node, shard, log, self.applied, *since, feed.detail);
+                let work = picture.work_to_take();
+                feed.stage = Stage::Picture(Box::new(picture));
+                work
             }
             Stage::Picture(picture) => {
-                let (part, bytes) =
-                    picture.next_part(self.log(), feed.detail, node.config.limits.piece_bytes);
-                let index = picture.parts;
-                picture.parts += 1;
+                let (index, part, work) = picture.next_part(self.log(), node.config.limits.piece_bytes);
                 if let Part::End(outline) = &part {
-                    feed.stage =
-                        Stage::Batches { next: picture.past.end, sent: outline.position, level: false };
+                    feed.stage = Stage::Batches(Cursor::new(picture.next_entry(), outline.position));
                 }
                 node.send(feed.reader, Message::FeedEvent(FeedEvent::Part { feed: feed.id, index, part }));
-                bytes
+                work
             }
-            Stage::Batches { .. } => 0,
+            Stage::Batches(_) => 0,
         };
-        node.budgets.feed_bytes = node.budgets.feed_bytes.saturating_sub(bytes);
+        node.budgets.feed_bytes = node.budgets.feed_bytes.saturating_sub(work);
     }
+}
 
-    fn take_picture(&mut self, node: &Commons, since: Option<Since>) -> Picture {
-        let image = self.machine.shard().image();
-        let end = self.applied + 1;
-        let past = since.map_or(end, |since| self.start_of_past(node, since).min(end))..end;
-        let before = self.log().base_at(past.start - 1).expect("the past is within the log");
-        let outline = Outline { stamp_before_past: before.stamp, ..image.outline() };
-        Picture { rows: image.into_rows().peekable(), past, outline, parts: 0 }
-    }
-
-    /// What was asked for and about as much again, but only within the retention.
-    fn start_of_past(&self, node: &Commons, since: Since) -> u64 {
-        let log = self.log();
-        let asked = log.first_not(|slot| match since {
-            Since::Position(position) => slot.position <= position,
-            Since::Stamp(stamp) => slot.stamp <= stamp,
-        });
-        let age = log.slot(asked).map_or(Duration::ZERO, |slot| node.now - slot.at);
-        let reach = (age + age.max(EXTRA_PAST)).min(node.map().world.retention + RETENTION_SLACK);
-        log.first_not(|slot| node.now - slot.at > reach)
+impl Cursor {
+    fn new(next: u64, sent: Position) -> Self {
+        Self { next, sent, level: false, parcel: Parcel::default(), due: None }
     }
 }
 
 impl Feed {
-    /// Returns whether it has now been sent all that is applied.
-    fn pump_batches(&mut self, node: &mut Commons, log: &Log, applied: u64, prepared: &mut Prepared) -> bool {
-        let Stage::Batches { next, sent, level } = &mut self.stage else { return false };
-        while *next <= applied && (*level || node.budgets.feed_bytes > 0) {
-            if let Some(batch) = log.batch(*next).filter(|batch| batch.last() > *sent) {
-                let (batch, bytes) = self.detail.prepare(batch, *next, prepared);
-                if !*level {
-                    node.budgets.feed_bytes = node.budgets.feed_bytes.saturating_sub(bytes);
-                }
-                *sent = batch.last();
+    /// Returns when to go on, if it has not been sent all that is applied.
+    fn pump_batches(&mut self, node: &mut Commons, log: &Log, applied: u64) -> Option<Moment> {
+        let Stage::Batches(cursor) = &mut self.stage else { return Some(node.now + BUDGET_WAIT) };
+        loop {
+            let more = cursor.next <= applied && (cursor.level || node.budgets.feed_bytes > 0);
+            if let Some(slot) = log.slot(cursor.next).filter(|slot| more && slot.position > cursor.sent) {
+                let work = cursor.parcel.add(slot, self.detail);
+                node.budgets.feed_bytes =
+                    node.budgets.feed_bytes.saturating_sub(if cursor.level { 0 } else { work });
+            }
+            cursor.next += u64::from(more);
+            let is_due = cursor.parcel.has_news() || cursor.due.is_some_and(|due| due <= node.now);
+            if (cursor.parcel.is_full(self.detail) || !more && is_due)
+                && let Some(batch) = cursor.parcel.take()
+            {
+                (cursor.sent, cursor.due) = (batch.last(), None);
                 node.send(self.reader, Message::FeedEvent(FeedEvent::Batch { feed: self.id, batch }));
             }
-            *next += 1;
-        }
-        *level = *next > applied;
-        *level
-    }
-}
-
-impl Picture {
-    /// Returns its size too.
-    fn next_part(&mut self, log: &Log, detail: Detail, limit: usize) -> (Part, usize) {
-        let mut bytes = 0;
-        let mut rows = Vec::new();
-        while let Some(row) = self.rows.next_if(|_| bytes < limit) {
-            if detail.sieve.passes(row.id) {
-                bytes += row.cells.view().bytes().len() + OVERHEAD_BYTES;
-                rows.push(row);
+            if !more {
+                break;
             }
         }
-        if !rows.is_empty() {
-            return (Part::Rows(rows), bytes);
+        if !cursor.parcel.is_empty() {
+            cursor.due.get_or_insert(node.now + NO_NEWS_WAIT);
         }
-        let mut batches = Vec::new();
-        while bytes < limit
-            && let Some(index) = self.past.next()
-        {
-            if let Some((batch, size)) =
-                log.batch(index).map(|batch| detail.prepare(batch, index, &mut Prepared::default()))
-            {
-                bytes += size;
-                batches.push(batch);
-            }
-        }
-        if batches.is_empty() {
-            (Part::End(std::mem::take(&mut self.outline)), 0)
-        } else {
-            (Part::Past(batches), bytes)
-        }
-    }
-}
-
-impl Detail {
-    /// Returns the work that it took too, in bytes.
-    fn prepare(self, batch: Batch, index: u64, prepared: &mut Prepared) -> (Batch, usize) {
-        let stories = if self.stories { batch.stories.clone() } else { Bytes::new() };
-        let bytes = batch.txns.len() + stories.len() + OVERHEAD_BYTES;
-        let sift = || self.sieve.sift(&batch).expect("a committed batch can be read");
-        let txns = match self.sieve {
-            Sieve::ALL => batch.txns.clone(),
-            sieve => prepared.entry((index, sieve)).or_insert_with(sift).clone(),
-        };
-        (Batch { txns, stories, books: Bytes::new(), ..batch }, bytes)
+        cursor.level = cursor.next > applied;
+        if cursor.level { cursor.due } else { Some(node.now + BUDGET_WAIT) }
     }
 }
 

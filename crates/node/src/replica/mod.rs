@@ -17,8 +17,6 @@ mod snapshots;
 mod storage;
 mod writer;
 
-pub use feeds::Detail;
-
 use crate::commons::Commons;
 use crate::disk::GroupId;
 use crate::log::Log;
@@ -64,6 +62,7 @@ pub struct Replica {
     checkpoints: checkpoints::Checkpoints,
     snapshots: snapshots::Snapshots,
 
+    pump_at: Moment,
     tend_at: Moment,
     upkeep_at: Moment,
 }

@@ -11,7 +11,7 @@ impl Replica {
     pub(super) fn start_planning(&mut self, node: &mut Commons) {
         if let Machine::Directory(None) = self.machine {
             let state = Directory::new(node.map().clone()).snapshot();
-            self.propose(node, &Payload::Founding(state.into()));
+            self.propose(node, &Payload::Founding(&state));
         }
         tracing::info!(term = self.raft.term, "now the directory's writer");
         self.planner = Some(Box::new(Planner::new(node.config.planning.clone(), node.now)));
@@ -33,7 +33,7 @@ impl Replica {
         let next = planner.poll(node.now, directory.map());
         for effect in planner.effects().collect::<Vec<_>>() {
             match effect {
-                Effect::Propose(command) => self.propose(node, &Payload::Command(command.into())),
+                Effect::Propose(command) => self.propose(node, &Payload::Command(&command)),
                 // A node learns that it has joined from the map.
                 Effect::Respond { to, .. } if to == zonedb_model::Peer::Node(node.me()) => {}
                 Effect::Respond { to, ticket, response } => {

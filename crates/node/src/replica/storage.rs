@@ -66,6 +66,7 @@ impl Replica {
             feeds: Vec::new(),
             checkpoints: super::checkpoints::Checkpoints::new(node),
             snapshots: Default::default(),
+            pump_at: node.now,
             tend_at: node.now,
             upkeep_at: node.now + UPKEEP_EVERY.mul_f32(node.random.random()),
         }

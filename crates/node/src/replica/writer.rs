@@ -7,7 +7,7 @@ use super::Replica;
 use super::couriers::Couriers;
 use crate::api::Effect;
 use crate::commons::Commons;
-use crate::record::Payload;
+use crate::record::{BatchRef, Payload};
 use rand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -100,7 +100,7 @@ impl Replica {
         while let Some(batch) = self.machine.shard().seal() {
             node.metrics.transactions += u64::from(batch.count);
             self.writer.as_mut().expect("proposing deposes nobody").sealed = batch.last();
-            self.propose(node, &Payload::Batch(batch));
+            self.propose(node, &Payload::Batch(BatchRef::of(&batch)));
         }
         timers
     }

@@ -132,6 +132,14 @@ impl World {
             zone.log.push(batch);
         }
         assert_eq!(zone.writer.image(), zone.follower.image());
+        let (outline, rows) = zone.writer.picture(zonedb_model::Sieve::ALL);
+        let by_id = |rows: zonedb_shard::Rows| {
+            rows.map(|row| (row.id, row.cells)).collect::<zonedb_model::FastMap<_, _>>()
+        };
+        assert_eq!(
+            (outline, by_id(rows)),
+            (zone.follower.image().outline(), by_id(zone.follower.image().into_rows()))
+        );
     }
 
     /// The writer is deposed, and a replica restored from its checkpoint follows it.

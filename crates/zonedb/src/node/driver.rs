@@ -1,9 +1,10 @@
 //! The node's one loop: take all the input there is, poll the core once, and carry out its effects.
 //!
 //! Nothing waits for a tick. Under load a turn takes longer, so more arrives meanwhile, and batches of
-//! calls, entries, socket writes and syncs all grow together.
+//! calls, entries, socket writes and syncs all grow together. [`Pace`] makes them grow before the core is full.
 
 use super::metrics;
+use super::pace::Pace;
 use super::welcome::Welcome;
 use crate::clock::Clock;
 use crate::disk::{Disk, Folder, Medium, Report};
@@ -109,10 +110,18 @@ impl Driver {
     pub async fn run(mut self, mut stop: Stop, mut switches: Switches) -> Result<()> {
         let mut events = Vec::new();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        let mut pace = Pace::default();
         while !self.has_stopped() {
+            let began = self.clock.now();
             let next = self.turn(&mut events);
             if self.clock.now() >= self.next_chores {
                 self.do_chores()?;
+            }
+            let now = self.clock.now();
+            if let Some(rest) = pace.rest_after(began, now).filter(|_| next > now) {
+                // Asleep in tokio, the thread would still be woken by every packet.
+                std::thread::sleep(rest);
+                yield_now().await;
             }
             let deadline = self.clock.instant(next.min(self.next_chores));
             // The timer comes last: a process that was held up must hear its peers before it misses them.

@@ -1,0 +1,91 @@
+//! The start of a feed: a shard's rows at one position and the past that led there, given out a part at a time.
+
+use crate::commons::Commons;
+use crate::log::Log;
+use crate::parcel::{Detail, OVERHEAD_BYTES, Parcel};
+use std::ops::Range;
+use std::time::Duration;
+use zonedb_model::feed::{Outline, Part, RETENTION_SLACK, Since};
+use zonedb_shard::{Rows, Shard};
+
+/// The least past that is sent beyond what was asked for, so that the next resumer finds it at the gateway.
+const EXTRA_PAST: Duration = Duration::from_secs(2);
+
+pub struct Picture {
+    detail: Detail,
+    rows: Rows,
+    /// The entries yet to be sent. It ends just after the picture's own.
+    past: Range<u64>,
+    outline: Outline,
+    parts: u32,
+}
+
+impl Picture {
+    /// `applied` is the last entry in the shard's committed state.
+    pub fn take(
+        node: &Commons,
+        shard: &Shard,
+        log: &Log,
+        applied: u64,
+        since: Option<Since>,
+        detail: Detail,
+    ) -> Self {
+        let end = applied + 1;
+        let past = since.map_or(end, |since| start_of_past(node, log, since).min(end))..end;
+        let (mut outline, rows) = shard.picture(detail.sieve);
+        outline.stamp_before_past = log.base_at(past.start - 1).expect("the past is within the log").stamp;
+        Self { detail, rows, past, outline, parts: 0 }
+    }
+
+    /// In bytes, like all work on feeds.
+    pub fn work_to_take(&self) -> usize {
+        (self.rows.len() + 100) * OVERHEAD_BYTES
+    }
+
+    pub fn next_entry(&self) -> u64 {
+        self.past.start
+    }
+
+    /// Returns the part's number, the part, and the work that it took.
+    pub fn next_part(&mut self, log: &Log, limit: usize) -> (u32, Part, usize) {
+        let mut work = 0;
+        let part = if self.rows.len() > 0 {
+            let rows = std::iter::from_fn(|| {
+                let row = if work < limit { self.rows.next()? } else { return None };
+                work += row.cells.view().bytes().len() + OVERHEAD_BYTES;
+                Some(row)
+            });
+            Part::Rows(rows.collect())
+        } else {
+            self.next_past(log, limit, &mut work)
+                .unwrap_or_else(|| Part::End(std::mem::take(&mut self.outline)))
+        };
+        self.parts += 1;
+        (self.parts - 1, part, work)
+    }
+
+    fn next_past(&mut self, log: &Log, limit: usize, work: &mut usize) -> Option<Part> {
+        let (mut batches, mut parcel) = (Vec::new(), Parcel::default());
+        while (*work < limit || batches.is_empty() && parcel.is_empty())
+            && let Some(index) = self.past.next()
+        {
+            *work += parcel.add(log.slot(index).expect("a log is not trimmed under a feed"), self.detail);
+            if parcel.is_full(self.detail) {
+                batches.extend(parcel.take());
+            }
+        }
+        batches.extend(parcel.take());
+        (!batches.is_empty()).then_some(Part::Past(batches))
+    }
+}
+
+/// What was asked for and about as much again, but only within the retention.
+fn start_of_past(node: &Commons, log: &Log, since: Since) -> u64 {
+    let asked = log.first_not(|slot| match since {
+        Since::Position(position) => slot.position <= position,
+        Since::Stamp(stamp) => slot.stamp <= stamp,
+    });
+    let age = log.slot(asked).map_or(Duration::ZERO, |slot| node.now - slot.at);
+    let reach = (age + age.max(EXTRA_PAST)).min(node.map().world.retention + RETENTION_SLACK);
+    log.first_not(|slot| node.now - slot.at > reach)
+}
