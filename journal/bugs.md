@@ -11,3 +11,4 @@
 | A call that ran out of memory while building a cycle made the *next* call fail too | The test of bad logic | `memory_is_bounded` |
 | An endless loop that makes no calls was blamed on an earlier line | The test of bad logic | `endless_loops_end` |
 | A gateway refused a call that had waited 1.5 s behind its player's earlier calls, although those were committing | The rolling restart, on a starved machine, and a trace of the router | `moves::calls_that_wait_long_behind_others_that_are_getting_through_are_not_refused` |
+| The checker let a row enter and leave within one frame, and let a subscription that had begun fail for no reason | Rereading it for ways that a gateway could cheat | `planted::streams::{r1_a_row_that_is_let_slip_within_one_frame, s6_a_subscription_that_fails_for_no_reason}` |

@@ -84,15 +84,15 @@ impl Deeds {
     fn new(history: &History) -> Self {
         let timelines: Vec<_> = history.timelines().collect();
         let origins: Vec<_> = timelines.par_iter().map(|timeline| origins(timeline)).collect();
-        let mut calls: Vec<_> =
-            origins.iter().flatten().map(|(_, call, subject)| (*call, *subject)).collect();
+        let mut calls = Vec::with_capacity(origins.iter().map(Vec::len).sum());
+        calls.extend(origins.iter().flatten().map(|(_, call, subject)| (*call, *subject)));
         calls.par_sort_unstable_by_key(|(call, subject)| (*call, subject.is_none()));
         calls.dedup_by_key(|(call, _)| *call);
         let index_of = |call| calls.partition_point(|(other, _)| *other < call);
-        let number = |origins: &Vec<(Position, CallId, _)>| -> Vec<_> {
+        let number = |origins: Vec<(Position, CallId, _)>| -> Vec<_> {
             origins.iter().map(|&(position, call, _)| (position, index_of(call))).collect()
         };
-        let numbered: Vec<_> = origins.par_iter().map(number).collect();
+        let numbered: Vec<_> = origins.into_par_iter().map(number).collect();
 
         let unknown = |&(call, _): &_| Deed { call, crossing: false, shards: SmallVec::new() };
         let mut deeds = Self { all: calls.iter().map(unknown).collect(), of_edits: FastMap::default() };

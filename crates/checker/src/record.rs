@@ -10,6 +10,8 @@ use zonedb_model::log::Batch;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Grid, Moment, Row, ShardId, Timestamp, codec};
 
+const JOINED_AT_ONCE: usize = 128;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
     pub setting: Setting,
@@ -110,6 +112,29 @@ pub struct ShardLog {
     pub batches: Vec<Batch>,
     /// Pictures that replicas gave later. Each must be what the batches lead to.
     pub later: Vec<Picture>,
+}
+
+impl ShardLog {
+    /// Adds a batch. Small ones are joined, since one of a single transaction weighs more than its content.
+    pub fn push(&mut self, batch: Batch) {
+        self.batches.push(batch);
+        let Some(first) = self.batches.len().checked_sub(JOINED_AT_ONCE) else { return };
+        let recent = &self.batches[first..];
+        let is_small = (recent[0].count as usize) < JOINED_AT_ONCE;
+        if is_small && recent.windows(2).all(|pair| pair[0].last().next() == pair[1].first) {
+            let join =
+                |part: fn(&Batch) -> &[u8]| recent.iter().map(part).collect::<Vec<_>>().concat().into();
+            let joined = Batch {
+                first: recent[0].first,
+                count: recent.iter().map(|batch| batch.count).sum(),
+                stamp: recent[JOINED_AT_ONCE - 1].stamp,
+                txns: join(|batch| &batch.txns),
+                stories: join(|batch| &batch.stories),
+                ..Batch::default()
+            };
+            self.batches.splice(first.., [joined]);
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -109,9 +109,7 @@ fn add(logs: &mut Logs, tailed: Tailed) {
         Tailed::Picture { shard, rows, outline } => {
             logs.insert(shard, ShardLog { shard, start: Picture { rows, outline }, ..ShardLog::default() });
         }
-        Tailed::Batch { shard, batch } => {
-            logs.get_mut(&shard).expect("a picture comes first").batches.push(batch)
-        }
+        Tailed::Batch { shard, batch } => logs.get_mut(&shard).expect("a picture comes first").push(batch),
     }
 }
 

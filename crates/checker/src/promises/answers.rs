@@ -1,7 +1,7 @@
 //! What a client was told of its calls, held against the logs.
 
 use crate::calls::{CallStory, acknowledged_at};
-use crate::truth::{History, Kind, Run};
+use crate::truth::{History, Kind, Run, digest};
 use crate::{Outage, Promise, Verdict, Violation};
 use std::time::Duration;
 use zonedb_model::request::Outcome;
@@ -31,7 +31,7 @@ pub fn c1_answers(call: &CallStory, verdict: &mut Verdict) {
         verdict.add(call.breaks(Promise::C1, "ran with a name, row or arguments that were not sent"));
     }
     for (_, at, answer) in call.acknowledgements() {
-        if call.runs.iter().any(|run| run.at == at && !tells(answer, &run.outcome)) {
+        if call.runs.iter().any(|run| run.at == at && !tells(answer, run.outcome)) {
             verdict
                 .add(call.breaks(Promise::C1, &format!("was answered {answer:?}, which is not its outcome")));
         }
@@ -54,11 +54,11 @@ pub fn c1_answers(call: &CallStory, verdict: &mut Verdict) {
     }
 }
 
-fn tells(answer: &Answer, outcome: &Outcome) -> bool {
-    match (answer, outcome) {
-        (Answer::Committed { value, .. }, Outcome::Committed(logged)) => value == logged,
-        (Answer::Rejected { reason, .. }, Outcome::Rejected(logged)) => reason == logged,
-        _ => false,
+fn tells(answer: &Answer, logged: u64) -> bool {
+    match answer.clone() {
+        Answer::Committed { value, .. } => digest(&Outcome::Committed(value)) == logged,
+        Answer::Rejected { reason, .. } => digest(&Outcome::Rejected(reason)) == logged,
+        Answer::Refused(_) | Answer::Unknown => false,
     }
 }
 

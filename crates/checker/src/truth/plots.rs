@@ -46,6 +46,7 @@ impl Plots {
             add(eras.entry(version.id.table()).or_default(), plot);
         }
         for era in eras.values_mut().flatten() {
+            era.plots.shrink_to_fit();
             era.plots.sort_unstable_by_key(|plot| (plot.strip, plot.point.x));
         }
         Self { strip_mm, eras }

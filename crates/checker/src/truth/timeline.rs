@@ -1,17 +1,15 @@
 //! One shard's log as versions of rows, each with the span of positions in which it stood.
 
+mod replay;
+
 use super::plots::Plots;
 use crate::ShardLog;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use zonedb_model::log::{Cause, Change, LetterId, Receipt, Story, Transit, Txn};
-use zonedb_model::request::Outcome;
+use zonedb_model::log::{LetterId, Receipt, Story, Txn};
 use zonedb_model::{
-    CallId, Cells, ColumnSet, FastMap, Grid, Place, Point, Position, Row, RowId, Seq, ShardId, Stamp,
-    Timestamp, codec,
+    CallId, Cells, ColumnSet, FastMap, Place, Point, Position, RowId, Seq, ShardId, Stamp, Timestamp, codec,
 };
 use zonedb_protocol::At;
-
-const NEVER: Position = Position(u64::MAX);
 
 pub struct Version {
     pub id: RowId,
@@ -65,7 +63,8 @@ pub struct Run {
     pub row: RowId,
     /// A digest of its name and arguments.
     pub asked: u64,
-    pub outcome: Outcome,
+    /// And one of its outcome.
+    pub outcome: u64,
 }
 
 #[derive(Default)]
@@ -115,21 +114,6 @@ pub fn digest(value: &impl serde::Serialize) -> u64 {
 }
 
 impl Timeline {
-    pub fn replay(log: &ShardLog, grid: &Grid) -> (Self, Vec<Run>) {
-        let outline = &log.start.outline;
-        let timeline = Self { shard: log.shard, base: outline.position, log: log.clone(), ..Self::default() };
-        let mut replay = Replay { timeline, resident: FastMap::default(), runs: Vec::new() };
-        replay.begin(log);
-        for (position, txn, story) in transactions(log) {
-            replay.take(position, txn, story);
-        }
-        let Replay { mut timeline, runs, .. } = replay;
-        timeline.by_row.sort_unstable();
-        timeline.by_owner.sort_unstable();
-        timeline.plots = Plots::new(&timeline.versions, grid);
-        (timeline, runs)
-    }
-
     pub fn last(&self) -> Position {
         Position(self.base.0 + self.stamps_and_times.len() as u64)
     }
@@ -219,130 +203,4 @@ impl Timeline {
 fn entries_of(sorted: &[(RowId, u32)], id: RowId) -> &[(RowId, u32)] {
     let rest = &sorted[sorted.partition_point(|(other, _)| *other < id)..];
     &rest[..rest.partition_point(|(other, _)| *other == id)]
-}
-
-struct Replay {
-    timeline: Timeline,
-    resident: FastMap<RowId, u32>,
-    runs: Vec<Run>,
-}
-
-impl Replay {
-    fn begin(&mut self, log: &ShardLog) {
-        let outline = &log.start.outline;
-        let mut transits = outline.transits.clone();
-        transits.sort_by_key(|transit| transit.seq);
-        for Transit { row, to, seq } in transits {
-            self.make(outline.position, row, None, Some((to, seq)));
-        }
-        for row in &log.start.rows {
-            self.make(outline.position, row.clone(), None, None);
-        }
-        for &(from, seq) in &outline.received {
-            self.timeline.receipts.insert(from, vec![(outline.position, seq)]);
-        }
-    }
-
-    fn take(&mut self, position: Position, txn: Txn, story: Story) {
-        let timeline = &mut self.timeline;
-        let time = timeline.stamps_and_times.last().map_or(story.time, |(_, time)| story.time.max(*time));
-        timeline.stamps_and_times.push((txn.stamp, time));
-        if let Some(Receipt { from, seq }) = txn.received {
-            timeline.receipts.entry(from).or_default().push((position, seq));
-        }
-        for sent in story.sent.iter().filter(|sent| sent.via != timeline.shard) {
-            timeline.letters_sent.entry((sent.letter.id, sent.via)).or_default().push(position);
-        }
-        match (story.cause, txn.received) {
-            (Cause::Call { id: call, row, name, args, outcome }, _) => {
-                let (at, asked) = (timeline.at(position), digest(&(name, args)));
-                self.runs.push(Run { call, at, stamp: txn.stamp, row, asked, outcome });
-            }
-            (Cause::Message { letter, .. }, Some(receipt)) => {
-                timeline.letters_taken.push((letter.id, receipt.from, position));
-            }
-            _ => {}
-        }
-        txn.changes.into_iter().for_each(|change| self.apply(position, change, txn.received));
-    }
-
-    fn apply(&mut self, position: Position, change: Change, received: Option<Receipt>) {
-        match change {
-            Change::Insert(row) => self.step(position, row.id, Kind::Local, Some(row.cells), None),
-            Change::Delete(row) => self.step(position, row.id, Kind::Local, None, None),
-            Change::Update { id, old, new } => {
-                let before =
-                    self.resident.get(&id).map_or(&old, |index| &self.timeline.version(*index).cells);
-                let cells = before.view().replace(old.view().columns(), new.view());
-                self.step(position, id, Kind::Local, Some(cells), None);
-            }
-            Change::Depart { transit: Transit { row, to, seq }, .. } => {
-                self.step(position, row.id, Kind::Depart(to), Some(row.cells), Some((to, seq)));
-            }
-            Change::Arrive(row) => {
-                let receipt = received.unwrap_or(Receipt { from: self.timeline.shard, seq: Seq(0) });
-                self.timeline.arrivals.insert((receipt, row.id), self.timeline.edits.len() as u32);
-                self.step(position, row.id, Kind::Arrive(receipt.from), Some(row.cells), None);
-            }
-            Change::Release(transit) => self.release(position, &transit),
-        }
-    }
-
-    fn step(
-        &mut self,
-        position: Position,
-        id: RowId,
-        kind: Kind,
-        cells: Option<Cells>,
-        bound: Option<(ShardId, Seq)>,
-    ) {
-        let edit = Some(self.timeline.edits.len() as u32);
-        let old = self.resident.remove(&id);
-        if let Some(old) = old {
-            let version = &mut self.timeline.versions[old as usize];
-            (version.until, version.ended_by) = (position, edit);
-        }
-        let new = cells.map(|cells| self.make(position, Row { id, cells }, edit, bound));
-        let [before, after] = [old, new].map(|index| index.map(|index| self.timeline.version(index)));
-        let both = before.zip(after);
-        let altered =
-            both.map_or(ColumnSet::ALL, |(old, new)| old.cells.view().differences(new.cells.view()));
-        let [old_point, new_point] = [before, after].map(|version| version.and_then(Version::point));
-        self.timeline.edits.push(Edit { position, id, kind, old, new, old_point, new_point, altered });
-    }
-
-    fn make(&mut self, from: Position, row: Row, made_by: Option<u32>, bound: Option<(ShardId, Seq)>) -> u32 {
-        let timeline = &mut self.timeline;
-        let (index, id, place) = (timeline.versions.len() as u32, row.id, row.cells.place());
-        timeline.versions.push(Version {
-            id,
-            cells: row.cells,
-            place,
-            from,
-            until: NEVER,
-            made_by,
-            ended_by: None,
-            bound,
-        });
-        timeline.by_row.push((id, index));
-        if let Place::With(owner) = place {
-            timeline.by_owner.push((owner, index));
-        }
-        match bound {
-            Some((to, _)) => timeline.departures.entry(to).or_default().push(index),
-            None => _ = self.resident.insert(id, index),
-        }
-        index
-    }
-
-    fn release(&mut self, position: Position, transit: &Transit) {
-        let Timeline { departures, versions, .. } = &mut self.timeline;
-        let all = departures.get(&transit.to).map_or(&[][..], Vec::as_slice);
-        let first =
-            all.partition_point(|index| versions[*index as usize].bound < Some((transit.to, transit.seq)));
-        if let Some(index) = all[first..].iter().find(|index| versions[**index as usize].id == transit.row.id)
-        {
-            versions[*index as usize].until = position;
-        }
-    }
 }

@@ -228,7 +228,7 @@ impl Stage {
 
 async fn record_logs(mut tail: Tail, logs: Arc<Mutex<Vec<ShardLog>>>) {
     while let Tailed::Batch { shard, batch } = tail.next().await.unwrap() {
-        logs.lock().unwrap()[usize::from(shard.0)].batches.push(batch);
+        logs.lock().unwrap()[usize::from(shard.0)].push(batch);
     }
 }
 

@@ -54,6 +54,15 @@ fn c1_a_call_that_was_refused_and_ran() {
 }
 
 #[test]
+fn c1_a_call_that_committed_and_was_answered_as_rejected() {
+    is_caught_as(Promise::C1, |forgery| {
+        let Answer::Committed { shard, position, .. } = *forgery.last_answer() else { unreachable!() };
+        *forgery.last_answer() = Answer::Rejected { shard, position, reason: "out of range".into() };
+        forgery.clients[WALKER].retain(|(_, event)| !matches!(event, Event::Reported { .. }));
+    });
+}
+
+#[test]
 fn c1_a_call_that_ran_though_the_rules_say_no() {
     is_caught_as(Promise::C1, |forgery| {
         let Cause::Call { outcome, .. } = &mut forgery.last(A, is_rejected).1.cause else { unreachable!() };

@@ -1,0 +1,151 @@
+//! Builds a timeline by going through a log once.
+
+use super::{Edit, Kind, Plots, Run, Timeline, Version, digest, transactions};
+use crate::ShardLog;
+use zonedb_model::log::{Cause, Change, Receipt, Story, Transit, Txn};
+use zonedb_model::{Cells, ColumnSet, FastMap, Grid, Place, Position, Row, RowId, Seq, ShardId};
+
+const NEVER: Position = Position(u64::MAX);
+
+impl Timeline {
+    pub fn replay(log: &ShardLog, grid: &Grid) -> (Self, Vec<Run>) {
+        let outline = &log.start.outline;
+        let timeline = Self { shard: log.shard, base: outline.position, log: log.clone(), ..Self::default() };
+        let mut replay = Replay { timeline, resident: FastMap::default(), runs: Vec::new() };
+        replay.begin(log);
+        for (position, txn, story) in transactions(log) {
+            replay.take(position, txn, story);
+        }
+        let Replay { mut timeline, runs, .. } = replay;
+        timeline.by_row.sort_unstable();
+        timeline.by_owner.sort_unstable();
+        timeline.plots = Plots::new(&timeline.versions, grid);
+        (timeline, runs)
+    }
+}
+
+struct Replay {
+    timeline: Timeline,
+    resident: FastMap<RowId, u32>,
+    runs: Vec<Run>,
+}
+
+impl Replay {
+    fn begin(&mut self, log: &ShardLog) {
+        let outline = &log.start.outline;
+        let mut transits = outline.transits.clone();
+        transits.sort_by_key(|transit| transit.seq);
+        for Transit { row, to, seq } in transits {
+            self.make(outline.position, row, None, Some((to, seq)));
+        }
+        for row in &log.start.rows {
+            self.make(outline.position, row.clone(), None, None);
+        }
+        for &(from, seq) in &outline.received {
+            self.timeline.receipts.insert(from, vec![(outline.position, seq)]);
+        }
+    }
+
+    fn take(&mut self, position: Position, txn: Txn, story: Story) {
+        let timeline = &mut self.timeline;
+        let time = timeline.stamps_and_times.last().map_or(story.time, |(_, time)| story.time.max(*time));
+        timeline.stamps_and_times.push((txn.stamp, time));
+        if let Some(Receipt { from, seq }) = txn.received {
+            timeline.receipts.entry(from).or_default().push((position, seq));
+        }
+        for sent in story.sent.iter().filter(|sent| sent.via != timeline.shard) {
+            timeline.letters_sent.entry((sent.letter.id, sent.via)).or_default().push(position);
+        }
+        match (story.cause, txn.received) {
+            (Cause::Call { id: call, row, name, args, outcome }, _) => {
+                let (at, asked) = (timeline.at(position), digest(&(name, args)));
+                self.runs.push(Run { call, at, stamp: txn.stamp, row, asked, outcome: digest(&outcome) });
+            }
+            (Cause::Message { letter, .. }, Some(receipt)) => {
+                timeline.letters_taken.push((letter.id, receipt.from, position));
+            }
+            _ => {}
+        }
+        txn.changes.into_iter().for_each(|change| self.apply(position, change, txn.received));
+    }
+
+    fn apply(&mut self, position: Position, change: Change, received: Option<Receipt>) {
+        match change {
+            Change::Insert(row) => self.step(position, row.id, Kind::Local, Some(row.cells), None),
+            Change::Delete(row) => self.step(position, row.id, Kind::Local, None, None),
+            Change::Update { id, old, new } => {
+                let before =
+                    self.resident.get(&id).map_or(&old, |index| &self.timeline.version(*index).cells);
+                let cells = before.view().replace(old.view().columns(), new.view());
+                self.step(position, id, Kind::Local, Some(cells), None);
+            }
+            Change::Depart { transit: Transit { row, to, seq }, .. } => {
+                self.step(position, row.id, Kind::Depart(to), Some(row.cells), Some((to, seq)));
+            }
+            Change::Arrive(row) => {
+                let receipt = received.unwrap_or(Receipt { from: self.timeline.shard, seq: Seq(0) });
+                self.timeline.arrivals.insert((receipt, row.id), self.timeline.edits.len() as u32);
+                self.step(position, row.id, Kind::Arrive(receipt.from), Some(row.cells), None);
+            }
+            Change::Release(transit) => self.release(position, &transit),
+        }
+    }
+
+    fn step(
+        &mut self,
+        position: Position,
+        id: RowId,
+        kind: Kind,
+        cells: Option<Cells>,
+        bound: Option<(ShardId, Seq)>,
+    ) {
+        let edit = Some(self.timeline.edits.len() as u32);
+        let old = self.resident.remove(&id);
+        if let Some(old) = old {
+            let version = &mut self.timeline.versions[old as usize];
+            (version.until, version.ended_by) = (position, edit);
+        }
+        let new = cells.map(|cells| self.make(position, Row { id, cells }, edit, bound));
+        let [before, after] = [old, new].map(|index| index.map(|index| self.timeline.version(index)));
+        let both = before.zip(after);
+        let altered =
+            both.map_or(ColumnSet::ALL, |(old, new)| old.cells.view().differences(new.cells.view()));
+        let [old_point, new_point] = [before, after].map(|version| version.and_then(Version::point));
+        self.timeline.edits.push(Edit { position, id, kind, old, new, old_point, new_point, altered });
+    }
+
+    fn make(&mut self, from: Position, row: Row, made_by: Option<u32>, bound: Option<(ShardId, Seq)>) -> u32 {
+        let timeline = &mut self.timeline;
+        let (index, id, place) = (timeline.versions.len() as u32, row.id, row.cells.place());
+        timeline.versions.push(Version {
+            id,
+            cells: row.cells,
+            place,
+            from,
+            until: NEVER,
+            made_by,
+            ended_by: None,
+            bound,
+        });
+        timeline.by_row.push((id, index));
+        if let Place::With(owner) = place {
+            timeline.by_owner.push((owner, index));
+        }
+        match bound {
+            Some((to, _)) => timeline.departures.entry(to).or_default().push(index),
+            None => _ = self.resident.insert(id, index),
+        }
+        index
+    }
+
+    fn release(&mut self, position: Position, transit: &Transit) {
+        let Timeline { departures, versions, .. } = &mut self.timeline;
+        let all = departures.get(&transit.to).map_or(&[][..], Vec::as_slice);
+        let first =
+            all.partition_point(|index| versions[*index as usize].bound < Some((transit.to, transit.seq)));
+        if let Some(index) = all[first..].iter().find(|index| versions[**index as usize].id == transit.row.id)
+        {
+            versions[*index as usize].until = position;
+        }
+    }
+}
