@@ -4,7 +4,7 @@ use crate::harness::{Port, eventually, send_signal, take_turn, zonedb};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Child;
-use zonedb_client::{Client, json};
+use zonedb_client::{Client, Subscription, json};
 
 const GAME: &str = r#"import { call, t, table } from "zonedb";
 export const player = table({ id: t.key(), count: t.u32() });
@@ -76,6 +76,12 @@ impl Drop for Dev {
     }
 }
 
+/// All but the players and their chat, since bots join and talk when they please.
+fn scenery(view: &Subscription) -> Vec<serde_json::Value> {
+    let rows = view.rows().into_iter().filter(|row| !["player", "chat"].contains(&row.table()));
+    rows.map(|row| row.to_json()).collect()
+}
+
 #[tokio::test]
 async fn it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time() {
     let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
@@ -85,7 +91,7 @@ async fn it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time() {
     let guest = Client::builder([&dev.url]).connect().await.unwrap();
     guest.call("join", json!({})).await.unwrap();
     let view = guest.subscribe("view", json!({ "radius": 400 })).await.unwrap();
-    let rows = view.rows().len();
+    let before = scenery(&view);
     assert!(
         ["player", "npc", "item"].iter().all(|table| view.rows().iter().any(|row| row.table() == *table))
     );
@@ -103,7 +109,7 @@ async fn it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time() {
     let dev = Dev::start(folder.path(), &[]).await;
     let again = Client::builder([&dev.url]).credential(guest.credential()).connect().await.unwrap();
     let view = again.subscribe("view", json!({ "radius": 400 })).await.unwrap();
-    assert_eq!(view.rows().len(), rows);
+    assert_eq!(scenery(&view), before);
     assert_eq!(view.row("player", guest.caller()).unwrap().to_json()["at"]["x"].as_f64(), Some(100.0));
     dev.interrupt().await;
 }
