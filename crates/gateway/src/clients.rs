@@ -6,6 +6,7 @@
 //! round sent. Neighbours in the world are neighbours in the sweep, so what one reads is in the cache
 //! for the next. A quiet gateway sweeps every millisecond or two, and a full one at `Config::longest_tick`.
 
+use crate::config::Config;
 use crate::connection::{ClientId, Connection};
 use crate::effects::ConnectionId;
 use std::collections::{BTreeSet, VecDeque};
@@ -14,7 +15,6 @@ use zonedb_model::{FastMap, Key, Moment, SessionId};
 
 /// Connections in a lane are served from the same heads, so they can share what they have in common.
 const LANE: usize = 32;
-const SHORTEST_TICK: Duration = Duration::from_millis(2);
 /// Even with nothing new, a lane gets a turn this often, for heartbeats and timeouts.
 const IDLE_TICK: Duration = Duration::from_millis(100);
 /// What a round may take for each frame that it sends, and for each connection that it looks at.
@@ -128,16 +128,10 @@ impl Clients {
     }
 
     /// The next lane's connections, if it is due.
-    pub fn next_lane(
-        &mut self,
-        now: Moment,
-        version: u64,
-        frames: u64,
-        longest_tick: Duration,
-    ) -> Option<Lane> {
+    pub fn next_lane(&mut self, now: Moment, version: u64, frames: u64, config: &Config) -> Option<Lane> {
         self.next_lane_at(version).filter(|due| *due <= now)?;
         if self.sweep.lane == 0 {
-            self.begin_round(now, version, frames, longest_tick);
+            self.begin_round(now, version, frames, config);
         }
         let (sweep, lanes) = (&mut self.sweep, self.order.len().div_ceil(LANE).max(1));
         let lane = self.order.iter().skip(sweep.lane * LANE).take(LANE).map(|(_, client)| *client).collect();
@@ -148,11 +142,12 @@ impl Clients {
         Some(lane)
     }
 
-    fn begin_round(&mut self, now: Moment, version: u64, frames: u64, longest_tick: Duration) {
+    fn begin_round(&mut self, now: Moment, version: u64, frames: u64, config: &Config) {
         let sweep = &mut self.sweep;
         let sent = (frames - sweep.began.2).min(1 << 20) as u32;
         let tick = TICK_A_FRAME * sent + TICK_A_CONNECTION * self.by_id.len() as u32;
-        (sweep.tick, sweep.began) = (tick.min(longest_tick).max(SHORTEST_TICK), (now, version, frames));
+        sweep.tick = tick.min(config.longest_tick).max(config.shortest_tick);
+        sweep.began = (now, version, frames);
         if now >= sweep.next_sort {
             sweep.next_sort = now + SORT_EVERY;
             let slots = &self.slots;

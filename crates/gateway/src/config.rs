@@ -15,6 +15,8 @@ pub struct Config {
     pub seal_key: [u8; 16],
     /// The longest that a change waits for its frame, as long as the gateway keeps up.
     pub longest_tick: Duration,
+    /// The least time between a client's frames. It bounds the packets, where they cost more than the gateway can see.
+    pub shortest_tick: Duration,
     /// Whether clients are sent to the gateway of their region. They must be able to reach each by its `url`.
     pub steers: bool,
     pub limits: Limits,
@@ -28,6 +30,7 @@ impl Config {
             seeds,
             seal_key,
             longest_tick: Duration::from_millis(50),
+            shortest_tick: Duration::from_millis(2),
             steers: true,
             limits: Limits::default(),
         }

@@ -186,7 +186,7 @@ impl Gateway {
         if now >= self.next_upkeep {
             self.upkeep();
         }
-        let lane = self.clients.next_lane(now, version, self.cx.metrics.frames, self.cx.config.longest_tick);
+        let lane = self.clients.next_lane(now, version, self.cx.metrics.frames, &self.cx.config);
         for client in lane.into_iter().flatten() {
             if self.clients.get(client).is_some_and(|connection| !connection.is_urgent) {
                 self.with(client, Connection::take_turn);

@@ -52,6 +52,9 @@ pub struct Args {
     /// The longest that a change waits for its frame while the gateway keeps up.
     #[arg(long, env = "ZONEDB_LONGEST_TICK", value_name = "MS")]
     longest_tick: Option<u64>,
+    /// The least time between a client's frames. Raise it where the network runs out of packets before the gateway does of CPU.
+    #[arg(long, env = "ZONEDB_SHORTEST_TICK", value_name = "MS")]
+    shortest_tick: Option<u64>,
     /// Whether to send each client to the gateway of its region. Each must be reachable by its --url.
     #[arg(long, env = "ZONEDB_STEER", default_value = "on", value_parser = ["on", "off"])]
     steer: String,
@@ -83,6 +86,8 @@ pub async fn run(args: Args) -> Result<()> {
     let seal_key = derive_key(secret, "resume tokens").as_ref()[..16].try_into()?;
     let mut config = Config::new(id, url.clone(), args.access.join.len().try_into()?, seal_key);
     config.longest_tick = args.longest_tick.map_or(config.longest_tick, Duration::from_millis);
+    config.shortest_tick = args.shortest_tick.map_or(config.shortest_tick, Duration::from_millis);
+    anyhow::ensure!(config.shortest_tick <= config.longest_tick, "--shortest-tick is above --longest-tick");
     config.steers = args.steer == "on";
     let origins = Origins::new(args.allow_origin, address, &url);
     let http = http::Http::new(monitor.routes().merge(crate::site::routes(args.site, &args.access, &url)));
