@@ -109,11 +109,12 @@ impl Scenario {
         if replicas == 3 && dice.chance(0.08) { stormy.into_timed() } else { stormy }
     }
 
-    fn into_timed(mut self) -> Self {
+    /// A row's crossings follow one another at two commits each. So on slow disks the load itself would explain a long wait.
+fn into_timed(mut self) -> Self {
         self.machines.truncate(self.founders);
         let (clock_error, faults) = (Duration::ZERO, vec![(Kind::Client, 1)]);
         Self {
-            is_timed: true,
+            is_timed: true, latency: self.latency.min(millis(1)), sync_time: self.sync_time.min(millis(2)),
             stormy_founding: Duration::ZERO,
             clock_error,
             faults,

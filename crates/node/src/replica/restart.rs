@@ -12,6 +12,7 @@
 
 use super::{RETRY_AFTER, Replica};
 use crate::commons::Commons;
+use crate::disk::GroupId;
 use crate::log::EntryId;
 use crate::members::{Members, Seat};
 use crate::record::{self, Payload};
@@ -80,6 +81,11 @@ impl Inquiry {
         sum.proposed.retain(|members| members.index > sum.settled.index);
     }
 
+    /// Whether the map knows of a later membership than anyone has named.
+    fn is_outdated(&self, node: &Commons, group: GroupId) -> bool {
+        self.sum.settled.voters.iter().any(|seat| node.is_retired(group, seat.replica))
+    }
+
     fn memberships(&self) -> impl Iterator<Item = &Members> {
         std::iter::once(&self.sum.settled).chain(&self.sum.proposed).filter(|members| members.index > 0)
     }
@@ -139,10 +145,9 @@ impl Replica {
         witnesses.extend(inquiry.voters());
         witnesses.sort_by_key(|seat| seat.replica);
         witnesses.dedup();
-        // When nobody knows anything, somebody will later.
-        witnesses.retain(|seat| {
-            seat.replica != self.id && (!inquiry.heard.contains(seat) || inquiry.sum.settled.index == 0)
-        });
+        // When nobody knows anything, or only of members that have since changed, somebody will know more later.
+        let asks_again = inquiry.sum.settled.index == 0 || inquiry.is_outdated(node, self.group);
+        witnesses.retain(|seat| seat.replica != self.id && (asks_again || !inquiry.heard.contains(seat)));
         let nonce = inquiry.nonce;
         for witness in witnesses {
             node.peers.share_with(witness.node);
@@ -157,14 +162,18 @@ impl Replica {
         let founders = self.founders(node);
         let Some(inquiry) = &mut self.standing.inquiry else { return };
         inquiry.add(me, own);
-        let excused = |seat: Seat| inquiry.heard.contains(&seat) || self.standing.waived.contains(&seat.node);
+        // A replica that has left will never answer. Only a proposal that was lost or superseded can still name it.
+        let excused = |seat: Seat| {
+            inquiry.heard.contains(&seat)
+                || self.standing.waived.contains(&seat.node)
+                || node.is_retired(self.group, seat.replica)
+        };
         let unfounded = inquiry.memberships().next().is_none();
         let enough = if unfounded {
             founders.as_ref().is_some_and(|founders| founders.seats().all(excused))
         } else if Bug::TrustRestartedDisk.is_planted() {
             true
-        } else if inquiry.sum.settled.voters.iter().any(|seat| node.is_retired(self.group, seat.replica)) {
-            // The map knows of a later membership than anyone has named.
+        } else if inquiry.is_outdated(node, self.group) {
             false
         } else if inquiry.voters().any(|seat| seat == me) {
             inquiry.voters().all(excused)
