@@ -161,10 +161,11 @@ pub enum Note {
         term: u64,
         base: EntryId,
     },
-    /// `index` names the snapshot, and is 0 for any.
+    /// `index` names the snapshot, and is 0 for any that is no older than what the asker has `applied`.
     Fetch {
         index: u64,
         offset: u64,
+        applied: u64,
     },
     Piece(Box<Piece>),
 }

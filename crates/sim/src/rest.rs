@@ -17,7 +17,7 @@ use zonedb_model::request::Load;
 use zonedb_model::{Key, Moment};
 
 const FOUNDING_LIMIT: Duration = Duration::from_secs(30);
-const HEALING_LIMIT: Duration = Duration::from_secs(90);
+const HEALING_LIMIT: Duration = Duration::from_secs(28);
 /// By then the operator has concluded that a destroyed machine will not come back.
 const OVERRIDE_AFTER: Duration = Duration::from_secs(3);
 

@@ -63,8 +63,7 @@ impl Scenario {
         }
         let founders = machines.len();
         machines.extend(dice.chance(0.2).then_some(founders));
-        // A gateway serves its clients in lanes of 32.
-        let clients = if dice.chance(0.01) { 40 } else { dice.roll(3..=7) };
+        let clients = dice.roll(3..=7);
         let stormy_for = millis(dice.pick(&[6_000, 8_000, 10_000, 12_000, 24_000]));
         let deeds = Deed::ALL.iter().filter(|deed| edition == Edition::Extended || deed.is_in_driftmere());
         let mut deeds = lean(dice, deeds.map(|&deed| (deed, deed.weight())));
@@ -106,15 +105,22 @@ impl Scenario {
             fault_gap: stormy_for / dice.roll(6..24),
             faults,
         };
-        if replicas == 3 && dice.chance(0.08) { stormy.into_timed() } else { stormy }
-    }
+        match dice.roll(0..100) { 0 => stormy.into_crowded(), 1..9 if replicas == 3 => stormy.into_timed(), _ => stormy } }
+
+/// A gateway serves its clients in lanes of 32, and counts as overloaded when it is slow to get round them.
+fn into_crowded(mut self) -> Self {
+    self.faults.push((Kind::Starve, 40));
+    Self { gateways: 1, clients: 40, deed_gap: self.deed_gap * 40 / self.clients as u32, ..self }
+}
 
     /// A row's crossings follow one another at two commits each. So on slow disks the load itself would explain a long wait.
-fn into_timed(mut self) -> Self {
+    fn into_timed(mut self) -> Self {
         self.machines.truncate(self.founders);
         let (clock_error, faults) = (Duration::ZERO, vec![(Kind::Client, 1)]);
         Self {
-            is_timed: true, latency: self.latency.min(millis(1)), sync_time: self.sync_time.min(millis(2)),
+            is_timed: true,
+            latency: self.latency.min(millis(1)),
+            sync_time: self.sync_time.min(millis(2)),
             stormy_founding: Duration::ZERO,
             clock_error,
             faults,

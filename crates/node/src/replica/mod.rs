@@ -115,7 +115,7 @@ impl Replica {
             Note::Ballot { term, trial, granted } => self.on_ballot(node, from, term, trial, granted),
             Note::TakeOver { term } => self.on_take_over(node, term),
             Note::Offer { term, base } => self.on_offer(node, from, term, base),
-            Note::Fetch { index, offset } => self.on_fetch(node, from, index, offset),
+            Note::Fetch { index, offset, applied } => self.on_fetch(node, from, index, offset, applied),
             Note::Piece(piece) => self.on_piece(node, from, *piece),
         }
     }

@@ -61,9 +61,9 @@ impl Snapshots {
 }
 
 impl Replica {
-    pub(super) fn on_fetch(&mut self, node: &mut Commons, from: Seat, index: u64, offset: u64) {
+    pub(super) fn on_fetch(&mut self, node: &mut Commons, from: Seat, index: u64, offset: u64, applied: u64) {
         let base = self.log().base();
-        self.snapshots.outgoing.take_if(|outgoing| outgoing.index < base.id.index);
+        self.snapshots.outgoing.take_if(|outgoing| outgoing.index < base.id.index.max(applied));
         let Some(outgoing) = &mut self.snapshots.outgoing else {
             if self.leading.is_some() {
                 self.snapshots.asker = Some(from);
@@ -83,7 +83,7 @@ impl Replica {
     pub(super) fn offer_checkpoint(&mut self, node: &mut Commons, index: u64, bytes: Bytes) {
         if let Some(asker) = self.snapshots.asker.take() {
             self.snapshots.outgoing = Some(Outgoing { index, bytes, used: node.now });
-            self.on_fetch(node, asker, 0, 0);
+            self.on_fetch(node, asker, 0, 0, 0);
         }
     }
 
@@ -113,7 +113,8 @@ impl Replica {
     fn fetch(&mut self, node: &mut Commons) {
         if let Some(Incoming::Fetching { from, index, bytes, asked, .. }) = &mut self.snapshots.incoming {
             *asked = node.now;
-            let (from, note) = (*from, Note::Fetch { index: *index, offset: bytes.len() as u64 });
+            let (from, note) =
+                (*from, Note::Fetch { index: *index, offset: bytes.len() as u64, applied: self.applied });
             self.tell(node, from, note);
         }
     }
