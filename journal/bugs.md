@@ -12,3 +12,12 @@
 | An endless loop that makes no calls was blamed on an earlier line | The test of bad logic | `endless_loops_end` |
 | A gateway refused a call that had waited 1.5 s behind its player's earlier calls, although those were committing | The rolling restart, on a starved machine, and a trace of the router | `moves::calls_that_wait_long_behind_others_that_are_getting_through_are_not_refused` |
 | The checker let a row enter and leave within one frame, and let a subscription that had begun fail for no reason | Rereading it for ways that a gateway could cheat | `planted::streams::{r1_a_row_that_is_let_slip_within_one_frame, s6_a_subscription_that_fails_for_no_reason}` |
+| While a call was being declined, the gateway sent every call behind it again at each retry: 188,000 requests for 2,000 answers | Counting the simulator's events, which were three times too many | None that fails on it. `zonedb-sim --seeds N` prints the events a seed, now about 80,000 |
+| A node that took the place of its own lost replacement deleted a replica that was still a voter, and never got ready. With four voters the group would have lost its majority for good | The simulator, seed 130 | `a_node_that_comes_back_replaces_its_own_lost_replacement`, `every_seed_that_ever_failed_passes` |
+| A gateway cut a whole stream when a query was redefined that had not had its snapshot yet (S6) | The simulator, seed 121 and 7 more of the first 600 | `every_seed_that_ever_failed_passes` |
+| Both clients called it a broken promise when the snapshot for a bad token was older than the token | The simulator, seed 1973 | The same |
+| A gateway with an old map failed a good subscription for good, as an unknown query | The simulator, seed 1262 | The same |
+| A token that was restored after its client had met another history kept its positions, and no gateway could ever reach them | The simulator, seed 49 | The same |
+| A restarted replica waited for ever if its group's members changed while it was asking, because it never asked a witness twice | The simulator, seed 584 | The same |
+| A follower that had already applied more than the leader's cached snapshot refused it and asked again, which kept the cache alive: 30 s of delay, and no end in a quiet shard | The simulator, as the slowest seed to heal (728) | The same, since healing is limited to 28 s |
+| The checker did not follow a key into its next row when the home was outside the frontier, took a query that was redefined and restored for unchanged, and believed positions from another history | The simulator, seeds 4, 76 and 1209 | The same |

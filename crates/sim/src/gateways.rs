@@ -10,7 +10,7 @@ use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
 use zonedb_model::{GatewayId, Key, Message, Moment, Peer};
 use zonedb_protocol::{ClientMessage, ServerMessage};
 
-pub const LONGEST_LATENCY: Duration = millis(40);
+
 const SEAL_KEY: [u8; 16] = *b"a simulated key.";
 
 #[derive(Default)]
@@ -152,7 +152,7 @@ impl Sim {
             gateway,
             caller,
             accepted: None,
-            latency: self.dice.span(1, LONGEST_LATENCY.as_millis() as u64),
+            latency: self.dice.span(1, 40),
             up_at: self.now,
             down_at: self.now,
             unread: 0,
@@ -173,7 +173,7 @@ impl Sim {
     pub fn send_down(&mut self, id: usize, downward: Downward) {
         let connection = &mut self.connections[id];
         let client = &self.clients[connection.client];
-        let pace = if self.now < client.trickling_until { millis(60) } else { Duration::ZERO };
+        let pace = (client.trickling_until - connection.down_at).min(millis(60));
         connection.down_at =
             (connection.down_at + pace).max(self.now + connection.latency).max(client.deaf_until);
         self.agenda.add(connection.down_at, Event::Down(id, downward));
