@@ -70,6 +70,15 @@ impl Replicas {
         Some(&mut hosted.replica)
     }
 
+    /// Gives a replica an input. Most are steps on the way to a commit, after which advancing would find nothing.
+    pub fn give(&mut self, group: GroupId, now: Moment, input: impl FnOnce(&mut Replica)) {
+        if let Some(hosted) = self.hosted.get_mut(&group) {
+            input(&mut hosted.replica);
+            let at = hosted.replica.advance_by(now);
+            self.touch_by(group, at, now);
+        }
+    }
+
     pub fn groups(&self) -> Vec<GroupId> {
         self.hosted.keys().copied().collect()
     }

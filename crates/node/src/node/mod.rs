@@ -88,9 +88,7 @@ impl Node {
     pub fn on_synced(&mut self, now: Moment, id: WriteId) {
         self.commons.set_time(now);
         for group in self.commons.writes.on_synced(id) {
-            if let Some(replica) = self.replicas.touch(group) {
-                replica.on_synced(&mut self.commons);
-            }
+            self.replicas.give(group, now, |replica| replica.on_synced(&mut self.commons));
         }
     }
 

@@ -151,8 +151,9 @@ impl Node {
     }
 
     fn on_note(&mut self, group: GroupId, from: Seat, to: ReplicaId, note: Note) {
-        if let Some(replica) = self.replicas.touch(group).filter(|replica| replica.id == to) {
-            replica.on_note(&mut self.commons, from, note);
+        if self.replicas.get(group).is_some_and(|replica| replica.id == to) {
+            self.replicas
+                .give(group, self.commons.now, |replica| replica.on_note(&mut self.commons, from, note));
         } else if let Note::Inquiry { nonce } = note
             && !self.commons.is_retired(group, to)
         {

@@ -125,6 +125,13 @@ impl Replica {
         self.tend_at = now;
     }
 
+    /// The latest that `advance` may follow a note or a sync.
+    pub fn advance_by(&self, now: Moment) -> Moment {
+        let steady =
+            self.caught_up && self.applied >= self.raft.raft_log.committed && !self.is_handing_over();
+        if steady { self.tend_at } else { now }
+    }
+
     /// Does all that is due, and returns when to do so again if there is no input before.
     pub fn advance(&mut self, node: &mut Commons) -> Moment {
         let now = node.now;

@@ -181,7 +181,9 @@ impl Replica {
         {
             self.tell(node, to, note);
         }
-        self.absorb(node);
+        if self.leading.is_some() {
+            self.absorb(node);
+        }
     }
 }
 
