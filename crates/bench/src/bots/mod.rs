@@ -49,6 +49,8 @@ const READ_BYTES: usize = 128 * 1024;
 const EVENTS_A_TURN: usize = 1 << 16;
 /// A turn that read fewer sockets than this is followed by a nap.
 const BUSY_EVENTS: usize = 64;
+const TIMERS_A_TURN: usize = 64;
+const TIMERS_A_READ: usize = 2;
 const VIOLATIONS_KEPT: usize = 20;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -225,13 +227,13 @@ impl<'a> Troupe<'a> {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?,
             }
-            let (mut now, mut ready) = (self.fire_timers(), 0);
+            let (mut now, mut ready) = (self.fire_timers(TIMERS_A_TURN), 0);
             for event in &sockets.events {
                 let index = event.token().0;
                 self.bots[index].on_socket(now, event, &mut self.shared);
                 schedule(&mut self.timers, &mut self.wakes[index], index, self.bots[index].deadline());
                 // Calls are not kept waiting behind the rest of the reads.
-                (now, ready) = (self.fire_timers(), ready + 1);
+                (now, ready) = (self.fire_timers(TIMERS_A_READ), ready + 1);
             }
             if began >= self.shared.zero {
                 self.shared.tally.turns.record(Some(now - began), 1);
@@ -244,19 +246,22 @@ impl<'a> Troupe<'a> {
         Ok(())
     }
 
+    /// Only so many, or in a storm of reconnects no answer would be read until the last bot had dialled.
     /// A bot that is due again at once waits for the next call of this. Returns the time.
-    fn fire_timers(&mut self) -> Moment {
-        let (now, mut fired) = (host::now(), false);
-        while let Some(&Reverse((wake, index))) = self.timers.peek().filter(|Reverse((wake, _))| *wake < now)
+    fn fire_timers(&mut self, most: usize) -> Moment {
+        let (now, mut fired) = (host::now(), 0);
+        while let Some(&Reverse((wake, index))) = self.timers.peek()
+            && wake < now
+            && fired < most
         {
             self.timers.pop();
             if self.wakes[index] == wake {
                 self.wakes[index] = NEVER;
                 self.touch(index, |_, _, _| {});
-                fired = true;
+                fired += 1;
             }
         }
-        if fired { host::now() } else { now }
+        if fired > 0 { host::now() } else { now }
     }
 
     fn touch(&mut self, index: usize, first: impl FnOnce(&mut Bot<'a>, Moment, &mut Shared<'a>)) {
