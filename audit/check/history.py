@@ -1,0 +1,226 @@
+"""What the logs say happened: each row's life, and the true state at any frontier.
+
+The logs are replayed in an order in which every cause comes before its effect, and checked on the way.
+What a position needs of other shards is worked out here. The log's own `needs` is not read.
+"""
+
+from bisect import bisect_right
+from collections import Counter, defaultdict, deque
+
+from . import driftmere
+from .record import Broken, millimetres, row_of
+
+SAVE_EVERY = 16
+
+
+class Step:
+    """One event in a row's life: insert, update, delete, depart or arrive. `value` is the row after it."""
+
+    __slots__ = "row op shard position to value public point owner before after age".split()
+
+    def __init__(self, change, shard, position, before):
+        self.row, self.op, self.to = row_of(change), change["op"], change.get("to")
+        self.shard, self.position = shard, position
+        self.before, self.after, self.age = before, None, before.age + 1 if before else 0
+        self.value = self.public = self.point = self.owner = None
+        if self.op != "delete":
+            self.value = (before.value if self.op == "update" else {"id": change["key"]}) | change["columns"]
+            self.public = {name: value for name, value in self.value.items() if name != "gold"}
+            at = self.value["at"]
+            self.point, self.owner = (millimetres(at), None) if "x" in at else (None, at["key"])
+
+    def is_in(self, frontier):
+        return self.position <= frontier.get(self.shard, -1)
+
+    def __repr__(self):
+        return f"{self.op} of {self.row} at {self.shard}:{self.position}"
+
+
+class Shard:
+    """One log, as the steps of each transaction, and a copy of the state every so often."""
+
+    def __init__(self, count):
+        self.held, self.leaving = {}, {}
+        self.steps, self.releases, self.times_s = [[]], [[]], [0]
+        self.needs = [(0,) * count]
+        self.saved = [({}, {})]
+
+    @property
+    def end(self):
+        return len(self.steps) - 1
+
+    def append(self, steps, releases, needs, time_s):
+        self.steps.append(steps)
+        self.releases.append(releases)
+        self.needs.append(tuple(max(old, needs.get(shard, 0)) for shard, old in enumerate(self.needs[-1])))
+        self.times_s.append(time_s)
+        self.apply(self.end, self.held, self.leaving)
+        if self.end % SAVE_EVERY == 0:
+            self.saved.append((dict(self.held), dict(self.leaving)))
+
+    def apply(self, position, held, leaving):
+        for step in self.steps[position]:
+            if step.op in ("delete", "depart"):
+                held.pop(step.row, None)
+            else:
+                held[step.row] = step
+            if step.op == "depart":
+                leaving[step] = None
+        for departure in self.releases[position]:
+            del leaving[departure]
+
+    def at(self, position):
+        held, leaving = map(dict, self.saved[position // SAVE_EVERY])
+        for later in range(position - position % SAVE_EVERY + 1, position + 1):
+            self.apply(later, held, leaving)
+        return held, leaving
+
+
+class History:
+    def __init__(self, world, transactions):
+        self.world, self.seen = world, Counter()
+        count = world.columns * world.rows
+        self.shards = [Shard(count) for _ in range(count)]
+        self.first, self.last = {}, {}  # Each row's steps.
+        self.departures = {}  # By shard, destination, seq and row, until they are released.
+        self.last_left = defaultdict(dict)  # Where each row last departed from each shard.
+        self.owned = defaultdict(list)  # The steps that show an owner, by that owner and their shard.
+        self.posted = defaultdict(deque)  # Messages that are under way.
+        self.calls, self.last_number = {}, {}
+        self.replay(transactions)
+
+    def replay(self, transactions):
+        waiting = [deque() for _ in self.shards]
+        for transaction in transactions:
+            waiting[transaction["shard"]].append(transaction)
+        while any(waiting):
+            before = sum(map(len, waiting))
+            for queue in waiting:
+                while queue and (needs := self.causes(queue[0])) is not None:
+                    self.commit(queue.popleft(), needs)
+            if before == sum(map(len, waiting)):
+                stuck = [(q[0]["shard"], q[0]["position"], q[0]["cause"]["kind"]) for q in waiting if q]
+                raise Broken(
+                    "moved once", f"an arrival, release or message has no cause, or came twice: one of {stuck}"
+                )
+
+    def causes(self, transaction):
+        """What the transaction needs of other shards, or None if that has not been replayed yet."""
+        shard, cause, needs = transaction["shard"], transaction["cause"], []
+        if transaction["position"] != self.shards[shard].end + 1:
+            raise Broken("log order", f"shard {shard} has {transaction['position']} after {self.shards[shard].end}")
+        for change in transaction["changes"]:
+            row = row_of(change)
+            if change["op"] == "arrive":
+                last = self.last.get(row)
+                if not last or last.to != shard:
+                    return None
+                needs += self.last_left[row].items()
+            elif change["op"] == "release":
+                departure = self.departures.get((shard, change["to"], change["seq"], row))
+                if not departure or not departure.after:
+                    return None
+                needs.append((departure.after.shard, departure.after.position))
+        if cause["kind"] == "message":
+            message, posted = cause["message"], self.posted.get(delivery(cause["message"], shard))
+            if not posted:
+                return None
+            needs += [posted[0][:2], (message["id"]["shard"], message["id"]["position"])]
+        return dict(sorted(needs))
+
+    def commit(self, transaction, needs):
+        shard, position, cause = transaction["shard"], transaction["position"], transaction["cause"]
+        steps, releases = [], []
+        for change in transaction["changes"]:
+            if change["op"] == "release":
+                releases.append(self.departures.pop((shard, change["to"], change["seq"], row_of(change))))
+            else:
+                steps.append(self.step(change, shard, position))
+        if cause["kind"] == "message":
+            sent = self.posted[delivery(cause["message"], shard)].popleft()[2]
+            if any(sent[name] != value for name, value in cause["message"].items()):
+                raise Broken("messages once", f"{shard}:{position} got {cause['message']}, but {sent} was sent")
+            self.seen[f"messages {cause['fate']}"] += 1
+        if cause["kind"] == "call":
+            self.call(cause, shard, position)
+        driftmere.check(transaction, self.shards[shard].held, steps)
+        for message in transaction.get("sent", []):
+            self.posted[delivery(message, message["via"])].append((shard, position, message))
+        self.shards[shard].append(steps, releases, needs, transaction["time"] / 1e6)
+        self.seen["transactions"] += 1
+
+    def step(self, change, shard, position):
+        row, op, old = row_of(change), change["op"], change.get("old")
+        before = self.last.get(row)
+        if op == "insert" or (op == "depart" and old is None):
+            if before:
+                raise Broken("moved once", f"{shard}:{position} makes {row} again, after the {before}")
+        elif op != "arrive" and row not in self.shards[shard].held:
+            raise Broken("moved once", f"{shard}:{position} changes {row}, which it does not hold")
+        elif any(before.value[name] != value for name, value in (old or {}).items()):
+            raise Broken("durable", f"{shard}:{position} found {row} as {old}, but the {before} left {before.value}")
+        step = self.last[row] = Step(change, shard, position, before)
+        if op == "arrive" and step.value != before.value:
+            raise Broken("moved once", f"the {step} has {step.value}, but {before.value} departed")
+        if step.point and self.world.shard_of(*step.point) != (step.to if op == "depart" else shard):
+            raise Broken("moved once", f"the {step} puts {step.point} in the wrong zone")
+        if before:
+            before.after = step
+        self.first.setdefault(row, step)
+        if op == "depart":
+            self.departures[shard, step.to, change["seq"], row] = step
+            self.last_left[row][shard] = position
+            self.seen[f"crossings of {row[0]}s"] += 1
+        if step.owner is not None:
+            self.owned[step.owner, shard].append(step)
+        return step
+
+    def call(self, cause, shard, position):
+        session, number = (cause["id"]["caller"], cause["id"]["session"]), cause["id"]["number"]
+        if (*session, number) in self.calls:
+            raise Broken(
+                "at most once", f"{cause['id']} ran at {shard}:{position} and at {self.calls[*session, number][:2]}"
+            )
+        if number < self.last_number.get(session, 0):
+            raise Broken(
+                "call order", f"{cause['id']} ran at {shard}:{position}, after number {self.last_number[session]}"
+            )
+        self.calls[*session, number] = shard, position, cause
+        self.last_number[session] = number
+
+    def true_state(self, frontier):
+        """Each row's last step, as docs/guarantees.md defines it, once the frontier is found to be consistent."""
+        self.check_consistent(frontier)
+        state, count = {}, 0
+        for shard, position in frontier.items():
+            held, leaving = self.shards[shard].at(position)
+            moving = [
+                step for step in leaving if step.to in frontier and not (step.after and step.after.is_in(frontier))
+            ]
+            state.update(held)
+            state.update((step.row, step) for step in moving)
+            count += len(held) + len(moving)
+        if count != len(state):
+            raise Broken("one place", f"a row is in two places at {frontier}")
+        return state
+
+    def check_consistent(self, frontier):
+        for shard, position in frontier.items():
+            if position > self.shards[shard].end:
+                raise Broken("durable", f"{shard}:{position} was shown, but that log ends at {self.shards[shard].end}")
+            needs = self.shards[shard].needs[position]
+            for other, reached in frontier.items():
+                if reached < needs[other]:
+                    raise Broken("consistent", f"{shard}:{position} needs {other}:{needs[other]}, in {frontier}")
+
+    def steps_between(self, shard, after, last):
+        return [step for steps in self.shards[shard].steps[after + 1 : last + 1] for step in steps]
+
+    def owned_between(self, owner, shard, after, last):
+        steps = self.owned.get((owner, shard), [])
+        start, stop = (bisect_right(steps, position, key=lambda step: step.position) for position in (after, last))
+        return steps[start:stop]
+
+
+def delivery(message, shard):
+    return *sorted(message["id"].items()), message["returning"], shard

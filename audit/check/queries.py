@@ -1,0 +1,177 @@
+"""Driftmere's queries, evaluated as docs/guarantees.md defines them.
+
+Each gives, for a true state, its `result`, the `shards` that the frontier must have, and the `changes` of a frame
+from there to some end. A change is a step with the row as shown before and after it.
+"""
+
+from .record import Broken, millimetres
+
+TABLES = ["player", "npc", "prop", "item", "chat"]
+
+
+def make(history, caller, query, args):
+    return {"view": View, "city": City, "follow": Follow, "inventory": Inventory}[query](history, caller, args)
+
+
+def life_after(step, end):
+    """The steps from this one on that the end includes."""
+    while step and step.is_in(end):
+        yield step
+        step = step.after
+
+
+class Query:
+    def __init__(self, history, caller, args):
+        self.history, self.caller, self.args = history, caller, args
+
+    def holders(self, row, state, frontier):
+        """The shards that say where a row is, or that it has not been made yet."""
+        if row in state:
+            return {state[row].shard, state[row].to} - {None}
+        first = self.history.first.get(row)
+        if first and first.is_in(frontier):
+            raise Broken("one place", f"{row} exists, but is nowhere at {frontier}")
+        return {first.shard} if first else set()
+
+    def life_between(self, row, state, end):
+        return life_after(state[row].after if row in state else self.history.first.get(row), end)
+
+
+class Area(Query):
+    def passes(self, step):
+        kinds, hp_below = self.args.get("kinds"), self.args.get("hp_below")
+        if kinds is not None and step.row[0] not in kinds:
+            return False
+        return hp_below is None or step.value.get("hp", hp_below) < hp_below
+
+    def result(self, state):
+        matches = self.aim(state)
+        return {row: step.public for row, step in state.items() if step.point and matches(step)}
+
+    def changes(self, state, start, end):
+        matches = self.aim(state)
+
+        def shown(step):
+            return step.public if step and step.point and matches(step) else None
+
+        for shard in start:
+            for step in self.history.steps_between(shard, start[shard], end[shard]):
+                if step.op != "arrive":
+                    yield step, shown(step.before), shown(step)
+                elif step.before.shard not in start:
+                    yield step, None, shown(step)
+
+
+class City(Area):
+    def aim(self, _state):
+        (x0, y0), (x1, y1) = millimetres(self.args["min"]), millimetres(self.args["max"])
+        return lambda step: x0 <= step.point[0] < x1 and y0 <= step.point[1] < y1 and self.passes(step)
+
+    def shards(self, _state, _frontier):
+        (x0, y0), (x1, y1) = millimetres(self.args["min"]), millimetres(self.args["max"])
+        zones = self.history.world.zones()
+        return {
+            shard
+            for shard, left, top, right, bottom in zones
+            if x0 <= right and left < x1 and y0 <= bottom and top < y1
+        }
+
+
+class View(Area):
+    def __init__(self, *args):
+        super().__init__(*args)
+        self.me, self.radius_squared = ("player", self.caller), round(self.args["radius"] * 1000) ** 2
+
+    def aim(self, state):
+        if self.me not in state:
+            return lambda step: False
+        x, y = state[self.me].point
+
+        def distance_squared(step):
+            return (step.point[0] - x) ** 2 + (step.point[1] - y) ** 2
+
+        def within(step):
+            return distance_squared(step) <= self.radius_squared and self.passes(step)
+
+        def rank(step):
+            return distance_squared(step), step.row[1], TABLES.index(step.row[0])
+
+        nearest = self.args.get("nearest")
+        ranks = sorted(rank(step) for step in state.values() if step.point and within(step)) if nearest else []
+        if not nearest or len(ranks) < nearest:
+            return within
+        return lambda step: rank(step) <= ranks[nearest - 1] and self.passes(step)
+
+    def shards(self, state, frontier):
+        shards = self.holders(self.me, state, frontier)
+        if self.me in state:
+            x, y = state[self.me].point
+            for shard, left, top, right, bottom in self.history.world.zones():
+                if max(left - x, 0, x - right) ** 2 + max(top - y, 0, y - bottom) ** 2 <= self.radius_squared:
+                    shards.add(shard)
+        return shards
+
+
+class Follow(Query):
+    def rows(self):
+        return {("player", key) for key in self.args["players"]}
+
+    def shown(self, step):
+        return step and step.public
+
+    def result(self, state):
+        return {row: self.shown(state[row]) for row in self.rows() if row in state}
+
+    def shards(self, state, frontier):
+        return set().union(*(self.holders(row, state, frontier) for row in self.rows()))
+
+    def changes(self, state, _start, end):
+        for row in self.rows():
+            for step in self.life_between(row, state, end):
+                yield step, self.shown(step.before), self.shown(step)
+
+
+class Inventory(Follow):
+    def rows(self):
+        return {("player", self.caller)}
+
+    def shown(self, step):
+        return step and step.value
+
+    def carried(self, state):
+        return {row: step for row, step in state.items() if step.owner == self.caller}
+
+    def result(self, state):
+        return super().result(state) | {row: step.value for row, step in self.carried(state).items()}
+
+    def shards(self, state, frontier):
+        return (
+            super().shards(state, frontier).union(*(self.holders(row, state, frontier) for row in self.carried(state)))
+        )
+
+    def changes(self, state, start, end):
+        yield from super().changes(state, start, end)
+        carried, beginnings = self.carried(state), self.beginnings(state, start, end)
+        for row in carried.keys() | {step.row for step in beginnings}:
+            begun = sorted((step for step in beginnings if step.row == row), key=lambda step: step.age)
+            shown = carried[row].value if row in carried else None
+            step = carried[row].after if shown else begun[0]
+            while step and (step.is_in(end) or begun and step.age < begun[-1].age):
+                new = step.value if step.owner == self.caller and (shown or step in beginnings) else None
+                yield step, shown, new
+                shown, step = new, step.after
+
+    def beginnings(self, state, start, end):
+        """The steps at which a row may begin to be followed."""
+        stretches = [(shard, start[shard], end[shard]) for shard in start]
+        entered = None
+        for step in self.life_between(("player", self.caller), state, end):
+            if step.op == "arrive" and step.shard not in start:
+                entered = step
+            elif step.op == "depart" and entered:
+                stretches.append((step.shard, entered.position - 1, step.position))
+                entered = None
+        if entered:
+            stretches.append((entered.shard, entered.position - 1, end[entered.shard]))
+        steps = (step for stretch in stretches for step in self.history.owned_between(self.caller, *stretch))
+        return {step for step in steps if step.op != "depart" or step.to in start}

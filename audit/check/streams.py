@@ -1,0 +1,157 @@
+"""Holds all of one player's connections against the history, each from what its token stood for."""
+
+from collections import Counter
+
+from . import frames, queries
+from .calls import Calls
+from .frames import Held
+from .record import Broken, positions
+
+CLOCK_ERROR_S = 1
+PASSING_ERRORS = ("unavailable", "overloaded", "limit")
+
+
+def check(history, caller, events, last):
+    """Counts what it saw. `last` is the player's session and what it wanted at the end, unless the record is cut."""
+    seen = Counter()
+    calls, connections, newest = Calls(history, caller, seen), {}, None
+    hellos = (event["sent"] for event in events if event.get("sent", {}).get("type") == "hello")
+    tokens = {hello.get("token"): None for hello in hellos} | {
+        e["opened"].get("corrupt"): None for e in events if "opened" in e
+    }
+    for number, event in enumerate(events, 1):
+        try:
+            if "opened" in event:
+                connection = connections[event["connection"]] = Connection(calls, tokens, event)
+                newest = connection if last and connection.session == last["session"] else newest
+            elif "sent" in event:
+                connections[event["connection"]].sent(event["sent"])
+            else:
+                connections[event["connection"]].got(event["got"], event["time"])
+        except Broken as broken:
+            raise Broken(broken.promise, f"player-{caller}.jsonl:{number}: {broken.evidence}") from None
+    if last:
+        calls.finish()
+        check_caught_up(history, caller, newest.held, last["wanted"])
+    return seen
+
+
+def check_caught_up(history, caller, held, wanted):
+    state = history.true_state({number: shard.end for number, shard in enumerate(history.shards)})
+    for id in wanted:
+        if id not in held.queries or held.results[id] != held.queries[id].result(state):
+            raise Broken("recovers", f"subscription {id} of {caller} never caught up, and is at {held.frontier}")
+
+
+class Connection:
+    def __init__(self, calls, tokens, event):
+        self.calls, self.tokens = calls, tokens
+        self.history, self.caller, self.seen = calls.history, calls.caller, calls.seen
+        self.name, self.opening, self.session = event["connection"], event["opened"], event["opened"]["session"]
+        self.held, self.answered = Held(), {}
+        self.asked, self.at_least = {}, {}  # Subscriptions without snapshots, and the answers known when each was made.
+        self.leaving, self.failed = set(), set()
+        self.welcomed = self.resuming = self.inscrutable = False
+        self.dishonest = bool({"corrupt", "stolen"} & self.opening.keys())
+
+    def ask(self, id, query, args):
+        self.asked[id] = queries.make(self.history, self.caller, query, args)
+        self.at_least[id] = dict(self.answered)
+
+    def sent(self, message):
+        match message["type"]:
+            case "hello":
+                self.answered, self.resuming = positions(message["answered"]), "token" in message
+                if "stolen" in self.opening:
+                    for id, subscription in self.opening["stolen"].items():
+                        self.ask(int(id), **subscription)
+                elif self.resuming:
+                    self.held = self.tokens[self.opening.get("corrupt", message["token"])]
+            case "subscribe":
+                self.ask(message["id"], message["query"], message["args"])
+            case "unsubscribe":
+                self.leaving.add(message["id"])
+            case "call":
+                self.calls.sent(self.name, self.session, message)
+
+    def got(self, message, time_s):
+        if not self.welcomed and message["type"] not in ("welcome", "goodbye"):
+            raise Broken("well formed", f"the first message is a {message['type']}")
+        match message["type"]:
+            case "welcome":
+                if "bad_credential" in self.opening or message["caller"] != self.caller:
+                    raise Broken("identity", f"{self.opening} was welcomed as {message['caller']}")
+                self.welcomed = True
+            case "goodbye":
+                self.goodbye(message["error"])
+            case "answer":
+                self.calls.got(self.name, self.session, message)
+                if "position" in message:
+                    self.answered[message["shard"]] = max(self.answered.get(message["shard"], 0), message["position"])
+            case "subscription_failed":
+                if message["error"]["code"] not in PASSING_ERRORS and "corrupt" not in self.opening:
+                    raise Broken("recovers", f"a good subscription failed: {message}")
+                self.failed.add(message["id"])
+            case "frame" if not self.inscrutable:
+                self.frame(message, time_s)
+            case "redirect" | "stalled":
+                self.seen[f"times {message['type']}"] += 1
+
+    def goodbye(self, error):
+        if "bad_credential" in self.opening:
+            self.seen["bad credentials turned away"] += error["code"] == "unauthorized"
+        elif "corrupt" in self.opening:
+            self.seen["corrupt tokens turned away"] += error["code"] == "protocol"
+        elif error["code"] in ("protocol", "unauthorized"):
+            raise Broken("recovers", f"an honest client was turned away for good: {error}")
+
+    def frame(self, frame, time_s):
+        held, reset = self.held, frame["reset"]
+        self.check_reset(reset, time_s)
+        if "corrupt" in self.opening:
+            # Its queries or its floors may have become anything, but it can resume only from where it truly was.
+            self.inscrutable, held = True, held._replace(floors={})
+            if reset:
+                return
+        if reset:
+            self.asked |= held.queries
+        going_on = {id: query for id, query in held.queries.items() if id not in self.failed}
+        self.held = frames.follow(self.history, held._replace(queries=going_on), frame, self.asked, self.seen)
+        for id in frame["ended"]:
+            if id not in self.leaving:
+                raise Broken("no gaps or repeats", f"subscription {id} was ended unasked")
+        for section in frame["sections"]:
+            if section["fresh"]:
+                self.check_snapshot(section["subscription"])
+        if frame["token"] in self.tokens:
+            self.tokens[frame["token"]] = self.held
+        self.seen["frames"] += 1
+        self.seen["frames that left a shard"] += bool(frame["left"])
+        self.seen["resumes"] += self.resuming and not reset
+        self.resuming = False
+
+    def check_reset(self, reset, time_s):
+        if self.resuming and "stolen" in self.opening and reset != "bad_token":
+            raise Broken("bad tokens", f"another player's token got the reset {reset}")
+        if not reset:
+            return
+        self.seen[f"resets for {reset}{'' if self.resuming else ', of slow readers'}"] += 1
+        if reset == "expired":
+            shards = self.history.shards
+            missed = [
+                shards[shard].times_s[at + 1] for shard, at in self.held.frontier.items() if at < shards[shard].end
+            ]
+            behind_s = time_s - min(missed, default=time_s)
+            if behind_s < self.history.world.retention_s - CLOCK_ERROR_S:
+                raise Broken("resumes", f"expired at {self.held.frontier}, only {behind_s:.1f} s behind")
+        elif not (reset == "bad_token" and self.dishonest and self.resuming):
+            raise Broken("resumes", f"an honest client got the reset {reset}")
+
+    def check_snapshot(self, id):
+        query, frontier = self.asked.pop(id), self.held.frontier
+        answered = self.at_least.get(id, {})
+        if id in self.held.queries:
+            for shard in query.shards(self.held.state, frontier):
+                if frontier[shard] < answered.get(shard, 0):
+                    raise Broken("own writes", f"the snapshot of {id} at {frontier} is behind the answers {answered}")
+        self.seen["snapshots"] += 1

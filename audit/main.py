@@ -1,0 +1,80 @@
+"""An independent check of zonedb's promises. See README.md.
+
+Exits with 0 if every promise held, 1 if one was broken, and 2 if the audit could not be done or saw too little.
+"""
+
+import argparse
+import asyncio
+import shutil
+import signal
+import sys
+import tempfile
+from functools import partial
+from pathlib import Path
+
+from check.record import World
+from check.verdict import judge
+from play import faults
+from play.cluster import CannotRun, Cluster, LocalCluster
+from play.run import Run
+
+HERE = Path(__file__).resolve().parent
+WORKLOAD = HERE / "bots.toml"
+
+
+def options():
+    parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
+    add, addresses = parser.add_argument, lambda text: text.split(",")
+    add("binaries", nargs="?", type=Path, default=HERE.parent / "target/release", help="has zonedb and zonedb-bench")
+    add("--short", action="store_true", help="six faults and fewer players: about a minute")
+    add("--seed", type=int, default=1, help="chooses the faults' order and what players do")
+    add("--folder", type=Path, help="a new folder for the record, which is otherwise kept only after a failure")
+    add("--check", type=Path, metavar="FOLDER", help="only check a record again")
+    add("--nodes", type=addresses, metavar="HOST:PORT,...", help="use these empty nodes, and leave faults to others")
+    add("--gateways", type=addresses, metavar="URL,...", help="with --nodes: their gateways")
+    add("--duration", type=int, default=120, metavar="SECONDS", help="with --nodes: how long to play")
+    parsed = parser.parse_args()
+    if bool(parsed.nodes) != bool(parsed.gateways):
+        parser.error("--nodes and --gateways go together")
+    return parsed
+
+
+async def record(args, folder):
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
+    if args.nodes:
+        cluster = Cluster(args.binaries, folder, args.nodes, args.gateways)
+    else:
+        cluster = LocalCluster(args.binaries, folder)
+    try:
+        players, twins = (8, 2) if args.short else (16, 6)
+        run = Run(cluster, World.of(WORKLOAD), WORKLOAD, args.seed, players, twins)
+        if args.nodes:
+            await run.play(partial(run.endure, args.duration))
+        else:
+            await run.play(partial(run.inflict, faults.SHORT if args.short else list(faults.FAULTS)))
+    finally:
+        cluster.close()
+
+
+def main():
+    args = options()
+    if args.check:
+        return judge(args.check)
+    if args.folder:
+        args.folder.mkdir(parents=True)
+    folder = args.folder or Path(tempfile.mkdtemp(prefix="zonedb-audit-"))
+    try:
+        asyncio.run(record(args, folder))
+        code = judge(folder)
+    except CannotRun as trouble:
+        print(f"The audit could not be done: {trouble}")
+        code = 2
+    if code == 0 and not args.folder:
+        shutil.rmtree(folder)
+    else:
+        print(f"The record is in {folder}")
+    return code
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,193 @@
+"""A JSON client as docs/protocol.md describes one, which writes down all that it sends and gets."""
+
+import asyncio
+import json
+import socket
+import time
+from contextlib import suppress
+from typing import NamedTuple
+
+from websockets.asyncio.client import connect
+from websockets.exceptions import WebSocketException
+
+SILENCE_S = 2
+LINGER_S = 1
+RECEIVE_BUFFER_BYTES = 32 * 1024  # Small, so that a gateway soon feels a client that does not read.
+LOST = (OSError, TimeoutError, WebSocketException)
+
+
+class Bookmark(NamedTuple):
+    """A token, and the subscriptions that had results after its frame."""
+
+    token: str | None = None
+    subscriptions: dict = {}
+    frontier: dict = {}
+
+
+class Tape:
+    """The record of one identity: a line for each connection opened, and for each message."""
+
+    def __init__(self, path):
+        self.file = open(path, "w")
+
+    def write(self, connection, kind, text):
+        self.file.write(f'{{"time":{time.time():.3f},"connection":"{connection}","{kind}":{text}}}\n')
+
+
+class Client:
+    """One session. `trick` tells the checker how its credential or its first token is not honest."""
+
+    def __init__(self, urls, credential, tape, random, bookmark=Bookmark(), trick=None):
+        self.urls, self.credential, self.tape, self.random = urls, credential, tape, random
+        self.bookmark, self.trick = bookmark, trick or {}
+        self.session = random.getrandbits(52)
+        self.wanted = dict(bookmark.subscriptions)
+        self.unanswered, self.answered = {}, {}
+        self.connections = self.calls = 0
+        self.last_id = max(self.wanted, default=0)
+        self.history = self.clock_offset_us = self.link = None
+        self.deaf_until = self.away_until = 0
+        self.on_frame = lambda frame: None
+
+    def call(self, name, **args):
+        if self.clock_offset_us is None:
+            return
+        self.calls += 1
+        born = int(time.time() * 1e6) + self.clock_offset_us
+        self.unanswered[self.calls] = {"type": "call", "number": self.calls, "name": name, "args": args, "born": born}
+        self.send_call(self.unanswered[self.calls])
+
+    def send_call(self, call):
+        self.send(call | {"settled_below": min(self.unanswered)})
+
+    def subscribe(self, query, **args):
+        self.last_id += 1
+        self.wanted[self.last_id] = {"query": query, "args": args}
+        self.send({"type": "subscribe", "id": self.last_id, **self.wanted[self.last_id]})
+        return self.last_id
+
+    def unsubscribe(self, id):
+        del self.wanted[id]
+        self.send({"type": "unsubscribe", "id": id})
+
+    def send(self, message):
+        if self.link:
+            self.link.send(message)
+
+    def leave(self, away_s=0):
+        """Goes to another gateway. The old connection lingers, so that the two race with the same calls."""
+        if self.link and not self.link.over.done():
+            self.away_until = time.monotonic() + away_s
+            self.link.over.set_result({})
+
+    async def run(self):
+        ending, url = {}, None
+        async with asyncio.TaskGroup() as links:
+            while True:
+                url = ending.get("url") or self.random.choice([u for u in self.urls if u != url] or self.urls)
+                self.connections += 1
+                self.link = Link(self, url)
+                self.greet(redirected="url" in ending)
+                links.create_task(self.link.run())
+                ending = await self.link.over
+                self.link = None
+                if ending.get("error", {}).get("code") in ("protocol", "unauthorized"):
+                    return
+                if "url" not in ending:
+                    await asyncio.sleep(self.random.uniform(0, 0.1))
+                while time.monotonic() < self.away_until:
+                    await asyncio.sleep(0.1)
+
+    def greet(self, redirected):
+        hello = {"type": "hello", "credential": self.credential, "session": self.session, "redirected": redirected}
+        hello |= {"connection": self.connections, "answered": self.answered}
+        hello |= {name: value for name, value in [("token", self.bookmark.token), ("history", self.history)] if value}
+        self.send(hello)
+        for id in self.bookmark.subscriptions.keys() - self.wanted.keys():
+            self.send({"type": "unsubscribe", "id": id})
+        for id in self.wanted.keys() - self.bookmark.subscriptions.keys():
+            self.send({"type": "subscribe", "id": id, **self.wanted[id]})
+        for call in self.unanswered.values():
+            self.send_call(call)
+
+    def hear(self, message):
+        match message["type"]:
+            case "welcome":
+                self.history, self.clock_offset_us = message["history"], message["time"] - int(time.time() * 1e6)
+            case "frame":
+                held = {} if message["reset"] else self.bookmark.subscriptions
+                held = held | {s["subscription"]: self.link.asked.get(s["subscription"]) for s in message["sections"]}
+                held = {id: query for id, query in held.items() if id not in message["ended"]}
+                self.bookmark, self.trick = Bookmark(message["token"], held, message["frontier"]), {}
+                self.on_frame(message)
+            case "answer":
+                self.unanswered.pop(message["number"], None)
+                if "position" in message:
+                    shard = str(message["shard"])
+                    self.answered[shard] = max(self.answered.get(shard, 0), message["position"])
+            case "redirect" | "goodbye":
+                self.link.over.set_result(message)
+
+
+class Link:
+    """One connection. Once it is `over` the client takes no notice of it, but it is still recorded."""
+
+    def __init__(self, client, url):
+        self.client, self.url = client, url
+        self.name = f"{client.session}.{client.connections}"
+        self.asked = dict(client.bookmark.subscriptions)
+        self.opening = {"url": url, "session": client.session} | client.trick
+        self.outbox = asyncio.Queue()
+        self.over = asyncio.get_running_loop().create_future()
+
+    def send(self, message):
+        if message["type"] == "subscribe":
+            self.asked[message["id"]] = {"query": message["query"], "args": message["args"]}
+        self.outbox.put_nowait(json.dumps(message))
+
+    async def run(self):
+        with suppress(*LOST):
+            websocket = await asyncio.wait_for(self.open(), SILENCE_S)
+            self.client.tape.write(self.name, "opened", json.dumps(self.opening))
+            writer, reader = asyncio.create_task(self.write(websocket)), asyncio.create_task(self.read(websocket))
+            try:
+                await asyncio.wait([reader, self.over], return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait_for(reader, LINGER_S)
+            finally:
+                writer.cancel()
+                reader.cancel()
+                websocket.transport.abort()
+        if not self.over.done():
+            self.over.set_result({})
+
+    async def open(self):
+        websocket = await connect(
+            self.url, subprotocols=["zonedb.v1.json"], compression=None, ping_interval=None, max_size=None, proxy=None
+        )
+        websocket.transport.get_extra_info("socket").setsockopt(
+            socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES
+        )
+        return websocket
+
+    async def write(self, websocket):
+        with suppress(*LOST):
+            while True:
+                try:
+                    async with asyncio.timeout(5):
+                        text = await self.outbox.get()
+                except TimeoutError:
+                    text = '{"type":"ping"}'
+                self.client.tape.write(self.name, "sent", text)
+                await websocket.send(text)
+
+    async def read(self, websocket):
+        with suppress(*LOST):
+            while True:
+                await asyncio.sleep(0)  # A backlog on one connection must not starve the others.
+                while time.monotonic() < self.client.deaf_until:
+                    await asyncio.sleep(0.1)
+                async with asyncio.timeout(SILENCE_S):
+                    text = await websocket.recv()
+                self.client.tape.write(self.name, "got", text)
+                if not self.over.done():
+                    self.client.hear(json.loads(text))

@@ -1,0 +1,125 @@
+"""The processes of a run: a cluster's tools, and the servers of a cluster on this machine."""
+
+import asyncio
+import json
+import os
+import random
+import secrets
+import socket
+import subprocess
+import time
+
+PATIENCE_S = 90
+
+
+class CannotRun(Exception):
+    """The audit could not be carried out, which says nothing of the promises."""
+
+
+async def until(condition, patience_s=PATIENCE_S):
+    """Whether the coroutine function `condition` came true in time."""
+    deadline = time.monotonic() + patience_s
+    while not await condition():
+        if time.monotonic() > deadline:
+            return False
+        await asyncio.sleep(0.25)
+    return True
+
+
+class Cluster:
+    """A cluster that somebody else runs. Its secrets are in the environment."""
+
+    def __init__(self, binaries, folder, addresses, urls):
+        self.binaries, self.folder, self.urls = binaries, folder, urls
+        self.env = os.environ | {"ZONEDB_JOIN": ",".join(addresses)}
+        self.processes = []
+
+    def spawn(self, name, binary, *args, stdout=None):
+        with open(self.folder / f"{name}.txt", "ab") as text:
+            command = [self.binaries / binary, *map(str, args)]
+            process = subprocess.Popen(command, env=self.env, stdin=subprocess.PIPE, stdout=stdout or text, stderr=text)
+        self.processes.append(process)
+        return process
+
+    async def tool(self, binary, *args):
+        """What the command printed, or None if it failed."""
+        process = self.spawn("tools", binary, *args, stdout=subprocess.PIPE)
+        try:
+            output, _ = await asyncio.to_thread(process.communicate, timeout=PATIENCE_S)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            return None
+        return output.decode() if process.returncode == 0 else None
+
+    async def is_whole(self):
+        return await self.tool("zonedb", "status", "--check") is not None
+
+    async def status(self):
+        output = await self.tool("zonedb", "status", "--json")
+        return output and json.loads(output)
+
+    def stopped_by_themselves(self):
+        return []
+
+    def close(self):
+        for process in self.processes:
+            process.kill()
+            process.wait()
+
+
+class LocalCluster(Cluster):
+    """Four nodes and three gateways, each a machine of its own."""
+
+    def __init__(self, binaries, folder):
+        addresses = [f"127.0.0.1:{port}" for port in free_ports(7)]
+        super().__init__(binaries, folder, addresses[:4], [f"ws://{address}" for address in addresses[4:]])
+        self.env |= {f"ZONEDB_{name}": secrets.token_hex(16) for name in ("SECRET", "ADMIN_TOKEN", "JWT_SECRET")}
+        self.nodes = [Server(self, "node", i, address) for i, address in enumerate(addresses[:4])]
+        self.gateways = [Server(self, "gateway", i, address) for i, address in enumerate(addresses[4:])]
+        self.servers = self.nodes + self.gateways
+        self.deaths = []
+        for server in self.servers:
+            server.start()
+
+    def stopped_by_themselves(self):
+        return sorted({*self.deaths, *(server.name for server in self.servers if server.process.poll() is not None)})
+
+
+class Server:
+    REPAIR_AFTER_S = 8
+
+    def __init__(self, cluster, role, index, address):
+        self.cluster, self.address, self.name = cluster, address, f"{role}{index}"
+        self.data = cluster.folder / "data" / self.name
+        self.args = [role, "--testing", "--listen", address]
+        if role == "node":
+            self.args += ["--data", self.data, "--machine", self.name, "--repair-after", self.REPAIR_AFTER_S]
+
+    def start(self):
+        self.process = self.cluster.spawn(self.name, "zonedb", *self.args, stdout=subprocess.PIPE)
+
+    def switch(self, line):
+        if self.process.poll() is None:
+            os.write(self.process.stdin.fileno(), f"{line}\n".encode())
+
+    def kill(self):
+        if self.process.poll() is not None:
+            self.cluster.deaths.append(self.name)
+        self.process.kill()
+        self.process.wait()
+
+    async def lose_power(self):
+        """Drops what is not synced, and leaves the process frozen with its sockets open."""
+        self.switch("power_loss")
+        await asyncio.to_thread(lambda: any(b"powerless" in line for line in self.process.stdout))
+
+
+def free_ports(count):
+    """Ports below the kernel's own range, so that no outgoing connection takes one while its server is down."""
+    ports = set()
+    while len(ports) < count:
+        port = random.SystemRandom().randrange(10_000, 32_000)
+        with socket.socket() as probe:
+            if probe.connect_ex(("127.0.0.1", port)) != 0:
+                ports.add(port)
+    return list(ports)

@@ -1,0 +1,113 @@
+"""What is done to a local cluster. Each fault is a context: it begins on entry, and is undone on exit."""
+
+import asyncio
+import shutil
+import signal
+from contextlib import asynccontextmanager
+from functools import partial
+
+
+@asynccontextmanager
+async def killed(server):
+    server.kill()
+    yield
+    server.start()
+
+
+@asynccontextmanager
+async def stopped(server):
+    server.process.terminate()
+    await asyncio.to_thread(server.process.wait)
+    yield
+    server.start()
+
+
+@asynccontextmanager
+async def paused(server):
+    server.process.send_signal(signal.SIGSTOP)
+    yield
+    server.process.send_signal(signal.SIGCONT)
+
+
+@asynccontextmanager
+async def switched(on, off, server):
+    server.switch(on)
+    yield
+    server.switch(off)
+
+
+@asynccontextmanager
+async def powerless(*servers):
+    await asyncio.gather(*(server.lose_power() for server in servers))
+    yield
+    for server in servers:
+        server.kill()
+    for server in servers:
+        server.start()
+
+
+@asynccontextmanager
+async def wiped(node):
+    async with killed(node):
+        shutil.rmtree(node.data)
+        yield
+
+
+@asynccontextmanager
+async def restored(node):
+    """Comes back with the folder that it had a few seconds before it died, and so has forgotten what it promised."""
+    copy = node.data.with_suffix(".copy")
+    async with paused(node):
+        await asyncio.sleep(0.05)
+        await asyncio.to_thread(shutil.copytree, node.data, copy)
+    await asyncio.sleep(3)
+    async with wiped(node):
+        copy.rename(node.data)
+        yield
+
+
+@asynccontextmanager
+async def replaced(node):
+    """Stays away until its replicas are being rebuilt elsewhere."""
+    async with killed(node):
+        yield
+        await asyncio.sleep(node.REPAIR_AFTER_S + 2)
+
+
+def cut_off(direction):
+    return partial(switched, f"isolate {direction}", "isolate off")
+
+
+FAULTS = {
+    "node killed": killed,
+    "node stopped": stopped,
+    "node paused": paused,
+    "node powerless": powerless,
+    "node cut off": cut_off("both"),
+    "node deaf": cut_off("in"),
+    "node mute": cut_off("out"),
+    "node wiped": wiped,
+    "node restored": restored,
+    "node replaced": replaced,
+    "node out of disk": partial(switched, "disk_full on", "disk_full off"),
+    "node with a slow disk": partial(switched, "slow_disk 300", "slow_disk 0"),
+    "node with a slow network": partial(switched, "slow_net 200", "slow_net 0"),
+    "gateway killed": killed,
+    "gateway stopped": stopped,
+    "gateway paused": paused,
+    "gateway cut off": cut_off("both"),
+    "all powerless": powerless,
+}
+SHORT = ["node paused", "gateway killed", "node restored", "node cut off", "node wiped", "all powerless"]
+
+
+async def victims(cluster, name, random):
+    """Whom the fault hits: for a node, the writer of a zone, and for a gateway, the busiest."""
+    if name.startswith("all"):
+        return cluster.servers
+    status = await cluster.status()
+    if name.startswith("gateway"):
+        clients = {gateway["url"]: gateway["clients"] or 0 for gateway in status["gateways"]}
+        return [max(cluster.gateways, key=lambda gateway: clients.get(f"ws://{gateway.address}", 0))]
+    writers = {node["address"] for node in status["nodes"] if node["writers"]}
+    return [random.choice([node for node in cluster.nodes if node.address in writers] or cluster.nodes)]
