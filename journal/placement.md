@@ -43,6 +43,24 @@ In a release build on a busy 32-core machine, a round of planning for 2,000 zone
 those 25 nodes were being filled the median was 6 ms and the worst 37 ms. That is on the thread that also runs calls, and is one
 reason to give the directory its own nodes in a large cluster.
 
+## On real processes
+
+One busy 32-core machine, so latencies are noisy.
+
+- **Growing and draining under load.** `zonedb-bench part` with 4,000 players of `faults.toml`, no faults, 64 zones of 10,000 rows and 7,900 calls a
+  second. A fifth node joined four, and then the first was drained and killed. In three runs no call failed, no stream was reset and the checker found nothing.
+  In the two whose seconds were examined, the p99 of acknowledgements was under about 30 ms until the drain, and about 100 ms in the drain's worst second.
+  A drain first copied four replicas at a time, and took 11 to 14 s. With two it takes 24 s, and the worst second is no better: only rarer, in one run. The cause of those seconds was not found.
+- **Repair.** 2,000 empty zones on 12 nodes, and one killed: 420 of its 500 replicas were rebuilt in 58 s. That is the pace, not the copying: each move
+  waits for the next report, and only the lost node's six peers can send.
+- **Bulk load.** `zonedb-bench set-up workloads/driftmere.toml` on 12 nodes founds, publishes and loads 20.2 million rows in 21 s. The loader had more than a core's work in that time, making the rows included.
+
+## A wrong fix
+
+If a replacement was lost too, and the only spare node was the one that it had replaced, the group stayed short for ever. The first fix gave that node a fresh
+replica and let it delete its old one, reasoning that two voters were left. But the lost replacement may have been promoted already, and then two of *four* are left.
+The simulator found that within minutes. The node now keeps its replica.
+
 ## Left out
 
 Replicas are counted, not weighed: a follower of a busy zone counts as much as one of an empty zone. Nodes are taken to be alike.
