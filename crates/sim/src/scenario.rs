@@ -105,13 +105,18 @@ impl Scenario {
             fault_gap: stormy_for / dice.roll(6..24),
             faults,
         };
-        match dice.roll(0..100) { 0 => stormy.into_crowded(), 1..9 if replicas == 3 => stormy.into_timed(), _ => stormy } }
+        match dice.roll(0..100) {
+            0 => stormy.into_crowded(),
+            1..9 if replicas == 3 => stormy.into_timed(),
+            _ => stormy,
+        }
+    }
 
-/// A gateway serves its clients in lanes of 32, and counts as overloaded when it is slow to get round them.
-fn into_crowded(mut self) -> Self {
-    self.faults.push((Kind::Starve, 40));
-    Self { gateways: 1, clients: 40, deed_gap: self.deed_gap * 40 / self.clients as u32, ..self }
-}
+    /// A gateway serves its clients in lanes of 32, and counts as overloaded when it is slow to get round them.
+    fn into_crowded(mut self) -> Self {
+        self.faults.push((Kind::Starve, 40));
+        Self { gateways: 1, clients: 40, deed_gap: self.deed_gap * 40 / self.clients as u32, ..self }
+    }
 
     /// A row's crossings follow one another at two commits each. So on slow disks the load itself would explain a long wait.
     fn into_timed(mut self) -> Self {

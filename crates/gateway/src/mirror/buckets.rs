@@ -1,5 +1,6 @@
 //! One table's rows in one zone, by where they are: a square grid that grows finer as the zone fills.
 
+use super::index::Stripes;
 use zonedb_model::{Point, Rect, RowId};
 
 /// The grid is doubled above four times this many rows a bucket, and halved below a quarter of it.
@@ -7,29 +8,25 @@ const ROWS_A_BUCKET: usize = 8;
 const LONGEST_SIDE: usize = 256;
 
 pub struct Buckets {
-    zone: Rect,
-    side: usize,
-    /// `side` over the zone's width, in 32.32 fixed point.
-    scale: u64,
+    stripes: Stripes,
     count: usize,
     buckets: Vec<Vec<(Point, RowId)>>,
 }
 
 impl Buckets {
     pub fn new(zone: Rect) -> Self {
-        Self::with_side(zone, 1)
+        Self::with(Stripes::new(zone, 1))
     }
 
-    fn with_side(zone: Rect, side: usize) -> Self {
-        let scale = ((side as u64) << 32) / (zone.max.x - zone.min.x) as u64;
-        Self { zone, side, scale, count: 0, buckets: vec![Vec::new(); side * side] }
+    fn with(stripes: Stripes) -> Self {
+        Self { stripes, count: 0, buckets: vec![Vec::new(); stripes.count().pow(2)] }
     }
 
     pub fn insert(&mut self, id: RowId, point: Point) {
         self.bucket(point).push((point, id));
         self.count += 1;
-        if self.count > self.buckets.len() * ROWS_A_BUCKET * 4 && self.side < LONGEST_SIDE {
-            self.resize(self.side * 2);
+        if self.count > self.buckets.len() * ROWS_A_BUCKET * 4 && self.stripes.count() < LONGEST_SIDE {
+            self.resize(self.stripes.count() * 2);
         }
     }
 
@@ -37,13 +34,13 @@ impl Buckets {
         let bucket = self.bucket(point);
         bucket.swap_remove(find(bucket, id));
         self.count -= 1;
-        if self.count * 4 < self.buckets.len() * ROWS_A_BUCKET && self.side > 1 {
-            self.resize(self.side / 2);
+        if self.count * 4 < self.buckets.len() * ROWS_A_BUCKET && self.stripes.count() > 1 {
+            self.resize(self.stripes.count() / 2);
         }
     }
 
     pub fn shift(&mut self, id: RowId, from: Point, to: Point) {
-        let same = self.cell(from) == self.cell(to);
+        let same = self.stripes.of(from) == self.stripes.of(to);
         let bucket = self.bucket(from);
         let index = find(bucket, id);
         if same {
@@ -54,14 +51,14 @@ impl Buckets {
         }
     }
 
-    /// Visits the rows near `area` whose points are wanted, which they are not outside it. Like a history's
-    /// marks, points are tested into a word first.
+    /// Visits the rows near `area` whose points are wanted, which they are not outside it. Points are tested
+    /// 64 at a time into a word, so a test with no branches of its own costs no wrong guesses.
     #[inline]
     pub fn search(&self, area: Rect, wanted: impl Fn(Point) -> bool, mut visit: impl FnMut(RowId, Point)) {
-        let (left, top) = self.cell(area.min);
-        let (right, bottom) = self.cell(area.max);
+        let (left, top) = self.stripes.of(area.min);
+        let (right, bottom) = self.stripes.of(area.max);
         for y in top..=bottom {
-            let buckets = &self.buckets[y * self.side + left..=y * self.side + right];
+            let buckets = &self.buckets[y * self.stripes.count() + left..=y * self.stripes.count() + right];
             for chunk in buckets.iter().flat_map(|bucket| bucket.chunks(64)) {
                 let mut hits =
                     chunk.iter().rev().fold(0, |hits, (point, _)| hits << 1 | u64::from(wanted(*point)));
@@ -74,20 +71,13 @@ impl Buckets {
         }
     }
 
-    #[inline]
-    fn cell(&self, point: Point) -> (usize, usize) {
-        let point = self.zone.nearest(point);
-        let along = |offset: i32| ((offset as u64 * self.scale) >> 32) as usize;
-        (along(point.x - self.zone.min.x), along(point.y - self.zone.min.y))
-    }
-
     fn bucket(&mut self, point: Point) -> &mut Vec<(Point, RowId)> {
-        let (x, y) = self.cell(point);
-        &mut self.buckets[y * self.side + x]
+        let (x, y) = self.stripes.of(point);
+        &mut self.buckets[y * self.stripes.count() + x]
     }
 
     fn resize(&mut self, side: usize) {
-        let old = std::mem::replace(self, Self::with_side(self.zone, side));
+        let old = std::mem::replace(self, Self::with(self.stripes.with_count(side)));
         self.count = old.count;
         for (point, id) in old.buckets.into_iter().flatten() {
             self.bucket(point).push((point, id));

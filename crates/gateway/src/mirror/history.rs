@@ -1,8 +1,9 @@
 //! A shard's recent changes, shared by every stream that reads it.
 //!
 //! Each change is kept twice: whole, as an `Event`, and as a small `Mark` that says just which row went
-//! from where to where. Streams run over the marks, and open only the events that may concern them.
+//! from where to where. An index over the marks leads a stream to those that may concern it.
 
+use super::index::{BLOCK, Block, Clue, Stripes};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::num::NonZeroU8;
@@ -132,12 +133,15 @@ pub struct History {
     marks: VecDeque<Mark>,
     events: VecDeque<Event>,
     trimmed_events: usize,
+    /// The first is that of the first mark, and may begin with some that are trimmed.
+    blocks: VecDeque<Block>,
+    stripes: Stripes,
     /// By table.
     last_changes: SmallVec<[Position; 8]>,
 }
 
 impl History {
-    pub fn new(position: Position, stamp: Stamp) -> Self {
+    pub fn new(zone: Rect, position: Position, stamp: Stamp) -> Self {
         let boundaries = [Boundary { stamp, events: 0, mirrored: Moment(0) }].into();
         Self {
             oldest: position,
@@ -145,6 +149,8 @@ impl History {
             marks: VecDeque::new(),
             events: VecDeque::new(),
             trimmed_events: 0,
+            blocks: VecDeque::new(),
+            stripes: Stripes::for_blocks(zone),
             last_changes: SmallVec::new(),
         }
     }
@@ -164,11 +170,15 @@ impl History {
         let table = usize::from(event.id.table().0);
         self.last_changes.resize(self.last_changes.len().max(table + 1), Position(0));
         self.last_changes[table] = event.at.position;
-        self.marks.push_back(Mark {
-            id: event.id,
-            from: Spot::of(event.old()),
-            to: Spot::of(event.new.as_ref()),
-        });
+        let (mark, index) = (
+            Mark { id: event.id, from: Spot::of(event.old()), to: Spot::of(event.new.as_ref()) },
+            (self.trimmed_events + self.events.len()) % BLOCK,
+        );
+        if index == 0 {
+            self.blocks.push_back(Block::default());
+        }
+        self.blocks.back_mut().expect("a block is open").add(index, &mark, &self.stripes);
+        self.marks.push_back(mark);
         self.events.push_back(event);
     }
 
@@ -185,43 +195,46 @@ impl History {
         let events = self.span(self.oldest, position).end;
         self.marks.drain(..events);
         self.events.drain(..events);
+        self.blocks.drain(..(self.trimmed_events % BLOCK + events) / BLOCK);
         self.trimmed_events += events;
         self.boundaries.drain(..(position.0 - self.oldest.0) as usize);
         self.oldest = position;
     }
 
-    /// The events after `after`, up to and including `upto`, whose marks are wanted.
+    /// The events after `after`, up to and including `upto`, whose marks are wanted. All such fit the clue.
     #[inline]
     pub fn events(
         &self,
         after: Position,
         upto: Position,
+        clue: Clue,
         wanted: impl Fn(&Mark) -> bool,
     ) -> impl Iterator<Item = &Event> {
-        self.marks(after, upto, wanted).map(|(_, event)| event)
+        self.marks(after, upto, clue).filter(move |(mark, _)| wanted(mark)).map(|(_, event)| event)
     }
 
-    /// The same, each with its mark. Marks are tested 64 at a time into a word, so that a test with no
-    /// branches of its own costs no wrong guesses.
+    /// The events of that span that may fit the clue, each with its mark.
     #[inline]
     pub fn marks(
         &self,
         after: Position,
         upto: Position,
-        wanted: impl Fn(&Mark) -> bool,
+        clue: Clue,
     ) -> impl Iterator<Item = (&Mark, &Event)> {
         let Range { start: mut next, end } = self.span(after, upto);
-        let (front, back) = self.marks.as_slices();
         let (mut first, mut hits) = (next, 0u64);
         std::iter::from_fn(move || {
             while hits == 0 {
                 if next == end {
                     return None;
                 }
-                let rest = if next < front.len() { &front[next..] } else { &back[next - front.len()..] };
-                let chunk = &rest[..rest.len().min(end - next).min(64)];
-                hits = chunk.iter().rev().fold(0, |hits, mark| hits << 1 | u64::from(wanted(mark)));
-                (first, next) = (next, next + chunk.len());
+                let (block, skipped) =
+                    ((self.trimmed_events + next) / BLOCK, (self.trimmed_events + next) % BLOCK);
+                let count = (BLOCK - skipped).min(end - next);
+                let candidates =
+                    self.blocks[block - self.trimmed_events / BLOCK].candidates(&clue, &self.stripes);
+                hits = candidates >> skipped & u64::MAX >> (BLOCK - count);
+                (first, next) = (next, next + count);
             }
             let index = first + hits.trailing_zeros() as usize;
             hits &= hits - 1;

@@ -7,10 +7,12 @@
 
 mod buckets;
 mod history;
+mod index;
 mod picture;
 mod timeline;
 
 pub use history::{Event, History, Kind, Mark, Packed, Spot, Version};
+pub use index::Clue;
 pub use picture::Picture;
 
 use buckets::Buckets;
@@ -65,7 +67,7 @@ impl Mirror {
         Self {
             shard,
             sieve,
-            history: History::new(position, stamp),
+            history: History::new(area, position, stamp),
             area,
             rows: FastMap::default(),
             placed: Vec::new(),
@@ -192,9 +194,10 @@ impl Mirror {
     fn overwritten(
         &self,
         position: Position,
+        clue: Clue,
         wanted: impl Fn(&Mark) -> bool,
     ) -> impl Iterator<Item = (RowId, &Cells)> {
-        self.history.events(position, self.head(), wanted).filter_map(move |event| {
+        self.history.events(position, self.head(), clue, wanted).filter_map(move |event| {
             event.old.as_ref().filter(|old| old.since <= position).map(|old| (event.id, &old.cells))
         })
     }
@@ -202,7 +205,9 @@ impl Mirror {
     pub fn row_at(&self, position: Position, id: RowId) -> Option<&Cells> {
         match self.rows.get(&id) {
             Some(version) if version.since <= position => Some(&version.cells),
-            _ => self.overwritten(position, |mark| mark.id == id).next().map(|(_, cells)| cells),
+            _ => {
+                self.overwritten(position, Clue::Row(id), |mark| mark.id == id).next().map(|(_, cells)| cells)
+            }
         }
     }
 
@@ -210,9 +215,11 @@ impl Mirror {
         let current = self.owned.get(&owner).into_iter().flatten().map(|id| (*id, &self.rows[id]));
         let unchanged = current.filter(move |(_, version)| version.since <= position);
         let spot = Spot::with(owner);
-        unchanged
-            .map(|(id, version)| (id, &version.cells))
-            .chain(self.overwritten(position, move |mark| mark.from == spot))
+        unchanged.map(|(id, version)| (id, &version.cells)).chain(self.overwritten(
+            position,
+            Clue::None,
+            move |mark| mark.from == spot,
+        ))
     }
 
     /// Visits the rows of `tables` whose points at `position` were in `area` and are wanted.
@@ -237,7 +244,7 @@ impl Mirror {
             let wanted = |mark: &Mark| {
                 mark.from.is_in(area) && wanted(mark.from.point()) && tables.contains(&mark.id.table())
             };
-            for (id, cells) in self.overwritten(position, wanted) {
+            for (id, cells) in self.overwritten(position, Clue::Area(tables, area), wanted) {
                 visit(Found::new(id, Spot::of(Some(cells)).point(), cells));
             }
         }

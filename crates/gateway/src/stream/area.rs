@@ -3,7 +3,7 @@
 use super::cut::Cut;
 use super::follow::{Anchor, point_of};
 use super::section::Section;
-use crate::mirror::{Found, Kind, Mark};
+use crate::mirror::{Clue, Found, Kind, Mark};
 use crate::plan::{Centre, Scope, Selection};
 use zonedb_model::{Cells, Grid, Point, Rect, RowId, ShardId};
 
@@ -65,6 +65,11 @@ impl<'s> Lens<'s> {
     }
 
     #[inline]
+    pub fn clue(&self) -> Clue<'s> {
+        Clue::Area(&self.selection.tables, self.bounds)
+    }
+
+    #[inline]
     pub fn may_see(&self, mark: &Mark) -> bool {
         (mark.from.is_in(self.bounds) | mark.to.is_in(self.bounds)) & self.selection.reads(mark.id)
     }
@@ -91,13 +96,12 @@ impl<'s> Lens<'s> {
         for (mirror, after) in
             start.iter().filter(|(mirror, after)| mirror.history.has_changed(&selection.tables, *after))
         {
-            for (mark, event) in
-                mirror.history.marks(after, end.at(mirror.shard).1, |mark| self.may_see(mark))
-            {
+            for (mark, event) in mirror.history.marks(after, end.at(mirror.shard).1, self.clue()) {
                 let id = mark.id;
                 let (mut was, mut is) =
                     (self.covers(id, mark.from.point()), self.covers(id, mark.to.point()));
-                if !(was | is) || matches!(event.kind, Kind::Arrive { from } if start.frontier.contains(from))
+                if !((was | is) & selection.reads(id))
+                    || matches!(event.kind, Kind::Arrive { from } if start.frontier.contains(from))
                 {
                     continue;
                 }

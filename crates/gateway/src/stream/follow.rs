@@ -3,7 +3,7 @@
 use super::Lack;
 use super::cut::Cut;
 use crate::feeds::Want;
-use crate::mirror::{Event, Kind};
+use crate::mirror::{Clue, Event, Kind};
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
@@ -135,7 +135,7 @@ impl Trace {
                     return Err(Lack::Past(shard, self.since));
                 }
             };
-            for event in history.events(after, upto, |mark| mark.id == row) {
+            for event in history.events(after, upto, Clue::Row(row), |mark| mark.id == row) {
                 self = Self::after(event);
                 if visit(event).is_break() {
                     break 'hops;

@@ -7,7 +7,7 @@
 use super::Lack;
 use super::cut::Cut;
 use super::follow::{Trace, Whereabouts};
-use crate::mirror::{Event, Kind, Mark, Spot};
+use crate::mirror::{Clue, Event, Kind, Mark, Spot};
 use crate::plan::Selection;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -41,7 +41,9 @@ impl Owner<'_> {
                 let upto = end.at(mirror.shard).1;
                 mirror
                     .history
-                    .events(after, upto, |mark| (mark.from == spot) | (mark.to == spot))
+                    .events(after, upto, Clue::Tables(&self.selection.tables), |mark| {
+                        (mark.from == spot) | (mark.to == spot)
+                    })
                     .next()
                     .is_some()
             },
@@ -145,7 +147,10 @@ impl Owner<'_> {
         let spot = Spot::with(self.row);
         let is_gain = |mark: &Mark| mark.to == spot && self.selection.reads(mark.id);
         let events = spans.into_iter().flat_map(|(mirror, after, upto)| {
-            mirror.history.events(after, upto, is_gain).collect::<Vec<_>>()
+            mirror
+                .history
+                .events(after, upto, Clue::Tables(&self.selection.tables), is_gain)
+                .collect::<Vec<_>>()
         });
         let is_seen =
             |event: &&Event| !matches!(event.kind, Kind::Depart { to, .. } if !start.frontier.contains(to));

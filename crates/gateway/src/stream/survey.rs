@@ -6,7 +6,7 @@ use super::follow::{Anchor, Trace, Whereabouts, point_of};
 use super::owned::{Belongings, Owner};
 use super::{Lack, Query, Search, Stream};
 use crate::feeds::{Feeds, Want};
-use crate::mirror::{Event, Mark, Spot};
+use crate::mirror::{Clue, Event};
 use crate::plan::{Scope, Selection};
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
@@ -158,23 +158,21 @@ impl Stream {
         Ok(())
     }
 
-    /// The stamp at which a frame would pass `limit` changes from some shard, if it would.
+    /// The stamp at which a frame would pass `limit` changes of one kind from one shard, if it would.
     pub(super) fn cap(&self, feeds: &Feeds, limit: usize) -> Option<Stamp> {
         let caps = self.frontier.iter().filter_map(|(shard, after)| {
             let history = &feeds.mirror(shard)?.history;
-            if after < history.oldest() || history.count(after, history.head()) <= limit {
+            let head = history.head();
+            if after < history.oldest() || history.count(after, head) <= limit {
                 return None;
             }
-            let lenses: Vec<_> =
-                self.live.iter().flat_map(|query| query.lenses(&self.anchors, &feeds.world().grid)).collect();
-            let may_concern = |mark: &Mark| {
-                lenses.iter().any(|lens| lens.may_see(mark))
-                    || self
-                        .anchors
-                        .iter()
-                        .any(|anchor| mark.id == anchor.row || mark.to == Spot::with(anchor.row))
-            };
-            history.events(after, history.head(), may_concern).nth(limit).map(|event| event.stamp)
+            let lenses = self.live.iter().flat_map(|query| query.lenses(&self.anchors, &feeds.world().grid));
+            let seen = lenses
+                .map(|lens| history.events(after, head, lens.clue(), |mark| lens.may_see(mark)).nth(limit));
+            let rows = self.anchors.iter().map(|anchor| anchor.row);
+            let followed =
+                rows.map(|row| history.events(after, head, Clue::Row(row), |mark| mark.id == row).nth(limit));
+            seen.chain(followed).flatten().map(|event| event.stamp).min()
         });
         caps.min()
     }

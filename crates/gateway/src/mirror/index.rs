@@ -1,0 +1,101 @@
+//! An index over a history: for each 64 marks, a word for each table, stripe of the zone and share of the keys.
+//!
+//! A few ANDs then say which of the 64 may concern a stream. Hits come in log order and only once, which
+//! lists for each cell would not give, and trimming is dropping whole blocks.
+
+use super::Mark;
+use zonedb_model::{Point, Rect, RowId, TableId};
+
+pub const BLOCK: usize = 64;
+const STRIPES: usize = 32;
+/// Tables share words beyond this many.
+const TABLES: usize = 8;
+
+/// What the marks that a stream wants have in common.
+#[derive(Clone, Copy)]
+pub enum Clue<'a> {
+    Row(RowId),
+    Tables(&'a [TableId]),
+    /// They come from this area or go to it.
+    Area(&'a [TableId], Rect),
+    None,
+}
+
+#[derive(Default)]
+pub struct Block {
+    tables: [u64; TABLES],
+    columns: [u64; STRIPES],
+    rows: [u64; STRIPES],
+    keys: [u64; STRIPES],
+}
+
+/// Cuts a zone into stripes. A point outside it counts as being on its edge.
+#[derive(Clone, Copy)]
+pub struct Stripes {
+    zone: Rect,
+    /// Stripes to the millimetre, in 32.32 fixed point.
+    scale: u64,
+    count: usize,
+}
+
+impl Stripes {
+    pub fn new(zone: Rect, count: usize) -> Self {
+        Self { zone, scale: ((count as u64) << 32) / (zone.max.x - zone.min.x) as u64, count }
+    }
+
+    pub fn for_blocks(zone: Rect) -> Self {
+        Self::new(zone, STRIPES)
+    }
+
+    pub fn with_count(self, count: usize) -> Self {
+        Self::new(self.zone, count)
+    }
+
+    #[inline]
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// A point's column and row.
+    #[inline]
+    pub fn of(&self, point: Point) -> (usize, usize) {
+        let point = self.zone.nearest(point);
+        let along = |offset: i32| ((offset as u64 * self.scale) >> 32) as usize;
+        (along(point.x - self.zone.min.x), along(point.y - self.zone.min.y))
+    }
+}
+
+impl Block {
+    pub fn add(&mut self, index: usize, mark: &Mark, stripes: &Stripes) {
+        self.tables[usize::from(mark.id.table().0) % TABLES] |= 1 << index;
+        self.keys[share(mark.id)] |= 1 << index;
+        for point in [mark.from.point(), mark.to.point()].into_iter().filter(|point| point.y >= 0) {
+            let (column, row) = stripes.of(point);
+            self.columns[column] |= 1 << index;
+            self.rows[row] |= 1 << index;
+        }
+    }
+
+    /// A bit for each mark that may fit the clue.
+    #[inline]
+    pub fn candidates(&self, clue: &Clue, stripes: &Stripes) -> u64 {
+        let any = |words: &[u64]| words.iter().fold(0, |all, word| all | word);
+        let of = |tables: &[TableId]| {
+            tables.iter().fold(0, |all, table| all | self.tables[usize::from(table.0) % TABLES])
+        };
+        match *clue {
+            Clue::Row(row) => self.keys[share(row)],
+            Clue::Tables(tables) => of(tables),
+            Clue::Area(tables, area) => {
+                let ((left, top), (right, bottom)) = (stripes.of(area.min), stripes.of(area.max));
+                of(tables) & any(&self.columns[left..=right]) & any(&self.rows[top..=bottom])
+            }
+            Clue::None => u64::MAX,
+        }
+    }
+}
+
+#[inline]
+fn share(row: RowId) -> usize {
+    (row.key().0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 59) as usize
+}
