@@ -6,7 +6,7 @@ use crate::{History, Transcript};
 use rayon::prelude::*;
 use smallvec::SmallVec;
 use zonedb_model::log::Cause;
-use zonedb_model::{CallId, FastMap, Frontier, Moment, Position, RowId, ShardId, Timestamp};
+use zonedb_model::{CallId, FastMap, Frontier, Moment, Place, ShardId, Timestamp};
 
 /// A call that is in the logs, and what came of it.
 #[derive(Clone, Debug)]
@@ -45,14 +45,6 @@ pub struct Deeds {
     of_edits: FastMap<ShardId, Vec<Option<u32>>>,
 }
 
-/// Which of the rows that a call changes it is about.
-#[derive(Clone, Copy)]
-enum Subject {
-    Only(RowId),
-    AllBut(RowId),
-    All,
-}
-
 impl History {
     /// Sorted by call. A part of a run knows only the calls that ran in its shards, or led to something there.
     pub fn deeds(&self) -> &[Deed] {
@@ -83,50 +75,31 @@ impl History {
 impl Deeds {
     fn new(history: &History) -> Self {
         let timelines: Vec<_> = history.timelines().collect();
-        let origins: Vec<_> = timelines.par_iter().map(|timeline| origins(timeline)).collect();
-        let mut calls = Vec::with_capacity(origins.iter().map(Vec::len).sum());
-        calls.extend(origins.iter().flatten().map(|(_, call, subject)| (*call, *subject)));
-        calls.par_sort_unstable_by_key(|(call, subject)| (*call, subject.is_none()));
-        calls.dedup_by_key(|(call, _)| *call);
-        let index_of = |call| calls.partition_point(|(other, _)| *other < call);
-        let number = |origins: Vec<(Position, CallId, _)>| -> Vec<_> {
-            origins.iter().map(|&(position, call, _)| (position, index_of(call))).collect()
+        let ran_elsewhere = |timeline: &&Timeline| {
+            let origins = transactions(&timeline.log).filter_map(|(_, _, story)| origin(&story.cause));
+            let is_unknown = |call: &CallId| history.runs.binary_search_by_key(call, |run| run.call).is_err();
+            origins.filter(is_unknown).collect::<Vec<_>>()
         };
-        let numbered: Vec<_> = origins.into_par_iter().map(number).collect();
+        let others: Vec<_> = timelines.par_iter().flat_map_iter(ran_elsewhere).collect();
+        let calls = history.runs.iter().map(|run| run.call).chain(others);
+        let mut all: Vec<_> =
+            calls.map(|call| Deed { call, crossing: false, shards: SmallVec::new() }).collect();
+        all.par_sort_unstable_by_key(|deed| deed.call);
+        all.dedup_by_key(|deed| deed.call);
 
-        let unknown = |&(call, _): &_| Deed { call, crossing: false, shards: SmallVec::new() };
-        let mut deeds = Self { all: calls.iter().map(unknown).collect(), of_edits: FastMap::default() };
-        for (timeline, numbered) in timelines.into_iter().zip(numbered) {
-            deeds.note(timeline, &numbered, |index| calls[index].1.unwrap_or(Subject::All));
-        }
-        deeds
-    }
-
-    fn note(
-        &mut self,
-        timeline: &Timeline,
-        numbered: &[(Position, usize)],
-        subject: impl Fn(usize) -> Subject,
-    ) {
-        let mut of_edits = vec![None; timeline.edits.len()];
-        let mut edits = timeline.edits.iter().zip(&mut of_edits).peekable();
-        for &(position, index) in numbered {
-            let deed = &mut self.all[index];
-            if !deed.shards.contains(&timeline.shard) {
-                deed.shards.push(timeline.shard);
+        let traces: Vec<_> = timelines.par_iter().map(|timeline| Traces::new(timeline, &all)).collect();
+        let mut of_edits = FastMap::default();
+        for (timeline, traces) in timelines.into_iter().zip(traces) {
+            for (index, crossing) in traces.of_transactions {
+                let deed = &mut all[index as usize];
+                deed.crossing |= crossing;
+                if !deed.shards.contains(&timeline.shard) {
+                    deed.shards.push(timeline.shard);
+                }
             }
-            while edits.next_if(|(edit, _)| edit.position < position).is_some() {}
-            while let Some((edit, slot)) = edits.next_if(|(edit, _)| edit.position == position) {
-                deed.crossing |= edit.kind != Kind::Local;
-                let is_about = match subject(index) {
-                    Subject::Only(id) => edit.id == id,
-                    Subject::AllBut(id) => edit.id != id,
-                    Subject::All => true,
-                };
-                *slot = is_about.then_some(index as u32);
-            }
+            of_edits.insert(timeline.shard, traces.of_edits);
         }
-        self.of_edits.insert(timeline.shard, of_edits);
+        Self { all, of_edits }
     }
 
     fn list<'a>(&self, debts: impl Iterator<Item = (&'a Watch, &'a Debt<'a>)>, owed: &mut Vec<Owed>) {
@@ -147,22 +120,43 @@ impl Deeds {
     }
 }
 
-/// The call that led to each transaction. Only the call's own transaction tells its subject.
-fn origins(timeline: &Timeline) -> Vec<(Position, CallId, Option<Subject>)> {
-    let origin = |cause| match cause {
-        Cause::Call { id, row, name, .. } => {
-            let subject = match name.as_str() {
-                "move" | "teleport" => Subject::Only(row),
-                "give" => Subject::AllBut(row),
-                _ => Subject::All,
-            };
-            Some((id, Some(subject)))
+/// What the deeds did in one shard.
+struct Traces {
+    /// Each with whether it took a row in or out.
+    of_transactions: Vec<(u32, bool)>,
+    of_edits: Vec<Option<u32>>,
+}
+
+impl Traces {
+    fn new(timeline: &Timeline, deeds: &[Deed]) -> Self {
+        let mut traces = Self { of_transactions: Vec::new(), of_edits: vec![None; timeline.edits.len()] };
+        for (position, _, story) in transactions(&timeline.log) {
+            let Some(call) = origin(&story.cause) else { continue };
+            let deed = deeds.partition_point(|deed| deed.call < call) as u32;
+            let indexes = timeline.edits_between(position.previous(), position);
+            let edits = || indexes.clone().map(|index| timeline.edit(index));
+            for (index, edit) in indexes.clone().zip(edits()) {
+                let place = edit.after().map(|version| timeline.version(version).place());
+                let is_carried = edits().any(|other| place == Some(Place::With(other.id)));
+                let is_payer = match &story.cause {
+                    Cause::Call { row, name, .. } => name == "give" && edit.id == *row,
+                    Cause::Message { letter, .. } => letter.returning,
+                    _ => false,
+                };
+                traces.of_edits[index as usize] = (!is_carried && !is_payer).then_some(deed);
+            }
+            traces.of_transactions.push((deed, edits().any(|edit| edit.kind != Kind::Local)));
         }
-        Cause::Message { letter, .. } => Some((letter.origin?, None)),
-        Cause::Arrival { origin } => Some((origin?, None)),
+        traces
+    }
+}
+
+/// The call that led to a transaction.
+fn origin(cause: &Cause) -> Option<CallId> {
+    match cause {
+        Cause::Call { id, .. } => Some(*id),
+        Cause::Message { letter, .. } => letter.origin,
+        Cause::Arrival { origin } => *origin,
         _ => None,
-    };
-    let caused =
-        transactions(&timeline.log).filter_map(|(position, _, story)| Some((position, origin(story.cause)?)));
-    caused.map(|(position, (call, subject))| (position, call, subject)).collect()
+    }
 }

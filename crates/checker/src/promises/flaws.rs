@@ -206,7 +206,7 @@ impl<'h> Reading<'_, '_, 'h> {
         let rows = true_rows(&self.part.watch, &self.part.aims, cut);
         let (flaws_before, mut found, mut scratch) = (self.flaws.len(), 0, Vec::new());
         for (held, columns) in &rows {
-            let (id, in_transit) = (held.version.id, held.version.bound.is_some());
+            let (id, in_transit) = (held.version.id, held.version.bound().is_some());
             counts.rows_in_transit += u64::from(in_transit);
             let Some((cells, stamp)) = cache.get_mut(&id) else {
                 let followed =

@@ -40,7 +40,9 @@ impl Transaction<'_> {
         let cells = |version: Option<u32>| version.map(|index| &timeline.version(index).cells);
         let made_here =
             edits.filter(|edit| !matches!(edit.kind, Kind::Arrive(_)) && !edit.altered.is_empty());
-        made_here.map(|edit| Rewrite { id: edit.id, old: cells(edit.old), new: cells(edit.new) }).collect()
+        made_here
+            .map(|edit| Rewrite { id: edit.id, old: cells(edit.before()), new: cells(edit.after()) })
+            .collect()
     }
 
     /// The row that it ran on, and the reason if the game said no.
@@ -99,7 +101,7 @@ pub fn c3_durable_in_pictures(timeline: &Timeline, verdict: &mut Verdict) {
             .iter()
             .filter(|version| (version.from..version.until).contains(&outline.position));
         let mut expected: FastMap<_, _> =
-            standing.map(|version| ((version.id, version.bound), &version.cells)).collect();
+            standing.map(|version| ((version.id, version.bound()), &version.cells)).collect();
         let in_transit =
             outline.transits.iter().map(|transit| (&transit.row, Some((transit.to, transit.seq))));
         let shown = rows.iter().map(|row| (row, None)).chain(in_transit);
@@ -228,7 +230,7 @@ fn lives_elsewhere(transaction: &Transaction, row: RowId) -> bool {
     let stamp = transaction.txn.stamp;
     let is_deleted = life
         .iter()
-        .any(|held| held.version.ended_by.is_some_and(|edit| held.timeline.edit(edit).new.is_none()));
+        .any(|held| held.version.ended_by().is_some_and(|edit| held.timeline.edit(edit).after().is_none()));
     let has_left =
         life.iter().any(|held| held.timeline.shard == transaction.timeline.shard && held.stamp() < stamp);
     transaction.history.is_whole() && has_left && !is_deleted
@@ -257,7 +259,7 @@ fn fits(transaction: &Transaction, change: &Change) -> Result<(), (RowId, &'stat
         .timeline
         .versions_between(id, transaction.position.previous(), transaction.position)
         .last();
-    match made.map(|version| version.place) {
+    match made.map(|version| version.place()) {
         Some(Place::At(point)) if transaction.history.setting.grid.shard_at(point) != Some(shard) => {
             Err((id, "a row was put in a shard other than that of its position"))
         }

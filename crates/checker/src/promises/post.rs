@@ -22,7 +22,7 @@ pub fn open_books(history: &History, timeline: &Timeline, game: Option<&Driftmer
         }
     }
     for version in &timeline.versions {
-        let (is_first, is_last) = (version.made_by.is_none(), version.is_resident_at(timeline.last()));
+        let (is_first, is_last) = (version.made_by().is_none(), version.is_resident_at(timeline.last()));
         let (gold, items) = game
             .filter(|_| is_first || is_last)
             .map_or((0, 0), |game| game.worth(version.id, &version.cells));
@@ -30,7 +30,7 @@ pub fn open_books(history: &History, timeline: &Timeline, game: Option<&Driftmer
             verdict.gold.created += gold;
             verdict.items.created += items;
         }
-        if let Some((to, seq)) = version.bound.filter(|_| is_first) {
+        if let Some((to, seq)) = version.bound().filter(|_| is_first) {
             let parcel = of_row(here, to, seq, version.id, &version.cells);
             verdict.ledger.enter(parcel, Balance { count: 1, at: (here, timeline.base), overdue: true });
             verdict.gold.under_way += gold;

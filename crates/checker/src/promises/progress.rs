@@ -44,7 +44,7 @@ pub fn l1_converges(stream: &Stream, verdict: &mut Verdict) {
                 version.from,
                 end.get(timeline.shard).unwrap_or_default(),
             );
-            if version.bound.is_none() && later.any(|later| later.place != version.place) {
+            if version.bound().is_none() && later.any(|later| later.place() != version.place()) {
                 stuck(
                     Promise::L1
                         .broken(format!("subscription {id} never followed its centre"))

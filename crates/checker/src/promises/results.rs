@@ -69,7 +69,7 @@ fn touched<'a>(step: &'a Step, part: &'a Part) -> impl Iterator<Item = (Option<R
         aims.flat_map(|(_, aim)| aim.zones(&step.stream.history.setting.grid)).map(|zone| (None, zone));
     let followed = part.debt.iter().filter(|_| !part.is_fresh()).flat_map(|debt| {
         let ends = debt.followed.iter().flat_map(|Held { timeline, version }| {
-            [Some(timeline.shard), version.bound.map(|(to, _)| to)]
+            [Some(timeline.shard), version.bound().map(|(to, _)| to)]
                 .into_iter()
                 .flatten()
                 .map(|shard| (version.id, shard))
@@ -91,15 +91,15 @@ fn is_known_absent(step: &Step, part: &Part, cut: &Cut, id: RowId) -> bool {
     };
     let (mut pictured, mut births, mut deaths) = (0, 0, 0);
     for Held { timeline, version } in history.life(id) {
-        match version.made_by.map(|edit| timeline.edit(edit)) {
+        match version.made_by().map(|edit| timeline.edit(edit)) {
             None => pictured = 1,
-            Some(edit) if edit.old.is_none() && !matches!(edit.kind, Kind::Arrive(_)) => {
+            Some(edit) if edit.before().is_none() && !matches!(edit.kind, Kind::Arrive(_)) => {
                 births +=
                     u32::from(happened(timeline.at(edit.position), setting.surely_before(part.watch.asked)));
             }
             Some(_) => {}
         }
-        if version.ended_by.is_some_and(|edit| timeline.edit(edit).new.is_none()) {
+        if version.ended_by().is_some_and(|edit| timeline.edit(edit).after().is_none()) {
             deaths +=
                 u32::from(happened(timeline.at(version.until), setting.wall(step.now) + setting.clock_error));
         }
@@ -128,7 +128,9 @@ pub fn r4_never_nowhere(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
     let is_dropped = |held: &&Held| !step.frame.frontier.contains(held.timeline.shard);
     for held in end.transits().iter().filter(is_dropped) {
         let mut aimed = step.parts.iter().flat_map(|part| part.watch.lenses().iter().zip(&part.aims));
-        if held.version.point().is_some() && aimed.any(|(lens, aim)| lens.matches(aim, held.version)) {
+        if held.version.point().is_some()
+            && aimed.any(|(lens, aim)| lens.matches(aim, held.version, held.version.point()))
+        {
             let what = "a shard left the frontier while this row was in transit from it";
             verdict.add(step.breaks(Promise::R4, what).row(held.version.id));
         }

@@ -52,10 +52,10 @@ impl History {
 
     /// The version with which a row in transit arrived, if that is in the record.
     pub(crate) fn landing(&self, transit: Held) -> Option<Held<'_>> {
-        let (to, seq) = transit.version.bound?;
+        let (to, seq) = transit.version.bound()?;
         let timeline = self.timeline(to)?;
         let arrival = timeline.arrival(Receipt { from: transit.timeline.shard, seq }, transit.version.id)?;
-        Some(Held { timeline, version: timeline.version(timeline.edit(arrival).new?) })
+        Some(Held { timeline, version: timeline.version(timeline.edit(arrival).after()?) })
     }
 }
 
@@ -80,8 +80,9 @@ impl<'a> Cut<'a> {
             let standing = timeline.owned_by(owner).filter(move |version| version.is_resident_at(position));
             standing.map(move |version| Held { timeline, version })
         });
-        resident
-            .chain(self.transits.iter().copied().filter(move |held| held.version.place == Place::With(owner)))
+        resident.chain(
+            self.transits.iter().copied().filter(move |held| held.version.place() == Place::With(owner)),
+        )
     }
 
     pub fn within(&self, table: TableId, area: Rect, mut each: impl FnMut(Held<'a>, Point)) {

@@ -121,12 +121,13 @@ impl Lens {
         self.tables.iter().find(|shown| shown.table == table).map(|shown| shown.columns)
     }
 
+    /// `point` is the version's own.
     #[inline]
-    pub fn matches(&self, aim: &Aim, version: &Version) -> bool {
+    pub fn matches(&self, aim: &Aim, version: &Version, point: Option<Point>) -> bool {
         let in_scope = match &self.shape {
             Shape::Rows(ids) => ids.contains(&version.id),
-            Shape::OwnedBy(owner) => version.place == Place::With(*owner),
-            _ => version.point().is_some_and(|point| aim.covers(version.id, point)),
+            Shape::OwnedBy(owner) => version.place() == Place::With(*owner),
+            _ => point.is_some_and(|point| aim.covers(version.id, point)),
         };
         in_scope && self.admits(version)
     }

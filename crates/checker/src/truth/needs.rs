@@ -84,7 +84,7 @@ fn of_releases(history: &History, timeline: &Timeline, all: &mut Vec<Need>) {
     let released = timeline
         .versions
         .iter()
-        .filter(|version| version.bound.is_some() && version.until <= timeline.last());
+        .filter(|version| version.bound().is_some() && version.until <= timeline.last());
     for version in released {
         if let Some(landed) = history.landing(Held { timeline, version }) {
             all.push(Need {

@@ -33,7 +33,7 @@ impl<'a> Due<'a> {
     }
 
     pub fn new_version(&self) -> Option<&'a Version> {
-        self.timeline.edit(self.edit).new.map(|index| self.timeline.version(index))
+        self.timeline.edit(self.edit).after().map(|index| self.timeline.version(index))
     }
 }
 
@@ -88,8 +88,8 @@ impl<'a> Reckoning<'a, '_> {
                     |point: Option<Point>| point.is_some_and(|point| self.aim.covers(edit.id, point));
                 let was_in_transit =
                     matches!(edit.kind, Kind::Arrive(source) if self.from.frontier.contains(source));
-                if (inside(edit.old_point) || inside(edit.new_point)) && !was_in_transit {
-                    self.owe(timeline, index, edit.old);
+                if edit.points().into_iter().any(inside) && !was_in_transit {
+                    self.owe(timeline, index, edit.before());
                 }
             }
         }
@@ -115,12 +115,12 @@ impl<'a> Reckoning<'a, '_> {
                 timeline.versions_of(id).filter(|version| timeline.stamp(version.from) <= first.stamp());
             spans.push((timeline, before.map(|version| version.from).max().unwrap_or(timeline.base), last));
         }
-        let is_birth = |edit: &Edit| edit.old.is_none() && !matches!(edit.kind, Kind::Arrive(_));
+        let is_birth = |edit: &Edit| edit.before().is_none() && !matches!(edit.kind, Kind::Arrive(_));
         let versions = spans.into_iter().flat_map(|(timeline, after, last)| {
             timeline.versions_between(id, after, last).map(move |version| Held { timeline, version })
         });
         versions
-            .filter(|held| held.version.made_by.is_some_and(|edit| is_birth(held.timeline.edit(edit))))
+            .filter(|held| held.version.made_by().is_some_and(|edit| is_birth(held.timeline.edit(edit))))
             .collect()
     }
 
@@ -131,7 +131,8 @@ impl<'a> Reckoning<'a, '_> {
         for (timeline, after, last) in self.spans().into_iter().chain(self.stays_elsewhere(owner)) {
             let made =
                 timeline.owned_by(owner).filter(|version| after < version.from && version.from <= last);
-            let near = made.filter(|version| version.bound.is_none_or(|(to, _)| from.frontier.contains(to)));
+            let near =
+                made.filter(|version| version.bound().is_none_or(|(to, _)| from.frontier.contains(to)));
             shown.extend(near.map(|version| Held { timeline, version }));
         }
         shown.sort_by_key(Held::stamp);
@@ -148,19 +149,19 @@ impl<'a> Reckoning<'a, '_> {
         let mut lives = self.from.row(owner).into_iter().chain(self.births(owner));
         let mut next = None;
         while let Some(Held { timeline, version }) = next.or_else(|| lives.next()) {
-            if version.bound.is_none() && !self.from.frontier.contains(timeline.shard) {
+            if version.bound().is_none() && !self.from.frontier.contains(timeline.shard) {
                 let last = self.end.get(timeline.shard).unwrap_or_default().min(version.until);
                 stays.push((timeline, version.from.previous(), last));
             }
             next = self.next(Held { timeline, version }).and_then(|(timeline, edit)| {
-                Some(Held { timeline, version: timeline.version(timeline.edit(edit).new?) })
+                Some(Held { timeline, version: timeline.version(timeline.edit(edit).after()?) })
             });
         }
         stays
     }
 
     fn begin(&mut self, held: Held<'a>) {
-        if let Some(edit) = held.version.made_by {
+        if let Some(edit) = held.version.made_by() {
             self.owe(held.timeline, edit, None);
         }
         self.follow(held);
@@ -173,15 +174,15 @@ impl<'a> Reckoning<'a, '_> {
             let Some((timeline, index)) = self.next(held) else { break };
             let edit = timeline.edit(index);
             if !matches!(edit.kind, Kind::Arrive(_)) {
-                self.owe(timeline, index, edit.old);
+                self.owe(timeline, index, edit.before());
             }
-            let Some(version) = edit.new.map(|index| timeline.version(index)) else { return };
-            if matches!(self.lens.shape, Shape::OwnedBy(owner) if version.place != Place::With(owner)) {
+            let Some(version) = edit.after().map(|index| timeline.version(index)) else { return };
+            if matches!(self.lens.shape, Shape::OwnedBy(owner) if version.place() != Place::With(owner)) {
                 return;
             }
             held = Held { timeline, version };
         }
-        match held.version.bound.filter(|(to, _)| !self.end.contains(*to)) {
+        match held.version.bound().filter(|(to, _)| !self.end.contains(*to)) {
             Some((to, _)) => self.debt.unread.push((held.version.id, to)),
             None => self.debt.followed.push(held),
         }
@@ -189,11 +190,11 @@ impl<'a> Reckoning<'a, '_> {
 
     /// The edit that comes next in a row's life, unless that is beyond the end.
     fn next(&self, held: Held<'a>) -> Option<(&'a Timeline, u32)> {
-        let (timeline, edit) = if held.version.bound.is_some() {
+        let (timeline, edit) = if held.version.bound().is_some() {
             let landed = self.from.history.landing(held)?;
-            (landed.timeline, landed.version.made_by?)
+            (landed.timeline, landed.version.made_by()?)
         } else {
-            (held.timeline, held.version.ended_by?)
+            (held.timeline, held.version.ended_by()?)
         };
         (timeline.edit(edit).position <= self.end.get(timeline.shard)?).then_some((timeline, edit))
     }
@@ -202,10 +203,11 @@ impl<'a> Reckoning<'a, '_> {
     fn owe(&mut self, timeline: &'a Timeline, index: u32, old: Option<u32>) {
         let edit = timeline.edit(index);
         let Some(shown) = self.lens.columns(edit.id.table()) else { return };
-        let matches = |version: Option<u32>| {
-            version.is_some_and(|index| self.lens.matches(self.aim, timeline.version(index)))
+        let matches = |version: Option<u32>, point| {
+            version.is_some_and(|index| self.lens.matches(self.aim, timeline.version(index), point))
         };
-        let (verb, columns) = match (matches(old), matches(edit.new)) {
+        let [old_point, new_point] = edit.points();
+        let (verb, columns) = match (matches(old, old_point), matches(edit.after(), new_point)) {
             (false, true) => (Verb::Insert, shown),
             (true, false) => (Verb::Remove, ColumnSet::NONE),
             (true, true) if !(edit.altered & shown).is_empty() => (Verb::Update, edit.altered & shown),

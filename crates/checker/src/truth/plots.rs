@@ -14,11 +14,12 @@ const VERSIONS_IN_AN_ERA_MIN: usize = 64;
 #[derive(Default)]
 pub struct Plots {
     strip_mm: i32,
+    base: Position,
     eras: FastMap<TableId, Vec<Era>>,
 }
 
 struct Era {
-    from: Position,
+    from: u32,
     /// Sorted by strip, and then from west to east.
     plots: Vec<Plot>,
     /// How many of them it began with.
@@ -30,17 +31,18 @@ struct Plot {
     point: Point,
     strip: i32,
     version: u32,
-    from: Position,
-    until: Position,
+    /// Counted from `Plots::base`.
+    from: u32,
+    until: u32,
 }
 
 impl Plots {
-    pub fn new(versions: &[Version], grid: &Grid) -> Self {
+    pub fn new(versions: &[Version], base: Position, grid: &Grid) -> Self {
         let strip_mm = (grid.zone_mm / STRIPS_IN_A_ZONE).max(1);
         let mut eras = FastMap::<TableId, Vec<Era>>::default();
-        for (index, version) in versions.iter().enumerate().filter(|(_, version)| version.bound.is_none()) {
+        for (index, version) in versions.iter().enumerate().filter(|(_, version)| version.bound().is_none()) {
             let Some(point) = version.point() else { continue };
-            let Version { from, until, .. } = *version;
+            let [from, until] = [version.from, version.until].map(|position| since(base, position));
             let plot =
                 Plot { point, strip: point.y.div_euclid(strip_mm), version: index as u32, from, until };
             add(eras.entry(version.id.table()).or_default(), plot);
@@ -49,11 +51,12 @@ impl Plots {
             era.plots.shrink_to_fit();
             era.plots.sort_unstable_by_key(|plot| (plot.strip, plot.point.x));
         }
-        Self { strip_mm, eras }
+        Self { strip_mm, base, eras }
     }
 
     /// Calls `each` with the index of every version of a table that is resident within `area` at a position.
     pub fn within(&self, table: TableId, position: Position, area: Rect, mut each: impl FnMut(u32, Point)) {
+        let position = since(self.base, position);
         let eras = self.eras.get(&table).map_or(&[][..], Vec::as_slice);
         let Some(era) = eras[..eras.partition_point(|era| era.from <= position)].last() else { return };
         let (Some(first), Some(last)) = (era.plots.first(), era.plots.last()) else { return };
@@ -66,6 +69,10 @@ impl Plots {
                 .for_each(|plot| each(plot.version, plot.point));
         }
     }
+}
+
+fn since(base: Position, position: Position) -> u32 {
+    u32::try_from(position.0 - base.0).unwrap_or(u32::MAX)
 }
 
 fn add(eras: &mut Vec<Era>, plot: Plot) {

@@ -11,23 +11,46 @@ use zonedb_model::{
 };
 use zonedb_protocol::At;
 
+/// There is a `Version` and an `Edit` for each change of a run, so they are packed: these stand for `None`.
+const NO_INDEX: u32 = u32::MAX;
+const NO_POINT: Point = Point { x: i32::MIN, y: i32::MIN };
+
+fn unless<T: PartialEq>(none: T, value: T) -> Option<T> {
+    (value != none).then_some(value)
+}
+
 pub struct Version {
     pub id: RowId,
     pub cells: Cells,
-    pub place: Place,
     pub from: Position,
     /// The first position without it. For a row in transit, that is its release.
     pub until: Position,
-    /// Its index among the edits. Rows of the starting picture have none.
-    pub made_by: Option<u32>,
-    pub ended_by: Option<u32>,
-    /// For a row in transit: where to, and in which envelope.
-    pub bound: Option<(ShardId, Seq)>,
+    made_by: u32,
+    ended_by: u32,
+    bound: Option<Box<(ShardId, Seq)>>,
 }
 
 impl Version {
+    /// Its index among the edits. Rows of the starting picture have none.
+    pub fn made_by(&self) -> Option<u32> {
+        unless(NO_INDEX, self.made_by)
+    }
+
+    pub fn ended_by(&self) -> Option<u32> {
+        unless(NO_INDEX, self.ended_by)
+    }
+
+    /// For a row in transit: where to, and in which envelope.
+    pub fn bound(&self) -> Option<(ShardId, Seq)> {
+        self.bound.as_deref().copied()
+    }
+
+    pub fn place(&self) -> Place {
+        self.cells.place()
+    }
+
     pub fn point(&self) -> Option<Point> {
-        if let Place::At(point) = self.place { Some(point) } else { None }
+        if let Place::At(point) = self.place() { Some(point) } else { None }
     }
 
     pub fn is_resident_at(&self, position: Position) -> bool {
@@ -40,11 +63,23 @@ pub struct Edit {
     pub position: Position,
     pub id: RowId,
     pub kind: Kind,
-    pub old: Option<u32>,
-    pub new: Option<u32>,
-    pub old_point: Option<Point>,
-    pub new_point: Option<Point>,
     pub altered: ColumnSet,
+    versions: [u32; 2],
+    points: [Point; 2],
+}
+
+impl Edit {
+    pub fn before(&self) -> Option<u32> {
+        unless(NO_INDEX, self.versions[0])
+    }
+
+    pub fn after(&self) -> Option<u32> {
+        unless(NO_INDEX, self.versions[1])
+    }
+
+    pub fn points(&self) -> [Option<Point>; 2] {
+        self.points.map(|point| unless(NO_POINT, point))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -184,7 +219,7 @@ impl Timeline {
     /// The rows that had left for `to` by a position, in envelopes later than `after`.
     pub fn departed(&self, to: ShardId, after: Seq, position: Position) -> impl Iterator<Item = &Version> {
         let all = self.departures.get(&to).map_or(&[][..], Vec::as_slice);
-        let landed = all.partition_point(|index| self.version(*index).bound <= Some((to, after)));
+        let landed = all.partition_point(|index| self.version(*index).bound() <= Some((to, after)));
         let rest = all[landed..].iter().map(|index| self.version(*index));
         rest.take_while(move |version| version.from <= position)
     }

@@ -1,6 +1,6 @@
 //! Builds a timeline by going through a log once.
 
-use super::{Edit, Kind, Plots, Run, Timeline, Version, digest, transactions};
+use super::{Edit, Kind, NO_INDEX, NO_POINT, Plots, Run, Timeline, Version, digest, transactions};
 use crate::ShardLog;
 use zonedb_model::log::{Cause, Change, Receipt, Story, Transit, Txn};
 use zonedb_model::{Cells, ColumnSet, FastMap, Grid, Place, Position, Row, RowId, Seq, ShardId};
@@ -19,7 +19,7 @@ impl Timeline {
         let Replay { mut timeline, runs, .. } = replay;
         timeline.by_row.sort_unstable();
         timeline.by_owner.sort_unstable();
-        timeline.plots = Plots::new(&timeline.versions, grid);
+        timeline.plots = Plots::new(&timeline.versions, timeline.base, grid);
         (timeline, runs)
     }
 }
@@ -36,10 +36,10 @@ impl Replay {
         let mut transits = outline.transits.clone();
         transits.sort_by_key(|transit| transit.seq);
         for Transit { row, to, seq } in transits {
-            self.make(outline.position, row, None, Some((to, seq)));
+            self.make(outline.position, row, NO_INDEX, Some((to, seq)));
         }
         for row in &log.start.rows {
-            self.make(outline.position, row.clone(), None, None);
+            self.make(outline.position, row.clone(), NO_INDEX, None);
         }
         for &(from, seq) in &outline.received {
             self.timeline.receipts.insert(from, vec![(outline.position, seq)]);
@@ -99,7 +99,7 @@ impl Replay {
         cells: Option<Cells>,
         bound: Option<(ShardId, Seq)>,
     ) {
-        let edit = Some(self.timeline.edits.len() as u32);
+        let edit = self.timeline.edits.len() as u32;
         let old = self.resident.remove(&id);
         if let Some(old) = old {
             let version = &mut self.timeline.versions[old as usize];
@@ -110,22 +110,22 @@ impl Replay {
         let both = before.zip(after);
         let altered =
             both.map_or(ColumnSet::ALL, |(old, new)| old.cells.view().differences(new.cells.view()));
-        let [old_point, new_point] = [before, after].map(|version| version.and_then(Version::point));
-        self.timeline.edits.push(Edit { position, id, kind, old, new, old_point, new_point, altered });
+        let points = [before, after].map(|version| version.and_then(Version::point).unwrap_or(NO_POINT));
+        let versions = [old, new].map(|index| index.unwrap_or(NO_INDEX));
+        self.timeline.edits.push(Edit { position, id, kind, altered, versions, points });
     }
 
-    fn make(&mut self, from: Position, row: Row, made_by: Option<u32>, bound: Option<(ShardId, Seq)>) -> u32 {
+    fn make(&mut self, from: Position, row: Row, made_by: u32, bound: Option<(ShardId, Seq)>) -> u32 {
         let timeline = &mut self.timeline;
         let (index, id, place) = (timeline.versions.len() as u32, row.id, row.cells.place());
         timeline.versions.push(Version {
             id,
             cells: row.cells,
-            place,
             from,
             until: NEVER,
             made_by,
-            ended_by: None,
-            bound,
+            ended_by: NO_INDEX,
+            bound: bound.map(Box::new),
         });
         timeline.by_row.push((id, index));
         if let Place::With(owner) = place {
@@ -142,7 +142,7 @@ impl Replay {
         let Timeline { departures, versions, .. } = &mut self.timeline;
         let all = departures.get(&transit.to).map_or(&[][..], Vec::as_slice);
         let first =
-            all.partition_point(|index| versions[*index as usize].bound < Some((transit.to, transit.seq)));
+            all.partition_point(|index| versions[*index as usize].bound() < Some((transit.to, transit.seq)));
         if let Some(index) = all[first..].iter().find(|index| versions[**index as usize].id == transit.row.id)
         {
             versions[*index as usize].until = position;
