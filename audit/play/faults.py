@@ -74,6 +74,30 @@ async def replaced(node):
         await asyncio.sleep(node.REPAIR_AFTER_S + 2)
 
 
+@asynccontextmanager
+async def powerless_after(line, *servers):
+    """Disks that are slow or full, and then a power cut: whatever was acknowledged without being synced is gone."""
+    for server in servers:
+        if server.data.exists():
+            server.switch(line)
+    await asyncio.sleep(2)
+    async with powerless(*servers):
+        yield
+
+
+@asynccontextmanager
+async def tempted(lagging, witness, forgetful):
+    """Leaves a majority that has missed acknowledged calls: one node was cut off, and one has lost its disk."""
+    async with cut_off("both")(lagging):
+        await asyncio.sleep(2)
+        witness.process.send_signal(signal.SIGSTOP)
+        async with wiped(forgetful):
+            pass
+    yield
+    await asyncio.sleep(2)
+    witness.process.send_signal(signal.SIGCONT)
+
+
 def cut_off(direction):
     return partial(switched, f"isolate {direction}", "isolate off")
 
@@ -96,7 +120,10 @@ FAULTS = {
     "gateway stopped": stopped,
     "gateway paused": paused,
     "gateway cut off": cut_off("both"),
+    "three nodes tempted to forget": tempted,
     "all powerless": powerless,
+    "all powerless, on slow disks": partial(powerless_after, "slow_disk 300"),
+    "all powerless, on full disks": partial(powerless_after, "disk_full on"),
 }
 SHORT = ["node paused", "gateway killed", "node restored", "node cut off", "node wiped", "all powerless"]
 
@@ -105,6 +132,8 @@ async def victims(cluster, name, random):
     """Whom the fault hits: for a node, the writer of a zone, and for a gateway, the busiest."""
     if name.startswith("all"):
         return cluster.servers
+    if name.startswith("three"):
+        return random.sample(cluster.nodes, 3)
     status = await cluster.status()
     if name.startswith("gateway"):
         clients = {gateway["url"]: gateway["clients"] or 0 for gateway in status["gateways"]}

@@ -66,7 +66,7 @@ class Run:
                 self.notes["faults"].append({"time": time.time(), "fault": name, "of": [v.name for v in victims]})
                 self.say(f"{name}: {' '.join(victim.name for victim in victims)}")
                 self.storm()
-                await asyncio.sleep(self.random.choice([0.3, 1.5, 3]))
+                await asyncio.sleep(self.random.choice([0.5, 2, 4]))
             await asyncio.sleep(2)
             if not await until(self.cluster.is_whole):
                 self.notes["never_whole"].append(name)
