@@ -52,7 +52,10 @@ finding each K-th nearest, and almost as much to scanning changes.
 guess: that vectors grown by doubling were much of it. Sizing them exactly took a record of `world.toml --scale 0.2` from
 2,461 to 2,431 MB, since spare capacity is never touched, and it was taken out again. `ShardLog::push` joins small
 batches, which should save about 300 bytes for each (reasoned, not measured). Threads matter more: with `RAYON_NUM_THREADS=4`
-instead of 32 the same record took 1,587 MB. A real cure would check a run in windows.
+instead of 32 the same record took 1,587 MB. Packing versions, edits and plots, and finding deeds without copies of every call,
+took that to 1,425 MB and the storm's from 696 to 641 MB, with the same reports and up to a tenth more CPU. With all of it, a run of
+`one_zone.toml --scale 0.5` for 30 s on four threads peaked at 710 MB for 848,271 transactions: 840 bytes each, the bots' own
+records included. A real cure would check a run in windows.
 
 ## Can it fail?
 
