@@ -28,8 +28,9 @@ So a sample exists because the *logs* say that a bot was owed a change, not beca
 holds the number of changes in each frame against the number owed, so a frame that moves its frontier and brings too little
 is a broken promise rather than a fast sample. A test cuts twenty bots' records short, and sees p99 become infinite.
 
-It showed at once. In the first full `storm.toml`, the clients of a dead gateway starved behind the live ones. Their 60,936
-undelivered changes made p99.9 infinite, and the run failed on L1. Timing arrivals would have said nothing of them.
+It showed at once. In the first full `storm.toml` the gateways never recovered from the second wave of reconnects, and 3,920 bots
+were still behind at the end. The observers' 60,936 undelivered changes made p99.9 infinite, and the run failed on L1. Timing
+arrivals would have said nothing of them.
 
 `resume_ms` may not be sampled, and keeping 50,000 bots' frontiers would cost too much. The bots' processes share the highest
 acknowledged position of each shard in mapped memory. A bot notes them when it is welcomed, and has caught up when its frontier
@@ -55,11 +56,13 @@ gateways send as often as they can.
 | At full scale | Bots' cores | Calls late, p50 and p99 | Checking and measuring |
 |---|---|---|---|
 | `world.toml` | 6.5 of 19 | 0.09 ms, 3.2 ms | 10 s and 5 GB, for 3.5 million transactions |
-| `storm.toml` | 5.7 of 15 | 0.09 ms, 119 ms | 7 s |
+| `storm.toml` | 5.7 of 15 on average, but the busiest at 85% while gateways kept up | 0.09 ms, 119 ms | 7 s |
 
 **The storm is where the bots still show.** Closing and opening 3,300 sockets takes one process about 0.4 s, nearly all in the
 kernel, which on loopback does the gateway's half of each handshake on the caller's core. With the old connections left open it
 took about a second, with the kernel's slab allocator at the top of the profile. That time is inside `resume_ms`.
+At first a process dialled for all its bots before it read any answer. Taking turns between the two brought the p99 of late calls
+from 546 ms to 213 ms, in one run each of a storm shortened to 12 s, between which the servers had changed too.
 
 ## Reasoned, not measured
 
