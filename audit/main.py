@@ -9,6 +9,7 @@ import shutil
 import signal
 import sys
 import tempfile
+import traceback
 from functools import partial
 from pathlib import Path
 
@@ -68,6 +69,9 @@ def main():
         code = judge(folder)
     except CannotRun as trouble:
         print(f"The audit could not be done: {trouble}")
+        code = 2
+    except Exception:
+        traceback.print_exc()
         code = 2
     if code == 0 and not args.folder:
         shutil.rmtree(folder)

@@ -8,6 +8,9 @@ def check(history, notes):
         raise Broken("recovers", f"{notes['stopped_by_themselves']} stopped by themselves")
     if notes["never_whole"]:
         raise Broken("recovers", f"the cluster was never whole again after: {notes['never_whole']}")
+    for attempt in notes["forged"]:
+        if (attempt["reset"] == "bad_token") == (attempt["how"] == "unaltered"):
+            raise Broken("bad tokens", f"a binary token was presented: {attempt}")
     check_picture(history, notes["picture"])
     for departure in history.departures.values():
         raise Broken("moved once", f"the {departure} was never {'released' if departure.after else 'received'}")

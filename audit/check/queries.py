@@ -44,10 +44,6 @@ class Area(Query):
             return False
         return hp_below is None or step.value.get("hp", hp_below) < hp_below
 
-    def result(self, state):
-        matches = self.aim(state)
-        return {row: step.public for row, step in state.items() if step.point and matches(step)}
-
     def changes(self, state, start, end):
         matches = self.aim(state)
 
@@ -63,6 +59,10 @@ class Area(Query):
 
 
 class City(Area):
+    def result(self, state):
+        matches = self.aim(state)
+        return {row: step.public for row, step in state.items() if step.point and matches(step)}
+
     def aim(self, _state):
         (x0, y0), (x1, y1) = millimetres(self.args["min"]), millimetres(self.args["max"])
         return lambda step: x0 <= step.point[0] < x1 and y0 <= step.point[1] < y1 and self.passes(step)
@@ -81,26 +81,34 @@ class View(Area):
     def __init__(self, *args):
         super().__init__(*args)
         self.me, self.radius_squared = ("player", self.caller), round(self.args["radius"] * 1000) ** 2
+        self.last_state = self.last_nearest = None
+
+    def ranks(self, state, steps):
+        """For those of the steps that are in range and pass the filters: distance squared, key, table and step."""
+        if self.me not in state:
+            return []
+        (x, y), most = state[self.me].point, self.radius_squared
+        return [
+            (far, step.row[1], TABLES.index(step.row[0]), step)
+            for step in steps
+            if (at := step.point) and (far := (at[0] - x) ** 2 + (at[1] - y) ** 2) <= most and self.passes(step)
+        ]
+
+    def nearest(self, state):
+        if self.last_state is not state:  # One frame's state is asked about again as the next one's start.
+            self.last_state, self.last_nearest = (
+                state,
+                sorted(self.ranks(state, state.values()))[: self.args.get("nearest")],
+            )
+        return self.last_nearest
+
+    def result(self, state):
+        return {step.row: step.public for *_, step in self.nearest(state)}
 
     def aim(self, state):
-        if self.me not in state:
-            return lambda step: False
-        x, y = state[self.me].point
-
-        def distance_squared(step):
-            return (step.point[0] - x) ** 2 + (step.point[1] - y) ** 2
-
-        def within(step):
-            return distance_squared(step) <= self.radius_squared and self.passes(step)
-
-        def rank(step):
-            return distance_squared(step), step.row[1], TABLES.index(step.row[0])
-
-        nearest = self.args.get("nearest")
-        ranks = sorted(rank(step) for step in state.values() if step.point and within(step)) if nearest else []
-        if not nearest or len(ranks) < nearest:
-            return within
-        return lambda step: rank(step) <= ranks[nearest - 1] and self.passes(step)
+        nearest = self.nearest(state)
+        furthest = nearest[-1][:3] if len(nearest) == self.args.get("nearest") else None
+        return lambda step: any(not furthest or rank[:3] <= furthest for rank in self.ranks(state, [step]))
 
     def shards(self, state, frontier):
         shards = self.holders(self.me, state, frontier)

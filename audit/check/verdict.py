@@ -15,6 +15,7 @@ MUST_SEE = [
     "calls committed", "calls rejected", "calls refused", "calls answered after a resend", "calls of bots", "changes",
     "crossings of players", "crossings of items", "messages handled", "messages forwarded", "messages returned",
     "frames that left a shard", "resumes", "resets for expired", "resets for bad_token", "bad credentials turned away",
+    "forged tokens",
 ]  # fmt: skip
 WORKERS = min(4, len(os.sched_getaffinity(0)))
 case = None  # The workers inherit it.
@@ -59,6 +60,7 @@ def examine(folder):
         outcomes += in_workers(check_player, case.callers)
         seen += case.history.seen
         seen["calls of bots"] = sum(caller not in case.callers for caller, _, _ in case.history.calls)
+        seen["forged tokens"] = sum(attempt["how"] != "unaltered" for attempt in case.notes["forged"])
         seen["faults"] = len(case.notes["faults"])
         ending.check(case.history, case.notes)
     except Broken as broken:

@@ -125,6 +125,8 @@ class Client:
                 if "position" in message:
                     shard = str(message["shard"])
                     self.answered[shard] = max(self.answered.get(shard, 0), message["position"])
+            case "subscription_failed":
+                self.leave()  # It is still wanted, so the next gateway is asked.
             case "redirect" | "goodbye":
                 self.link.over.set_result(message)
 

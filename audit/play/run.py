@@ -7,6 +7,7 @@ from random import Random
 
 from . import faults
 from .cluster import CannotRun, until
+from .forger import forge
 from .player import Player
 
 
@@ -15,7 +16,14 @@ class Run:
         self.cluster, self.world, self.workload, self.seed, self.twins = cluster, world, workload, seed, twins
         self.random = Random(seed)
         self.players = [Player(i, players, world, cluster, Random(f"{seed} {i}")) for i in range(players)]
-        self.notes = {"seed": seed, "world": world._asdict(), "faults": [], "never_whole": [], "sessions": {}}
+        self.notes = {
+            "seed": seed,
+            "world": world._asdict(),
+            "faults": [],
+            "never_whole": [],
+            "sessions": {},
+            "forged": [],
+        }
         self.began = time.monotonic()
 
     def say(self, text):
@@ -57,6 +65,9 @@ class Run:
     def storm(self):
         for player, victim in zip(self.players, self.players[1:] + self.players[:1]):
             self.tasks.create_task(player.storm(self.twins, victim))
+        for forger in self.random.sample(self.players, 3):
+            forging = forge(self.cluster.urls, forger.client.credential, forger.random, self.notes["forged"])
+            self.tasks.create_task(forging)
 
     async def inflict(self, names):
         """One fault at a time, each with a storm of reconnections. The next comes when the cluster says it is whole."""

@@ -1,0 +1,81 @@
+"""Forges tokens. A JSON token is opaque, so this speaks just enough of the binary encoding to take one apart."""
+
+import asyncio
+import io
+import struct
+from contextlib import suppress
+
+from websockets.asyncio.client import connect
+
+from .client import LOST
+
+FRAME = 0
+RESETS = ["expired", "bad_token", "redefined"]
+
+
+def uint(n):
+    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + uint(n >> 7)
+
+
+def sized(data):
+    return uint(len(data)) + data
+
+
+def read_uint(stream):
+    byte = stream.read(1)[0]
+    return byte if byte < 128 else byte & 127 | read_uint(stream) << 7
+
+
+def read_frontier(stream):
+    return [(read_uint(stream), read_uint(stream)) for _ in range(read_uint(stream))]
+
+
+def view(radius):
+    """Subscription 1, whose cells have only the first parameter, a float."""
+    return uint(1) + sized(b"view") + sized(b"\x01\x04" + struct.pack("<d", radius))
+
+
+def token(subscription, frontier, seal):
+    positions = b"".join(uint(shard) + uint(position) for shard, position in frontier)
+    return b"\x01" + uint(1) + subscription + uint(len(frontier)) + positions + sized(seal)
+
+
+async def first_frame(urls, credential, random, token=b"\x00", then=()):
+    """Its reset, frontier and seal. It says that it was redirected, in order to be served wherever it lands."""
+    hello = uint(0) + sized(credential.encode()) + uint(random.getrandbits(52)) + uint(1) + b"\x01\x00\x00\x00" + token
+    async with (
+        asyncio.timeout(3),
+        connect(random.choice(urls), subprotocols=["zonedb.v1.binary"], proxy=None) as socket,
+    ):
+        for message in (hello, *then):
+            await socket.send(message)
+        while True:
+            stream = io.BytesIO(await socket.recv())
+            if read_uint(stream) == FRAME:
+                reset = RESETS[read_uint(stream)] if read_uint(stream) else None
+                frontier, _left = read_frontier(stream), read_frontier(stream)
+                if frontier or not then:  # A subscriber waits for the frame with its snapshot.
+                    return reset, frontier, stream.read(read_uint(stream))
+
+
+async def forge(urls, credential, random, tried):
+    """Gets a true token, presents it as it is and altered in four ways, and adds what each got to `tried`."""
+
+    async def present(how, *parts):
+        with suppress(*LOST):
+            reset, _, _ = await first_frame(urls, credential, random, token(*parts))
+            tried.append({"how": how, "reset": reset})
+
+    try:
+        _, frontier, seal = await first_frame(urls, credential, random, then=[uint(2) + view(1)])
+    except LOST:
+        return
+    (shard, position), *rest = frontier
+    at = random.randrange(len(seal))
+    await asyncio.gather(
+        present("unaltered", view(1), frontier, seal),
+        present("a later position", view(1), [(shard, position + 1), *rest], seal),
+        present("an earlier position", view(1), [(shard, position - 1), *rest], seal),
+        present("another query", view(2), frontier, seal),
+        present("another seal", view(1), frontier, seal[:at] + bytes([seal[at] ^ 1]) + seal[at + 1 :]),
+    )
