@@ -23,6 +23,8 @@ const TICK_A_CONNECTION: Duration = Duration::from_micros(3);
 
 pub type Lane = smallvec::SmallVec<[ClientId; LANE]>;
 
+/// A longer gap between two rounds means that there was nobody to serve.
+const LONGEST_ROUND: Duration = Duration::from_secs(10);
 /// How often the sweep is sorted again.
 const SORT_EVERY: Duration = Duration::from_secs(1);
 
@@ -46,6 +48,7 @@ struct Sweep {
     lane: usize,
     due: Moment,
     next_sort: Moment,
+    last_round: Duration,
     /// As of this round's start: the time, the feeds' version, and the frames ever sent.
     began: (Moment, u64, u64),
 }
@@ -122,6 +125,10 @@ impl Clients {
             .then(|| if lane == 0 && version == seen { due.max(began + IDLE_TICK) } else { due })
     }
 
+    pub fn last_round(&self) -> Duration {
+        self.sweep.last_round
+    }
+
     /// How long the round that is under way has taken.
     pub fn round_age(&self, now: Moment) -> Duration {
         if self.sweep.lane == 0 { Duration::ZERO } else { now - self.sweep.began.0 }
@@ -144,6 +151,7 @@ impl Clients {
 
     fn begin_round(&mut self, now: Moment, version: u64, frames: u64, config: &Config) {
         let sweep = &mut self.sweep;
+        sweep.last_round = (now - sweep.began.0).min(LONGEST_ROUND);
         let sent = (frames - sweep.began.2).min(1 << 20) as u32;
         let tick = TICK_A_FRAME * sent + TICK_A_CONNECTION * self.by_id.len() as u32;
         sweep.tick = tick.min(config.longest_tick).max(config.shortest_tick);

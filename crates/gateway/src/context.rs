@@ -8,8 +8,8 @@ use crate::feeds::Feeds;
 use crate::metrics::Metrics;
 use crate::router::Router;
 use crate::stream::Workbench;
-use zonedb_model::Moment;
 use zonedb_model::map::Map;
+use zonedb_model::{Moment, Point, Rect, ShardId};
 
 /// What every part needs.
 pub struct Context {
@@ -20,7 +20,23 @@ pub struct Context {
     pub metrics: Metrics,
 }
 
+/// Every gateway can mirror a world this small, and clients that arrive at random are spread evenly.
+const SMALL_WORLD_ZONES: usize = 16;
+
 impl Context {
+    pub fn has_regions(&self) -> bool {
+        self.config.steers && self.map().world.grid.zone_count() > SMALL_WORLD_ZONES
+    }
+
+    /// Whether a zone is in this gateway's region, or touches it.
+    pub fn is_near(&self, zone: ShardId) -> bool {
+        let map = self.map();
+        let Rect { min, max } = map.world.grid.area(zone);
+        let around =
+            Rect { min: Point { x: min.x - 1, y: min.y - 1 }, max: Point { x: max.x + 1, y: max.y + 1 } };
+        !self.has_regions() || map.world.grid.shards_in(around).any(|zone| map.serves(self.config.id, zone))
+    }
+
     pub fn map(&self) -> &Map {
         self.cluster.map().expect("nobody is served before there is a map")
     }

@@ -15,7 +15,9 @@ use zonedb_model::map::World;
 use zonedb_model::{Message, Moment, NodeId, Position, ShardId, Sieve, rare};
 
 /// A mirror outlives its last reader by this much, since readers come back.
-const LINGER: Duration = Duration::from_secs(8);
+const LINGER: Duration = Duration::from_secs(15);
+/// One far from the gateway's region was most likely for a teleport, whose player has been handed on.
+const LINGER_FAR: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// A feed whose node answers pings, and has not spoken of it for this long, is opened again.
 const FORGOTTEN_AFTER: Duration = Duration::from_millis(1500);
@@ -280,9 +282,9 @@ impl Feeds {
     }
 
     /// Stops mirroring the tables that nobody has wanted for a while.
-    fn narrow(&mut self, cx: &mut Context, shard: ShardId) {
+    fn narrow(&mut self, cx: &mut Context, shard: ShardId, linger: Duration) {
         let feed = self.feed(shard);
-        if cx.now - feed.used.1 < LINGER || feed.picture.is_some() || cx.now - feed.wanted > PIN_LASTS {
+        if cx.now - feed.used.1 < linger || feed.picture.is_some() || cx.now - feed.wanted > linger / 2 {
             return;
         }
         let (used, _) = std::mem::replace(&mut feed.used, (Sieve::default(), cx.now));
@@ -354,14 +356,15 @@ impl Feeds {
         );
     }
 
-    /// Call every few tens of milliseconds.
-    pub fn upkeep(&mut self, cx: &mut Context) {
+    /// Call every few tens of milliseconds. Streams say what they want about once a `round` of the sweep.
+    pub fn upkeep(&mut self, cx: &mut Context, round: Duration) {
         let now = cx.now;
         // Freeing a mirror takes a millisecond or more, and many tend to fall idle together.
         let mut may_drop = true;
         for shard in self.feeds.keys().copied().collect::<Vec<_>>() {
             let (feed, writer) = (&self.feeds[&shard], cx.cluster.writer(shard));
-            if now - feed.wanted > LINGER && std::mem::take(&mut may_drop) {
+            let linger = 2 * round + if cx.is_near(shard) { LINGER } else { LINGER_FAR };
+            if now - feed.wanted > linger && std::mem::take(&mut may_drop) {
                 cx.effects.send(feed.node, Message::FeedRequest(FeedRequest::Close(feed.id)));
                 self.feeds.remove(&shard);
                 self.mirrors[usize::from(shard.0)] = None;
@@ -380,7 +383,7 @@ impl Feeds {
                 self.reopen_at(cx, shard, writer);
             }
             self.trim(now, shard);
-            self.narrow(cx, shard);
+            self.narrow(cx, shard, linger);
         }
         if now >= self.next_renewal {
             self.next_renewal = now + RENEW_EVERY;

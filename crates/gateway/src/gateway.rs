@@ -225,7 +225,7 @@ impl Gateway {
             rare!("gateway: overloaded");
             self.clients.iter_mut().for_each(|connection| connection.keep_alive(cx));
         }
-        services.feeds.upkeep(cx);
+        services.feeds.upkeep(cx, self.clients.round_age(now).max(self.clients.last_round()));
         services.router.upkeep(cx);
         while let Some((_, client, presence)) = self.absent.pop_front_if(|(until, _, _)| *until <= now) {
             services.router.start(cx, client, presence.row, Ask::Presence(presence));

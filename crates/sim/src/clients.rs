@@ -3,7 +3,7 @@
 use crate::agenda::Event;
 use crate::bot::Bot;
 use crate::dice::{Dice, millis};
-use crate::gateways::{Downward,  Upward, url};
+use crate::gateways::{Downward, Upward, url};
 use crate::scenario::Scenario;
 use crate::sim::{EPOCH, NEVER, Phase, Sim, trace};
 use std::sync::Arc;
@@ -87,8 +87,8 @@ impl Sim {
         let (client, now) = (&mut self.clients[index], self.now);
         if client.is_slow && now >= client.deaf_until {
             client.core.set_reading(now, true);
-            
-            if now >= client.trickling_until  {
+
+            if now >= client.trickling_until {
                 client.is_slow = false;
                 client.transcript.push(now, &checker::Event::Slow(false));
             }

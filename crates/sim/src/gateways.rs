@@ -10,7 +10,6 @@ use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
 use zonedb_model::{GatewayId, Key, Message, Moment, Peer};
 use zonedb_protocol::{ClientMessage, ServerMessage};
 
-
 const SEAL_KEY: [u8; 16] = *b"a simulated key.";
 
 #[derive(Default)]

@@ -156,7 +156,11 @@ impl Connection {
         let Some(frame) = frame else { return };
         self.pace.beat = cx.now;
         self.steering.note_frame();
-        self.pace.pins_history |= frame.sections.iter().any(|section| section.fresh);
+        let has_snapshot = frame.sections.iter().any(|section| section.fresh);
+        self.pace.pins_history |= has_snapshot;
+        if has_snapshot || anchors_travelled {
+            self.note_whether_astray(cx, services);
+        }
         count(cx, &frame, age);
         cx.effects.tell(self.id, ServerMessage::Frame(frame));
     }
@@ -205,9 +209,11 @@ impl Connection {
                 feeds.pin(now, shard, position);
             }
         }
-        self.stream
-            .zones_ahead(&grid)
-            .for_each(|shard| feeds.want(cx, Want { shard, since: None, sieve: Sieve::ALL }));
+        if !self.is_leaving(now) {
+            self.stream
+                .zones_ahead(&grid)
+                .for_each(|shard| feeds.want(cx, Want { shard, since: None, sieve: Sieve::ALL }));
+        }
         if self.is_blocked {
             return Ok(());
         }

@@ -9,9 +9,7 @@ use crate::context::{Context, Services};
 use std::time::Duration;
 use zonedb_model::{Moment, ShardId, rare};
 
-/// Every gateway can mirror a world this small, and clients that arrive at random are spread evenly.
-const SMALL_WORLD_ZONES: usize = 16;
-/// A player who walks along a region's edge is not handed back and forth.
+/// A player who walks along a region's edge is not handed back and forth. One who has teleported goes at once.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A client that was sent here, and seems to belong elsewhere, may know better: that gateway may be dead.
 const PATIENCE_WITH_THE_SENT: Duration = Duration::from_secs(12);
@@ -21,12 +19,13 @@ pub struct Steering {
     may_bounce: bool,
     /// It came by a redirect, and has not yet been seen to belong here.
     was_sent: bool,
-    astray_since: Option<Moment>,
+    /// When to hand it over.
+    due: Option<Moment>,
 }
 
 impl Steering {
     pub fn new(redirected: bool) -> Self {
-        Self { may_bounce: !redirected, was_sent: redirected, astray_since: None }
+        Self { may_bounce: !redirected, was_sent: redirected, due: None }
     }
 
     pub fn note_frame(&mut self) {
@@ -38,10 +37,7 @@ impl Connection {
     /// Where a client in `zone` should be, if not here.
     fn better_gateway(&self, cx: &Context, zone: ShardId, is_full: bool) -> Option<Farewell> {
         let (map, me) = (cx.map(), cx.config.id);
-        if !cx.config.steers
-            || map.world.grid.zone_count() <= SMALL_WORLD_ZONES
-            || (map.serves(me, zone) && !is_full)
-        {
+        if !cx.has_regions() || (map.serves(me, zone) && !is_full) {
             return None;
         }
         let gateway = map.gateway_for(zone, self.session).filter(|gateway| *gateway != me)?;
@@ -62,13 +58,26 @@ impl Connection {
         let is_astray =
             self.zone().and_then(|zone| self.better_gateway(cx, zone, services.is_full)).is_some();
         self.steering.was_sent &= is_astray || self.zone().is_none();
-        self.steering.astray_since = self.steering.astray_since.or(Some(cx.now)).filter(|_| is_astray);
+        let patience = |zone| match self.steering.was_sent {
+            true => PATIENCE_WITH_THE_SENT,
+            false if cx.is_near(zone) => PATIENCE,
+            false => Duration::ZERO,
+        };
+        let due = self.zone().filter(|_| is_astray).map(|zone| cx.now + patience(zone));
+        self.steering.due = due.map(|due| self.steering.due.map_or(due, |earlier| earlier.min(due)));
+    }
+
+    pub(super) fn is_leaving(&self, now: Moment) -> bool {
+        self.steering.due.is_some_and(|due| due <= now)
     }
 
     pub(super) fn hand_over(&self, cx: &Context, services: &mut Services) -> Result<(), Farewell> {
-        let patience = if self.steering.was_sent { PATIENCE_WITH_THE_SENT } else { PATIENCE };
-        let is_due = self.steering.astray_since.is_some_and(|since| cx.now - since > patience);
-        if !is_due || self.has_unanswered_calls() || self.is_urgent {
+        // In mid-move the next gateway would have to mirror the zone that is being left.
+        if !self.is_leaving(cx.now)
+            || self.has_unanswered_calls()
+            || self.is_urgent
+            || !self.stream.is_settled()
+        {
             return Ok(());
         }
         let farewell = self.zone().and_then(|zone| self.better_gateway(cx, zone, services.is_full));

@@ -110,6 +110,12 @@ impl Stream {
         self.anchors.iter().map(|anchor| (anchor.row, anchor.whereabouts.shard()))
     }
 
+    /// Whether nothing that it follows is in transit, and it has every snapshot.
+    pub fn is_settled(&self) -> bool {
+        let is_moving = |anchor: &Anchor| matches!(anchor.whereabouts, follow::Whereabouts::Moving { .. });
+        !self.may_shrink && self.starting.is_empty() && !self.anchors.iter().any(is_moving)
+    }
+
     /// Where its first anchor with a position is.
     pub fn centre(&self) -> Option<zonedb_model::Point> {
         self.anchors.iter().find_map(|anchor| anchor.point)

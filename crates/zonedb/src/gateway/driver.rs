@@ -135,6 +135,10 @@ impl Driver {
         match input {
             Input::Hello(id, address, hello) => self.on_hello(now, id, address, *hello),
             Input::Message(id, message) => self.core.on_client(now, id, message),
+            Input::Untranslatable(id, reply) => {
+                self.take_effects(now);
+                self.sockets.tell(id, &reply);
+            }
             Input::Blocked(id) => self.core.on_blocked(id),
             Input::Drained(id) => self.core.on_drained(now, id),
             Input::Gone(id) => {
@@ -163,6 +167,12 @@ impl Driver {
 
     /// Nodes go first: a call that is on its way costs nobody a wait for frames.
     fn carry_out(&mut self, now: Moment) {
+        self.take_effects(now);
+        self.net.flush();
+        self.sockets.flush();
+    }
+
+    fn take_effects(&mut self, now: Moment) {
         for effect in self.core.effects() {
             match effect {
                 Effect::Send(to, message) => self.net.send(to, &message),
@@ -170,8 +180,6 @@ impl Driver {
                 Effect::Close(id) => self.sockets.close(now, id),
             }
         }
-        self.net.flush();
-        self.sockets.flush();
     }
 
     fn sweep(&mut self, now: Moment) {

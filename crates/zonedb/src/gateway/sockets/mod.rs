@@ -51,6 +51,8 @@ pub struct Config {
 pub enum Input {
     Hello(ConnectionId, IpAddr, Box<Hello>),
     Message(ConnectionId, ClientMessage),
+    /// The reply to a message in JSON that names nothing in the game. It waits its turn, behind the welcome.
+    Untranslatable(ConnectionId, Box<zonedb_protocol::ServerMessage>),
     Blocked(ConnectionId),
     Drained(ConnectionId),
     Gone(ConnectionId),

@@ -134,7 +134,7 @@ impl Sockets {
                 self.dismiss(now, id, Error::new(ErrorCode::Protocol, "a hello comes first, and once"));
             }
             (Ok(message), true) => self.inputs.push_back(Input::Message(id, message)),
-            (Err(reply), true) => self.tell(id, &reply),
+            (Err(reply), true) => self.inputs.push_back(Input::Untranslatable(id, Box::new(reply))),
         }
     }
 }
