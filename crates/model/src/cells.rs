@@ -143,17 +143,19 @@ impl<'a> CellsRef<'a> {
 
     /// These cells without the columns `removed`, and with `patch` laid over them.
     pub fn replace(self, removed: ColumnSet, patch: CellsRef) -> Cells {
+        Cells::build(|out| self.pack_replaced(removed, patch, out))
+    }
+
+    fn pack_replaced(self, removed: ColumnSet, patch: CellsRef, out: &mut Vec<u8>) {
         let patched = patch.columns();
         let kept = self.columns() & !removed & !patched;
         let mut old = self.packed().filter(|(column, _)| kept.contains(*column));
         let mut new = patch.packed();
-        Cells::build(|out| {
-            put_varint((kept | patched).0, out);
-            for column in (kept | patched).iter() {
-                let next = if patched.contains(column) { new.next() } else { old.next() };
-                out.extend_from_slice(next.expect(CHECKED).1);
-            }
-        })
+        put_varint((kept | patched).0, out);
+        for column in (kept | patched).iter() {
+            let next = if patched.contains(column) { new.next() } else { old.next() };
+            out.extend_from_slice(next.expect(CHECKED).1);
+        }
     }
 
     pub fn patch(self, patch: CellsRef) -> Cells {
@@ -181,6 +183,8 @@ impl fmt::Debug for CellsRef<'_> {
         f.debug_map().entries(self.iter().map(|(column, value)| (column.0, value))).finish()
     }
 }
+
+thread_local!(static SCRATCH: std::cell::RefCell<Vec<u8>> = const { std::cell::RefCell::new(Vec::new()) });
 
 /// Packed cells that are known to be well formed. A clone shares the bytes.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -219,8 +223,19 @@ impl Cells {
         self.view().place()
     }
 
+    /// The same as `CellsRef::replace`, in the same memory if nobody shares it and the size is unchanged.
+    pub fn replace(&mut self, removed: ColumnSet, patch: CellsRef) {
+        SCRATCH.with_borrow_mut(|bytes| {
+            bytes.clear();
+            self.view().pack_replaced(removed, patch, bytes);
+            match Arc::get_mut(&mut self.0) {
+                Some(own) if own.len() == bytes.len() => own.copy_from_slice(bytes),
+                _ => self.0 = bytes[..].into(),
+            }
+        });
+    }
+
     fn build(write: impl FnOnce(&mut Vec<u8>)) -> Self {
-        thread_local!(static SCRATCH: std::cell::RefCell<Vec<u8>> = const { std::cell::RefCell::new(Vec::new()) });
         SCRATCH.with_borrow_mut(|bytes| {
             bytes.clear();
             write(bytes);

@@ -3,9 +3,9 @@
 //! Every effect has its old value beside the new one, so the log can be read in both directions.
 //! That is how a deposed writer drops its tail, and how a gateway learns a zone's past from its present.
 
-use crate::codec::{self, Malformed};
+use crate::codec::{self, Malformed, take_bytes, take_varint};
 use crate::request::Outcome;
-use crate::{CallId, Cells, Position, Row, RowId, Seq, ShardId, Stamp, Timestamp};
+use crate::{CallId, Cells, CellsRef, Position, Row, RowId, Seq, ShardId, Stamp, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -51,6 +51,35 @@ pub struct Txn {
     pub needs: Vec<Need>,
     /// The envelope that it took from another shard's queue. Each takes the next in its queue.
     pub received: Option<Receipt>,
+}
+
+/// A [`Txn`] that only updates one row, read where it lies. Most are such, and this allocates nothing.
+pub struct LoneUpdate<'a> {
+    pub stamp: Stamp,
+    pub id: RowId,
+    pub old: CellsRef<'a>,
+    pub new: CellsRef<'a>,
+}
+
+impl<'a> LoneUpdate<'a> {
+    /// Takes the next transaction off `txns` if it is one of these.
+    #[inline]
+    pub fn take(txns: &mut &'a [u8]) -> Option<Self> {
+        const ONE_UPDATE: &[u8] = &[1, 1];
+        const NO_NEEDS_OR_RECEIPT: &[u8] = &[0, 0];
+        let cells = |rest: &mut &'a [u8]| {
+            let length = take_varint(rest).ok()?;
+            let mut bytes = take_bytes(rest, length).ok()?;
+            CellsRef::take(&mut bytes).ok().filter(|_| bytes.is_empty())
+        };
+        let mut rest = *txns;
+        let stamp = Stamp(take_varint(&mut rest).ok()?);
+        rest = rest.strip_prefix(ONE_UPDATE)?;
+        let id = RowId::from(take_varint(&mut rest).ok()?);
+        let (old, new) = (cells(&mut rest)?, cells(&mut rest)?);
+        *txns = rest.strip_prefix(NO_NEEDS_OR_RECEIPT)?;
+        Some(Self { stamp, id, old, new })
+    }
 }
 
 /// From this transaction on, a frontier that has both shards must have `shard` at `now` or later.
@@ -175,4 +204,23 @@ pub enum Fate {
     Returned { reason: String },
     /// Nobody will take it. It is kept as a dead letter.
     Dead { reason: String },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Key, TableId, Value};
+
+    #[test]
+    fn the_short_cut_reads_what_the_log_writes() {
+        let id = RowId::new(TableId(3), Key(70_000));
+        let update = Change::Update { id, old: Cells::default(), new: Cells::numbered([Value::Int(9)]) };
+        let lone = Txn { stamp: Stamp(1 << 50), changes: [update.clone()].into(), ..Txn::default() };
+        let bytes = codec::encode(&lone);
+        let mut rest = &bytes[..];
+        assert!(LoneUpdate::take(&mut rest).is_some_and(|it| (it.stamp, it.id) == (lone.stamp, id)));
+        assert!(rest.is_empty());
+        let two = Txn { changes: vec![update; 2].into(), ..lone };
+        assert!(LoneUpdate::take(&mut &codec::encode(&two)[..]).is_none());
+    }
 }

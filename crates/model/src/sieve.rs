@@ -4,8 +4,8 @@
 //! So do all rows in transit, since they may be bound for a zone where the reader watches everything.
 
 use crate::codec::{self, Malformed};
-use crate::log::{Change, Txn};
-use crate::{RowId, Stamp, TableId};
+use crate::log::{Change, LoneUpdate, Txn};
+use crate::{RowId, TableId};
 use serde::{Deserialize, Serialize};
 use std::ops::BitOr;
 
@@ -88,29 +88,6 @@ impl Sieve {
     }
 }
 
-/// How a [`Txn`] that only updates one row is encoded. Most are such, and this reads them without allocating.
-#[derive(Deserialize)]
-struct LoneUpdate<'a> {
-    stamp: Stamp,
-    /// One change, of the second kind.
-    head: [u8; 2],
-    id: RowId,
-    _old: &'a [u8],
-    _new: &'a [u8],
-    /// No needs, and no receipt.
-    tail: [u8; 2],
-}
-
-impl<'a> LoneUpdate<'a> {
-    fn take(txns: &mut &'a [u8]) -> Option<Self> {
-        let mut rest = *txns;
-        let update =
-            codec::take(&mut rest).ok().filter(|it: &Self| (it.head, it.tail) == ([1, 1], [0, 0]))?;
-        *txns = rest;
-        Some(update)
-    }
-}
-
 impl BitOr for Sieve {
     type Output = Self;
 
@@ -120,24 +97,5 @@ impl BitOr for Sieve {
             rows: self.rows | other.rows,
             row_tables: self.row_tables | other.row_tables,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Cells, Key, Value};
-
-    #[test]
-    fn the_short_cut_reads_what_the_log_writes() {
-        let id = RowId::new(TableId(3), Key(70_000));
-        let update = Change::Update { id, old: Cells::default(), new: Cells::numbered([Value::Int(9)]) };
-        let lone = Txn { stamp: Stamp(1 << 50), changes: [update.clone()].into(), ..Txn::default() };
-        let bytes = codec::encode(&lone);
-        let mut rest = &bytes[..];
-        assert!(LoneUpdate::take(&mut rest).is_some_and(|it| (it.stamp, it.id) == (lone.stamp, id)));
-        assert!(rest.is_empty());
-        let two = Txn { changes: vec![update; 2].into(), ..lone };
-        assert!(LoneUpdate::take(&mut &codec::encode(&two)[..]).is_none());
     }
 }

@@ -8,7 +8,7 @@
 //! Clocks decide only how soon a session is forgotten. A wrong one costs `Unknown` answers, never a second run.
 
 use crate::Limits;
-use crate::limits::OUTCOME_BYTES_PER_SESSION;
+use crate::limits::{OUTCOME_BYTES_PER_SESSION, RESULT_BYTES};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -44,6 +44,14 @@ pub struct Ran {
     pub shard: ShardId,
     pub position: Position,
     pub outcome: Outcome,
+}
+
+/// What recording a call took from its session.
+#[derive(Clone, Debug)]
+pub struct Earlier {
+    highest: u64,
+    born: Timestamp,
+    dropped: SmallVec<[Ran; 1]>,
 }
 
 /// What the log says of a call that has just run.
@@ -89,6 +97,10 @@ impl Calls {
     /// The lowest number whose outcome is to be kept once `call` has run.
     pub fn keep_from(&self, call: &Call, limits: &Limits) -> u64 {
         let Some(session) = self.session(call.id.caller, call.id.session) else { return call.settled_below };
+        // So few cannot be too many, whatever they hold.
+        if session.recent.len() < limits.outcomes_per_session.min(OUTCOME_BYTES_PER_SESSION / RESULT_BYTES) {
+            return call.settled_below;
+        }
         let mut bytes = 0;
         let unsettled = session.recent.iter().rev().take_while(|ran| ran.number >= call.settled_below);
         let mut too_many = unsettled.enumerate().filter(|(newer, ran)| {
@@ -125,18 +137,23 @@ impl Calls {
         self.sessions.iter().map(|session| session.born).fold(self.forgotten, Ord::max)
     }
 
-    pub fn record(&mut self, called: Called) {
+    /// Returns what `revert` needs: `None` if the session is new.
+    pub fn record(&mut self, called: Called) -> Option<Earlier> {
         let Called { caller, session: id, born, keep_from, ran } = called;
-        let index = self.find(caller, id).unwrap_or_else(|index| {
+        let found = self.find(caller, id);
+        let index = found.unwrap_or_else(|index| {
             self.sessions.insert(index, Session { caller, id, highest: 0, born, recent: SmallVec::new() });
             index
         });
         let session = &mut self.sessions[index];
+        let settled = session.recent.iter().take_while(|ran| ran.number < keep_from).count();
+        let dropped = session.recent.drain(..settled).collect();
+        let earlier = Earlier { highest: session.highest, born: session.born, dropped };
         session.highest = ran.number;
         // At zero, a forgotten session could not be told from none.
         session.born = session.born.max(born).max(Timestamp(1));
-        session.recent.retain(|ran| ran.number >= keep_from);
         session.recent.push(ran);
+        found.is_ok().then_some(earlier)
     }
 
     pub fn session(&self, caller: Key, id: SessionId) -> Option<&Session> {
@@ -144,10 +161,15 @@ impl Calls {
     }
 
     /// Puts a session that has been recorded back as it was.
-    pub fn revert(&mut self, caller: Key, id: SessionId, was: Option<Session>) {
+    pub fn revert(&mut self, caller: Key, id: SessionId, was: Option<Earlier>) {
         let index = self.find(caller, id).expect("the session was recorded");
         match was {
-            Some(session) => self.sessions[index] = session,
+            Some(Earlier { highest, born, dropped }) => {
+                let session = &mut self.sessions[index];
+                (session.highest, session.born) = (highest, born);
+                session.recent.pop();
+                session.recent.insert_many(0, dropped);
+            }
             None => _ = self.sessions.remove(index),
         }
     }

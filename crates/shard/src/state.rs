@@ -3,7 +3,7 @@
 //! A `Txn` changes what queries see, and a `Note` changes the rest. Neither reads what the other writes, so
 //! a follower takes a batch's transactions and then its notes, in whatever order the writer mixed them.
 
-use crate::calls::{Called, Calls, Session};
+use crate::calls::{Called, Calls, Earlier};
 use crate::leases::Leases;
 use crate::mail::{Ack, DeadLetter, Envelope, Errand, Queue};
 use crate::papers::{Pointer, Timer, Trail};
@@ -14,7 +14,7 @@ use std::hash::Hash;
 use std::mem::replace;
 use std::sync::Arc;
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::log::{Batch, Change, Receipt, Txn};
+use zonedb_model::log::{Batch, Change, LoneUpdate, Receipt, Txn};
 use zonedb_model::request::Outcome;
 use zonedb_model::{
     Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Sieve, Stamp, Timestamp,
@@ -92,7 +92,7 @@ pub enum Undo {
         row: RowId,
         caller: Key,
         id: SessionId,
-        was: Option<Session>,
+        was: Option<Earlier>,
     },
     Posted(ShardId),
     Delivered(Envelope),
@@ -162,8 +162,15 @@ impl State {
         if batch.first != start.next() {
             return Err(Malformed);
         }
-        for txn in batch.txns() {
-            self.apply_txn(txn?)?;
+        let mut txns = &batch.txns[..];
+        while !txns.is_empty() {
+            match LoneUpdate::take(&mut txns) {
+                Some(LoneUpdate { stamp, id, old, new }) => {
+                    (self.position, self.stamp) = (self.position.next(), stamp);
+                    self.rows.get_mut(&id).ok_or(Malformed)?.replace(old.columns(), new);
+                }
+                None => self.apply_txn(codec::take(&mut txns)?)?,
+            }
         }
         for note in codec::each(&batch.books) {
             self.books.take(note?)?;
@@ -184,8 +191,7 @@ impl State {
         for change in txn.changes {
             let fitted = match change {
                 Change::Update { id, old, new } => {
-                    let cells = self.rows.get_mut(&id).ok_or(Malformed)?;
-                    *cells = cells.view().replace(old.view().columns(), new.view());
+                    self.rows.get_mut(&id).ok_or(Malformed)?.replace(old.view().columns(), new.view());
                     true
                 }
                 Change::Insert(row) | Change::Arrive(row) => self.rows.insert(row.id, row.cells).is_none(),
@@ -275,9 +281,7 @@ impl Books {
         match self.calls.entry(row) {
             Entry::Occupied(entry) => {
                 let (calls, caller, id) = (Arc::make_mut(entry.into_mut()), called.caller, called.session);
-                let was = calls.session(caller, id).cloned();
-                calls.record(called);
-                Undo::Session { row, caller, id, was }
+                Undo::Session { row, caller, id, was: calls.record(called) }
             }
             Entry::Vacant(entry) => {
                 Arc::make_mut(entry.insert(Calls::new(self.forgotten).into())).record(called);
