@@ -20,7 +20,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior};
 use zonedb_model::map::Map;
-use zonedb_model::{FastMap, HistoryId, Message, NodeId, Peer, codec};
+use zonedb_model::{FastMap, FastSet, HistoryId, Message, NodeId, Peer, codec};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(50);
 const REDIAL_REFUSED_AFTER: Duration = Duration::from_secs(1);
@@ -62,6 +62,7 @@ pub struct Net {
     wakeups: Wakeups,
     to_read: Vec<LinkId>,
     to_write: Vec<LinkId>,
+    congested: FastSet<Peer>,
     /// What happened outside `receive`.
     news: Vec<Event>,
     scratch: Box<[u8]>,
@@ -88,6 +89,7 @@ impl Net {
             wakeups: Wakeups::default(),
             to_read: Vec::new(),
             to_write: Vec::new(),
+            congested: FastSet::default(),
             news: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
             sweeps,
@@ -137,7 +139,14 @@ impl Net {
             let Some(link) = self.links.get_mut(&id) else { continue };
             link.listed = false;
             match link.write() {
-                Ok(count) => self.traffic.sent_bytes += count as u64,
+                Ok(count) => {
+                    self.traffic.sent_bytes += count as u64;
+                    if link.outbox.len() > 0 {
+                        self.congested.insert(link.peer);
+                    } else if !self.congested.is_empty() {
+                        self.congested.remove(&link.peer);
+                    }
+                }
                 Err(error) => self.close(id, &error.into()),
             }
         }
@@ -157,6 +166,11 @@ impl Net {
             if events.len() > before { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
+    }
+
+    /// The peers whose sockets did not take all that was queued at the last flush.
+    pub fn congested(&self) -> &FastSet<Peer> {
+        &self.congested
     }
 
     /// For tests only.
@@ -312,6 +326,7 @@ impl Net {
 
     fn close(&mut self, id: LinkId, why: &Failure) {
         let Some(link) = self.links.remove(&id) else { return };
+        self.congested.remove(&link.peer);
         tracing::debug!(peer = ?link.peer, "a link ended: {why}");
         for (peer, _) in self.routes.extract_if(|_, route| *route == id) {
             match why {

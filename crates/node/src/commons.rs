@@ -59,6 +59,7 @@ pub struct Commons {
     /// The shards that this node has begun to write since the last poll.
     pub began_writing: Vec<ShardId>,
     pub budgets: Budgets,
+    pub congested: FastSet<Peer>,
     /// Writers keep their batches open until then.
     pub seal_at: Moment,
     /// The node says that it is busy until then.
@@ -87,6 +88,7 @@ impl Commons {
             writers: FastMap::default(),
             began_writing: Vec::new(),
             budgets: Budgets::default(),
+            congested: FastSet::default(),
             seal_at: now,
             busy_until: now,
             checkpointing: FastSet::default(),
@@ -149,6 +151,11 @@ impl Commons {
             let next = after.chain(nodes).find(|node| self.peers.is_up(*node));
             self.writers.insert(group, next.unwrap_or(tried));
         }
+    }
+
+    /// Whether `reader` may be sent more of a picture, or of what it has missed.
+    pub fn may_backfill(&self, reader: Peer) -> bool {
+        self.budgets.feed_bytes > 0 && !self.congested.contains(&reader)
     }
 
     pub fn send(&mut self, to: Peer, message: Message) {

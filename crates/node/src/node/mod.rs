@@ -14,7 +14,8 @@ use std::time::Duration;
 use zonedb_model::logic::LoadLogic;
 use zonedb_model::map::{Atlas, Map};
 use zonedb_model::operator::{Disk, Role};
-use zonedb_model::{FastMap, GatewayId, Message, Moment, Peer, Timestamp, codec, rare};
+use zonedb_model::request::Decline;
+use zonedb_model::{FastMap, FastSet, GatewayId, Message, Moment, Peer, Timestamp, codec, rare};
 
 const TICK: Duration = Duration::from_millis(50);
 /// Each entry that a node proposes keeps its next batches open for this long. So an idle node proposes at once,
@@ -82,6 +83,17 @@ impl Node {
     pub fn on_message(&mut self, now: Moment, from: Peer, message: Message) {
         self.commons.set_time(now);
         self.route(from, message);
+    }
+
+    /// Declines a request that the driver has no room to queue.
+    pub fn turn_away(&mut self, from: Peer, ticket: u64) {
+        self.commons.metrics.requests += 1;
+        self.decline(from, ticket, Decline::Overloaded);
+    }
+
+    /// Names the peers that are not keeping up with what they are sent. Their pictures and backlogs wait.
+    pub fn set_congested(&mut self, peers: &FastSet<Peer>) {
+        self.commons.congested.clone_from(peers);
     }
 
     /// This write and all before it are durable.

@@ -66,10 +66,14 @@ impl Node {
             None => Err(Decline::NotWriter(self.hint(group))),
         };
         if let Err(decline) = taken {
-            self.commons.metrics.declined += 1;
-            self.commons.metrics.overloaded += u64::from(decline == Decline::Overloaded);
-            self.commons.send(from, Message::Reply(Reply { ticket: request.ticket, result: Err(decline) }));
+            self.decline(from, request.ticket, decline);
         }
+    }
+
+    pub(super) fn decline(&mut self, asker: Peer, ticket: u64, why: Decline) {
+        self.commons.metrics.declined += 1;
+        self.commons.metrics.overloaded += u64::from(why == Decline::Overloaded);
+        self.commons.send(asker, Message::Reply(Reply { ticket, result: Err(why) }));
     }
 
     fn on_feed_request(&mut self, reader: Peer, request: FeedRequest) {

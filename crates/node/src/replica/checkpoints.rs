@@ -18,7 +18,7 @@ use zonedb_model::rare;
 const UNDER_WAY_MAX: usize = 16;
 /// A checkpoint must let the log drop at least this fraction of its own size.
 const WORTH: usize = 8;
-/// How much longer than the retention entries are kept for a follower that is catching up.
+/// How much longer than the retention entries are kept for a follower or a reader that is catching up.
 const GRACE: Duration = Duration::from_secs(30);
 
 pub struct Checkpoints {
@@ -85,8 +85,9 @@ impl Replica {
     }
 
     pub(super) fn trim(&mut self, node: &mut Commons) {
-        let log = self.log();
         let keep = node.map().world.retention + RETENTION_SLACK;
+        self.end_feeds_before(node, self.log().first_not(|slot| node.now - slot.at > keep + GRACE));
+        let log = self.log();
         let expired = |age: Duration| log.first_not(|slot| node.now - slot.at > age) - 1;
         let for_followers = self.oldest_awaited(node).max(expired(keep + GRACE));
         let for_feeds = self.oldest_fed().map_or(u64::MAX, |next| next - 1);

@@ -116,12 +116,17 @@ impl Replica {
 
     /// The oldest entry that some feed has yet to send.
     pub(super) fn oldest_fed(&self) -> Option<u64> {
-        let next = |feed: &Feed| match &feed.stage {
-            Stage::Queued(_) => None,
-            Stage::Picture(picture) => Some(picture.next_entry()),
-            Stage::Batches(cursor) => Some(cursor.next),
+        self.feeds.iter().filter_map(Feed::next_entry).min()
+    }
+
+    /// A reader that renews its feed and does not read it must not hold the log for ever.
+    pub(super) fn end_feeds_before(&mut self, node: &mut Commons, oldest: u64) {
+        let is_stuck = |feed: &mut Feed| {
+            node.congested.contains(&feed.reader) && feed.next_entry().is_some_and(|next| next < oldest)
         };
-        self.feeds.iter().filter_map(next).min()
+        for feed in self.feeds.extract_if(.., is_stuck).collect::<Vec<_>>() {
+            end(node, feed.reader, feed.id, Ending::Trimmed);
+        }
     }
 
     /// Returns when to go on, if anything is left to send.
@@ -133,7 +138,7 @@ impl Replica {
         let upto = if Bug::FeedUncommitted.is_planted() { self.log().end().index } else { self.applied };
         let (effects, mut again) = (node.effects.len(), None);
         for feed in &mut feeds {
-            while !matches!(feed.stage, Stage::Batches(_)) && node.budgets.feed_bytes > 0 {
+            while !matches!(feed.stage, Stage::Batches(_)) && node.may_backfill(feed.reader) {
                 self.pump_picture(node, feed);
             }
             again = again.into_iter().chain(feed.pump_batches(node, self.log(), upto)).min();
@@ -175,11 +180,19 @@ impl Cursor {
 }
 
 impl Feed {
+    fn next_entry(&self) -> Option<u64> {
+        match &self.stage {
+            Stage::Queued(_) => None,
+            Stage::Picture(picture) => Some(picture.next_entry()),
+            Stage::Batches(cursor) => Some(cursor.next),
+        }
+    }
+
     /// Returns when to go on, if it has not been sent all that is applied.
     fn pump_batches(&mut self, node: &mut Commons, log: &Log, applied: u64) -> Option<Moment> {
         let Stage::Batches(cursor) = &mut self.stage else { return Some(node.now + BUDGET_WAIT) };
         loop {
-            let more = cursor.next <= applied && (cursor.level || node.budgets.feed_bytes > 0);
+            let more = cursor.next <= applied && (cursor.level || node.may_backfill(self.reader));
             if let Some(slot) = log.slot(cursor.next).filter(|slot| more && slot.position > cursor.sent) {
                 let work = cursor.parcel.add(slot, self.detail);
                 node.budgets.feed_bytes =

@@ -1,6 +1,6 @@
 //! What a reader is sent.
 
-use crate::rig::{Rig, Shape, ZONE, ms, open};
+use crate::rig::{Rig, Shape, TEST, ZONE, ms, open};
 use zonedb_model::feed::{Ending, FeedEvent, FeedId, Part, Since, Start};
 use zonedb_model::log::Batch;
 use zonedb_model::{Message, Position};
@@ -64,6 +64,16 @@ fn a_replica_that_took_a_snapshot_has_the_retained_past_and_no_more() {
     assert!(matches!(&events[0], FeedEvent::Batch { batch, .. } if batch.first == token.next()));
     let events = read(&mut rig, 1, Start::After(Position(1)));
     assert!(matches!(events[..], [FeedEvent::Ended { why: Ending::Trimmed, .. }]));
+}
+
+#[test]
+fn a_congested_readers_picture_waits() {
+    let mut rig = Rig::new(Shape::default());
+    rig.hosts[0].node.as_mut().unwrap().set_congested(&[TEST].into_iter().collect());
+    assert_eq!(read(&mut rig, 0, Start::Picture(None)), []);
+    rig.hosts[0].node.as_mut().unwrap().set_congested(&Default::default());
+    rig.run(ms(10));
+    assert!(matches!(rig.received[0], Message::FeedEvent(FeedEvent::Part { index: 0, .. })));
 }
 
 #[test]

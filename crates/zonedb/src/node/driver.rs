@@ -3,6 +3,7 @@
 //! Nothing waits for a tick. Under load a turn takes longer, so more arrives meanwhile, and batches of
 //! calls, entries, socket writes and syncs all grow together. [`Pace`] makes them grow before the core is full.
 
+use super::backlog::{self, Backlog};
 use super::metrics;
 use super::pace::Pace;
 use super::welcome::Welcome;
@@ -17,10 +18,11 @@ use std::pin::{Pin, pin};
 use std::time::Duration;
 use tokio::task::{JoinHandle, spawn_blocking, yield_now};
 use tokio::time::{Instant, Sleep};
-use zonedb_model::Moment;
+use zonedb_model::{Message, Moment};
 use zonedb_net::{Event, Net};
 use zonedb_node::{Config, Effect, Node, Recovered};
 
+const STALE_AFTER: Duration = Duration::from_micros(500);
 const CHORES_EVERY: Duration = Duration::from_millis(250);
 /// A node that was told to stop does so after this long, whatever it could not hand over.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(10);
@@ -38,6 +40,7 @@ pub struct Driver {
     monitor: Monitor,
     sync_seconds: Histogram,
     welcome: Welcome,
+    backlog: Backlog,
     /// That of the map which the network was last given.
     map_version: u64,
     next_chores: Moment,
@@ -100,6 +103,7 @@ impl Driver {
             sync_seconds: monitor.latency("sync_seconds", "Writing and syncing one batch of the log"),
             monitor,
             welcome: Welcome::default(),
+            backlog: Backlog::default(),
             map_version: 0,
             next_chores: clock.now(),
             stop_by: None,
@@ -121,6 +125,9 @@ impl Driver {
             if let Some(rest) = pace.rest_after(began, now).filter(|_| next > now) {
                 // Asleep in tokio, the thread would still be woken by every packet.
                 std::thread::sleep(rest);
+            }
+            if self.clock.now() - began >= STALE_AFTER {
+                // Only this makes tokio look at the sockets, if something else below is ready at once.
                 yield_now().await;
             }
             let deadline = self.clock.instant(next.min(self.next_chores));
@@ -154,14 +161,34 @@ impl Driver {
         let now = self.clock.now();
         for event in events.drain(..) {
             self.welcome.observe(now, &event);
-            if let Event::Message(from, message) = event {
-                self.node.on_message(now, from, message);
+            match event {
+                Event::Message(from, Message::Request(request)) => {
+                    let ticket = request.ticket;
+                    if !self.backlog.push(now, from, request) {
+                        self.node.turn_away(from, ticket);
+                    }
+                }
+                Event::Message(from, message) => self.node.on_message(now, from, message),
+                Event::Broken(_) | Event::Refused(..) => {}
             }
         }
+        self.run_requests();
+        self.node.set_congested(self.net.congested());
         let next = self.node.poll(self.clock.now(), self.clock.wall());
         self.follow_map();
         self.carry_out_effects();
-        next
+        if self.backlog.is_empty() { next } else { now }
+    }
+
+    fn run_requests(&mut self) {
+        let mut now = self.clock.now();
+        let until = now + backlog::SLICE;
+        while now < until
+            && let Some((from, request)) = self.backlog.pop()
+        {
+            self.node.on_message(now, from, Message::Request(request));
+            now = self.clock.now();
+        }
     }
 
     /// Messages leave first. On one processor the log's thread would otherwise run ahead of them, and

@@ -1,5 +1,6 @@
 //! `zonedb node`: gives a node's core its sockets, its disk and the time.
 
+mod backlog;
 mod driver;
 mod metrics;
 mod pace;

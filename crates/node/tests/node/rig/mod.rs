@@ -23,7 +23,7 @@ use zonedb_node::{Config, Limits, Metrics};
 pub const ZONE: ShardId = ShardId(0);
 const PLAYERS: Peer = Peer::Gateway(GatewayId(1));
 const AUDITOR: Peer = Peer::Operator(1);
-const TEST: Peer = Peer::Operator(2);
+pub const TEST: Peer = Peer::Operator(2);
 
 pub fn ms(count: u64) -> Duration {
     Duration::from_millis(count)

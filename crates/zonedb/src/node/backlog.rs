@@ -1,0 +1,78 @@
+//! Requests that have been read and not yet run.
+//!
+//! Running them is the one job that others can make as large as they like. So it gets a slice of each turn, after
+//! heartbeats, acknowledgements and syncs, and an overloaded node turns callers away instead of losing its peers.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use zonedb_model::request::{Ask, Request};
+use zonedb_model::{Moment, Peer};
+
+/// How long one turn may spend on requests.
+pub const SLICE: Duration = Duration::from_millis(5);
+/// Newcomers are turned away while the oldest has waited this long, or the queue is this large.
+const WAIT_MAX: Duration = Duration::from_millis(300);
+const BYTES_MAX: usize = 64 << 20;
+
+#[derive(Default)]
+pub struct Backlog {
+    queue: VecDeque<(Moment, Peer, Request)>,
+    bytes: usize,
+}
+
+impl Backlog {
+    /// Returns false, and drops the request, if there is no room.
+    pub fn push(&mut self, now: Moment, from: Peer, request: Request) -> bool {
+        let has_room =
+            self.bytes < BYTES_MAX && self.queue.front().is_none_or(|(since, ..)| now - *since < WAIT_MAX);
+        if has_room {
+            self.bytes += weight(&request);
+            self.queue.push_back((now, from, request));
+        }
+        has_room
+    }
+
+    pub fn pop(&mut self) -> Option<(Peer, Request)> {
+        let (_, from, request) = self.queue.pop_front()?;
+        self.bytes -= weight(&request);
+        Some((from, request))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+}
+
+fn weight(request: &Request) -> usize {
+    size_of::<Request>()
+        + match &request.ask {
+            Ask::Call(call) => call.name.len() + call.args.view().bytes().len(),
+            Ask::Load(load) => {
+                load.rows.iter().map(|row| size_of_val(row) + row.cells.view().bytes().len()).sum()
+            }
+            Ask::Locate(_) | Ask::Presence(_) => 0,
+        }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_model::{RowId, ShardId};
+
+    #[test]
+    fn newcomers_are_turned_away_while_the_oldest_has_waited_too_long() {
+        let request = |ticket| Request {
+            ticket,
+            shard: ShardId(0),
+            awaiting: None,
+            ask: Ask::Locate(RowId::default()),
+        };
+        let (mut backlog, from, start) = (Backlog::default(), Peer::Operator(1), Moment(0));
+        assert!(
+            backlog.push(start, from, request(1)) && backlog.push(start + WAIT_MAX / 2, from, request(2))
+        );
+        assert!(!backlog.push(start + WAIT_MAX, from, request(3)));
+        assert_eq!(backlog.pop(), Some((from, request(1))));
+        assert!(backlog.push(start + WAIT_MAX, from, request(4)));
+    }
+}
