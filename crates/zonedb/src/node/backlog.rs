@@ -5,31 +5,38 @@
 
 use std::collections::VecDeque;
 use std::time::Duration;
+use zonedb_model::Peer;
 use zonedb_model::request::{Ask, Request};
-use zonedb_model::{Moment, Peer};
 
 /// How long one turn may spend on requests.
 pub const SLICE: Duration = Duration::from_millis(5);
-/// Newcomers are turned away while the oldest has waited this long, or the queue is this large.
-const WAIT_MAX: Duration = Duration::from_millis(300);
+/// Newcomers are turned away while the oldest has waited for this many slices. A node that was only paused has
+/// had none, which is why this is not a time.
+const SLICES_MAX: u64 = 50;
 const BYTES_MAX: usize = 64 << 20;
 
 #[derive(Default)]
 pub struct Backlog {
-    queue: VecDeque<(Moment, Peer, Request)>,
+    /// Each with the number of slices that had ended when it came.
+    queue: VecDeque<(u64, Peer, Request)>,
+    slices: u64,
     bytes: usize,
 }
 
 impl Backlog {
     /// Returns false, and drops the request, if there is no room.
-    pub fn push(&mut self, now: Moment, from: Peer, request: Request) -> bool {
-        let has_room =
-            self.bytes < BYTES_MAX && self.queue.front().is_none_or(|(since, ..)| now - *since < WAIT_MAX);
+    pub fn push(&mut self, from: Peer, request: Request) -> bool {
+        let waited = self.queue.front().map_or(0, |(since, ..)| self.slices - since);
+        let has_room = self.bytes < BYTES_MAX && waited < SLICES_MAX;
         if has_room {
             self.bytes += weight(&request);
-            self.queue.push_back((now, from, request));
+            self.queue.push_back((self.slices, from, request));
         }
         has_room
+    }
+
+    pub fn end_slice(&mut self) {
+        self.slices += 1;
     }
 
     pub fn pop(&mut self) -> Option<(Peer, Request)> {
@@ -67,12 +74,13 @@ mod tests {
             awaiting: None,
             ask: Ask::Locate(RowId::default()),
         };
-        let (mut backlog, from, start) = (Backlog::default(), Peer::Operator(1), Moment(0));
-        assert!(
-            backlog.push(start, from, request(1)) && backlog.push(start + WAIT_MAX / 2, from, request(2))
-        );
-        assert!(!backlog.push(start + WAIT_MAX, from, request(3)));
+        let (mut backlog, from) = (Backlog::default(), Peer::Operator(1));
+        assert!(backlog.push(from, request(1)));
+        (1..SLICES_MAX).for_each(|_| backlog.end_slice());
+        assert!(backlog.push(from, request(2)));
+        backlog.end_slice();
+        assert!(!backlog.push(from, request(3)));
         assert_eq!(backlog.pop(), Some((from, request(1))));
-        assert!(backlog.push(start + WAIT_MAX, from, request(4)));
+        assert!(backlog.push(from, request(4)));
     }
 }

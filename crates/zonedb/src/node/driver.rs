@@ -164,7 +164,7 @@ impl Driver {
             match event {
                 Event::Message(from, Message::Request(request)) => {
                     let ticket = request.ticket;
-                    if !self.backlog.push(now, from, request) {
+                    if !self.backlog.push(from, request) {
                         self.node.turn_away(from, ticket);
                     }
                 }
@@ -189,6 +189,7 @@ impl Driver {
             self.node.on_message(now, from, Message::Request(request));
             now = self.clock.now();
         }
+        self.backlog.end_slice();
     }
 
     /// Messages leave first. On one processor the log's thread would otherwise run ahead of them, and
