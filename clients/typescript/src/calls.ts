@@ -9,6 +9,9 @@ import { type Answer, raise, Refusal } from "./messages.js";
 /** A row remembers this many outcomes, so a call further than this from the oldest unanswered one waits. */
 const WINDOW = 1024;
 
+/** In microseconds. Births do not go back when the next gateway's clock is behind by less than this. */
+const CLOCKS_DIFFER_BY = 20e6;
+
 interface Unanswered {
   name: string;
   args: Uint8Array;
@@ -27,6 +30,7 @@ export class Calls {
   private lastNumber = 0;
   /** Those up to this number have been sent on the present connection. */
   private sentThrough = 0;
+  private lastBorn = 0;
 
   constructor(
     private readonly config: Config,
@@ -49,7 +53,10 @@ export class Calls {
       const call = this.unanswered.get(number);
       if (!call) continue;
       call.attempts++;
-      const born = (call.born ??= this.clock.time + Math.round((now - this.clock.readAt) * 1000));
+      const reckoned = this.clock.time + Math.round((now - this.clock.readAt) * 1000);
+      this.lastBorn =
+        this.lastBorn - reckoned < CLOCKS_DIFFER_BY ? Math.max(this.lastBorn, reckoned) : reckoned;
+      const born = (call.born ??= this.lastBorn);
       effects.push({
         type: "send",
         message: { type: "call", number, name: call.name, args: call.args, settledBelow, born },

@@ -5,7 +5,7 @@
 //! 2. the session's highest number, at or below which nothing runs;
 //! 3. the latest birth of any call of a forgotten session, at or before which nothing runs.
 //!
-//! Clocks decide only how soon a session is forgotten. A wrong one costs `Unknown` answers, never a second run.
+//! Clocks decide only how soon a session is forgotten. A wrong one never causes a second run.
 
 use crate::Limits;
 use crate::limits::{OUTCOME_BYTES_PER_SESSION, RESULT_BYTES};
@@ -114,7 +114,7 @@ impl Calls {
     }
 
     /// This record without its older sessions, if it is time to drop them to let in the session of `id`.
-    pub fn with_room_for(&self, id: CallId, wall: Timestamp, limits: &Limits) -> Option<Self> {
+    pub fn with_room_for(&self, id: CallId, long_ago: Timestamp, limits: &Limits) -> Option<Self> {
         let count = self.sessions.len();
         let full = count >= limits.sessions_per_row.max(1);
         if (!full && count <= SESSIONS_ALWAYS_KEPT) || self.session(id.caller, id.session).is_some() {
@@ -124,7 +124,7 @@ impl Calls {
         let mut births: Vec<_> = self.sessions.iter().map(|session| session.born).collect();
         let dropped = if full { count.div_ceil(2) } else { (count / 2).min(count - SESSIONS_ALWAYS_KEPT) };
         let cut = *births.select_nth_unstable(dropped - 1).1;
-        if !full && wall - cut < limits.session_life {
+        if !full && cut >= long_ago {
             return None;
         }
         rare!("shard: sessions forgotten");

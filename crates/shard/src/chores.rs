@@ -64,6 +64,7 @@ impl Transaction<'_> {
 
     /// Sweeping rides on other transactions, so an idle shard logs nothing.
     pub fn sweep_if_due(&mut self) {
+        self.writer.age.observe(self.wall, self.writer.limits.session_life);
         let last = self.writer.last_sweep;
         if (self.wall - last).max(last - self.wall) >= self.writer.limits.pointer_life / 4 {
             self.writer.last_sweep = self.wall;
@@ -92,7 +93,7 @@ impl Transaction<'_> {
         let state = &*self.state;
         let absent = state.books.calls.iter().filter(|(row, _)| !state.rows.contains_key(row));
         let births = absent.map(|(&row, calls)| (row, calls.latest_birth()));
-        let old = births.filter(|&(_, born)| self.wall - born >= self.writer.limits.session_life);
+        let old = births.filter(|&(_, born)| born < self.writer.age.long_ago());
         for (row, born) in old.take(SWEEP_ROWS).collect::<Vec<_>>() {
             rare!("shard: calls to an absent row forgotten");
             self.note(Note::Calls(row, None));

@@ -12,7 +12,7 @@ pub struct Limits {
     pub sessions_per_row: usize,
     /// A session's oldest outcomes go beyond this many, and those calls are then answered `Unknown`.
     pub outcomes_per_session: usize,
-    /// How long a row remembers a silent session, unless it is one of its last few.
+    /// A row remembers a silent session for at least this long, unless it is one of its last few.
     pub session_life: Duration,
     /// How long a shard that is not a row's home remembers where the row went.
     pub pointer_life: Duration,

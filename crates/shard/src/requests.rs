@@ -72,7 +72,7 @@ impl Transaction<'_> {
             return self.reply(result);
         }
         let (keep_from, thinned) =
-            (calls.keep_from(call, limits), calls.with_room_for(call.id, self.wall, limits));
+            (calls.keep_from(call, limits), calls.with_room_for(call.id, self.writer.age.long_ago(), limits));
 
         let (outcome, plan) = match self.run_call(context, call) {
             Ok((_, plan)) if self.overloads(&plan) => {

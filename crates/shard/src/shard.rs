@@ -1,5 +1,6 @@
 //! A shard as its node sees it. The writer's methods panic on a follower, and `apply` on a writer.
 
+use crate::age::Age;
 use crate::image::Rows;
 use crate::index::Indexes;
 use crate::leases::LeaseWatch;
@@ -56,6 +57,7 @@ pub struct Writer {
     pub agenda: BTreeSet<(Timestamp, RowId)>,
     pub lease_watch: LeaseWatch,
     pub last_sweep: Timestamp,
+    pub age: Age,
     pub random: SmallRng,
     pub lines: Vec<String>,
 }
@@ -129,6 +131,7 @@ impl Shard {
             agenda: timers.filter_map(|(&row, timers)| Some((timers.first()?.due, row))).collect(),
             lease_watch: LeaseWatch::default(),
             last_sweep: Timestamp(0),
+            age: Age::default(),
             random: SmallRng::seed_from_u64(seed),
             lines: Vec::new(),
         }));

@@ -75,6 +75,7 @@ impl Scenario {
             1..6 if machines[..founders].contains(&4) => 5,
             _ => 3,
         };
+        let clock_error = millis(dice.pick(&[0, 0, 0, 300, 3_000, 7_200_000]));
         let stormy = Self {
             replicas,
             stormy_founding: millis(if dice.chance(0.15) { 2_000 } else { 0 }),
@@ -90,12 +91,12 @@ impl Scenario {
             gateways: dice.pick(&[1, 2, 2, 3]),
             steers: dice.chance(0.9),
             changes_a_frame: dice.pick(&[2, 20, 4096, 4096]),
-            limits: limits(dice),
+            limits: limits(dice, clock_error),
             repair_after: millis(dice.pick(&[1_000, 3_000, 8_000])),
 
             latency: Duration::from_micros(dice.pick(&[100, 500, 2_000, 10_000])),
             sync_time: Duration::from_micros(dice.pick(&[300, 1_500, 8_000, 25_000])),
-            clock_error: millis(dice.pick(&[0, 0, 0, 300, 3_000, 7_200_000])),
+            clock_error,
             clients,
             crowd_factor: dice.pick(&[1, 500]),
             deed_gap: stormy_for * clients as u32 / dice.roll(600..1200),
@@ -145,10 +146,10 @@ fn lean<T>(dice: &mut Dice, options: impl Iterator<Item = (T, u32)>) -> Vec<(T, 
 }
 
 /// Mostly so low that nodes checkpoint and trim all the time, and send snapshots and pictures in many pieces.
-fn limits(dice: &mut Dice) -> Limits {
+fn limits(dice: &mut Dice, clock_error: Duration) -> Limits {
     let usual = Limits::default();
     Limits {
-        shard: if dice.chance(0.3) { tight_limits(dice) } else { usual.shard },
+        shard: if dice.chance(0.3) { tight_limits(dice, clock_error) } else { usual.shard },
         uncommitted_bytes: dice.pick(&[4_000, usual.uncommitted_bytes, usual.uncommitted_bytes]),
         unsynced_bytes: dice.pick(&[20_000, usual.unsynced_bytes, usual.unsynced_bytes]),
         checkpoint_bytes: dice.pick(&[1, 1, usual.checkpoint_bytes]),
@@ -158,12 +159,20 @@ fn limits(dice: &mut Dice) -> Limits {
     }
 }
 
-fn tight_limits(dice: &mut Dice) -> zonedb_shard::Limits {
-    zonedb_shard::Limits {
+fn tight_limits(dice: &mut Dice, clock_error: Duration) -> zonedb_shard::Limits {
+    let tight = zonedb_shard::Limits {
         queue_bytes: dice.pick(&[500, 5_000]),
         sessions_per_row: dice.pick(&[1, 2, 8]),
         outcomes_per_session: dice.pick(&[2, 64]),
         session_life: millis(dice.pick(&[500, 5_000])),
         pointer_life: millis(dice.pick(&[400, 3_000])),
+    };
+    // A call's birth is all that a row has of a session that it has forgotten. With a memory of half a second
+    // and births that are hours out, it would have nothing: see `journal/call-records.md`.
+    let zonedb_shard::Limits { sessions_per_row, session_life, .. } = Default::default();
+    if clock_error > millis(10_000) {
+        zonedb_shard::Limits { sessions_per_row, session_life, ..tight }
+    } else {
+        tight
     }
 }

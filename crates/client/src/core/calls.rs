@@ -6,8 +6,13 @@
 use super::link::NEVER;
 use super::{Config, Effect, Event, TooManyCalls};
 use std::collections::VecDeque;
+use std::time::Duration;
 use zonedb_model::{Cells, Frontier, Moment, Timestamp, rare};
 use zonedb_protocol::{Answer, CALL_WINDOW, Call, ClientMessage, Error, ErrorCode};
+
+/// Births do not go back when the next gateway's clock is behind by less than this. A row that has forgotten the
+/// session relies on that to shut out its older calls. Gateways take births from further ahead.
+const CLOCKS_DIFFER_BY: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Calls {
@@ -18,6 +23,7 @@ pub(super) struct Calls {
     sent_through: u64,
     /// A gateway's clock, and when it read so.
     clock: Option<(Timestamp, Moment)>,
+    last_born: Timestamp,
     answered: Frontier,
 }
 
@@ -67,6 +73,12 @@ impl Calls {
     pub fn send(&mut self, now: Moment, effects: &mut VecDeque<Effect>) {
         let (Some((time, read_at)), Some(oldest)) = (self.clock, self.unanswered.front()) else { return };
         let settled_below = oldest.number;
+        let reckoned = time + (now - read_at);
+        self.last_born = if self.last_born - reckoned < CLOCKS_DIFFER_BY {
+            self.last_born.max(reckoned)
+        } else {
+            reckoned
+        };
         let first = self.unanswered.partition_point(|call| call.number <= self.sent_through);
         for call in
             self.unanswered.range_mut(first..).take_while(|call| call.number < settled_below + CALL_WINDOW)
@@ -78,7 +90,7 @@ impl Calls {
                 name: call.name.clone(),
                 args: call.args.clone(),
                 settled_below,
-                born: *call.born.get_or_insert(time + (now - read_at)),
+                born: *call.born.get_or_insert(self.last_born),
             })));
         }
     }

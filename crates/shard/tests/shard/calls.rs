@@ -74,13 +74,29 @@ fn sessions_born_in_the_future_cannot_shut_others_out() {
 }
 
 #[test]
+fn clocks_that_were_hours_ahead_for_a_while_shut_nobody_out_afterwards() {
+    let mut world = World::default();
+    let (key, true_time) = (key_at(A, 0), world.wall);
+    world.wall = true_time + Duration::from_secs(3600);
+    let rejected = mark(&mut world, key, 7);
+    let first = world.send(&rejected);
+    world.wall = true_time + Duration::from_secs(7200);
+    _ = world.ask(A, Ask::Locate(player(key)));
+    world.wall = true_time;
+    assert_eq!(world.send(&rejected), first);
+    world.join(A, A);
+}
+
+#[test]
 fn a_call_whose_record_was_swept_while_the_row_was_absent_does_not_run_on_the_key_s_next_row() {
     let mut world = World::new(Limits { session_life: Duration::from_secs(5), ..Limits::default() });
     let key = key_at(A, 0);
     let rejected = mark(&mut world, key, 7);
     world.send(&rejected);
-    world.wait(20);
-    _ = world.ask(A, Ask::Locate(player(key)));
+    for _ in 0..20 {
+        world.wait(1);
+        _ = world.ask(A, Ask::Locate(player(key)));
+    }
     world.join(A, B);
     assert_eq!((world.send(&rejected), marks(&world, key)), (Answer::Unknown, 0));
 }
