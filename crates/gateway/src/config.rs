@@ -44,6 +44,9 @@ pub struct Limits {
     pub subscriptions: usize,
     /// A query that follows more keys fails.
     pub keys_a_query: usize,
+    /// The rows that its queries together may follow, be owned by or be centred on, and how many more it may ask
+    /// for each second. Finding one costs a transaction. Further subscriptions fail.
+    pub anchors: usize,
     /// A subscription whose snapshot is larger fails.
     pub snapshot_bytes: usize,
     /// Further calls are refused until some are answered.
@@ -65,6 +68,7 @@ impl Default for Limits {
         Self {
             subscriptions: 64,
             keys_a_query: 1024,
+            anchors: 4096,
             snapshot_bytes: 64 << 20,
             unanswered_calls: 4096,
             unanswered_bytes: 4 << 20,

@@ -55,6 +55,7 @@ pub struct Connection {
     pace: frames::Pace,
     steering: steering::Steering,
     subscribing: Allowance,
+    anchoring: Allowance,
 }
 
 impl Connection {
@@ -88,6 +89,7 @@ impl Connection {
             pace: frames::Pace::new(cx.now),
             steering: steering::Steering::new(hello.redirected),
             subscribing: Allowance::new(limits.subscriptions_a_second, 2 * limits.subscriptions),
+            anchoring: Allowance::new(limits.anchors as u32, 2 * limits.anchors),
         }
     }
 

@@ -9,26 +9,31 @@ use zonedb_model::rare;
 use zonedb_model::schema::Schema;
 use zonedb_protocol::{Error, ErrorCode, Reset, ServerMessage, Subscription, SubscriptionId, Token};
 
+/// A client that takes no frames cannot be told of the subscriptions that it ends. After this many, new ones fail.
+const ENDED_LIMIT: usize = 4096;
+
 impl Connection {
     pub(super) fn subscribe(&mut self, cx: &mut Context, subscription: Subscription) -> Result<(), Error> {
         let id = subscription.id;
         if self.stream.subscriptions().any(|(other, _)| other.id == id) {
             return Err(Error::new(ErrorCode::Protocol, "that subscription id is in use"));
         }
-        if self.stream.subscriptions().count() >= cx.config.limits.subscriptions
+        let limits = cx.config.limits;
+        if self.stream.subscriptions().count() >= limits.subscriptions
+            || self.stream.ended() >= ENDED_LIMIT
             || !self.subscribing.take(cx.now)
         {
-            self.fail(
-                cx,
-                id,
-                Error::new(
-                    ErrorCode::Limit,
-                    "this connection has too many subscriptions, or makes them too fast",
-                ),
-            );
+            let why = "this connection has too many subscriptions, or makes them too fast";
+            self.fail(cx, id, Error::new(ErrorCode::Limit, why));
         } else if let Some(plan) = self.plan(cx, &subscription) {
-            self.stream.subscribe(subscription, plan);
-            self.is_urgent = true;
+            let plans = self.stream.subscriptions().map(|(_, plan)| plan).chain([&plan]);
+            if count_anchors(plans) <= limits.anchors && plan.anchors().all(|_| self.anchoring.take(cx.now)) {
+                self.stream.subscribe(subscription, plan);
+                self.is_urgent = true;
+            } else {
+                let why = "this connection follows too many rows, or changes them too fast";
+                self.fail(cx, id, Error::new(ErrorCode::Limit, why));
+            }
         }
         Ok(())
     }
@@ -52,7 +57,10 @@ impl Connection {
         let planned = subscriptions
             .into_iter()
             .filter_map(|subscription| self.plan(cx, &subscription).map(|plan| (subscription, plan)));
-        let queries = planned.collect();
+        let queries: Vec<_> = planned.collect();
+        if count_anchors(queries.iter().map(|(_, plan)| plan)) > cx.config.limits.anchors {
+            return Err(Error::new(ErrorCode::Protocol, "the token's queries follow too many rows"));
+        }
         let sealer =
             Sealer { key: &cx.config.seal_key, history: cx.map().world.history, caller: self.caller };
         if self.stream.resume(&sealer, frontier, &seal, queries) {
@@ -101,4 +109,8 @@ impl Connection {
     pub(super) fn fail(&self, cx: &mut Context, id: SubscriptionId, error: Error) {
         cx.effects.tell(self.id, ServerMessage::SubscriptionFailed { id, error });
     }
+}
+
+fn count_anchors<'a>(plans: impl Iterator<Item = &'a Plan>) -> usize {
+    plans.flat_map(Plan::anchors).count()
 }

@@ -100,6 +100,11 @@ impl Stream {
         self.live.iter().chain(&self.starting).map(|query| (&query.subscription, &query.plan))
     }
 
+    /// How many subscriptions have ended since the last frame.
+    pub fn ended(&self) -> usize {
+        self.ended.len()
+    }
+
     /// Whether a subscription has had its snapshot.
     pub fn is_live(&self, id: SubscriptionId) -> bool {
         self.live.iter().any(|query| query.subscription.id == id)
@@ -167,11 +172,14 @@ impl Stream {
         let before = self.live.len() + self.starting.len();
         self.live.retain(|query| query.subscription.id != id);
         self.starting.retain(|query| query.subscription.id != id);
+        if self.live.len() + self.starting.len() == before {
+            return false;
+        }
         let uses = |queries: &[Query], row| queries.iter().any(|query| query.plan.has_anchor(row));
         self.anchors.retain(|anchor| uses(&self.live, anchor.row));
         self.searches.retain(|row, _| uses(&self.starting, *row));
         self.may_shrink = true;
-        self.live.len() + self.starting.len() < before
+        true
     }
 
     /// Cuts the stream: its next frame is a snapshot of everything, no older than its last.

@@ -9,7 +9,7 @@ use super::follow::Anchor;
 use super::{Query, Stream};
 use crate::plan::Plan;
 use bytes::Bytes;
-use siphasher::sip::SipHasher24;
+use siphasher::sip::{SipHasher13, SipHasher24};
 use smallvec::SmallVec;
 use std::hash::Hasher;
 use zonedb_model::planted::Bug;
@@ -30,7 +30,7 @@ impl Sealer<'_> {
         let reaches = stream.live.iter().flat_map(|query| query.plan.selections.iter().zip(&query.reaches));
         let reaches: SmallVec<[_; 2]> =
             reaches.filter(|(selection, _)| selection.nearest().is_some()).map(|(_, reach)| *reach).collect();
-        let digest = digest(stream.live.iter().map(|query| (query.subscription.id, &query.plan)));
+        let digest = self.digest(stream.live.iter().map(|query| (query.subscription.id, &query.plan)));
         scratch.clear();
         codec::append(&(digest, &stream.anchors, reaches), scratch);
         let signature = self.sign(&stream.frontier, scratch);
@@ -54,12 +54,14 @@ impl Sealer<'_> {
         hasher.write(aim);
         hasher.finish().to_le_bytes()
     }
-}
 
-/// Fingerprints are keyed, so plain mixing is enough.
-fn digest<'a>(queries: impl Iterator<Item = (SubscriptionId, &'a Plan)>) -> [u8; 8] {
-    let mix = |digest: u64, word: u64| (digest.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    queries.fold(0, |digest, (id, plan)| mix(mix(digest, id.0.into()), plan.fingerprint)).to_le_bytes()
+    /// Clients see it and choose the ids, so without a key they could find other queries with the same one.
+    fn digest<'a>(&self, queries: impl Iterator<Item = (SubscriptionId, &'a Plan)>) -> [u8; 8] {
+        let mut hasher = SipHasher13::new_with_key(self.key);
+        let words = queries.flat_map(|(id, plan)| [id.0.into(), plan.fingerprint]);
+        words.for_each(|word: u64| hasher.write_u64(word.to_le()));
+        hasher.finish().to_le_bytes()
+    }
 }
 
 impl Stream {
@@ -76,7 +78,7 @@ impl Stream {
         if aim.is_some() {
             self.frontier = frontier;
         }
-        let expected = digest(queries.iter().map(|(subscription, plan)| (subscription.id, plan)));
+        let expected = sealer.digest(queries.iter().map(|(subscription, plan)| (subscription.id, plan)));
         let Some((_, anchors, reaches)) = aim.filter(|(digest, _, _)| *digest == expected) else {
             rare!("gateway: a bad token");
             queries.into_iter().for_each(|(subscription, plan)| self.subscribe(subscription, plan));

@@ -55,20 +55,23 @@ impl Stream {
             }
         }
         self.check_mirrors(feeds)?;
+        let mut joined = 0;
         loop {
-            if !joining.iter().all(|want| feeds.has(want)) {
+            // Those that have joined are asked for too, or their mirrors would be dropped while the rest come.
+            if !joining[joined..].iter().all(|want| feeds.has(want)) {
                 return Err(Lack::Shards(joining));
             }
-            for Want { shard, .. } in joining {
+            for &Want { shard, .. } in &joining[joined..] {
                 lowest.raise(shard, self.floors.get(shard).unwrap_or_default());
             }
+            joined = joining.len();
             if with_snapshots {
                 let answered =
                     self.answered.iter().filter(|(shard, _)| lowest.contains(*shard)).collect::<Vec<_>>();
                 answered.into_iter().for_each(|(shard, position)| lowest.raise(shard, position));
             }
             match self.survey_to(Cut::latest(feeds, &lowest, cap)?, with_snapshots, &feeds.world().grid) {
-                Err(Lack::Shards(more)) => joining = more,
+                Err(Lack::Shards(more)) => joining.extend(more),
                 done => return done,
             }
         }
