@@ -181,7 +181,7 @@ impl Sim {
                     client.deaf_until = client.deaf_until.max(until);
                     client.core.set_reading(now, false);
                 } else {
-                    client.trickling_until = until;
+                    client.trickling_until = client.trickling_until.max(until);
                 }
             }
             Mishap::Away | Mishap::Rewind | Mishap::LoseToken | Mishap::ForgeToken => {
