@@ -4,6 +4,7 @@
 //! from where to where. An index over the marks leads a stream to those that may concern it.
 
 use super::index::{BLOCK, Block, Clue, Stripes};
+use super::reel::Reel;
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::num::NonZeroU8;
@@ -129,9 +130,9 @@ struct Boundary {
 pub struct History {
     oldest: Position,
     /// One for each position from the oldest to the head.
-    boundaries: VecDeque<Boundary>,
-    marks: VecDeque<Mark>,
-    events: VecDeque<Event>,
+    boundaries: Reel<Boundary>,
+    marks: Reel<Mark>,
+    events: Reel<Event>,
     trimmed_events: usize,
     /// The first is that of the first mark, and may begin with some that are trimmed.
     blocks: VecDeque<Block>,
@@ -142,12 +143,13 @@ pub struct History {
 
 impl History {
     pub fn new(zone: Rect, position: Position, stamp: Stamp) -> Self {
-        let boundaries = [Boundary { stamp, events: 0, mirrored: Moment(0) }].into();
+        let mut boundaries = Reel::new();
+        boundaries.push_back(Boundary { stamp, events: 0, mirrored: Moment(0) });
         Self {
             oldest: position,
             boundaries,
-            marks: VecDeque::new(),
-            events: VecDeque::new(),
+            marks: Reel::new(),
+            events: Reel::new(),
             trimmed_events: 0,
             blocks: VecDeque::new(),
             stripes: Stripes::for_blocks(zone),
@@ -193,11 +195,11 @@ impl History {
 
     pub fn trim(&mut self, position: Position) {
         let events = self.span(self.oldest, position).end;
-        self.marks.drain(..events);
-        self.events.drain(..events);
+        self.marks.drop_front(events);
+        self.events.drop_front(events);
         self.blocks.drain(..(self.trimmed_events % BLOCK + events) / BLOCK);
         self.trimmed_events += events;
-        self.boundaries.drain(..(position.0 - self.oldest.0) as usize);
+        self.boundaries.drop_front((position.0 - self.oldest.0) as usize);
         self.oldest = position;
     }
 

@@ -9,6 +9,7 @@ mod buckets;
 mod history;
 mod index;
 mod picture;
+mod reel;
 mod timeline;
 
 pub use history::{Event, History, Kind, Mark, Packed, Spot, Version};

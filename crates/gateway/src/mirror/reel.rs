@@ -1,0 +1,85 @@
+//! A queue that can be indexed, and grows without ever moving what it holds.
+//!
+//! A busy zone's history has millions of events. A `VecDeque` that doubles at that size stops the gateway
+//! for most of a second, and every gateway that mirrors the zone at the same moment.
+
+use std::collections::VecDeque;
+use std::ops::Index;
+
+const CHUNK: usize = 256;
+
+pub struct Reel<T> {
+    /// All but the last are full.
+    chunks: VecDeque<Vec<T>>,
+    /// How many items at the start of the first chunk no longer count.
+    skipped: usize,
+    len: usize,
+}
+
+impl<T> Reel<T> {
+    pub fn new() -> Self {
+        Self { chunks: VecDeque::new(), skipped: 0, len: 0 }
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline]
+    pub fn push_back(&mut self, item: T) {
+        if self.chunks.back().is_none_or(|chunk| chunk.len() == CHUNK) {
+            // The first starts small, since most zones are quiet.
+            self.chunks.push_back(Vec::with_capacity(if self.chunks.is_empty() { 4 } else { CHUNK }));
+        }
+        self.chunks.back_mut().expect("a chunk has room").push(item);
+        self.len += 1;
+    }
+
+    pub fn drop_front(&mut self, count: usize) {
+        self.len = self.len.checked_sub(count).expect("only what is there is dropped");
+        self.chunks.drain(..(self.skipped + count) / CHUNK);
+        self.skipped = (self.skipped + count) % CHUNK;
+    }
+
+    /// How many items `holds` for, which must be a prefix.
+    pub fn partition_point(&self, holds: impl Fn(&T) -> bool) -> usize {
+        let (mut low, mut high) = (0, self.len);
+        while low < high {
+            let middle = low.midpoint(high);
+            if holds(&self[middle]) { low = middle + 1 } else { high = middle }
+        }
+        low
+    }
+}
+
+impl<T> Index<usize> for Reel<T> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, index: usize) -> &T {
+        let at = self.skipped + index;
+        &self.chunks[at / CHUNK][at % CHUNK]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_a_plain_queue_across_the_edges_of_chunks() {
+        let (mut reel, mut plain, mut numbers) = (Reel::new(), VecDeque::new(), 0..);
+        for (pushed, dropped) in [(3, 3), (CHUNK - 3, CHUNK - 3), (CHUNK + 1, 1), (3 * CHUNK, 2 * CHUNK + 7)]
+        {
+            for number in numbers.by_ref().take(pushed) {
+                reel.push_back(number);
+                plain.push_back(number);
+            }
+            reel.drop_front(dropped);
+            plain.drain(..dropped);
+            assert!((0..reel.len()).map(|at| &reel[at]).eq(&plain));
+            assert_eq!(reel.partition_point(|it| *it < 1000), plain.partition_point(|it| *it < 1000));
+        }
+    }
+}
