@@ -23,3 +23,4 @@
 | The checker did not follow a key into its next row when the home was outside the frontier, took a query that was redefined and restored for unchanged, and believed positions from another history | The simulator, seeds 4, 76 and 1209 | The same |
 | Idle gateways all pinged the same node | `scripts/many-processes.sh 700 300` | That script only: the most connections of any node |
 | After clocks had been hours ahead for a moment, a row answered *unknown* to every call until the true time caught up | The simulator, seeds 22598 and 31203 | `clocks_that_were_hours_ahead_for_a_while_shut_nobody_out_afterwards` |
+| Every gateway that mirrored a busy zone stalled for up to a second, all at once, when its history doubled at a million events | `one_zone.toml`: a p50 of 16 ms and a p99 of 756 ms, always at the same count of calls | `one_zone.toml` |
