@@ -23,7 +23,9 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// Snapshots and catch-ups served in one `poll`, after a lane of live frames.
 const URGENT_A_POLL: usize = 8;
 /// While a round of the sweep is this late, calls are refused: they are what makes frames.
-const OVERLOADED_AFTER: Duration = Duration::from_millis(400);
+const OVERLOADED_AFTER: Duration = Duration::from_millis(900);
+/// While it is this late, clients get heartbeats out of turn.
+const LATE_AFTER: Duration = Duration::from_millis(300);
 const HAND_OVERS_A_SECOND: u32 = 1000;
 /// A gateway that is stopping waits this long for a client's answers before it sends the client away.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
@@ -219,8 +221,10 @@ impl Gateway {
         let now = cx.now;
         self.next_upkeep = now + UPKEEP_EVERY;
         services.is_full = self.clients.tick() >= cx.config.longest_tick;
-        services.is_overloaded = self.clients.round_age(now) > cx.config.longest_tick + OVERLOADED_AFTER;
-        if services.is_overloaded {
+        let lateness = self.clients.round_age(now).saturating_sub(cx.config.longest_tick);
+        services.is_overloaded = lateness > OVERLOADED_AFTER
+            || self.clients.last_round() > OVERLOADED_AFTER && lateness > LATE_AFTER;
+        if lateness > LATE_AFTER {
             // A client that heard nothing would go to another gateway, and make things worse there.
             rare!("gateway: overloaded");
             self.clients.iter_mut().for_each(|connection| connection.keep_alive(cx));

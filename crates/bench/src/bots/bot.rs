@@ -144,6 +144,7 @@ impl<'a> Bot<'a> {
                 None
             });
         });
+        wire.answer_pings(now, &mut self.line);
         let (mut now, mut traffic) = (now, Traffic { bytes: count as u64, ..Traffic::default() });
         if count > 0 {
             self.last_heard = now;

@@ -31,6 +31,7 @@ pub struct Wire {
     /// The start of a message that has not all come.
     partial: Vec<u8>,
     unsent: Vec<u8>,
+    owes_pong: bool,
     arriving: VecDeque<(Moment, Vec<u8>)>,
     leaving: VecDeque<(Moment, Vec<u8>)>,
 }
@@ -58,6 +59,7 @@ impl Wire {
             upgraded: false,
             partial: Vec::new(),
             unsent: Vec::new(),
+            owes_pong: false,
             arriving: VecDeque::new(),
             leaving: VecDeque::new(),
         };
@@ -88,11 +90,22 @@ impl Wire {
     }
 
     pub fn send(&mut self, now: Moment, line: &mut Line, message: &[u8]) {
+        self.put(now, line, Opcode::Binary, message);
+    }
+
+    /// As every WebSocket library does by itself.
+    pub fn answer_pings(&mut self, now: Moment, line: &mut Line) {
+        if std::mem::take(&mut self.owes_pong) {
+            self.put(now, line, Opcode::Pong, &[]);
+        }
+    }
+
+    fn put(&mut self, now: Moment, line: &mut Line, opcode: Opcode, payload: &[u8]) {
         if line.is_direct() && self.leaving.is_empty() {
-            return websocket::put_frame(Opcode::Binary, Some(MASK), message, &mut self.unsent);
+            return websocket::put_frame(opcode, Some(MASK), payload, &mut self.unsent);
         }
         let mut bytes = Vec::new();
-        websocket::put_frame(Opcode::Binary, Some(MASK), message, &mut bytes);
+        websocket::put_frame(opcode, Some(MASK), payload, &mut bytes);
         self.leaving.push_back((now + line.delay(), bytes));
     }
 
@@ -168,6 +181,7 @@ impl Wire {
         while self.upgraded
             && let Some((header, payload)) = websocket::take_frame(&mut rest)?
         {
+            self.owes_pong |= header.opcode == Opcode::Ping;
             if header.opcode == Opcode::Binary {
                 each(Heard::Message(payload));
             }

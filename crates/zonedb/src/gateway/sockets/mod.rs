@@ -8,6 +8,7 @@
 
 mod handshake;
 mod outbox;
+mod pulse;
 mod reading;
 mod table;
 mod transport;
@@ -103,6 +104,7 @@ struct Connection {
     /// Its end has been announced, so a short read does not mean that there is no more to learn.
     hung_up: bool,
     outbox: Outbox,
+    pulse: pulse::Pulse,
     in_to_write: bool,
     json: Option<Box<Translator>>,
 }
@@ -196,7 +198,13 @@ impl Sockets {
                 None => {}
             }
         }
-        self.counts.held_bytes = self.connections.iter().map(|(_, connection)| connection.held_bytes()).sum();
+        self.counts.held_bytes = 0;
+        for (id, connection) in self.connections.iter_mut() {
+            self.counts.held_bytes += connection.held_bytes();
+            if connection.stage == Stage::Open && connection.pulse.sweep() {
+                self.inputs.push_back(Input::Blocked(id));
+            }
+        }
         if self.counts.held_bytes > HELD_BYTES_MAX {
             self.shed_memory();
         }
@@ -295,6 +303,7 @@ impl Connection {
             reading: Reading::Idle,
             hung_up: false,
             outbox: Outbox::default(),
+            pulse: pulse::Pulse::default(),
             in_to_write: false,
             json: None,
         }

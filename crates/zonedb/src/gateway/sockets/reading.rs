@@ -110,6 +110,9 @@ impl Sockets {
         let Some(connection) = self.connections.get(id).filter(|connection| connection.is_websocket()) else {
             return;
         };
+        if connection.pulse.hear(opcode == Opcode::Pong) && !connection.outbox.is_blocked() {
+            self.inputs.push_back(Input::Drained(id));
+        }
         let schema = self.game.as_ref().map(|game| &game.schema);
         let broke = |why| Box::new(ServerMessage::Goodbye(Error::new(ErrorCode::Protocol, why)));
         let decoded = match (opcode, &mut connection.json) {

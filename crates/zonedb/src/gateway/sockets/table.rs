@@ -35,6 +35,10 @@ impl<T> Table<T> {
         self.slot(id)?.take().inspect(|_| self.free.push(id.0 as u32 as usize))
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (ConnectionId, &mut T)> {
+        self.slots.iter_mut().filter_map(|(id, slot)| Some((*id, slot.as_mut()?)))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (ConnectionId, &T)> {
         self.slots.iter().filter_map(|(id, slot)| Some((*id, slot.as_ref()?)))
     }

@@ -30,6 +30,9 @@ impl Sockets {
             binary::encode(message, encoded);
             put_in_pieces(encoded, out);
         }
+        if connection.pulse.ask() {
+            put_frame(Opcode::Ping, None, &[], out);
+        }
         encoded.clear();
         encoded.shrink_to(KEPT_ENCODED_BYTES_MAX);
         if connection.outbox.piled_bytes() > PILED_BYTES_MAX {
@@ -96,7 +99,9 @@ impl Sockets {
                 self.counts.blocked += 1;
                 self.inputs.push_back(Input::Blocked(id));
             }
-            Stage::Open if was_blocked && !blocked => self.inputs.push_back(Input::Drained(id)),
+            Stage::Open if was_blocked && !blocked && !connection.pulse.is_away() => {
+                self.inputs.push_back(Input::Drained(id))
+            }
             Stage::Closing if !blocked => _ = connection.transport.shutdown(),
             _ => {}
         }
