@@ -12,6 +12,7 @@ use crate::feeds::Feeds;
 use crate::mirror::Kind;
 use crate::plan::{Scope, Selection};
 use bytes::Bytes;
+use smallvec::SmallVec;
 use zonedb_model::{Cells, FastMap, Frontier, Grid, ShardId, rare};
 use zonedb_protocol::{Frame, Ops, SubscriptionId};
 
@@ -64,8 +65,17 @@ impl Stream {
 
     /// On `Err` nothing has changed.
     pub fn advance(&mut self, request: &Request, workbench: &mut Workbench) -> Result<Progress, Lack> {
+        self.advance_by(request.limits.changes_a_frame, request, workbench)
+    }
+
+    fn advance_by(
+        &mut self,
+        changes: usize,
+        request: &Request,
+        workbench: &mut Workbench,
+    ) -> Result<Progress, Lack> {
         let feeds = request.feeds;
-        let cap = self.cap(feeds, request.limits.changes_a_frame);
+        let cap = self.cap(feeds, changes);
         let capped = cap.and_then(|cap| self.survey(feeds, false, Some(cap)).ok());
         // A shard that joins may need more of the others than the cap allows. Then the frame must be long.
         let capped = capped.filter(|survey| survey.end.frontier != self.frontier);
@@ -75,8 +85,16 @@ impl Stream {
             rare!("gateway: a frame is cut short");
         }
 
+        let reaches: SmallVec<[_; 2]> =
+            self.live.iter().flat_map(|query| query.reaches.iter().copied()).collect();
         let mut writer = Writer::new(&survey, &self.anchors, request, workbench);
         self.live.iter_mut().for_each(|query| writer.live(query));
+        if !writer.too_large.is_empty() && changes > 0 {
+            // The rows are so large that fewer changes must go in each frame.
+            let moved = self.live.iter_mut().flat_map(|query| &mut query.reaches);
+            moved.zip(reaches).for_each(|(reach, old)| *reach = old);
+            return self.advance_by(changes / 16, request, workbench);
+        }
         if with_snapshots {
             for mut query in self.starting.drain(..) {
                 writer.fresh(&mut query);
@@ -193,7 +211,7 @@ impl<'a, 'w> Writer<'a, 'w> {
         let (before, after) =
             self.reshaped.as_ref().map_or((&survey.end, &survey.end), |(before, after)| (before, after));
         let mut section = Section::new(&mut self.workbench.bytes, self.room_bytes);
-        let mut lenses = smallvec::SmallVec::<[_; 2]>::new();
+        let mut lenses = SmallVec::<[_; 2]>::new();
         for (selection, reach) in query.plan.selections.iter().zip(&query.reaches) {
             let lens = Lens::new(selection, self.old_anchors, *reach, grid);
             lenses.push(lens.map(|lens| (lens, lens.changes(&survey.start, &survey.end, &mut section))));

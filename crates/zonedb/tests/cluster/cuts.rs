@@ -32,6 +32,21 @@ async fn a_client_that_stops_reading_holds_nobody_up_and_then_gets_every_change(
 }
 
 #[tokio::test]
+async fn a_few_changes_that_are_too_large_for_one_frame_come_in_several() {
+    let mut stage = Stage::with_retention(Duration::from_secs(600)).await;
+    let (speaker, away) = (stage.player(at(50, 50)).await, stage.onlooker(0));
+    away.subscribe(city(A, A)).await;
+    away.go_offline();
+    for _ in 0..23 {
+        flood(&speaker).await;
+    }
+    away.go_online(stage.gateway(0));
+    let counts = stage.finish().await;
+    assert_eq!((counts.resets, counts.failed_subscriptions), (0, 0));
+    assert!(away.state().received_bytes > 64 << 20);
+}
+
+#[tokio::test]
 async fn a_client_that_stops_reading_for_longer_than_retention_is_cut() {
     let retention = Duration::from_secs(1);
     let mut stage = Stage::with_retention(retention).await;
