@@ -133,6 +133,8 @@ pub struct Stream<'h> {
     was_redefined: bool,
     /// The history that its last hello's positions were of.
     claimed_history: Option<HistoryId>,
+    /// The history of its first welcome. A record has only one, so what it saw there is never forgotten.
+    first_history: Option<HistoryId>,
     marks: Vec<Mark>,
 }
 
@@ -184,6 +186,7 @@ impl<'h> Stream<'h> {
             schema: None,
             was_redefined: false,
             claimed_history: None,
+            first_history: None,
             marks: Vec::new(),
         }
     }
@@ -278,7 +281,8 @@ impl<'h> Stream<'h> {
                 ..
             } => self.answered.raise(shard, position),
             ServerMessage::Welcome(welcome) => {
-                if self.claimed_history.is_some_and(|claimed| claimed != welcome.history) {
+                let history = *self.first_history.get_or_insert(welcome.history);
+                if self.claimed_history.is_some_and(|claimed| claimed != history) {
                     self.seen = Frontier::default();
                 }
                 self.schema = welcome.schema.or(self.schema.take());

@@ -152,6 +152,7 @@ fn a_large_cluster_keeps_few_peers_as_it_grows_and_loses_nodes() {
     assert!(most_peers(stage.map()) <= 24);
 
     stage.silent.extend((10..=100).step_by(10).map(NodeId));
+    let before = stage.map().placements.clone();
     let edits = stage.settle().len();
     println!(
         "repaired in {edits} edits: at most {} replicas, {} peers",
@@ -160,7 +161,12 @@ fn a_large_cluster_keeps_few_peers_as_it_grows_and_loses_nodes() {
     );
     // A shard that has lost two of its three has no writer, and must wait.
     let lost = |placement: &Placement| placement.nodes().filter(|node| stage.silent.contains(node)).count();
-    assert!(stage.map().placements.iter().all(|placement| lost(placement) != 1));
+    for (old, new) in before.iter().zip(&stage.map().placements) {
+        assert!(
+            if lost(old) < 2 { lost(new) == 0 } else { new.replicas == old.replicas },
+            "{old:?} became {new:?}"
+        );
+    }
     assert!(most_peers(stage.map()) <= 24);
 }
 

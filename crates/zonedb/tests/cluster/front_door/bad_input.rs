@@ -128,6 +128,38 @@ async fn wrong_names_and_arguments_and_too_much_of_anything_get_typed_errors() {
 }
 
 #[tokio::test]
+async fn the_welcome_comes_before_the_refusal_of_json_that_was_sent_with_the_hello() {
+    let cluster = Cluster::start(Shape::default()).await;
+    let mut wire = Wire::open(&cluster.gateways[0], json::SUBPROTOCOL).await;
+    let messages = [
+        r#"{"type": "hello"}"#,
+        r#"{"type": "call", "number": 1, "name": "fly"}"#,
+        r#"{"type": "subscribe", "id": 1, "query": "everything"}"#,
+    ];
+    // In one write, so that the gateway has read them all before it has answered any.
+    let bytes = messages.map(|message| framed(Opcode::Text, message.as_bytes())).concat();
+    wire.0.get_mut().write_all(&bytes).await.unwrap();
+    assert_eq!(wire.find_json(|_| true).await["type"], "welcome");
+    for refusal in ["answer", "subscription_failed"] {
+        assert_eq!(wire.find_json(|it| it["type"] == refusal).await["error"]["code"], "unknown_name");
+    }
+}
+
+#[tokio::test]
+async fn a_connection_may_follow_only_so_many_rows() {
+    let cluster = Cluster::start(Shape::default()).await;
+    let (mut wire, _) = Wire::greet(&cluster.gateways[0], hello("")).await.unwrap();
+    for id in 1..=5 {
+        wire.send(subscribe(id, "follow", [Value::List((0..1000).map(Value::Int).collect())])).await;
+    }
+    let failure = |message| match message {
+        ServerMessage::SubscriptionFailed { id, error } => Some((id.0, error.code)),
+        _ => None,
+    };
+    assert_eq!(wire.find(failure).await, (5, ErrorCode::Limit));
+}
+
+#[tokio::test]
 async fn a_flood_from_a_client_that_never_reads_takes_bounded_memory_and_every_call_gets_one_answer() {
     const CALLS: u64 = 300_000;
     let cluster = Cluster::start(Shape::default()).await;
@@ -162,6 +194,12 @@ async fn a_flood_from_a_client_that_never_reads_takes_bounded_memory_and_every_c
         if let Answer::Committed { position, .. } = answer { Some(*position) } else { None }
     };
     let commits: Vec<_> = outcomes.values().filter_map(position).collect();
+    // A busy machine may lose the first call. The client's own flood may not.
+    match &outcomes[&1] {
+        Answer::Committed { .. } | Answer::Unknown => {}
+        Answer::Refused(Error { code: ErrorCode::Unavailable | ErrorCode::Overloaded, .. }) => {}
+        other => panic!("the first call was answered {other:?}"),
+    }
     assert!(!commits.is_empty() && commits.is_sorted_by(|earlier, later| earlier < later));
     assert!(
         outcomes.values().any(|it| matches!(it, Answer::Refused(error) if error.code == ErrorCode::Limit))

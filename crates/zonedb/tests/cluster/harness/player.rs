@@ -154,11 +154,15 @@ impl Player {
         eventually("a call to commit", attempt).await
     }
 
-    /// Sends them all at once, and then those again that a busy machine made the gateway refuse.
+    /// Sends them all at once, and then those again that a busy machine left refused or unknown. Some may run twice.
     pub async fn commit_all(&self, mut calls: Vec<Request>) {
         let round = async || {
             let mut answers = self.pipeline(calls.clone()).await.into_iter();
-            calls.retain(|_| !matches!(answers.next(), Some(Answer::Committed { .. })));
+            calls.retain(|_| match answers.next().unwrap() {
+                Answer::Committed { .. } => false,
+                Answer::Refused(_) | Answer::Unknown => true,
+                Answer::Rejected { reason, .. } => panic!("a call was rejected: {reason}"),
+            });
             calls.is_empty().then_some(())
         };
         eventually("calls to commit", round).await;
