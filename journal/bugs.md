@@ -24,3 +24,8 @@
 | Idle gateways all pinged the same node | `scripts/many-processes.sh 700 300` | That script only: the most connections of any node |
 | After clocks had been hours ahead for a moment, a row answered *unknown* to every call until the true time caught up | The simulator, seeds 22598 and 31203 | `clocks_that_were_hours_ahead_for_a_while_shut_nobody_out_afterwards` |
 | Every gateway that mirrored a busy zone stalled for up to a second, all at once, when its history doubled at a million events | `one_zone.toml`: a p50 of 16 ms and a p99 of 756 ms, always at the same count of calls | `one_zone.toml` |
+| A JSON client that sent a call of an unknown name along with its hello got the refusal before the welcome | The audit | `the_welcome_comes_before_the_refusal_of_json_that_was_sent_with_the_hello` |
+| A seal's digest of its queries was not keyed, so a client could work out other queries with the same digest, and crash the gateway with anchors that did not fit them | Reading | None |
+| A frame that needed far zones one after another could lose the first mirror while it waited for the second, and so for ever | Reading | None |
+| One connection could follow 65,536 rows, at a transaction each, and have them all looked over for each `Unsubscribe` of an unknown id | Reading | `a_connection_may_follow_only_so_many_rows` |
+| A catch-up of over 64 MiB in under 4,096 changes failed its subscription, though the token was within retention | Reading | `a_few_changes_that_are_too_large_for_one_frame_come_in_several` |

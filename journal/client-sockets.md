@@ -1,7 +1,7 @@
 # The path between a gateway and its clients' sockets
 
 **The problem.** One core serves about 4,000 clients at 20 to 25 frames a second each, and in a storm takes as many new
-connections within a second. That leaves 10 µs a frame for everything, of which the design's figures gave half to the socket.
+connections within a second. That leaves 10 µs a frame for everything, of which our first estimates gave half to the socket.
 
 All figures are from a 32-core machine that was compiling at the same time, at a load of 70 to 160. So they are about
 twice those of a quiet one, and only comparisons count.

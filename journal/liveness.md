@@ -1,6 +1,6 @@
 # Liveness belongs to nodes, not to groups
 
-**Problem.** A node has up to 1,200 replicas. Raft's heartbeats for 2,000 idle groups cost a tenth of a core (the design's
+**Problem.** A node has up to 1,200 replicas. Raft's heartbeats for 2,000 idle groups cost a tenth of a core (our first design's
 figure), which is the whole idle budget, and timeouts for each group would make one death into hundreds of separate discoveries.
 
 **Choice.** raft-rs is never ticked. Every packet between two nodes is a heartbeat, and one with no items is sent after 90 ms of

@@ -22,7 +22,7 @@ Append and `fdatasync`, 1,500 times each, taking turns, on ext4 in a 32-core vir
 | written before, as a recycled file is | 355 µs | 135 µs | 409 µs | 151 µs |
 
 We had guessed that recycled files would be twice as fast. They were slower for small writes and a fifth faster for large
-ones, which is within this machine's noise. Without recycling a file is only ever appended to, so "drop what is not synced"
+ones, which is within that machine's noise. Without recycling a file is only ever appended to, so "drop what is not synced"
 is one truncation. That is what [the test switches](test-switches.md) and recovery from a failed sync both rest on.
 
 ## What raft-engine 0.4.2 needed

@@ -1,11 +1,11 @@
 # Every start is suspect
 
-**Problem.** A restored disk looks like a current one, and plain Raft then loses committed calls. The design's rule (hear every
+**Problem.** A restored disk looks like a current one, and plain Raft then loses committed calls. Our first design's rule (hear every
 other voter's term and end of log, adopt the term, keep the end as a floor) was checked exhaustively, but for three fixed members
 and syncs that take no time. This is what had to be added for a real group. The code is `crates/node/src/replica/restart.rs`.
 All of it is reasoned, and then tried by the stories in `crates/node/tests/node/restarts.rs`, by `storms.rs` and by the simulator.
 
-**Which voters?** The design says: those of the newest membership that anyone names. That is not safe. Let 1 propose `{1,2}`
+**Which voters?** That design said: those of the newest membership that anyone names. That is not safe. Let 1 propose `{1,2}`
 and be deposed before anyone has it. 3 leads `{1,2,3}` and commits with 2. Then 2 is restored, hears `{1,2}` from 1, and asks
 nobody else; 1 and 2 elect each other without what 3 committed. So a replica goes by the newest *committed* membership
 **and every later proposed one**.
@@ -29,7 +29,7 @@ which replicas have left for good, so those do not answer, and no membership tha
 floored on that entry, nobody could be elected with all three up. A replica that stays leaderless below its floor inquires again,
 which is exactly as safe as a restart.
 
-**Old acknowledgements.** The design has the leader ignore those from before a restart. That needs an order on a node's starts, which
+**Old acknowledgements.** Our first design had the leader ignore those from before a restart. That needs an order on a node's starts, which
 a restored disk cannot give. It turns out not to be needed for safety: an entry that was acknowledged is in the leader's testimony, and
 so under the floor. What it can break is progress, so the leader's idea of a follower is only a belief, dropped whenever an inquiry, a
 rejection or a nudge contradicts it. That also covers raft-rs's missing fix #557. Commits are announced with their entry's term, never

@@ -9,7 +9,7 @@ lets a call be declined for a full queue *after* we know which queue it needs, s
 touch it. Everything that queries do not see is changed by *notes*. The writer logs a note and then takes it by the
 follower's own function, which returns how to undo it. So there is one piece of code for each kind of change, not three.
 
-The design document has the tail undone by reading the log backwards. Notes would then need their old values on every disk
+Our first design had the tail undone by reading the log backwards. Notes would then need their old values on every disk
 and wire, for something that happens once a failover. An undo list in the writer's memory costs the log nothing, and has a
 second use: an image of the *committed* state is a copy of the writer's with the list applied. Nobody has to hold a
 picture until its position commits, or throw it away if it doesn't.

@@ -83,10 +83,6 @@ impl Transcript {
     pub fn events(&self) -> impl Iterator<Item = (Moment, Event<'static>)> + '_ {
         codec::each(&self.packed).map(|event| event.expect("a transcript holds only what `push` wrote"))
     }
-
-    pub fn size_bytes(&self) -> usize {
-        self.packed.len()
-    }
 }
 
 fn skim(frame: &Frame) -> Event<'static> {

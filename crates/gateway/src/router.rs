@@ -1,7 +1,7 @@
 //! Carries requests to the writer of whichever shard holds their row, until they are answered.
 //!
-//! An *errand* is one request with all its attempts. An attempt is *open* until it is declined, and an
-//! errand with an open attempt may have taken effect. So only an errand with none is ever refused.
+//! A *dispatch* is one request with all its attempts. An attempt is *open* until it is declined, and a
+//! dispatch with an open attempt may have taken effect. So only a dispatch with none is ever refused.
 //!
 //! One client's calls to one row form a line. They are sent without waiting for answers, but never past
 //! one that is waiting, and each names the one before it so that the shard keeps the order too.
@@ -28,13 +28,13 @@ const PAUSES_FOR_AN_ENVELOPE: u32 = 10;
 const BURST: usize = 16;
 const ROUTES_LAST: Duration = Duration::from_secs(120);
 const ROUTES_LIMIT: usize = 1 << 20;
-/// A ticket is an errand's serial number, with the attempt's in these low bits.
+/// A ticket is a dispatch's serial number, with the attempt's in these low bits.
 const ATTEMPT_BITS: u32 = 16;
 
 pub struct Router {
     grid: Grid,
-    errands: FastMap<u64, Errand>,
-    /// The last errand of each line.
+    dispatches: FastMap<u64, Dispatch>,
+    /// The last dispatch of each line.
     tails: FastMap<(ClientId, RowId), u64>,
     routes: FastMap<RowId, Route>,
     pauses: BinaryHeap<Reverse<(Moment, u64)>>,
@@ -57,9 +57,9 @@ impl Finished {
     }
 }
 
-/// About how much memory an errand takes.
+/// About how much memory a dispatch takes.
 pub fn weight(ask: &Ask) -> usize {
-    size_of::<Errand>() + if let Ask::Call(call) = ask { call.args.view().bytes().len() } else { 0 }
+    size_of::<Dispatch>() + if let Ask::Call(call) = ask { call.args.view().bytes().len() } else { 0 }
 }
 
 pub enum Refusal {
@@ -83,7 +83,7 @@ impl Route {
     }
 }
 
-struct Errand {
+struct Dispatch {
     client: ClientId,
     row: RowId,
     ask: Ask,
@@ -100,10 +100,10 @@ struct Errand {
 
 impl Router {
     pub fn new(grid: Grid) -> Self {
-        let (errands, tails, routes, pauses) = Default::default();
+        let (dispatches, tails, routes, pauses) = Default::default();
         Self {
             grid,
-            errands,
+            dispatches,
             tails,
             routes,
             pauses,
@@ -119,10 +119,10 @@ impl Router {
     }
 
     pub fn len(&self) -> usize {
-        self.errands.len()
+        self.dispatches.len()
     }
 
-    /// About how much memory the errands take.
+    /// About how much memory the dispatches take.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -146,9 +146,9 @@ impl Router {
         let serial = self.serial;
         let previous =
             matches!(ask, Ask::Call(_)).then(|| self.tails.insert((client, row), serial)).flatten();
-        previous.into_iter().for_each(|previous| self.errand(previous).next = Some(serial));
+        previous.into_iter().for_each(|previous| self.dispatch(previous).next = Some(serial));
         let open = SmallVec::new();
-        let errand = Errand {
+        let dispatch = Dispatch {
             client,
             row,
             ask,
@@ -160,29 +160,30 @@ impl Router {
             pauses: 0,
             flying: None,
         };
-        self.errands.insert(serial, errand);
+        self.dispatches.insert(serial, dispatch);
         self.resume(cx, serial, 1);
     }
 
     fn retry(&mut self, cx: &mut Context, serial: u64) {
-        if self.errands.get(&serial).is_some_and(|errand| errand.previous.is_none()) {
+        if self.dispatches.get(&serial).is_some_and(|dispatch| dispatch.previous.is_none()) {
             self.resume(cx, serial, 1);
         }
     }
 
-    /// Sends an errand if it is its turn, and then those that were waiting behind it, up to `most` in all.
+    /// Sends a dispatch if it is its turn, and then those that were waiting behind it, up to `most` in all.
     fn resume(&mut self, cx: &mut Context, first: u64, most: usize) {
         let mut next = Some(first);
         for _ in 0..most {
             let Some(serial) = next else { return };
-            let Some(errand) = self.errands.get(&serial).filter(|errand| errand.flying.is_none()) else {
+            let Some(dispatch) = self.dispatches.get(&serial).filter(|dispatch| dispatch.flying.is_none())
+            else {
                 return;
             };
-            let previous = errand.previous.map(|previous| &self.errands[&previous]);
+            let previous = dispatch.previous.map(|previous| &self.dispatches[&previous]);
             if previous.is_some_and(|previous| previous.flying.is_none()) {
                 return;
             }
-            next = errand.next;
+            next = dispatch.next;
             let after = previous.and_then(|previous| {
                 if let Ask::Call(call) = &previous.ask { Some(call.id.number) } else { None }
             });
@@ -191,45 +192,46 @@ impl Router {
     }
 
     fn send(&mut self, cx: &mut Context, serial: u64, after: Option<u64>) {
-        let errand = self.errands.get_mut(&serial).expect("the errand is under way");
-        let home = Route::new(self.grid.home(errand.row.key()), cx.now);
-        let route = self.routes.entry(errand.row).or_insert(home);
+        let dispatch = self.dispatches.get_mut(&serial).expect("the dispatch is under way");
+        let home = Route::new(self.grid.home(dispatch.row.key()), cx.now);
+        let route = self.routes.entry(dispatch.row).or_insert(home);
         route.used = cx.now;
         route.unanswered_since.get_or_insert(cx.now);
         let Route { shard, awaiting, .. } = *route;
         let node = cx.cluster.writer(shard);
         // An attempt sent to a node that may be dead could never be refused.
-        if !cx.cluster.reach(cx.now, node, &mut cx.effects) || errand.attempts == u16::MAX {
+        if !cx.cluster.reach(cx.now, node, &mut cx.effects) || dispatch.attempts == u16::MAX {
             if cx.cluster.is_silent(node) {
                 cx.cluster.learn_writer(shard, cx.cluster.replica_after(shard, node));
             }
             return self.pause(cx.now, serial);
         }
-        if let Ask::Call(call) = &mut errand.ask {
+        if let Ask::Call(call) = &mut dispatch.ask {
             call.after = after;
         }
-        errand.attempts += 1;
-        errand.open.push(errand.attempts);
-        errand.flying = Some((shard, node, cx.now));
-        let ticket = serial << ATTEMPT_BITS | u64::from(errand.attempts);
-        cx.effects.send(node, Message::Request(Request { ticket, shard, awaiting, ask: errand.ask.clone() }));
+        dispatch.attempts += 1;
+        dispatch.open.push(dispatch.attempts);
+        dispatch.flying = Some((shard, node, cx.now));
+        let ticket = serial << ATTEMPT_BITS | u64::from(dispatch.attempts);
+        cx.effects
+            .send(node, Message::Request(Request { ticket, shard, awaiting, ask: dispatch.ask.clone() }));
     }
 
     pub fn on_reply(&mut self, cx: &mut Context, reply: Reply) {
         let (serial, attempt) = (reply.ticket >> ATTEMPT_BITS, reply.ticket as u16);
-        let Some(errand) = self.errands.get_mut(&serial) else { return };
+        let Some(dispatch) = self.dispatches.get_mut(&serial) else { return };
         let decline = match reply.result {
             Ok(answer) => return self.finish(cx, serial, Ok(answer)),
             Err(decline) => decline,
         };
-        errand.open.retain(|open| *open != attempt);
-        let is_last = attempt == errand.attempts;
-        let Some((shard, node, _)) = errand.flying.take_if(|_| is_last) else { return };
+        dispatch.open.retain(|open| *open != attempt);
+        let is_last = attempt == dispatch.attempts;
+        let Some((shard, node, _)) = dispatch.flying.take_if(|_| is_last) else { return };
         // The first few declines are followed at once. More than that may be a loop, or an election.
-        let mut is_news = errand.attempts < 4;
-        let route = self.routes.get_mut(&errand.row).filter(|route| route.shard == shard);
+        let mut is_news = dispatch.attempts < 4;
+        let route = self.routes.get_mut(&dispatch.row).filter(|route| route.shard == shard);
         match decline {
-            Decline::Overloaded if errand.open.is_empty() => {
+            Decline::Overloaded if dispatch.open.is_empty() => {
                 return self.finish(cx, serial, Err(Refusal::Overloaded));
             }
             Decline::Overloaded | Decline::Early => is_news = false,
@@ -248,7 +250,7 @@ impl Router {
             Decline::NotArrived => {
                 is_news = false;
                 if let Some(route) =
-                    route.filter(|_| errand.pauses % PAUSES_FOR_AN_ENVELOPE == PAUSES_FOR_AN_ENVELOPE - 1)
+                    route.filter(|_| dispatch.pauses % PAUSES_FOR_AN_ENVELOPE == PAUSES_FOR_AN_ENVELOPE - 1)
                 {
                     rare!("gateway: a call goes back to the source of a move");
                     route.shard = route.awaiting.take().map_or(shard, |receipt| receipt.from);
@@ -259,19 +261,19 @@ impl Router {
     }
 
     fn pause(&mut self, now: Moment, serial: u64) {
-        let errand = self.errand(serial);
-        errand.pauses += 1;
+        let dispatch = self.dispatch(serial);
+        dispatch.pauses += 1;
         let pause =
-            Duration::from_millis(errand.pauses.saturating_pow(2).div_ceil(2).into()).min(LONGEST_PAUSE);
+            Duration::from_millis(dispatch.pauses.saturating_pow(2).div_ceil(2).into()).min(LONGEST_PAUSE);
         self.pauses.push(Reverse((now + pause, serial)));
     }
 
     fn finish(&mut self, cx: &mut Context, serial: u64, result: Result<Answer, Refusal>) {
-        let Errand { client, row, ask, began, previous, next, .. } =
-            self.errands.remove(&serial).expect("it is under way");
-        previous.into_iter().for_each(|previous| self.errand(previous).next = next);
+        let Dispatch { client, row, ask, began, previous, next, .. } =
+            self.dispatches.remove(&serial).expect("it is under way");
+        previous.into_iter().for_each(|previous| self.dispatch(previous).next = next);
         match (previous, next) {
-            (_, Some(next)) => self.errand(next).previous = previous,
+            (_, Some(next)) => self.dispatch(next).previous = previous,
             (Some(previous), None) => _ = self.tails.insert((client, row), previous),
             (None, None) if matches!(ask, Ask::Call(_)) => _ = self.tails.remove(&(client, row)),
             (None, None) => {}
@@ -300,32 +302,32 @@ impl Router {
     /// Resends what seems lost, and ends what has taken too long. Call every few tens of milliseconds.
     pub fn upkeep(&mut self, cx: &mut Context) {
         let now = cx.now;
-        let is_lost = |cx: &Context, errand: &Errand| {
-            errand.flying.is_some_and(|(shard, node, sent)| {
-                now - sent > RESEND_AFTER * errand.open.len().min(4) as u32
+        let is_lost = |cx: &Context, dispatch: &Dispatch| {
+            dispatch.flying.is_some_and(|(shard, node, sent)| {
+                now - sent > RESEND_AFTER * dispatch.open.len().min(4) as u32
                     || cx.cluster.is_silent(node)
                     || cx.cluster.writer(shard) != node
             })
         };
         // A call that only waits its turn, behind others that are getting through, is not stuck.
-        let is_stuck = |errand: &Errand| {
-            let answered = || self.routes.get(&errand.row).map_or(Moment(0), |route| route.answered);
-            let age = now - errand.began;
+        let is_stuck = |dispatch: &Dispatch| {
+            let answered = || self.routes.get(&dispatch.row).map_or(Moment(0), |route| route.answered);
+            let age = now - dispatch.began;
             age > GIVE_UP_AFTER || age > REFUSE_AFTER && now - answered() > REFUSE_AFTER
         };
-        let late = self.errands.iter().filter(|(_, errand)| is_stuck(errand) || is_lost(cx, errand));
+        let late = self.dispatches.iter().filter(|(_, dispatch)| is_stuck(dispatch) || is_lost(cx, dispatch));
         let mut late: Vec<u64> = late.map(|(serial, _)| *serial).collect();
         late.sort_unstable();
-        // From the back, so that ending one errand does not send the next, which is just as late.
+        // From the back, so that ending one dispatch does not send the next, which is just as late.
         for &serial in late.iter().rev() {
-            let errand = self.errand(serial);
-            if errand.open.is_empty() {
+            let dispatch = self.dispatch(serial);
+            if dispatch.open.is_empty() {
                 self.finish(cx, serial, Err(Refusal::Unavailable));
-            } else if now - errand.began > GIVE_UP_AFTER {
-                rare!("gateway: an errand ends unknown");
+            } else if now - dispatch.began > GIVE_UP_AFTER {
+                rare!("gateway: a dispatch ends unknown");
                 self.finish(cx, serial, Ok(Answer::Unknown));
-            } else if is_lost(cx, errand) {
-                errand.flying = None;
+            } else if is_lost(cx, dispatch) {
+                dispatch.flying = None;
             }
         }
         late.into_iter().for_each(|serial| self.retry(cx, serial));
@@ -337,7 +339,7 @@ impl Router {
         }
     }
 
-    fn errand(&mut self, serial: u64) -> &mut Errand {
-        self.errands.get_mut(&serial).expect("the errand is under way")
+    fn dispatch(&mut self, serial: u64) -> &mut Dispatch {
+        self.dispatches.get_mut(&serial).expect("the dispatch is under way")
     }
 }

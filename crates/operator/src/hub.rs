@@ -13,7 +13,7 @@ use zonedb_model::{FastMap, Message, NodeId, Peer, ShardId};
 use zonedb_net::{Config, Event, Net, Refusal};
 
 /// Askers wait when this many messages are unsent.
-const ERRANDS_MAX: usize = 256;
+const OUTGOING_MAX: usize = 256;
 /// How long to try for a node that has a map.
 const FIND_WITHIN: Duration = Duration::from_secs(10);
 /// Of the seeds, and of the nodes on the map, this many are asked for the map at a time.
@@ -22,12 +22,12 @@ const ASKED_AT_ONCE: usize = 3;
 #[derive(Clone)]
 pub struct Hub {
     seeds: Arc<[String]>,
-    errands: mpsc::Sender<Errand>,
+    outgoing: mpsc::Sender<Outgoing>,
     known: watch::Receiver<Known>,
     last_ticket: Arc<AtomicU64>,
 }
 
-struct Errand {
+struct Outgoing {
     to: Peer,
     message: Message,
     answer: Option<(u64, oneshot::Sender<Message>)>,
@@ -45,11 +45,11 @@ struct Known {
 impl Hub {
     pub fn start(config: Config) -> Self {
         let seeds = config.seeds.as_slice().into();
-        let (errands, inbox) = mpsc::channel(ERRANDS_MAX);
+        let (outgoing, inbox) = mpsc::channel(OUTGOING_MAX);
         let (news, known) = watch::channel(Known::default());
         let task = Task { net: Net::new(config), news, map: None, waiting: FastMap::default() };
         tokio::spawn(task.run(inbox));
-        Self { seeds, errands, known, last_ticket: Arc::default() }
+        Self { seeds, outgoing, known, last_ticket: Arc::default() }
     }
 
     /// A map of `version` or later, and no older than that of some node that answers now.
@@ -61,7 +61,7 @@ impl Hub {
         };
         for round in 0.. {
             for to in self.informants(round) {
-                _ = self.errands.send(Errand { to, message: Message::Ping, answer: None }).await;
+                _ = self.outgoing.send(Outgoing { to, message: Message::Ping, answer: None }).await;
             }
             let is_latest = |known: &Known| known.map.as_ref().is_some_and(|map| map.version >= known.latest);
             _ = timeout(4 * RETRY_AFTER, known.wait_for(|known| is_fresh(known) && is_latest(known))).await;
@@ -124,8 +124,8 @@ impl Hub {
     async fn ask(&self, to: Peer, message: impl FnOnce(u64) -> Message, limit: Duration) -> Option<Message> {
         let ticket = self.last_ticket.fetch_add(1, Ordering::Relaxed);
         let (answer, answered) = oneshot::channel();
-        self.errands
-            .send(Errand { to, message: message(ticket), answer: Some((ticket, answer)) })
+        self.outgoing
+            .send(Outgoing { to, message: message(ticket), answer: Some((ticket, answer)) })
             .await
             .ok()?;
         timeout(limit, answered).await.ok()?.ok()
@@ -140,16 +140,16 @@ struct Task {
 }
 
 impl Task {
-    async fn run(mut self, mut inbox: mpsc::Receiver<Errand>) {
-        let (mut errands, mut events) = (Vec::new(), Vec::new());
+    async fn run(mut self, mut inbox: mpsc::Receiver<Outgoing>) {
+        let (mut outgoing, mut events) = (Vec::new(), Vec::new());
         let mut sweeps = tokio::time::interval(FIND_WITHIN);
         loop {
             tokio::select! {
-                count = inbox.recv_many(&mut errands, ERRANDS_MAX) => if count == 0 { return },
+                count = inbox.recv_many(&mut outgoing, OUTGOING_MAX) => if count == 0 { return },
                 () = self.net.receive(&mut events) => {}
                 _ = sweeps.tick() => self.waiting.retain(|_, (_, asker)| !asker.is_closed()),
             }
-            for Errand { to, message, answer } in errands.drain(..) {
+            for Outgoing { to, message, answer } in outgoing.drain(..) {
                 self.net.send(to, &message);
                 self.waiting.extend(answer.map(|(ticket, asker)| (ticket, (to, asker))));
             }

@@ -87,10 +87,6 @@ impl Shard {
         self.writer.as_ref().map_or(self.state.position, |writer| writer.tail.committed())
     }
 
-    pub fn row_count(&self) -> usize {
-        self.state.rows.len()
-    }
-
     pub fn is_writer(&self) -> bool {
         self.writer.is_some()
     }

@@ -188,8 +188,8 @@ impl Connection {
             }
             Lack::Past(shard, since) if feeds.want_past(cx, shard, since) => return Some(shard),
             Lack::Past(..) => {
-                rare!("gateway: a stream is cut");
-                self.stream.cut(Reset::Expired);
+                rare!("gateway: a stream is reset");
+                self.stream.reset(Reset::Expired);
             }
             Lack::Search(row) => self.stream.end_search(row, None),
         }

@@ -89,7 +89,7 @@ impl Connection {
             let was_live = self.stream.is_live(subscription.id);
             self.stream.remove(subscription.id);
             if was_live {
-                self.stream.cut(Reset::Redefined);
+                self.stream.reset(Reset::Redefined);
             }
             if let Some(plan) = plan {
                 self.stream.subscribe(subscription, plan);

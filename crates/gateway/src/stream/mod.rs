@@ -182,8 +182,8 @@ impl Stream {
         true
     }
 
-    /// Cuts the stream: its next frame is a snapshot of everything, no older than its last.
-    pub fn cut(&mut self, why: Reset) {
+    /// Its next frame is a snapshot of everything, no older than its last.
+    pub fn reset(&mut self, why: Reset) {
         for (shard, position) in std::mem::take(&mut self.frontier).iter() {
             self.floors.raise(shard, position);
         }

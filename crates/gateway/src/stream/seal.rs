@@ -65,7 +65,7 @@ impl Sealer<'_> {
 }
 
 impl Stream {
-    /// Takes up a token. If it is not good for these queries, the stream is cut instead, and says why.
+    /// Takes up a token. If it is not good for these queries, the stream is reset instead, and says why.
     pub fn resume(
         &mut self,
         sealer: &Sealer,
@@ -82,7 +82,7 @@ impl Stream {
         let Some((_, anchors, reaches)) = aim.filter(|(digest, _, _)| *digest == expected) else {
             rare!("gateway: a bad token");
             queries.into_iter().for_each(|(subscription, plan)| self.subscribe(subscription, plan));
-            self.cut(Reset::BadToken);
+            self.reset(Reset::BadToken);
             return false;
         };
         let mut reaches = reaches.into_iter();
