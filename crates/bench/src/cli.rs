@@ -102,6 +102,9 @@ pub struct PartArgs {
     /// How far any server's clock may be from this machine's
     #[arg(long, default_value_t = 1000, value_name = "MS")]
     pub clock_error_ms: u64,
+    /// Record no log further than this from the part's own zones. It saves memory, and more is skipped.
+    #[arg(long, value_name = "ZONES")]
+    pub margin: Option<u16>,
     #[command(flatten)]
     pub keeping: Keeping,
 }

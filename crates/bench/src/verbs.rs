@@ -140,7 +140,10 @@ pub async fn part(args: PartArgs) -> Result<Grade> {
         clock_error: Duration::from_millis(args.clock_error_ms),
     };
     let (jwt_secret, cores) = (args.jwt_secret, host::cores()?);
-    let share = plan.share(args.part);
+    let mut share = plan.share(args.part);
+    if let Some(zones) = args.margin {
+        plan.narrow(&mut share, zones);
+    }
     progress.step(format!("taking pictures of {} shards", share.recorded.len()));
     let recorder = Recorder::from_now(&operator, &share.recorded).await?;
     let stage = Stage { operator, gateways, jwt_secret, folder: folder.path().into(), cores, servers };

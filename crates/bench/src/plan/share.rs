@@ -96,6 +96,17 @@ impl Plan {
         Share { part, members, audited, recorded: recorded.into_iter().collect() }
     }
 
+    /// Leaves out of a share the logs that are more than `zones` from all of its own and its bots' first places.
+    pub fn narrow(&self, share: &mut Share, zones: u16) {
+        let places = share.members.iter().filter_map(|member| self.grid.shard_at(member.place));
+        let own: BTreeSet<_> =
+            places.chain(share.audited.iter().copied()).map(|shard| self.grid.zone(shard)).collect();
+        share.recorded.retain(|shard| {
+            let (x, y) = self.grid.zone(*shard);
+            own.iter().any(|own| own.0.abs_diff(x).max(own.1.abs_diff(y)) <= zones)
+        });
+    }
+
     /// How many of a group's bots are observers, in all parts together.
     pub fn observers(&self, group: usize) -> usize {
         OBSERVERS.max(self.in_full(group)).min(self.workload.groups[group].count as usize)

@@ -108,3 +108,14 @@ fn parts_share_out_the_bots_and_the_audit_and_none_needs_much_of_the_world() {
     assert_eq!(audited, plan.grid.shards().collect::<Vec<_>>());
     assert!(shares.iter().all(|share| share.members.len().abs_diff(200) <= 1 && share.recorded.len() < 300));
 }
+
+#[test]
+fn a_margin_drops_far_logs_but_none_that_the_part_audits() {
+    let plan = Plan::new(source(WORLD)).unwrap();
+    let mut share = plan.share(Part { index: 4, count: 10 });
+    let all = share.recorded.len();
+    plan.narrow(&mut share, 1);
+    assert!(share.audited.len() < share.recorded.len() && share.recorded.len() < all);
+    plan.narrow(&mut share, 0);
+    assert!(share.audited.iter().all(|shard| share.recorded.contains(shard)));
+}
