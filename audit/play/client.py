@@ -74,10 +74,11 @@ class Client:
         if self.link:
             self.link.send(message)
 
-    def leave(self, away_s=0):
+    def leave(self, away_s=0, linger=True):
         """Goes to another gateway. The old connection lingers, so that the two race with the same calls."""
         if self.link and not self.link.over.done():
             self.away_until = time.monotonic() + away_s
+            self.link.linger_s = LINGER_S if linger else 0
             self.link.over.set_result({})
 
     async def run(self):
@@ -139,7 +140,7 @@ class Link:
         self.name = f"{client.session}.{client.connections}"
         self.asked = dict(client.bookmark.subscriptions)
         self.opening = {"url": url, "session": client.session} | client.trick
-        self.outbox = asyncio.Queue()
+        self.outbox, self.linger_s = asyncio.Queue(), LINGER_S
         self.over = asyncio.get_running_loop().create_future()
 
     def send(self, message):
@@ -154,7 +155,7 @@ class Link:
             writer, reader = asyncio.create_task(self.write(websocket)), asyncio.create_task(self.read(websocket))
             try:
                 await asyncio.wait([reader, self.over], return_when=asyncio.FIRST_COMPLETED)
-                await asyncio.wait_for(reader, LINGER_S)
+                await asyncio.wait_for(reader, self.linger_s)
             finally:
                 writer.cancel()
                 reader.cancel()

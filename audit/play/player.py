@@ -7,13 +7,15 @@ import json
 import time
 from collections import deque
 from contextlib import suppress
+from itertools import count
 
 from .client import Client, Tape
 
 FIRST_KEY = 1_000_001
 NOBODY = 999_999  # No player has this key, so gifts to it come back.
 MOST_UNANSWERED = 200
-TWIN_LIFE_S = 3
+TWIN_LIFE_S = 5
+TWIN_FRAMES = 20
 
 
 def jwt(secret, key, lifetime_s=86_400):
@@ -28,10 +30,10 @@ def jwt(secret, key, lifetime_s=86_400):
 class Player:
     """Most dance around a corner of four zones, some roam the world, and some read slowly."""
 
-    def __init__(self, index, count, world, cluster, random):
+    def __init__(self, index, players, world, cluster, random):
         self.key, self.world, self.random = FIRST_KEY + index, world, random
         self.habit = ("dancer", "roamer", "dancer", "slow")[index % 4]
-        self.others = [FIRST_KEY + i for i in range(count) if i != index]
+        self.others = [FIRST_KEY + i for i in range(players) if i != index]
         self.secret, self.urls = cluster.env["ZONEDB_JWT_SECRET"], cluster.urls
         self.tape = Tape(cluster.folder / f"player-{self.key}.jsonl")
         self.client = Client(self.urls, jwt(self.secret, self.key), self.tape, random)
@@ -134,8 +136,9 @@ class Player:
 
     async def twin(self, bookmark, trick=None, credential=None):
         twin = Client(self.urls, credential or self.client.credential, self.tape, self.random, bookmark, trick)
-        if trick and "corrupt" in trick:
-            twin.on_frame = lambda frame: twin.leave(away_s=TWIN_LIFE_S)  # Who knows what its queries have become.
+        frames = count(1)
+        enough = 1 if trick and "corrupt" in trick else TWIN_FRAMES  # A corrupt token's queries may be anything.
+        twin.on_frame = lambda _: next(frames) == enough and twin.leave(away_s=TWIN_LIFE_S, linger=False)
         with suppress(TimeoutError):
             await asyncio.wait_for(twin.run(), TWIN_LIFE_S)
 
