@@ -15,12 +15,12 @@
 | While a call was being declined, the gateway sent every call behind it again at each retry: 188,000 requests for 2,000 answers | Counting the simulator's events, which were three times too many | None that fails on it. `zonedb-sim --seeds N` prints the events a seed, now about 80,000 |
 | A node that took the place of its own lost replacement deleted a replica that was still a voter, and never got ready. With four voters the group would have lost its majority for good | The simulator, seed 130 | `a_node_that_comes_back_replaces_its_own_lost_replacement`, `every_seed_that_ever_failed_passes` |
 | A gateway cut a whole stream when a query was redefined that had not had its snapshot yet (S6) | The simulator, seed 121 and 7 more of the first 600 | `every_seed_that_ever_failed_passes` |
-| Both clients called it a broken promise when the snapshot for a bad token was older than the token | The simulator, seed 1973 | The same |
-| A gateway with an old map failed a good subscription for good, as an unknown query | The simulator, seed 1262 | The same |
-| A token that was restored after its client had met another history kept its positions, and no gateway could ever reach them | The simulator, seed 49 | The same |
-| A restarted replica waited for ever if its group's members changed while it was asking, because it never asked a witness twice | The simulator, seed 584 | The same |
-| A follower that had already applied more than the leader's cached snapshot refused it and asked again, which kept the cache alive: 30 s of delay, and no end in a quiet shard | The simulator, as the slowest seed to heal (728) | The same, since healing is limited to 28 s |
-| The checker did not follow a key into its next row when the home was outside the frontier, took a query that was redefined and restored for unchanged, and believed positions from another history | The simulator, seeds 4, 76 and 1209 | The same |
+| Both clients called it a broken promise when the snapshot for a bad token was older than the token | The simulator, seed 1973 | `the_snapshot_for_a_bad_token_may_be_older_than_the_token` |
+| A gateway with an old map failed a good subscription for good, as an unknown query | The simulator, seed 1262 | `every_seed_that_ever_failed_passes` |
+| A token that was restored after its client had met another history kept its positions, and no gateway could ever reach them | The simulator, seed 49 | `a_token_that_is_restored_in_another_history_brings_no_positions` |
+| A restarted replica waited for ever if its group's members changed while it was asking, because it never asked a witness twice | The simulator, seed 584 | `every_seed_that_ever_failed_passes` |
+| A follower that had already applied more than the leader's cached snapshot refused it and asked again, which kept the cache alive: 30 s of delay, and no end in a quiet shard | The simulator, as the slowest seed to heal (728) | `every_seed_that_ever_failed_passes`, since healing is limited to 28 s |
+| The checker did not follow a key into its next row when the home was outside the frontier, took a query that was redefined and restored for unchanged, and believed positions from another history | The simulator, seeds 4, 76 and 1209 | `every_seed_that_ever_failed_passes` |
 | Idle gateways all pinged the same node | `scripts/many-processes.sh 700 300` | That script only: the most connections of any node |
 | After clocks had been hours ahead for a moment, a row answered *unknown* to every call until the true time caught up | The simulator, seeds 22598 and 31203 | `clocks_that_were_hours_ahead_for_a_while_shut_nobody_out_afterwards` |
 | Every gateway that mirrored a busy zone stalled for up to a second, all at once, when its history doubled at a million events | `one_zone.toml`: a p50 of 16 ms and a p99 of 756 ms, always at the same count of calls | `one_zone.toml` |

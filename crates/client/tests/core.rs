@@ -306,3 +306,39 @@ proptest! {
         prop_assert_eq!(row.view(), expected.view());
     }
 }
+
+#[test]
+fn the_snapshot_for_a_bad_token_may_be_older_than_the_token() {
+    let mut rig = Rig::watching();
+    rig.reconnect();
+    rig.events();
+    rig.hear(frame_with(&[(0, 9)], true, &[], |frame| frame.reset = Some(Reset::BadToken)));
+    assert_eq!(rig.events(), [Event::Reset(Reset::BadToken), Event::Ready(FIRST)]);
+}
+
+#[test]
+fn a_token_that_is_restored_in_another_history_brings_no_positions() {
+    let mut rig = Rig::watching();
+    rig.hear(frame_with(&[(1, 5)], false, &[], |frame| frame.left = positions(&[(0, 11)])));
+    let saved = rig.core.save();
+    rig.core.on_closed(rig.now);
+    rig.wait();
+    rig.open(2);
+    rig.core.restore(saved);
+    rig.core.go_online(rig.now);
+    let (hello, _) = rig.open(2);
+    assert_eq!((hello.floors, hello.token.unwrap().frontier), Default::default());
+}
+
+#[test]
+fn births_do_not_go_back_with_the_next_gateway_s_clock() {
+    let mut rig = Rig::watching();
+    rig.now = rig.now + Duration::from_secs(1);
+    rig.call().unwrap();
+    // Every gateway of this rig says the same time, so the next is a second behind.
+    let (_, mut sent) = rig.reconnect();
+    rig.call().unwrap();
+    sent.extend(rig.sent());
+    let [ClientMessage::Call(first), ClientMessage::Call(second)] = &sent[..] else { panic!("{sent:?}") };
+    assert!(first.born <= second.born);
+}
