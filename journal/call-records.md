@@ -38,5 +38,5 @@ keeps its births from going back when it moves to a gateway whose clock is up to
 
 **What is left.** A bounded record must rest on clocks or on bounded delay. No call ever runs twice, whatever the clocks do. But once
 a row has forgotten a session, a clock that is *still* wrong, or was for over ten minutes, can get its calls answered *unknown*; and an attempt
-that was delayed for all that time, and born by a clock over 20 s off, could run out of order. So the simulator does not combine clocks
-that are hours out with rows that forget within seconds. It did until this bug, and seed 22598 was such a run.
+that was delayed for all that time, and born by a clock over 20 s off, could run out of order. So where the simulator combines clocks
+that are hours out with rows that forget within seconds, as in seed 22598, it excuses those two things, and nothing else.

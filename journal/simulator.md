@@ -48,4 +48,4 @@ reach obituaries, dead letters or leases. The checker knows no rules for that ga
 Sockets, framing, TLS, sign-in, JSON, and the real disk's formats and checksums, which the tests with real processes have. Damage reaches
 a node as its disk would report it. Worlds are small: at most 18 zones, 7 nodes, 3 gateways and 40 clients. Time is judged (C8, L2, L3) only in the
 8% of seeds that have one outage and no other fault of a server, and memory not at all. Clocks that are hours out are set right when the faults end,
-and are not combined with rows that forget their sessions within seconds (`call-records.md`).
+and where rows also forget their sessions within seconds, calls may be unknown or out of order (`call-records.md`).

@@ -167,7 +167,8 @@ impl Sim {
         match event {
             client::Event::Answer { number, answer } => {
                 let is_acknowledged = matches!(answer, Answer::Committed { .. } | Answer::Rejected { .. });
-                client.has_probed |= is_acknowledged && client.bot.probe == Some(number);
+                let is_excused = answer == Answer::Unknown && self.scenario.confounds_births();
+                client.has_probed |= (is_acknowledged || is_excused) && client.bot.probe == Some(number);
                 client.transcript.push(self.now, &checker::Event::Reported { number, answer });
             }
             client::Event::Violation(_)

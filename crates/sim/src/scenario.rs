@@ -91,7 +91,7 @@ impl Scenario {
             gateways: dice.pick(&[1, 2, 2, 3]),
             steers: dice.chance(0.9),
             changes_a_frame: dice.pick(&[2, 20, 4096, 4096]),
-            limits: limits(dice, clock_error),
+            limits: limits(dice),
             repair_after: millis(dice.pick(&[1_000, 3_000, 8_000])),
 
             latency: Duration::from_micros(dice.pick(&[100, 500, 2_000, 10_000])),
@@ -119,20 +119,26 @@ impl Scenario {
         Self { gateways: 1, clients: 40, deed_gap: self.deed_gap * 40 / self.clients as u32, ..self }
     }
 
-    /// A row's crossings follow one another at two commits each. So on slow disks the load itself would explain a long wait.
+    /// A row's crossings follow one another, at two commits and several trips each. The load is kept to half of
+    /// what that allows, or it would itself explain a long wait.
     fn into_timed(mut self) -> Self {
         self.machines.truncate(self.founders);
         let (clock_error, faults) = (Duration::ZERO, vec![(Kind::Client, 1)]);
         Self {
             is_timed: true,
-            latency: self.latency.min(millis(1)),
-            sync_time: self.sync_time.min(millis(2)),
+            deed_gap: self.deed_gap.max(2 * (5 * self.sync_time + 10 * self.latency + millis(5))),
             stormy_founding: Duration::ZERO,
             clock_error,
             faults,
             limits: Limits::default(),
             ..self
         }
+    }
+
+    /// Rows forget sessions within seconds, and all that is left of them, their calls' births, may be hours out.
+    /// No call may run twice even then, but one may be unknown or out of order: see `journal/call-records.md`.
+    pub fn confounds_births(&self) -> bool {
+        self.clock_error > millis(10_000) && self.limits.shard != Default::default()
     }
 
     pub fn nodes_on(&self, machine: usize) -> Vec<usize> {
@@ -146,10 +152,10 @@ fn lean<T>(dice: &mut Dice, options: impl Iterator<Item = (T, u32)>) -> Vec<(T, 
 }
 
 /// Mostly so low that nodes checkpoint and trim all the time, and send snapshots and pictures in many pieces.
-fn limits(dice: &mut Dice, clock_error: Duration) -> Limits {
+fn limits(dice: &mut Dice) -> Limits {
     let usual = Limits::default();
     Limits {
-        shard: if dice.chance(0.3) { tight_limits(dice, clock_error) } else { usual.shard },
+        shard: if dice.chance(0.3) { tight_limits(dice) } else { usual.shard },
         uncommitted_bytes: dice.pick(&[4_000, usual.uncommitted_bytes, usual.uncommitted_bytes]),
         unsynced_bytes: dice.pick(&[20_000, usual.unsynced_bytes, usual.unsynced_bytes]),
         checkpoint_bytes: dice.pick(&[1, 1, usual.checkpoint_bytes]),
@@ -159,20 +165,12 @@ fn limits(dice: &mut Dice, clock_error: Duration) -> Limits {
     }
 }
 
-fn tight_limits(dice: &mut Dice, clock_error: Duration) -> zonedb_shard::Limits {
-    let tight = zonedb_shard::Limits {
+fn tight_limits(dice: &mut Dice) -> zonedb_shard::Limits {
+    zonedb_shard::Limits {
         queue_bytes: dice.pick(&[500, 5_000]),
         sessions_per_row: dice.pick(&[1, 2, 8]),
         outcomes_per_session: dice.pick(&[2, 64]),
         session_life: millis(dice.pick(&[500, 5_000])),
         pointer_life: millis(dice.pick(&[400, 3_000])),
-    };
-    // A call's birth is all that a row has of a session that it has forgotten. With a memory of half a second
-    // and births that are hours out, it would have nothing: see `journal/call-records.md`.
-    let zonedb_shard::Limits { sessions_per_row, session_life, .. } = Default::default();
-    if clock_error > millis(10_000) {
-        zonedb_shard::Limits { sessions_per_row, session_life, ..tight }
-    } else {
-        tight
     }
 }
