@@ -16,7 +16,7 @@ use zonedb_model::operator::Order;
 use zonedb_model::request::Load;
 use zonedb_model::{Key, Moment};
 
-const FOUNDING_LIMIT: Duration = Duration::from_secs(30);
+const FOUNDING_LIMIT: Duration = Duration::from_secs(20);
 const HEALING_LIMIT: Duration = Duration::from_secs(28);
 /// By then the operator has concluded that a destroyed machine will not come back.
 const OVERRIDE_AFTER: Duration = Duration::from_secs(3);
@@ -29,7 +29,7 @@ impl Sim {
         match self.phase {
             Phase::Founding if self.storm_ends().is_some() => {}
             Phase::Founding if self.operator.is_idle() && self.auditor.under_way == 0 => self.begin_storm(),
-            Phase::Founding if self.now - Moment(0) > FOUNDING_LIMIT => {
+            Phase::Founding if self.now - Moment(0) > self.founding_limit() => {
                 self.fail("the world was never loaded".into())
             }
             Phase::Stormy { until } if self.now >= until => self.heal(),
@@ -58,6 +58,11 @@ impl Sim {
         if self.scenario.is_timed {
             self.draw_outage();
         }
+    }
+
+    fn founding_limit(&self) -> Duration {
+        let storm = self.scenario.stormy_founding;
+        if storm.is_zero() { FOUNDING_LIMIT } else { storm + HEALING_LIMIT }
     }
 
     fn heal(&mut self) {
