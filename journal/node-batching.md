@@ -44,6 +44,10 @@ We took the middle, twice a turn's length and up to 3 ms, without comparing it w
   for 50 such slices. That was 300 ms at first, and a starved test machine showed that a node which is merely paused then refuses calls.
 - **Pictures wait for a reader whose socket is full**, or its replies and pongs would queue behind them.
 
+With all of this, the nodes of `faults.toml` use 39% of a core where they used 67%, and it still exits 0. One run with `--seed 9` missed a bound:
+the p99 of spared views during the first power loss was 175 ms, against 150. A build had just started on the same machine. Two short runs of that seed and that
+fault showed no rise at it (31 to 77 ms in every second), so we did not find the cause.
+
 ## What did not help
 Writing the log's files full of zeros beforehand: 186 and 214 µs of CPU a sync, against 203 and 231 for `fallocate`, in a loop of 8 KB appends.
 
