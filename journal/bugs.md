@@ -29,3 +29,5 @@
 | A frame that needed far zones one after another could lose the first mirror while it waited for the second, and so for ever | Reading | None |
 | One connection could follow 65,536 rows, at a transaction each, and have them all looked over for each `Unsubscribe` of an unknown id | Reading | `a_connection_may_follow_only_so_many_rows` |
 | A catch-up of over 64 MiB in under 4,096 changes failed its subscription, though the token was within retention | Reading | `a_few_changes_that_are_too_large_for_one_frame_come_in_several` |
+| An overloaded gateway took late pongs for being cut off, and its clients took late frames for silence. Reconnects kept it overloaded (L1) | `world.toml` at full scale on a busy machine | That run only: see [overload.md](overload.md) |
+| Each stream scanned every change of its zones, so a gateway that fell behind in a crowd never caught up (L1) | `storm.toml` at full scale | That run only: see [finding-changes.md](finding-changes.md) |

@@ -1,0 +1,33 @@
+# Mirroring less of the world
+
+## The problem
+
+Regions were meant to keep a gateway's mirrors to its own corner. In `world.toml` each gateway still mirrored 142 of the 150 zones
+and applied all 62,000 transactions a second, for about a fifth of its time. The metrics named three causes, in the reverse
+of the order that I guessed:
+
+1. **Teleports.** There are only 27 a second. But the frame that shows one needs the zones at both ends, whole, and they then
+   lingered for 15 s.
+2. **Onlookers** who pick a new far city every 30 s.
+3. **Followed players,** one or two in each of some 75 zones.
+
+## What we did
+
+- **A sieve on the feed.** A node leaves out the changes that the reader has not asked for, and keeps positions, needs and rows in
+  transit, so that a sifted mirror is in a frontier like any other. It began as a set of tables, which suits the festival's
+  viewers and does nothing for a followed player. It now also has 128 bits for rows. That is a fixed size, and two can be joined.
+  Widening one takes a new picture.
+- **Narrowing.** Sieves only widened at first, so a zone with one followed player kept the city that someone had once watched there.
+- **A player who teleports is handed on straight after that frame,** and far mirrors last one second.
+
+Afterwards a gateway had 91 to 128 mirrors, most of them sifted, and applying changes fell from 5.5% of its profile to under 3%
+(the same busy machine, one run each).
+
+## What is left
+
+- A sifted feed still carries an empty transaction for each position: about 45,000 a second a gateway, in all. Runs of them
+  should be one number.
+- A gateway takes 20 to 30 pictures a second. A teleport costs a picture of a whole zone, props and all, to show one frame.
+  A sieve by area would cure that, but an update does not say where its row is.
+- While a mirror is being widened, or is fetching more of the past for an old token, it stands still for all who watch it.
+  It should go on with the old feed until the picture has come.

@@ -1,0 +1,48 @@
+# The sweep, and a gateway that has too much to do
+
+## The tick
+
+A write to a socket is about half of all that a gateway does, whatever it carries. So the one dial is how often each client
+gets a frame. Connections take turns in lanes of 32, spread over a tick, and each frame ends at the latest position there
+is. With one tick for all, a change would wait for the tick and then for the work as well.
+
+The tick is 12 µs for each frame of the last round and 3 µs for each connection, from 2 ms up to 50. A fixed 50 ms tick
+was not built: it could not give a quiet world a p99 under 20 ms, and this one gives 6.7 ms (`world.toml` at scale 0.1).
+
+**A wrong guess.** The 12 µs came from 5 µs for a write, measured on a few warm sockets. With thousands of cold ones a write costs
+8 to 20 µs, nearly all of it cache misses in the kernel. So from about half of full load a gateway is never idle, and its real
+tick is as long as a round takes. That is the lowest latency that it can give, but its CPU says nothing of how much room is left.
+Watch the delivery time instead.
+
+Connections are sorted by where they stand, so that neighbours find each other's history and buckets in the cache.
+
+## The first collapse
+
+`world.toml` at full scale, on a machine too busy to carry it, did not just get slow. Rounds took seconds. Clients heard nothing
+and reconnected (86,885 times). Pongs waited behind feeds, so gateways thought themselves cut off and sent everyone away
+(65,832 times). Every reconnect cost more work. It never recovered, which breaks L1. Three changes:
+
+- Any message from a node counts as a sign of life, and a pong may then take 1.5 s longer.
+- When a round is 300 ms late, clients get heartbeats out of turn.
+- When it is 900 ms late, calls are refused, since calls are what make frames.
+
+On the same busy machine the next run refused 4.8% of calls, lost no connection to silence and broke no promise (`c5440f6`).
+
+At first calls were refused at 400 ms. A wave of resumes makes rounds that long for a second or two, and refusing calls does
+nothing for that: `storm.toml` lost 4.7% of its calls. With the later limit, and the next change, it lost 0.8%.
+
+## Sockets that nobody reads
+
+A client that resumes elsewhere can leave its old connection open. The kernel goes on taking its frames for most of a minute, so
+after a storm a gateway does everything twice. Gateways do not talk to each other, so the new one cannot tell the old.
+
+Making clients ping every second would have changed the protocol, and punished simple scripts. WebSocket's own ping is answered by
+every library and browser. One rides along with a frame when a client has been quiet for 1.5 s, and a client whose pong is 1.5 s
+overdue gets no frames. Its stream is only a cursor, so nothing is lost if it comes back.
+
+## What did not help
+
+- **Weighing costly clients when regions are cut.** One gateway was always about twice as late as the rest, and I took it for the
+  town's, with its nearest-K searches. Counting those clients as 1.7 changed nothing (p99 440 ms, against 366 and 403 without). Profiles
+  of all nine showed the late one doing the same work as the others, only more slowly, in the kernel too. It was not kept.
+- **Holding an answer for the next frame** would save about one write in eight, but would take `ack_ms` past its bound. Not built.
