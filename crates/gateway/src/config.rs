@@ -47,6 +47,8 @@ pub struct Limits {
     /// The rows that its queries together may follow, be owned by or be centred on, and how many more it may ask
     /// for each second. Finding one costs a transaction. Further subscriptions fail.
     pub anchors: usize,
+    /// A query whose area can overlap more zones fails, since the gateway would have to mirror them all.
+    pub zones_a_query: usize,
     /// A subscription whose snapshot is larger fails.
     pub snapshot_bytes: usize,
     /// Further calls are refused until some are answered.
@@ -68,6 +70,7 @@ impl Default for Limits {
         Self {
             subscriptions: 64,
             keys_a_query: 1024,
+            zones_a_query: 2048,
             anchors: 4096,
             snapshot_bytes: 64 << 20,
             unanswered_calls: 4096,

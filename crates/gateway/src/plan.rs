@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use std::cmp::Ordering;
 use zonedb_model::query::{self, Operand, QueryDef, Test};
 use zonedb_model::schema::{self, Field, Schema};
-use zonedb_model::{Cells, ColumnSet, Key, Point, Rect, RowId, Sieve, TableId, Value, codec};
+use zonedb_model::{Cells, ColumnSet, Grid, Key, Point, Rect, RowId, Sieve, TableId, Value, codec};
 use zonedb_protocol::{Error, ErrorCode, Subscription};
 
 pub struct Plan {
@@ -78,6 +78,18 @@ impl Selection {
         }
     }
 
+    /// How many zones its area can overlap, wherever it is aimed.
+    fn most_zones(&self, grid: &Grid) -> usize {
+        match self.scope {
+            Scope::Rect(area) => grid.shards_in(area).count(),
+            Scope::Within { radius, .. } => {
+                let across = (2 * radius as usize).div_ceil(grid.zone_mm as usize) + 1;
+                across.min(grid.columns.into()) * across.min(grid.rows.into())
+            }
+            Scope::Keys(_) | Scope::OwnedBy(_) => 0,
+        }
+    }
+
     pub fn nearest(&self) -> Option<usize> {
         if let Scope::Within { nearest, .. } = self.scope { nearest } else { None }
     }
@@ -133,6 +145,7 @@ fn holds(cell: &Value, test: Test, value: &Value) -> bool {
 /// Makes plans for one caller.
 pub struct Planner<'a> {
     pub schema: &'a Schema,
+    pub grid: &'a Grid,
     pub limits: &'a Limits,
     pub seal_key: &'a [u8; 16],
     pub caller: Key,
@@ -147,6 +160,10 @@ impl Planner<'_> {
         let binding = Binding { planner: self, query, args };
         let selections =
             query.selects.iter().map(|select| binding.selection(select)).collect::<Result<Vec<_>, _>>()?;
+        let limit = self.limits.zones_a_query;
+        if selections.iter().map(|selection| selection.most_zones(self.grid)).sum::<usize>() > limit {
+            return Err(Error::new(ErrorCode::Limit, format!("a query may overlap at most {limit} zones")));
+        }
         let fingerprint = SipHasher13::new_with_key(self.seal_key).hash(&codec::encode(&selections));
         let is_fixed = selections
             .iter()

@@ -101,8 +101,13 @@ impl Connection {
     /// If there can be no plan, the client is told why.
     fn plan(&self, cx: &mut Context, subscription: &Subscription) -> Option<Plan> {
         let (config, schema) = (&cx.config, &cx.map().game.schema);
-        let planner =
-            Planner { schema, limits: &config.limits, seal_key: &config.seal_key, caller: self.caller };
+        let planner = Planner {
+            schema,
+            grid: &cx.map().world.grid,
+            limits: &config.limits,
+            seal_key: &config.seal_key,
+            caller: self.caller,
+        };
         planner.plan(subscription).map_err(|error| self.fail(cx, subscription.id, error)).ok()
     }
 

@@ -317,3 +317,16 @@ impl Extremes {
         }
     }
 }
+
+#[tokio::test]
+async fn a_query_over_too_many_zones_fails_alone() {
+    let cluster =
+        Cluster::start(Shape { gateway_flags: vec![("--query-zones", "2")], ..Shape::default() }).await;
+    let client = super::player(&cluster, zonedb_model::Key(1)).await;
+    let city = |y| serde_json::json!({ "min": { "x": 0, "y": 0 }, "max": { "x": 200, "y": y } });
+    for (query, args) in [("city", city(101)), ("view", serde_json::json!({ "radius": 1e6 }))] {
+        let error = client.subscribe(query, args).await.err().expect("it overlaps all four zones");
+        assert!(error.to_string().contains("at most 2 zones"), "{error}");
+    }
+    assert!(client.subscribe("city", city(100)).await.is_ok());
+}
