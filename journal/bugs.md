@@ -31,3 +31,5 @@
 | A catch-up of over 64 MiB in under 4,096 changes failed its subscription, though the token was within retention | Reading | `a_few_changes_that_are_too_large_for_one_frame_come_in_several` |
 | An overloaded gateway took late pongs for being cut off, and its clients took late frames for silence. Reconnects kept it overloaded (L1) | `world.toml` at full scale on a busy machine | That run only: see [overload.md](overload.md) |
 | Each stream scanned every change of its zones, so a gateway that fell behind in a crowd never caught up (L1) | `storm.toml` at full scale | That run only: see [finding-changes.md](finding-changes.md) |
+| A writer that had been deposed without knowing it was sent a row that had left under its successor and come back. It still held that row, and its node panicked | The simulator, seed 206168, after about 85,000 | `a_deposed_writer_does_not_take_a_row_that_left_under_its_successor` |
+| A replica that moved between two nodes of one machine made that machine two of four voters for a moment. Destroyed just then, it left the shard without a majority for good. Such a move is now made only if there is no other machine, so **with just three machines the moment remains**: closing it needs joint consensus | The simulator, seed 204391 | `every_seed_that_ever_failed_passes` |

@@ -44,6 +44,12 @@ impl Envelope {
         self.bytes as usize
     }
 
+    /// The latest position at which any row that it carries left `shard`.
+    pub(crate) fn last_left(&self, shard: ShardId) -> Position {
+        let Content::Bundle { rows, .. } = &*self.content else { return Position(0) };
+        rows.iter().filter_map(|(_, papers)| papers.trail.departures.get(shard)).max().unwrap_or_default()
+    }
+
     /// The rows that it carries.
     pub fn transits(&self) -> impl Iterator<Item = Transit> {
         let rows = if let Content::Bundle { rows, .. } = &*self.content { &rows[..] } else { &[] };
@@ -80,7 +86,7 @@ pub enum Reception {
     Taken,
     /// It was taken before. Answer with `Shard::ack`.
     Repeat,
-    /// An earlier one is missing, so it was dropped.
+    /// Something that came before it is missing here, so it was dropped.
     Gap,
 }
 

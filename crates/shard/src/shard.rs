@@ -149,6 +149,11 @@ impl Shard {
 
     pub fn receive(&mut self, context: &mut Context, envelope: &Envelope) -> Reception {
         let (state, writer) = self.writing();
+        if envelope.last_left(state.id) > writer.tail.committed() {
+            // Its rows left this shard under a later writer. This one has been deposed, and may still hold them.
+            rare!("shard: envelope from a deposed writer's future");
+            return Reception::Gap;
+        }
         let received = state.received(envelope.from);
         if envelope.to != state.id || envelope.seq.0 > received.0 + 1 {
             rare!("shard: envelope after a gap");

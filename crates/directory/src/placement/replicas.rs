@@ -1,6 +1,6 @@
 //! Moving replicas: off nodes that are lost or being drained, and on to nodes that have too few.
 
-use super::{Layout, Slot};
+use super::{Layout, Site, Slot};
 use crate::news::Health;
 use std::cmp::Reverse;
 use zonedb_model::map::{Group, Holds};
@@ -111,7 +111,22 @@ impl Layout<'_> {
 
     /// Whether `new` may take the place of `old`.
     fn fits(&self, slot: &Slot, old: NodeId, new: NodeId) -> bool {
-        new != old && !self.shares_machine(new, &slot.placement.replicas, old)
+        let is_beside_old = self.sites[&new].member.machine == self.sites[&old].member.machine;
+        new != old
+            && !self.shares_machine(new, &slot.placement.replicas, old)
+            && (!is_beside_old || self.may_stay_on_machine(slot, old))
+    }
+
+    /// For a moment both would be voters, and losing their machine then would leave two of four, for good.
+    /// So that is done only if the old one is dead, and is removed first, or if there is no other machine.
+    fn may_stay_on_machine(&self, slot: &Slot, old: NodeId) -> bool {
+        let is_another = |(node, site): (&NodeId, &Site)| {
+            site.health != Health::Lost
+                && site.member.holds.admits(slot.group)
+                && !self.shares_machine(*node, &slot.placement.replicas, *node)
+                && slot.placement.replicas.iter().all(|(_, other)| other != node)
+        };
+        self.sites[&old].health == Health::Lost || !self.sites.iter().any(is_another)
     }
 
     fn shares_machine(&self, new: NodeId, replicas: &[(ReplicaId, NodeId)], except: NodeId) -> bool {

@@ -1,11 +1,11 @@
 //! Moves, letters, and keys' homes.
 
 use crate::game::{GOLD, ITEM, MARKS, STARTING_GOLD, int, player};
-use crate::world::{SHARDS, World, key_at, middle};
+use crate::world::{GRID, SHARDS, World, key_at, middle};
 use zonedb_model::log::{Cause, Change, Fate, Receipt};
 use zonedb_model::request::{Answer, Ask, Decline, Outcome, Request};
 use zonedb_model::{Key, Position, RowId, Seq, ShardId, Value};
-use zonedb_shard::Limits;
+use zonedb_shard::{Limits, Shard};
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -59,6 +59,20 @@ fn a_move_departs_arrives_and_is_released_and_nothing_leaves_before_it_commits()
     assert!(world.last_txn(A).stamp > world.last_txn(B).stamp);
     assert_eq!(need(&mut world, A, B), Some(Position(1)));
     assert_eq!(world.zone(A).writer.image().outline().transits, []);
+}
+
+#[test]
+fn a_deposed_writer_does_not_take_a_row_that_left_under_its_successor() {
+    let mut world = World::default();
+    let key = world.join(A, A);
+    let mut deposed = Shard::restore(A, GRID, &world.zone(A).writer.image().encode()).unwrap();
+    deposed.lead(Limits::default(), 0);
+    world.call(key, "move", &[middle(B)]).unwrap();
+    let back = world.new_call(key, "move", &[middle(A)]);
+    world.ask(B, Ask::Call(back)).unwrap();
+    world.zone(A).writer = deposed;
+    world.carry(B, A);
+    assert_eq!(world.zone(A).writer.seal(), None);
 }
 
 #[test]
