@@ -111,7 +111,8 @@ fn parts_share_out_the_bots_and_the_audit_and_none_needs_much_of_the_world() {
 
 #[test]
 fn a_margin_drops_far_logs_but_none_that_the_part_audits() {
-    let plan = Plan::new(source(WORLD)).unwrap();
+    // Its riders go several zones from where they start.
+    let plan = Plan::new(source(include_str!("../../../../workloads/borders.toml"))).unwrap();
     let mut share = plan.share(Part { index: 4, count: 10 });
     let all = share.recorded.len();
     plan.narrow(&mut share, 1);
