@@ -183,8 +183,10 @@ async fn a_flood_from_a_client_that_never_reads_takes_bounded_memory_and_every_c
     while outcomes.len() < CALLS as usize {
         let count = tokio::time::timeout(PATIENCE, answers.read(&mut buffer)).await.unwrap().unwrap();
         assert_ne!(count, 0, "closed after {} answers", outcomes.len());
-        let note = |_, payload: &[u8]| {
-            if let ServerMessage::Answer { number, answer } = codec::decode(payload).unwrap() {
+        let note = |opcode: Opcode, payload: &[u8]| {
+            if opcode != Opcode::Ping
+                && let ServerMessage::Answer { number, answer } = codec::decode(payload).unwrap()
+            {
                 assert_eq!(outcomes.insert(number, answer), None);
             }
         };
