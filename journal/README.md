@@ -1,0 +1,43 @@
+# The journal
+
+One file for each key decision: the problem, what was tried, the numbers, and what we guessed wrong. Many figures here were taken
+on a machine that was busy with other work, and say so. The ones to quote are in [docs/performance.md](../docs/performance.md).
+
+| | |
+|---|---|
+| **Shards** | [Transactions](shard-transactions.md), [moves](moves.md), [keys and homes](keys-and-homes.md), [call records](call-records.md), [the game's runtime](game-runtime.md) |
+| **Nodes** | [Every start is suspect](restart-rule.md), [liveness](liveness.md), [batching](node-batching.md), [one log and one sync](log-and-sync.md), [the log in memory](log-in-memory.md), [links](links.md), [starting 2,000 zones](starting-2000-zones.md) |
+| **The directory** | [Placement](placement.md), [regions](regions.md), [a thousand processes](many-processes.md) |
+| **Gateways** | [One way to make a frame](frames.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [far zones](far-zones.md), [sockets](client-sockets.md) |
+| **Clients** | [The wire format](wire-format.md), [two clients alike](typescript-client.md) |
+| **Checking** | [The checker](checker.md), [the simulator](simulator.md), [the independent audit](independent-audit.md), [test switches](test-switches.md), [faults on separate machines](faults-on-machines.md), [every bug found](bugs.md) |
+| **Measuring** | [How latency is measured](measuring-latency.md), [the baseline](baseline.md), [many machines](scale.md) |
+
+## Still missed or unproven
+
+### Safety and staying up
+- A vote cast before a wipe could be counted two changes of membership later ([restart-rule.md](restart-rule.md)). No seed has reached it.
+- With exactly three machines of several nodes each, a replica that moves between two nodes of one machine gives that machine two of
+  four votes for one commit. Losing it just then stops the shard. It takes joint consensus to close that.
+- Once a row has forgotten a session, the order of its calls rests on clocks ([call-records.md](call-records.md)).
+- Damage on a disk is found when a node starts, and not before. A disk that the node's own log has filled does not free itself.
+- The script's budget does not count JavaScript's operators, so a contrived game can stall a node for seconds.
+- A publish does not check handlers against the messages and timers that are already under way.
+- A mirror stands still for all its watchers while it is widened or fetches more of the past ([far-zones.md](far-zones.md)).
+- A large snapshot is encoded in one go, and holds up the gateway's other clients meanwhile.
+
+### Speed
+- The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).
+- Some trade-offs were decided by reasoning, with only one side built: a fixed tick, feeds from followers, old values rebuilt from a
+  checkpoint, and a heap for each nearest K.
+- A gateway is half kernel, and the rest is cache misses spread thin ([overload.md](overload.md)). So is a node ([node-batching.md](node-batching.md)).
+
+### Scale
+- The whole world has not been run. [docs/scale.md](../docs/scale.md) says how far we got, and what stopped us.
+- Repair rebuilds about seven replicas a second, and a drain slows answers for a second or so.
+- The systemd units in the operations guide have not been run.
+
+### Security
+- A JWT is checked only when a connection begins. Limits are for each gateway, not for the cluster.
+- Whoever has the cluster's secret can claim to be any node, and the secret cannot be changed while the cluster runs.
+- RSA and Ed25519 keys, and a key set fetched over HTTPS, have no test.
