@@ -35,6 +35,8 @@ kinds! {
     Restart: 3,
     Pause: 5,
 Starve: 3,
+/// A node sleeps through its writers' replacement, and wakes to hear everything but that.
+Usurp: 4,
     HarmDisk: 8,
     /// The schedule in which plain Raft loses committed calls to one rolled-back disk.
     Amnesia: 3,
@@ -97,6 +99,8 @@ pub enum What {
     HoldFeed(ShardId),
     /// The envelopes or acknowledgements that this shard sends are lost.
     LoseMail(ShardId),
+    /// What other replicas of its groups tell this node is lost.
+    LoseNotes(usize),
     SetClock(Host, i64),
     Drain(usize),
     Publish,
@@ -185,6 +189,7 @@ impl Sim {
                 What::Crash { hosts: hosts.collect(), silently: true }
             }
             Kind::Restart => What::Restart(host),
+            Kind::Usurp => self.draw_usurpation(node),
             Kind::Pause => What::Pause(host),
             Kind::Starve => What::Starve(host, millis(dice.pick(&[3, 30, 150, 600]))),
             Kind::HarmDisk => What::HarmDisks { machine, harm: dice.pick(&HARMS) },
@@ -229,6 +234,13 @@ impl Sim {
             _ => [out, back].concat(),
         };
         if self.dice.chance(0.7) { What::Cut(links) } else { What::Stall(links) }
+    }
+
+    fn draw_usurpation(&mut self, node: usize) -> What {
+        let asleep = self.dice.span(800, 2_000);
+        self.schedule(Duration::ZERO, What::LoseNotes(node), asleep + millis(1_500));
+        self.schedule(Duration::ZERO, What::Pause(Host::Node(node)), asleep);
+        What::LoseNotes(node)
     }
 
     /// One node is cut off while two others commit. Then one of those forgets, and the other dies.

@@ -19,6 +19,7 @@ pub struct Network {
     pub feeds_held_until: FastMap<ShardId, Moment>,
     /// Until when, and from which shard.
     pub mail_lost: (Moment, ShardId),
+    pub notes_lost_until: FastMap<Host, Moment>,
 }
 
 /// One way.
@@ -41,15 +42,22 @@ pub struct Weather {
 }
 
 impl Network {
-    /// The faults that pick on one shard. Returns when the message comes, and what is left of it.
-    fn meddle(&self, now: Moment, at: Moment, message: Message) -> (Moment, Message) {
+    /// The faults that pick on one kind of message. Returns when the message comes, and what is left of it.
+    fn meddle(&self, now: Moment, to: Host, at: Moment, message: Message) -> (Moment, Message) {
         let (lost_until, unlucky) = self.mail_lost;
+        let loses_notes = self.notes_lost_until.get(&to).is_some_and(|&until| now < until);
         match &message {
             Message::FeedEvent(FeedEvent::Batch { feed, .. }) => {
                 (self.feeds_held_until.get(&feed.shard).map_or(at, |&until| at.max(until)), message)
             }
-            Message::Replication(packet) if now < lost_until => {
-                let is_lost = |item: &Item| matches!(*item, Item::Envelopes { from, .. } | Item::Ack(Ack { from, .. }) if from == unlucky);
+            Message::Replication(packet) if now < lost_until || loses_notes => {
+                let is_lost = |item: &Item| match *item {
+                    Item::Envelopes { from, .. } | Item::Ack(Ack { from, .. }) => {
+                        now < lost_until && from == unlucky
+                    }
+                    Item::Note { .. } => loses_notes,
+                    Item::Redirect { .. } => false,
+                };
                 (
                     at,
                     Message::Replication(
@@ -87,7 +95,7 @@ impl Sim {
             at = at.max(link.last_arrival);
             link.last_arrival = at;
         }
-        let (at, message) = self.network.meddle(self.now, at, message);
+        let (at, message) = self.network.meddle(self.now, to, at, message);
         let message = Box::new(message);
         if self.dice.chance(weather.doubling) && !matches!(*message, Message::Request(_)) {
             let again = at + self.dice.up_to(weather.detour);

@@ -49,6 +49,10 @@ impl Sim {
             }
             What::HoldFeed(shard) => _ = self.network.feeds_held_until.insert(shard, until),
             What::LoseMail(shard) => self.network.mail_lost = (until, shard),
+            What::LoseNotes(node) => {
+                let end = self.network.notes_lost_until.entry(Host::Node(node)).or_default();
+                *end = until.max(*end);
+            }
             What::Drain(node) => {
                 self.undrain();
                 self.drain(node_id(node), true);
