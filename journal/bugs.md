@@ -33,3 +33,4 @@
 | Each stream scanned every change of its zones, so a gateway that fell behind in a crowd never caught up (L1) | `storm.toml` at full scale | That run only: see [finding-changes.md](finding-changes.md) |
 | A writer that had been deposed without knowing it was sent a row that had left under its successor and come back. It still held that row, and its node panicked | The simulator, seed 206168, after about 85,000 | `a_deposed_writer_does_not_take_a_row_that_left_under_its_successor` |
 | A replica that moved between two nodes of one machine made that machine two of four voters for a moment. Destroyed just then, it left the shard without a majority for good. Such a move is now made only if there is no other machine, so **with just three machines the moment remains**: closing it needs joint consensus | The simulator, seed 204391 | `every_seed_that_ever_failed_passes` |
+| Repair removed a dead voter before it promoted the learner. If one of the two voters that remained was destroyed in between, the group was stuck for good, though the "dead" one came back | The simulator, seed 2228 | `every_seed_that_ever_failed_passes` |

@@ -19,8 +19,9 @@ for the dead one that it replaces. It goes on once a majority has answered and n
 proposed. One gap is left, which we accept: a vote that it cast *before* a wipe, in a membership that only it and the silent voter
 had seen, would have to be counted two membership changes later by a candidate that had stayed in that one term throughout.
 
-**A dead voter is removed before its replacement is promoted.** Through `{1,2,dead,4}` a restart of any live voter would wait for
-the dead one, and the group would have no majority meanwhile. Through `{1,2}` it would not.
+**A dead voter is removed just after its replacement is promoted.** At first it went before, because through `{1,2,dead,4}` a restart of any
+live voter waits for the dead one. But that was so before the promotion too, and the operator can override it. The other order passes through
+two voters, and the simulator (seed 2228) destroyed one of them in that moment, which nothing can mend.
 
 **No tombstones.** A removed replica must not answer "nothing", or two of them could vouch for a stale third. The map already says
 which replicas have left for good, so those do not answer, and no membership that contains one is believed to be the last.

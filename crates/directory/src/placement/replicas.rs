@@ -118,7 +118,7 @@ impl Layout<'_> {
     }
 
     /// For a moment both would be voters, and losing their machine then would leave two of four, for good.
-    /// So that is done only if the old one is dead, and is removed first, or if there is no other machine.
+    /// So that is done only if the old one is dead, so that repair cannot wait, or if there is no other machine.
     fn may_stay_on_machine(&self, slot: &Slot, old: NodeId) -> bool {
         let is_another = |(node, site): (&NodeId, &Site)| {
             site.health != Health::Lost

@@ -105,17 +105,17 @@ impl Replica {
         {
             return Some(members.with_learner(*missing));
         }
-        let mut leaving =
+        let leaving =
             members.voters.iter().copied().filter(|seat| !wanted.contains(seat) && seat.replica != self.id);
         let knows_it_is_one =
             |seat: &Seat| self.raft.prs().get(seat.replica.0).is_some_and(|it| it.matched >= members.index);
         match members.learners.iter().find(|seat| self.is_fit(node, **seat) && knows_it_is_one(seat)) {
-            // A dead voter goes first: while it is one, no other could restart.
-            Some(ready) => Some(match leaving.find(|seat| !node.peers.is_up(seat.node)) {
-                Some(dead) if members.voters.len() >= wanted.len() => members.without(dead),
-                _ => members.with_voter(*ready),
-            }),
-            None if members.learners.is_empty() => leaving.next().map(|seat| members.without(seat)),
+            // Even a dead voter goes only after this. Two voters would be stuck for good if either were destroyed,
+            // whereas four get going again when the one that seemed dead returns.
+            Some(ready) => Some(members.with_voter(*ready)),
+            None if members.learners.is_empty() => {
+                leaving.min_by_key(|seat| node.peers.is_up(seat.node)).map(|seat| members.without(seat))
+            }
             None => None,
         }
     }
