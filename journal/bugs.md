@@ -34,3 +34,4 @@
 | A writer that had been deposed without knowing it was sent a row that had left under its successor and come back. It still held that row, and its node panicked | The simulator, seed 206168, after about 85,000 | `a_deposed_writer_does_not_take_a_row_that_left_under_its_successor` |
 | A replica that moved between two nodes of one machine made that machine two of four voters for a moment. Destroyed just then, it left the shard without a majority for good. Such a move is now made only if there is no other machine, so **with just three machines the moment remains**: closing it needs joint consensus | The simulator, seed 204391 | `every_seed_that_ever_failed_passes` |
 | Repair removed a dead voter before it promoted the learner. If one of the two voters that remained was destroyed in between, the group was stuck for good, though the "dead" one came back | The simulator, seed 2228 | `every_seed_that_ever_failed_passes` |
+| A replica was sent the entry that removed it. When the writer was then destroyed it had the longest log and no right to campaign, so nobody could be elected | The simulator, seed 6197 | `every_seed_that_ever_failed_passes` |

@@ -139,6 +139,13 @@ impl Replica {
         let Message { term, index, commit, reject, .. } = message;
         let id = EntryId { term: message.log_term, index };
         Some(match message.msg_type {
+            // Raft sends while a membership is half installed. A replica that held its own removal could not campaign,
+            // and with the longest log it would let no other win.
+            MessageType::MsgAppend
+                if self.log().members().seats().all(|seat| seat.replica.0 != message.to) =>
+            {
+                return None;
+            }
             MessageType::MsgAppend => {
                 self.leading.as_mut()?.told(message.to, commit);
                 Note::Append {
