@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { appendFileSync, existsSync, mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
-import { Dev, screenshot, typeCheck } from "./dev.js";
+import { Dev, screenshot, typeCheck, ZONEDB } from "./dev.js";
 
 const tutorial = readFileSync("../../docs/tutorial.md", "utf8");
 
@@ -60,6 +60,11 @@ test("from `zonedb init` to the end of the tutorial", async (t) => {
   await tabs[0].keyboard.press("g");
   await tabs[0].waitForFunction(() => document.title === "Glow: 9");
   await dev.prints("now has 11");
+
+  const commands = tutorial.match(/^zonedb .*#/gm)!.join("\n");
+  const script = `zonedb() { "${ZONEDB}" "$@"; }\n${commands}`;
+  const printed = execFileSync("sh", ["-ec", script], { cwd: dev.folder, encoding: "utf8" });
+  assert.match(printed, /"committed".*"glow":10.*node-3.*"picture".*Wrote.*running already/s);
 
   followNextBlock(dev.folder);
   mkdirSync(join(dev.folder, "node_modules"));

@@ -41,5 +41,7 @@ export async function api<T>(path: string, method = "GET"): Promise<T> {
     throw new Error("this page's gateway does not answer");
   });
   if (response.ok) return response.json();
-  throw new (response.status === 401 ? Unauthorized : Error)(await response.text());
+  const why = await response.text();
+  if (response.status !== 401) throw new Error(why);
+  throw new Unauthorized(sessionStorage.getItem(TOKEN) ? "that is not this cluster's admin token" : why);
 }

@@ -52,7 +52,7 @@ function showStatus(status: Status): void {
       `${load}/s`,
     ];
   };
-  fillTable("#nodes", ["Node", "State", "Address", "Writes", "Replicas", "Load"], nodes.map(nodeRow));
+  fillTable("#nodes", ["Node", "State", "Address", "Writer of", "Replicas", "Load"], nodes.map(nodeRow));
   // A gateway that was restarted is on the map twice, until its old lease ends.
   const gatewayRow = (url: string) => {
     const heard = gateways.find((gateway) => gateway.url === url && gateway.clients !== null);

@@ -62,7 +62,9 @@ impl Player {
     async fn connect(self, prepare: impl FnOnce(Builder) -> Builder) -> Result<Client> {
         let credential = match (self.subject, self.jwt_secret) {
             (Some(subject), Some(secret)) => sign_jwt(&secret, &subject, JWT_LIFETIME),
-            (Some(_), None) => bail!("--as needs the gateways' --jwt-secret"),
+            (Some(_), None) => bail!(
+                "--as needs the gateways' --jwt-secret: give it, or run this in the folder where `zonedb dev` runs"
+            ),
             (None, _) => self.credential.unwrap_or_default(),
         };
         let mut builder = Client::builder(self.url).credential(&credential).patience(PATIENCE);
@@ -72,7 +74,9 @@ impl Player {
         }
         let client = match prepare(builder).connect().await {
             Err(error @ zonedb_client::Error::Unreachable(_)) => {
-                bail!("{error}\nIs `zonedb dev` running in this folder? If not, name a gateway with --url")
+                bail!(
+                    "{error}\nRun this in the folder where `zonedb dev` runs, or give --url with a gateway that is ready"
+                )
             }
             client => client?,
         };

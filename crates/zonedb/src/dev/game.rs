@@ -12,6 +12,8 @@ use zonedb_script::{DRIFTMERE, Sources};
 
 /// A game is a few small files. Reading them is simpler than watching them, and works on every file system.
 const READ_EVERY: Duration = Duration::from_millis(250);
+const START_AFRESH: &str =
+    "Or begin an empty world: stop with Ctrl-C, and delete the folder that this one is kept in.";
 
 static DRIFTMERE_PAGE: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../games/driftmere/page");
 
@@ -77,7 +79,11 @@ impl Source {
     async fn publish(&self, operator: &Operator) -> Result<Option<u64>> {
         let map = operator.latest_map().await?;
         let previous = (map.game_version > 0).then_some(&map.game.schema);
-        let game = zonedb_script::compile(&self.sources, previous).map_err(Error::msg)?;
+        let game = zonedb_script::compile(&self.sources, previous).map_err(|why| {
+            // If the game is sound by itself, then only this world's rows stand in its way.
+            let is_sound = self.path.is_some() && zonedb_script::compile(&self.sources, None).is_ok();
+            Error::msg(if is_sound { format!("{why}\n{START_AFRESH}") } else { why.to_string() })
+        })?;
         self.path.as_deref().map(project::generate::refresh).transpose()?;
         if game == *map.game {
             return Ok(None);

@@ -75,7 +75,10 @@ async fn serve(data: &Path, settings: &Settings, mut source: Source) -> Result<(
     println!("  Connect   ws://{}/  or  ws://{}/", settings.gateways[0], settings.gateways[1]);
     println!("  World     {columns} by {rows} zones of {} m, kept in {}", zone_mm / 1000, data.display());
     let config = format!(" --config {}", data.join(DEV_CONFIG).display());
-    println!("  Inspect   zonedb status{}", if data == Path::new(DEV_DATA) { "" } else { &config });
+    // After `cargo run` there is no `zonedb` on the path.
+    let zonedb = std::env::args_os().next().map_or("zonedb".into(), PathBuf::from);
+    let zonedb = zonedb.display();
+    println!("  Inspect   {zonedb} status{}", if data == Path::new(DEV_DATA) { "" } else { &config });
     println!("\nPress Ctrl-C to stop.");
     if source.is_driftmere() {
         bots::wander(settings, ready.map.world.grid).await;

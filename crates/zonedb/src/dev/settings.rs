@@ -3,7 +3,7 @@
 
 use super::{GATEWAYS, NODES};
 use crate::config::DEV_CONFIG;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, OpenOptions};
 use std::io::Write;
@@ -22,12 +22,21 @@ const FOUNDED: &str = "founded";
 pub struct Settings {
     /// The nodes' addresses. They are on the cluster's map, so they stay the same.
     pub join: Vec<String>,
-    url: String,
     pub secret: String,
     pub admin_token: String,
     pub jwt_secret: String,
+    #[serde(default)]
+    call: Playing,
+    #[serde(default)]
+    subscribe: Playing,
     #[serde(skip)]
     pub gateways: Vec<SocketAddr>,
+}
+
+/// In tables of their own, because a gateway that read `url` at the top would take it for its own address.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Playing {
+    url: String,
 }
 
 impl Settings {
@@ -43,7 +52,13 @@ impl Settings {
         } else {
             Self::new(port)
         };
-        let last = settings.url.trim_end_matches('/').rsplit(':').next().and_then(|port| port.parse().ok());
+        if let Some(taken) = settings.join.iter().find(|node| TcpListener::bind(node).is_err()) {
+            bail!(
+                "this world has a node at {taken}, which is in use: stop what has it, or choose another --data"
+            );
+        }
+        let last =
+            settings.call.url.trim_end_matches('/').rsplit(':').next().and_then(|port| port.parse().ok());
         let wanted = port.or(last).unwrap_or(DEFAULT_PORT);
         ensure!(
             port.is_none_or(is_free),
@@ -54,7 +69,8 @@ impl Settings {
         settings.gateways =
             free.filter(|it| !settings.join.contains(&it.to_string())).take(GATEWAYS).collect();
         ensure!(settings.gateways.len() == GATEWAYS, "no port can be listened on at {}", Ipv4Addr::LOCALHOST);
-        settings.url = format!("ws://{}/", settings.gateways[0]);
+        settings.call.url = format!("ws://{}/", settings.gateways[0]);
+        settings.subscribe = settings.call.clone();
         settings.save(&path).with_context(|| format!("cannot write {}", path.display()))?;
         fs::write(data.join(".gitignore"), "*\n")?;
         Ok(settings)
@@ -74,10 +90,11 @@ impl Settings {
         let ports = ports.filter(|&port| Some(port) != taken && is_free(port)).take(NODES);
         Self {
             join: ports.map(|port| loopback(port).to_string()).collect(),
-            url: String::new(),
             secret: random_secret(),
             admin_token: random_secret(),
             jwt_secret: random_secret(),
+            call: Playing::default(),
+            subscribe: Playing::default(),
             gateways: Vec::new(),
         }
     }

@@ -1,7 +1,8 @@
 //! `zonedb found`: makes a cluster of running nodes. No node ever does that by itself.
 
 use crate::access::Access;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_model::map::World;
 use zonedb_model::{Grid, HistoryId, Key, Point};
@@ -36,7 +37,13 @@ pub async fn run(args: Args) -> Result<()> {
         replicas: args.replicas,
         retention: Duration::from_secs(args.retention.into()),
     };
-    operator.found(zonedb_directory::found(world, operator.founders().await?)?).await?;
+    let founders = operator.founders().await?;
+    let machines: BTreeSet<_> = founders.values().map(|member| &member.machine).collect();
+    let advice = match machines.len() < founders.len().min(args.replicas.into()) {
+        true => ".\nTo try a cluster on one host, start each node with a --machine name of its own",
+        false => "",
+    };
+    operator.found(zonedb_directory::found(world, founders).map_err(|why| anyhow!("{why}{advice}"))?).await?;
     let ready = operator.wait_ready(0, READY_WITHIN).await;
     let map =
         ready.context("the cluster is founded but not ready: does each node's --join name another?")?.map;

@@ -12,9 +12,9 @@ use zonedb_model::request::NewRow;
 use zonedb_model::schema::Schema;
 use zonedb_protocol::json;
 
-const FORMAT: &str = r#"Each line is one row:
+const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
   {"table": "player", "row": {"id": 7, "at": {"x": 10, "y": 20.5}, "gold": 100}}
-  {"table": "item", "row": {"at": {"table": "player", "key": 7}}}
+  {"table": "item", "row": {"at": {"table": "player", "key": 7}, "payload": ""}}
 Leave a key out to have one minted. An owned row comes right after its owner.
 A load is not one transaction, and loading a file twice makes its rows without keys twice."#;
 

@@ -98,6 +98,13 @@ async fn it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time() {
     assert!(dev.run(&["status"]).contains("node-3"));
     assert!(dev.run(&["dev"]).contains("is in use by another zonedb"));
 
+    // A gateway that is added by hand tells clients its own address, and not that of dev's.
+    let (extra, config) = (Port::reserve(), "zonedb-data/config.toml");
+    let mut gateway = zonedb();
+    gateway.args(["gateway", "--testing", "--config", config, "--listen", &extra.address.to_string()]);
+    let said = gateway.current_dir(folder.path()).output().unwrap().stdout;
+    assert_eq!(String::from_utf8(said).unwrap(), format!("listening on ws://{}\n", extra.address));
+
     let killed = dev.pid("node-1").unwrap();
     send_signal(killed, libc::SIGKILL);
     dev.wait_for("node-1 has stopped").await;
@@ -131,6 +138,10 @@ async fn it_publishes_on_every_save_and_shows_the_games_log() {
     save(&GAME.replace("+ 1;", "+ ;"));
     dev.wait_for("index.ts:5").await;
     assert_eq!(count().await, 2.0);
+
+    assert!(!dev.output().contains("begin an empty world"));
+    save(&GAME.replace(", count: t.u32()", ""));
+    dev.wait_for("begin an empty world").await;
 
     save(&GAME.replace("+ 1;", "+ 10;"));
     dev.wait_for("Published version 2").await;
