@@ -35,3 +35,4 @@
 | A replica that moved between two nodes of one machine made that machine two of four voters for a moment. Destroyed just then, it left the shard without a majority for good. Such a move is now made only if there is no other machine, so **with just three machines the moment remains**: closing it needs joint consensus | The simulator, seed 204391 | `every_seed_that_ever_failed_passes` |
 | Repair removed a dead voter before it promoted the learner. If one of the two voters that remained was destroyed in between, the group was stuck for good, though the "dead" one came back | The simulator, seed 2228 | `every_seed_that_ever_failed_passes` |
 | A replica was sent the entry that removed it. When the writer was then destroyed it had the longest log and no right to campaign, so nobody could be elected | The simulator, seed 6197 | `every_seed_that_ever_failed_passes` |
+| A gateway that was started with the config file of `zonedb dev` took its `url`, and sent clients to another gateway as if to itself | Adding a gateway by hand | `it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time` |
