@@ -36,3 +36,5 @@
 | Repair removed a dead voter before it promoted the learner. If one of the two voters that remained was destroyed in between, the group was stuck for good, though the "dead" one came back | The simulator, seed 2228 | `every_seed_that_ever_failed_passes` |
 | A replica was sent the entry that removed it. When the writer was then destroyed it had the longest log and no right to campaign, so nobody could be elected | The simulator, seed 6197 | `every_seed_that_ever_failed_passes` |
 | A gateway that was started with the config file of `zonedb dev` took its `url`, and sent clients to another gateway as if to itself | Adding a gateway by hand | `it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time` |
+| A call to a shard with no majority was not refused in time (C8), because an attempt was under way whenever the gateway's upkeep looked | The simulator, seeds 21956 and 34355 | `every_seed_that_ever_failed_passes` |
+| The checker went on timing a call that a client which does not resend had given up at a redirect | The simulator, seed 18291 | `every_seed_that_ever_failed_passes` |

@@ -16,6 +16,8 @@ pub struct CallStory<'h> {
     pub attempts: Vec<Moment>,
     pub answers: Vec<(Moment, Answer)>,
     pub reported: Option<Answer>,
+    /// When the client gave it up unanswered, as one that does not resend does with its connection.
+    pub abandoned: Option<Moment>,
     /// The client was slow or away at some time while it was unanswered.
     pub hindered: bool,
     pub runs: &'h [Run],
@@ -62,7 +64,11 @@ pub fn read<'h>(history: &'h History, client: &Transcript) -> Vec<CallStory<'h>>
                     calls.entry(number).or_default().answers.push((now, answer));
                 }
             }
-            Event::Reported { number, answer } => calls.entry(number).or_default().reported = Some(answer),
+            Event::Reported { number, answer } => {
+                let story = calls.entry(number).or_default();
+                story.reported = Some(answer);
+                story.abandoned = story.answers.is_empty().then_some(now);
+            }
             Event::Slow(false) => slow = false,
             Event::Away | Event::Slow(true) => {
                 slow |= event != Event::Away;

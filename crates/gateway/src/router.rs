@@ -257,7 +257,19 @@ impl Router {
                 }
             }
         }
+        // Upkeep alone might find an attempt under way every time that it looked.
+        let dispatch = &self.dispatches[&serial];
+        if dispatch.open.is_empty() && self.is_stuck(cx.now, dispatch) {
+            return self.finish(cx, serial, Err(Refusal::Unavailable));
+        }
         if is_news { self.retry(cx, serial) } else { self.pause(cx.now, serial) }
+    }
+
+    /// A call that only waits its turn, behind others that are getting through, is not stuck.
+    fn is_stuck(&self, now: Moment, dispatch: &Dispatch) -> bool {
+        let answered = || self.routes.get(&dispatch.row).map_or(Moment(0), |route| route.answered);
+        let age = now - dispatch.began;
+        age > GIVE_UP_AFTER || age > REFUSE_AFTER && now - answered() > REFUSE_AFTER
     }
 
     fn pause(&mut self, now: Moment, serial: u64) {
@@ -309,13 +321,11 @@ impl Router {
                     || cx.cluster.writer(shard) != node
             })
         };
-        // A call that only waits its turn, behind others that are getting through, is not stuck.
-        let is_stuck = |dispatch: &Dispatch| {
-            let answered = || self.routes.get(&dispatch.row).map_or(Moment(0), |route| route.answered);
-            let age = now - dispatch.began;
-            age > GIVE_UP_AFTER || age > REFUSE_AFTER && now - answered() > REFUSE_AFTER
-        };
-        let late = self.dispatches.iter().filter(|(_, dispatch)| is_stuck(dispatch) || is_lost(cx, dispatch));
+
+        let late = self
+            .dispatches
+            .iter()
+            .filter(|(_, dispatch)| self.is_stuck(now, dispatch) || is_lost(cx, dispatch));
         let mut late: Vec<u64> = late.map(|(serial, _)| *serial).collect();
         late.sort_unstable();
         // From the back, so that ending one dispatch does not send the next, which is just as late.

@@ -134,7 +134,9 @@ pub fn c8_refusal(history: &History, call: &CallStory, verdict: &mut Verdict) {
         }
         let deadline = sent + REFUSES_WITHIN;
         let is_late_enough = outage.from + REFUSES_WITHIN <= sent && deadline <= outage.until;
-        let was_undisturbed = !call.hindered && call.attempts.get(1).is_none_or(|again| *again > deadline);
+        let was_undisturbed = !call.hindered
+            && call.attempts.get(1).is_none_or(|again| *again > deadline)
+            && call.abandoned.is_none_or(|when| when >= deadline);
         let was_refused = call
             .answers
             .iter()

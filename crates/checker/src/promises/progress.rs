@@ -103,7 +103,7 @@ fn broken_by(setting: &Setting, wait: &Wait) -> Option<Promise> {
 
 pub fn call_was_prompt(history: &History, call: &CallStory, verdict: &mut Verdict) {
     let setting = &history.setting;
-    let answered = call.answers.first().map(|(when, _)| *when).or(setting.due);
+    let answered = call.answers.first().map(|(when, _)| *when).or(call.abandoned).or(setting.due);
     let (Some(&from), Some(until), false) = (call.attempts.last(), answered, call.hindered) else { return };
     // Finding a row may mean asking its home, or a shard where it once was.
     let touches = |shard| {
