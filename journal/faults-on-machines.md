@@ -16,13 +16,15 @@ how long each wait was (`--patience`).
 
 ## The runs
 
-Every run that was made is here. **None broke a promise, none reset a stream, and no server stopped or wedged.**
+Every run that was made is here. **None broke a promise, none reset a stream, and no server stopped or wedged.** Three of the four missed
+the one bound on latency, of 150 ms.
 
 | Run | Commit | Checked | Calls that failed | `view_ms` p99 in the last 10 s |
 |---|---|---|---|---|
 | A: power and partitions | 27f0afc | 2.9 M transactions, 274,000 moves, 9,483 resumes | 3.5% | 2,437, a miss |
 | B: a lost machine, a full disk | 27f0afc | 3.0 M transactions, 273,000 moves, 15,629 resumes | none | 4,428, a miss |
 | C: skewed clocks | fee7eff | 3.0 M transactions, 289,000 moves, 5,388 resumes | 1.0% | 57 |
+| D: all but the clocks, again | e0f25e6 | 2.9 M transactions, 286,000 moves, 4,944 resumes | 4.1% | 217, a miss |
 
 **A.** The nodes' disks were held to 1,500 operations a second, so that a sync took about 4 ms and a power loss had
 something to drop. By the second: 10, a node loses power; 22, a node is cut off and then loses power, so that no peer gets a
@@ -48,7 +50,22 @@ and -20 s (`--clock-error-ms 91000`). Both changes were jumps. Meanwhile:
 390 calls were refused as `BadArguments`. By reading, not by tracing: a client dates its calls by the clock of the gateway that it
 met, and another gateway, 40 s behind, takes no call from the future. That is a refusal and no wrong answer, but its name misleads.
 
-## The two misses were the bots' machine
+**D.** At 10 s a node's machine was destroyed; at 60 another's disk was full for 10 s; at 78 what a third sent was lost; at 89 a fourth was cut
+off and lost power; and at 108 every server that was left lost power for 5 s. Nearly all failed calls came then, and commits were back at their rate about 8 s after the restart.
+It ended with every shard whole on five machines. It was slower than C from its first second, before any fault: a median of 51 ms against 30.
+One node's machine lost a third of its time to its host throughout, with commits three times as slow as the others', and the tunnels were 80 to 96% busy.
+That would explain the miss, but the code differs too, and the run was not repeated.
+
+## The independent audit
+
+[The audit](independent-audit.md) ran once on the same kind of cluster at e0f25e6, with six nodes and three gateways: `audit/run --nodes ... --gateways ... --duration 120`.
+Eight faults came one after another: a node's power, a partition, a one-way partition in each direction, a gateway's power, a paused node, every server's
+power, and a node that came back with an empty disk. **Every promise held**, over 103,240 transactions, 182,596 frames, 2.2 million changes and
+2,553 resumes, and it caught all 22 of its planted faults.
+
+Fixes to the simulator's later findings, after e0f25e6, have not been run on separate machines.
+
+## A's and B's misses were the bots' machine
 
 In A the median latency was 760 ms even between faults. The first guess, the slowed disks, was wrong: B had fast disks, and was
 worse. The gateways' own histograms said 5 to 40 ms. What was full was the tunnel of the one machine that had all 8,000 bots: 99% of
@@ -56,4 +73,4 @@ its thread, at 170,000 to 250,000 frames a second. A gateway with CPU to spare s
 beyond its sockets. So there is now `zonedb gateway --shortest-tick`. C ran with 30 ms and three machines of bots, and its median was 30 ms.
 A and B still count for safety, and were the harsher for it: 90,000 connections timed out and were resumed.
 
-With three parts, C's checker skipped 585,272 checks of bots that had left their part's zones. A and B had one part, and skipped none.
+With three parts, C and D skipped 585,272 and 527,715 checks of bots that had left their part's zones. A and B had one part, and skipped none.
