@@ -22,6 +22,12 @@ from the brief, `docs/` and the game's source alone, in Python, on the JSON prot
 
 `guarantees.md` was enough: the exact changes of every frame, for areas, keys and owners, agreed with a first reading of it.
 
+## The last runs
+
+At `fc8f815`, in a release build on one busy machine of 32 cores, `audit/run --seed 6` and `--seed 7` found every promise held and
+caught all 22 planted faults. Together they had 42 faults, 189,535 transactions, 275,109 frames, 4.6 million changes, 20,630 crossings of
+players and 4,540 resumes. `audit/run --short` passed on two cores in 59 s.
+
 ## What went wrong
 
 - **Twins first stayed for three seconds.** In a storm the one Python process then fell a second behind, and a full run made
