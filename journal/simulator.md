@@ -11,6 +11,33 @@ A release build stops at the first panic, and names the seed. `--profile sim` go
 **The problem.** The bugs that matter need two or three faults to line up within milliseconds. A cluster of real processes
 tries one such schedule every few seconds, and never the same one twice.
 
+## The run of 100,000 seeds
+
+At commit d939155, on 26 threads of a shared 32-core machine, as `--seed 65001 --seeds 35000` and `--seeds 65000`. It was a release
+build with `CARGO_PROFILE_RELEASE_PANIC=unwind`, so that a panic would not have ended the rest.
+
+| Seeds | Failed | Calls, moves and faults a seed | Slowest to heal | Rare paths never reached | Time |
+|---|---|---|---|---|---|
+| 1 to 65,000 | 0 | 1,486, 407, 18 | 18.5 s | 0 of 83 | 384 s |
+| 65,001 to 100,000 | 0 | 1,491, 411, 18 | 18.3 s | 0 of 83 | 180 s |
+
+That is 0.136 core-seconds a seed. The rarest path, an overloaded gateway, was reached by 51 seeds.
+
+**It was the third attempt.** The first had 7 failures in about 55,000 seeds, and the second 1 in about 17,000. They were three bugs in the
+system and one in the checker, each mended before the next attempt. So up to about seed 66,000 the code had been fitted to these very seeds. The
+rest, and 15,000 more from 1,000,001, were new to it and passed. Bugs that show once in 50,000 seeds may well remain, most likely where members change
+while a machine is lost: four of the last six were there, and each left a shard without a writer rather than with a wrong answer.
+
+| Planted bug | Seeds of the first 200 that fail |
+|---|---|
+| Acknowledging before the sync | 9 |
+| Feeding uncommitted entries | 62 |
+| An arrival that needs only its source | 15 |
+| A release that needs nothing | 80 |
+| Trusting a restarted disk | 22 |
+| Forgetting recent calls in a move | 141 |
+| A resume that is off by one | 82 |
+
 ## Decisions
 
 **Only the drivers are simulated.** Nodes, the directory, shards, gateways, clients, the script and the checker are the
@@ -37,9 +64,11 @@ reach obituaries, dead letters or leases. The checker knows no rules for that ga
   two faults that pick on one shard, holding its feed back and losing its mail, 23 of 300 found it. Planting bugs tested the simulator, as intended.
 - **Two bugs never failed a seed.** One showed as a run with 300,000 events in place of 60,000, and one as the slowest seed to
   heal, at 30.9 s against a limit of 90. Read the outliers. The limit is now 28 s.
-- **The simulator and the checker were wrong about as often as the system.** `crates/sim/failed-seeds.txt` lists all three kinds.
-- **A seed is tied to the code.** Any change in what is sent gives another run, so an old seed is a weak regression test. The client's, the
-  shard's and the directory's bugs therefore have tests of their own. The node's and the gateway's rest on being found again by new seeds.
+- **The simulator and the checker were often the ones at fault.** `crates/sim/failed-seeds.txt` lists all three kinds.
+- **A path that one seed in 85,000 reached got a fault of its own.** A deposed writer was sent a row from its successor's time. With a node that
+  wakes to hear everything but its own replacement, 56 of 6,000 seeds get there.
+- **A seed is tied to the code.** Any change in what is sent gives another run, so an old seed is a weak regression test. The client's and the
+  shard's bugs therefore have tests of their own. The node's, the gateway's and one of the directory's rest on being found again by new seeds.
 - **My guess of 0.1 core-seconds a seed was low.** It is about 0.14, for 1,500 calls and 80,000 events. The profile is flat: the
   allocator has 8%, copying 6%, and nothing else over 2%.
 
