@@ -19,12 +19,17 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - A vote cast before a wipe could be counted two changes of membership later ([restart-rule.md](restart-rule.md)). No seed has reached it.
 - With exactly three machines of several nodes each, a replica that moves between two nodes of one machine gives that machine two of
   four votes for one commit. Losing it just then stops the shard. It takes joint consensus to close that.
+- Four of the simulator's last six bugs left a shard without a writer, when its members changed as a machine was lost. 115,000 seeds
+  have passed since, but that is where to look for more. Those fixes have only their seeds as tests.
+- Dead letters are never dropped.
 - Once a row has forgotten a session, the order of its calls rests on clocks ([call-records.md](call-records.md)).
 - Damage on a disk is found when a node starts, and not before. A disk that the node's own log has filled does not free itself.
 - The script's budget does not count JavaScript's operators, so a contrived game can stall a node for seconds.
 - A publish does not check handlers against the messages and timers that are already under way.
 - A mirror stands still for all its watchers while it is widened or fetches more of the past ([far-zones.md](far-zones.md)).
+- No client has a budget of CPU. Unless `--query-zones` is lowered, a guest can make a gateway mirror 2,048 zones.
 - A large snapshot is encoded in one go, and holds up the gateway's other clients meanwhile.
+- The independent audit checks no bound on time or memory, and has never met a redirect.
 
 ### Speed
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).
@@ -34,6 +39,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 ### Scale
 - The whole world has not been run. [docs/scale.md](../docs/scale.md) says how far we got, and what stopped us.
+- A gateway's mirrors, and the bytes between servers for each player, still grow with the world.
 - Repair rebuilds about seven replicas a second, and a drain slows answers for a second or so.
 - The systemd units in the operations guide have not been run.
 
