@@ -65,6 +65,16 @@ This is coarse. World's limit is known to a quarter of full scale, which is 1,25
 festival, the raid and the storm the scales were chosen too low, on a wrong guess that they would fail near 0.25, so 0.5 is
 only a floor.
 
+So those three were run higher later, once each, on a second 32-core machine of the same kind that was nearly idle. None broke a promise.
+
+| Workload | Scale | Exit | Against the bounds |
+|---|--:|--:|---|
+| festival | 0.75 | 0 | The crowd's `view_ms` p99 53 (150), `ack_ms` p99 10.5 (50) |
+| | **1** | 0 | 111 and 15.2 |
+| raid | **0.75** | 0 | The raiders' `view_ms` p99 72 (150), `ack_ms` p99 50 (100) |
+| | 1 | 1 | 158 and 122: both missed |
+| storm | 0.75 | 1 | The slowest resume took 3,402 ms (3,000). The rest were met, so its largest scale is still **0.5** |
+
 ## Past its limit
 
 - World at full scale with `duration` cut to 20 s, on a quiet 32-core machine: `view_ms` p99 of 4,211, 153 and 146 ms in three runs.
