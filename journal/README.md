@@ -26,7 +26,6 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - Damage on a disk is found when a node starts, and not before. A disk that the node's own log has filled does not free itself.
 - The script's budget does not count JavaScript's operators, so a contrived game can stall a node for seconds.
 - A publish does not check handlers against the messages and timers that are already under way.
-- A mirror stands still for all its watchers while it is widened or fetches more of the past ([far-zones.md](far-zones.md)).
 - No client has a budget of CPU. Unless `--query-zones` is lowered, a guest can make a gateway mirror 2,048 zones.
 - A large snapshot is encoded in one go, and holds up the gateway's other clients meanwhile.
 - The independent audit checks no bound on time or memory, and has never met a redirect.

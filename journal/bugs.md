@@ -39,3 +39,4 @@
 | A call to a shard with no majority was not refused in time (C8), because an attempt was under way whenever the gateway's upkeep looked | The simulator, seeds 21956 and 34355 | `every_seed_that_ever_failed_passes` |
 | The checker went on timing a call that a client which does not resend had given up at a redirect | The simulator, seed 18291 | `every_seed_that_ever_failed_passes` |
 | A follower that slept through its leader's removal went on following the deleted replica, whose node was up, and ignored every candidate. With a second replica destroyed the shard never had a writer again | The simulator, seed 58361 | `every_seed_that_ever_failed_passes` |
+| A mirror stood still for all its watchers while it was widened or fetched the past for one of them (L2) | Reading | `a_mirror_moves_on_while_it_is_widened_and_never_steps_back`, `a_mirror_moves_on_while_it_fetches_the_past` |

@@ -23,11 +23,15 @@ of the order that I guessed:
 Afterwards a gateway had 91 to 128 mirrors, most of them sifted, and applying changes fell from 5.5% of its profile to under 3%
 (the same busy machine, one run each).
 
+## A new picture must not stop the old mirror
+
+At first a shard had one feed, so a mirror stood still for all its watchers while it was widened, or while it fetched more of the past
+for one old token. That broke L2, which we saw by reading. Now the picture comes on a second feed, and the new mirror takes over once it has
+caught up with where the old one was.
+
 ## What is left
 
 - A sifted feed still carries an empty transaction for each position: about 45,000 a second a gateway, in all. Runs of them
   should be one number.
 - A gateway takes 20 to 30 pictures a second. A teleport costs a picture of a whole zone, props and all, to show one frame.
   A sieve by area would cure that, but an update does not say where its row is.
-- While a mirror is being widened, or is fetching more of the past for an old token, it stands still for all who watch it.
-  It should go on with the old feed until the picture has come.

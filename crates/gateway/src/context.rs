@@ -18,12 +18,25 @@ pub struct Context {
     pub cluster: Cluster,
     pub effects: Effects,
     pub metrics: Metrics,
+    pub feed_openings: u64,
 }
 
 /// Every gateway can mirror a world this small, and clients that arrive at random are spread evenly.
 const SMALL_WORLD_ZONES: usize = 16;
 
 impl Context {
+    pub fn new(config: Config, now: Moment) -> Self {
+        let cluster = Cluster::new(config.id, config.seeds, now);
+        Self {
+            now,
+            config,
+            cluster,
+            effects: Effects::default(),
+            metrics: Metrics::default(),
+            feed_openings: 0,
+        }
+    }
+
     pub fn has_regions(&self) -> bool {
         self.config.steers && self.map().world.grid.zone_count() > SMALL_WORLD_ZONES
     }

@@ -2,10 +2,9 @@
 
 use crate::allowance::Allowance;
 use crate::clients::Clients;
-use crate::cluster::Cluster;
 use crate::connection::{ClientId, Connection, Farewell};
 use crate::context::{Context, Services};
-use crate::effects::{Admitted, ConnectionId, Effect, Effects};
+use crate::effects::{Admitted, ConnectionId, Effect};
 use crate::feeds::Feeds;
 use crate::router::Router;
 use crate::stream::Workbench;
@@ -44,9 +43,8 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(config: Config, now: Moment) -> Self {
-        let cluster = Cluster::new(config.id, config.seeds, now);
         Self {
-            cx: Context { now, config, cluster, effects: Effects::default(), metrics: Metrics::default() },
+            cx: Context::new(config, now),
             services: None,
             clients: Clients::default(),
             absent: VecDeque::new(),

@@ -15,11 +15,13 @@ pub const EXPIRES_AFTER: Duration = Duration::from_secs(10);
 /// History is kept and served for the retention and this much more, since tokens lag a little.
 pub const RETENTION_SLACK: Duration = Duration::from_secs(2);
 
-/// A reader numbers its openings upwards. It has one feed a shard from a node: a higher number
+/// A reader numbers its openings upwards. It has one feed a shard and track from a node: a higher number
 /// replaces a lower one, and an `Open` with a number that is not higher is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FeedId {
     pub shard: ShardId,
+    /// A reader that wants a new picture asks on another track, and reads on meanwhile.
+    pub track: u8,
     pub opening: u64,
 }
 

@@ -171,7 +171,7 @@ impl Follower {
             }
             feed.opening += 1;
             (feed.node, feed.unanswered) = (Some(node), 0);
-            let (id, start) = (FeedId { shard, opening: feed.opening }, feed.cursor.restart());
+            let (id, start) = (FeedId { shard, track: 0, opening: feed.opening }, feed.cursor.restart());
             self.net.send(
                 Peer::Node(node),
                 &Message::FeedRequest(FeedRequest::Open {
@@ -190,7 +190,9 @@ impl Follower {
             feed.unanswered += 1;
             match feed.node {
                 Some(_) if RENEW_EVERY * feed.unanswered > SILENT_AFTER => silent.push(shard),
-                Some(node) => renewals.entry(node).or_default().push(FeedId { shard, opening: feed.opening }),
+                Some(node) => {
+                    renewals.entry(node).or_default().push(FeedId { shard, track: 0, opening: feed.opening })
+                }
                 None => {}
             }
         }
@@ -209,7 +211,7 @@ impl Follower {
         let feed = self.feeds.get_mut(&shard).expect("only a feed of ours is closed");
         feed.resting = true;
         if let Some(node) = feed.node.take() {
-            let id = FeedId { shard, opening: feed.opening };
+            let id = FeedId { shard, track: 0, opening: feed.opening };
             self.net.send(Peer::Node(node), &Message::FeedRequest(FeedRequest::Close(id)));
         }
     }

@@ -160,7 +160,7 @@ impl Auditor {
             return None;
         }
         self.openings += 1;
-        let id = FeedId { shard, opening: self.openings };
+        let id = FeedId { shard, track: 0, opening: self.openings };
         let picture = self.wants_pictures.then(Picture::default);
         self.feeds.insert((node, shard), Feed { id, picture, pictured_up_to: None });
         let start = match self.wants_pictures {

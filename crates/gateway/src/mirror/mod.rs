@@ -20,7 +20,8 @@ use buckets::Buckets;
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use timeline::Timeline;
-use zonedb_model::log::{Change, Receipt, Transit, Txn};
+use zonedb_model::codec::Malformed;
+use zonedb_model::log::{Batch, Change, Receipt, Transit, Txn};
 use zonedb_model::{
     Cells, ColumnSet, FastMap, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp,
     TableId,
@@ -85,8 +86,13 @@ impl Mirror {
         self.history.head()
     }
 
-    /// Takes the shard's next transaction.
-    pub fn apply(&mut self, now: Moment, txn: Txn) {
+    /// Takes what is new in a batch, which begins no later than just after the head.
+    pub fn take(&mut self, now: Moment, batch: &Batch) -> Result<(), Malformed> {
+        let known = (self.head().next().0 - batch.first.0) as usize;
+        batch.txns().skip(known).try_for_each(|txn| txn.map(|txn| self.apply(now, txn)))
+    }
+
+    fn apply(&mut self, now: Moment, txn: Txn) {
         let position = self.head().next();
         for need in txn.needs {
             self.needs.raise(need.shard, position, need.now.0);

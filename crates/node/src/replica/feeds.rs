@@ -54,10 +54,11 @@ struct Cursor {
 
 impl Replica {
     pub fn open_feed(&mut self, node: &mut Commons, reader: Peer, id: FeedId, start: Start, detail: Detail) {
-        if self.feeds.iter().any(|feed| feed.reader == reader && feed.id.opening >= id.opening) {
+        let is_replaced = |feed: &Feed| (feed.reader, feed.id.track) == (reader, id.track);
+        if self.feeds.iter().any(|feed| is_replaced(feed) && feed.id.opening >= id.opening) {
             return;
         }
-        self.feeds.retain(|feed| feed.reader != reader);
+        self.feeds.retain(|feed| !is_replaced(feed));
         let stage = match start {
             _ if !self.may_serve(node) || self.feeds.len() >= FEEDS_MAX => {
                 return end(node, reader, id, Ending::NotHere(self.writer_hint(node)));

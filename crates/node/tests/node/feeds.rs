@@ -8,7 +8,7 @@ use zonedb_node::Recovered;
 
 fn read(rig: &mut Rig, node: usize, start: Start) -> Vec<FeedEvent> {
     rig.received.clear();
-    let feed = FeedId { shard: ZONE, opening: rig.now.0 };
+    let feed = FeedId { shard: ZONE, track: 0, opening: rig.now.0 };
     let mut messages = rig.ask(node, open(feed, start));
     rig.run(ms(100));
     messages.append(&mut rig.received);

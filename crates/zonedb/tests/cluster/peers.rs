@@ -64,7 +64,7 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
     let presence =
         Presence { row, session: id.session, connection: 1, gateway: GatewayId(round), online: true };
     let ask = |awaiting, ask| Message::Request(Request { ticket: round, shard, awaiting, ask });
-    let feed = |n| FeedId { shard, opening: round * 4 + n };
+    let feed = |n| FeedId { shard, track: 0, opening: round * 4 + n };
     let open = |n, start| {
         Message::FeedRequest(FeedRequest::Open { feed: feed(n), start, stories: true, sieve: Sieve::ALL })
     };

@@ -29,7 +29,7 @@ impl Auditor {
             return Message::FeedRequest(FeedRequest::Renew(vec![*feed]));
         }
         self.openings += 1;
-        let feed = FeedId { shard, opening: self.openings };
+        let feed = FeedId { shard, track: 0, opening: self.openings };
         self.open.insert((node, shard), feed);
         let back = if self.openings.is_multiple_of(3) { 20 } else { 0 };
         super::open(feed, Start::After(Position(self.end(shard).0.saturating_sub(back))))

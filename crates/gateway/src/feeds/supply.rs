@@ -1,0 +1,204 @@
+//! One shard's mirror: through which sieve, and from how far back.
+//!
+//! A mirror is made anew when its sieve changes or more of the past is wanted. The old one goes on serving, from its
+//! own feed, until the new one has caught up with it. So what one client asks for never holds up another.
+
+use super::reading::Reading;
+use crate::context::Context;
+use crate::mirror::Mirror;
+use std::time::Duration;
+use zonedb_model::feed::{FeedId, RENEW_EVERY, RETENTION_SLACK, Since};
+use zonedb_model::{Moment, NodeId, Position, ShardId, Sieve, rare};
+
+/// The most by which slow snapshots may hold a mirror's history beyond the retention.
+const PIN_LIMIT: Duration = Duration::from_secs(300);
+const PIN_LIMIT_EVENTS: usize = 1 << 19;
+const PIN_LASTS: Duration = Duration::from_secs(2);
+
+/// At least one of its two readings is there.
+pub struct Supply {
+    /// It has a mirror.
+    serving: Option<Reading>,
+    coming: Option<Box<Reading>>,
+    /// Once the coming mirror exists: how far it must get to take over.
+    goal: Option<Position>,
+    shard: ShardId,
+    pub wanted: Moment,
+    /// All that streams have wanted since some time.
+    used: (Sieve, Moment),
+    past: Past,
+    pin: Option<(Position, Moment)>,
+}
+
+/// How the search for more history stands. A replica that was rebuilt has less than the others, so each gets its turn.
+#[derive(Default)]
+struct Past {
+    short_pictures: u8,
+    ask_next: Option<NodeId>,
+    /// No replica has more than the mirror does.
+    is_all: bool,
+}
+
+impl Supply {
+    pub fn new(cx: &mut Context, shard: ShardId, sieve: Sieve, since: Option<Since>) -> Self {
+        let (wanted, used, past) = (cx.now, (sieve, cx.now), Past::default());
+        let mut supply =
+            Self { serving: None, coming: None, goal: None, shard, wanted, used, past, pin: None };
+        supply.ask(cx, sieve, since);
+        supply
+    }
+
+    #[inline]
+    pub fn mirror(&self) -> Option<&Mirror> {
+        self.serving.as_ref()?.mirror.as_ref()
+    }
+
+    pub fn readings(&mut self) -> impl Iterator<Item = &mut Reading> {
+        self.serving.iter_mut().chain(self.coming.as_deref_mut())
+    }
+
+    pub fn is_stalled(&self, now: Moment, span: Duration) -> bool {
+        let serving = self.serving.as_ref().filter(|serving| !serving.is_left_behind());
+        serving.or(self.coming.as_deref()).is_some_and(|reading| reading.is_stalled(now, span))
+    }
+
+    pub fn keep(&mut self, now: Moment, sieve: Sieve) {
+        (self.wanted, self.used.0) = (now, self.used.0 | sieve);
+    }
+
+    pub fn widen(&mut self, cx: &mut Context, sieve: Sieve, since: Option<Since>) {
+        if !self.sieve().includes(sieve) {
+            rare!("gateway: a sifted mirror is widened");
+            let asked = self.coming.as_ref().and_then(|coming| coming.since);
+            self.make_anew(cx, self.sieve() | sieve, asked.or(since).or(self.since_head()));
+        }
+    }
+
+    /// Asks for more history than the mirror has. Returns false if there is none to be had.
+    pub fn want_past(&mut self, cx: &mut Context, since: Since) -> bool {
+        self.wanted = cx.now;
+        if self.coming.is_none() && !self.past.is_all {
+            rare!("gateway: a warm mirror fetches more of the past");
+            self.ask(cx, self.sieve(), Some(since));
+        }
+        self.coming.is_some()
+    }
+
+    /// Keeps the history after `position` for a little longer than the retention says.
+    pub fn pin(&mut self, now: Moment, position: Position) {
+        // Each pin is renewed often. One that is about to lapse gives way, so that the next is in place in time.
+        if self.pin.is_none_or(|(pinned, since)| position <= pinned || now - since > PIN_LASTS / 2) {
+            self.pin = Some((position, now));
+        }
+    }
+
+    /// Call after either reading has had news.
+    pub fn settle(&mut self, cx: &mut Context) {
+        let is_left_behind = match &self.coming {
+            Some(coming) => coming.is_left_behind(),
+            None => self.serving.as_ref().is_some_and(Reading::is_left_behind),
+        };
+        if is_left_behind {
+            return self.make_anew(cx, self.sieve(), self.since_head());
+        }
+        if self.goal.is_none() && self.coming.as_ref().is_some_and(|coming| coming.mirror.is_some()) {
+            self.on_picture(cx);
+        }
+        if let Some(coming) = self.coming.take_if(|coming| self.goal.is_some() && coming.head() >= self.goal)
+        {
+            self.serving.replace(*coming).inspect(|old| old.close(cx));
+            self.goal = None;
+        }
+    }
+
+    fn on_picture(&mut self, cx: &mut Context) {
+        let coming = self.coming.as_deref().expect("it has just had its picture");
+        let (history, world) = (&coming.mirror.as_ref().expect("it is developed").history, &cx.map().world);
+        let oldest = history.oldest();
+        let is_short = coming.since.is_some_and(|since| match since {
+            Since::Position(position) => position < oldest,
+            Since::Stamp(stamp) => stamp < history.stamp_at(oldest),
+        });
+        if is_short {
+            rare!("gateway: a replica lacks the past");
+            let span = Duration::from_micros(history.stamp_at(history.head()).0 - history.stamp_at(oldest).0);
+            self.past.short_pictures = self.past.short_pictures.saturating_add(1);
+            self.past.is_all |= span >= world.retention || self.past.short_pictures >= world.replicas;
+            self.past.ask_next = Some(cx.cluster.replica_after(self.shard, coming.node));
+        }
+        let adds_nothing = self.mirror().is_some_and(|old| {
+            old.sieve == coming.sieve && (old.history.oldest()..=old.head()).contains(&oldest)
+        });
+        if !adds_nothing {
+            self.goal = Some(self.mirror().map(Mirror::head).unwrap_or_default());
+            return;
+        }
+        coming.close(cx);
+        if let Some(serving) = self.serving.as_mut().filter(|serving| serving.is_left_behind()) {
+            serving.reopen_at(cx, coming.node);
+        }
+        self.coming = None;
+    }
+
+    /// Stops mirroring the tables that nobody has wanted for a while.
+    pub fn narrow(&mut self, cx: &mut Context, linger: Duration) {
+        if cx.now - self.used.1 < linger || self.coming.is_some() || cx.now - self.wanted > linger / 2 {
+            return;
+        }
+        let (used, _) = std::mem::replace(&mut self.used, (Sieve::default(), cx.now));
+        if self.sieve().has_a_table_beyond(used) && self.pinned(cx.now).is_none() {
+            rare!("gateway: a mirror is narrowed");
+            self.make_anew(cx, used, self.since_head());
+        }
+    }
+
+    pub fn trim(&mut self, now: Moment, retention: Duration) {
+        let (pinned, kept) = (self.pinned(now), retention + RETENTION_SLACK);
+        let Some(mirror) = self.serving.as_mut().and_then(|serving| serving.mirror.as_mut()) else { return };
+        let history = &mirror.history;
+        // Trimming a little at a time keeps each pause short, but there is no need to do it at every call.
+        if history.mirrored_after(history.oldest()).is_none_or(|first| now - first < kept + RENEW_EVERY) {
+            return;
+        }
+        let older_than =
+            |age: Duration| history.position_before(Moment(now.0.saturating_sub(age.as_micros() as u64)));
+        let mut upto = older_than(kept);
+        if let Some(pinned) = pinned.map(|pinned| pinned.max(older_than(kept + PIN_LIMIT)))
+            && pinned < upto
+            && history.count(pinned, upto) < PIN_LIMIT_EVENTS
+        {
+            rare!("gateway: a slow snapshot holds history");
+            upto = pinned;
+        }
+        self.past.is_all |= self.coming.is_none();
+        mirror.trim(upto);
+    }
+
+    fn pinned(&self, now: Moment) -> Option<Position> {
+        self.pin.filter(|(_, since)| now - *since < PIN_LASTS).map(|(position, _)| position)
+    }
+
+    /// The sieve that the mirror has, or is about to have.
+    fn sieve(&self) -> Sieve {
+        self.coming.as_deref().or(self.serving.as_ref()).expect("a supply has a reading").sieve
+    }
+
+    /// Nodes send a little more of the past than they are asked for, which is enough for live streams.
+    fn since_head(&self) -> Option<Since> {
+        self.mirror().map(|mirror| Since::Position(mirror.head()))
+    }
+
+    fn make_anew(&mut self, cx: &mut Context, sieve: Sieve, since: Option<Since>) {
+        self.past = Past::default();
+        self.ask(cx, sieve, since);
+    }
+
+    fn ask(&mut self, cx: &mut Context, sieve: Sieve, since: Option<Since>) {
+        let known = self.coming.as_deref().or(self.serving.as_ref()).map(|reading| reading.node);
+        let node = self.past.ask_next.take().or(known).unwrap_or_else(|| cx.cluster.writer(self.shard));
+        let track = self.serving.as_ref().map_or(0, |serving| 1 - serving.id.track);
+        let id = FeedId { shard: self.shard, track, opening: 0 };
+        self.coming.take().filter(|old| old.node != node).inspect(|old| old.close(cx));
+        (self.coming, self.goal) = (Some(Box::new(Reading::start(cx, id, node, sieve, since))), None);
+    }
+}
