@@ -22,7 +22,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - Four of the simulator's last six bugs left a shard without a writer, when its members changed as a machine was lost. 115,000 seeds
   have passed since, but that is where to look for more. Those fixes have only their seeds as tests.
 - Dead letters are never dropped.
-- Once a row has forgotten a session, the order of its calls rests on clocks ([call-records.md](call-records.md)).
+- Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
 - Damage on a disk is found when a node starts, and not before. A disk that the node's own log has filled does not free itself.
 - The script's budget does not count JavaScript's operators, so a contrived game can stall a node for seconds.
 - A publish does not check handlers against the messages and timers that are already under way.

@@ -40,3 +40,4 @@
 | The checker went on timing a call that a client which does not resend had given up at a redirect | The simulator, seed 18291 | `every_seed_that_ever_failed_passes` |
 | A follower that slept through its leader's removal went on following the deleted replica, whose node was up, and ignored every candidate. With a second replica destroyed the shard never had a writer again | The simulator, seed 58361 | `every_seed_that_ever_failed_passes` |
 | A mirror stood still for all its watchers while it was widened or fetched the past for one of them (L2) | Reading | `a_mirror_moves_on_while_it_is_widened_and_never_steps_back`, `a_mirror_moves_on_while_it_fetches_the_past` |
+| An attempt that was born by a clock far ahead, and delayed until its row had forgotten the session, ran after later calls (C5) | The simulator, seed 22598. At first it was excused | `no_call_is_born_before_one_that_may_yet_run` |

@@ -36,7 +36,19 @@ C5 another way: call 71, long delayed and never run, ran after call 235. "Everyt
 more than a second, and it forgets only what is older than its lowest reading in a whole period of ten minutes. And a client
 keeps its births from going back when it moves to a gateway whose clock is up to 20 s behind.
 
-**What is left.** A bounded record must rest on clocks or on bounded delay. No call ever runs twice, whatever the clocks do. But once
-a row has forgotten a session, a clock that is *still* wrong, or was for over ten minutes, can get its calls answered *unknown*; and an attempt
-that was delayed for all that time, and born by a clock over 20 s off, could run out of order. So where the simulator combines clocks
-that are hours out with rows that forget within seconds, as in seed 22598, it excuses those two things, and nothing else.
+That left a wrong answer: an attempt that was delayed until its session was forgotten, and born by a clock over 20 s ahead, could still
+run after later calls. The simulator had to excuse it.
+
+**Third fix: the order needs no clock.** Suppose call *i* runs after a later call *j* of its session. The row must have forgotten the
+session since *j*, so its forgotten birth is at least *j*'s, and *i* was born after that. So it is enough that no call is born before
+an earlier one that may yet run: one that is unanswered, or has ended as unknown. A call that was committed or rejected is covered by
+the record, and one that was refused on its only attempt never runs. The client keeps that rule however far behind its gateway is.
+Births then work as a logical clock that usually follows the real one.
+
+- *Births that never go back at all* would be simpler, but one visit to a gateway that is an hour ahead would cost every client there an hour.
+- *Letting gateways take births from the future* would spare the refusals, but the records of keys with no row could then never be swept.
+
+**What is left** costs only time. A clock that is still wrong, or was for over ten minutes, can get calls answered *unknown* by a row
+that has forgotten a session. The simulator excuses that where it combines clocks that are hours out with rows that forget within seconds.
+And a session with an unknown call from a clock that was far ahead is refused, with the code `Clock`, until that time comes. The simulator's
+players then start a new session, which must be served. Nothing about the order is excused any more.

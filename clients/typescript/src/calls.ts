@@ -2,6 +2,9 @@
 //
 // Every attempt at a call has the same number and `born`, and attempts go out in the order of their
 // numbers. A call ends as refused only if no attempt can have run.
+//
+// No call is born before an earlier one that may yet run. A row that has forgotten the session runs only calls
+// born after all that it forgot, so this keeps their order whatever the clocks say.
 
 import type { Config, Effect, Event } from "./events.js";
 import { type Answer, raise, Refusal } from "./messages.js";
@@ -31,6 +34,8 @@ export class Calls {
   /** Those up to this number have been sent on the present connection. */
   private sentThrough = 0;
   private lastBorn = 0;
+  /** The latest birth of any call that has ended as unknown. */
+  private unknownBorn = 0;
 
   constructor(
     private readonly config: Config,
@@ -48,14 +53,12 @@ export class Calls {
   send(now: number, effects: Effect[]): void {
     const [settledBelow] = this.unanswered.keys();
     if (!this.clock || settledBelow === undefined) return;
+    this.lastBorn = this.nextBirth(this.clock.time + Math.round((now - this.clock.readAt) * 1000));
     const last = Math.min(this.lastNumber, settledBelow + WINDOW - 1);
     for (let number = Math.max(settledBelow, this.sentThrough + 1); number <= last; number++) {
       const call = this.unanswered.get(number);
       if (!call) continue;
       call.attempts++;
-      const reckoned = this.clock.time + Math.round((now - this.clock.readAt) * 1000);
-      this.lastBorn =
-        this.lastBorn - reckoned < CLOCKS_DIFFER_BY ? Math.max(this.lastBorn, reckoned) : reckoned;
       const born = (call.born ??= this.lastBorn);
       effects.push({
         type: "send",
@@ -63,6 +66,16 @@ export class Calls {
       });
     }
     this.sentThrough = last;
+  }
+
+  private nextBirth(reckoned: number): number {
+    if (this.lastBorn - reckoned < CLOCKS_DIFFER_BY) return Math.max(this.lastBorn, reckoned);
+    let latest = Math.max(reckoned, this.unknownBorn);
+    for (const { born } of this.unanswered.values()) {
+      if (born === undefined) break;
+      latest = Math.max(latest, born);
+    }
+    return latest;
   }
 
   onAnswer(number: number, answer: Answer): void {
@@ -92,6 +105,8 @@ export class Calls {
   }
 
   private end(number: number, answer: Answer): void {
+    if (answer.outcome === "unknown")
+      this.unknownBorn = Math.max(this.unknownBorn, this.unanswered.get(number)?.born ?? 0);
     this.unanswered.delete(number);
     this.events.push({ type: "answer", number, answer });
   }

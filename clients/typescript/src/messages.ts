@@ -56,6 +56,7 @@ const CODES = [
   "overloaded",
   "unavailable",
   "idle",
+  "clock",
 ] as const;
 
 export type Reset = (typeof RESETS)[number];

@@ -342,3 +342,33 @@ fn births_do_not_go_back_with_the_next_gateway_s_clock() {
     let [ClientMessage::Call(first), ClientMessage::Call(second)] = &sent[..] else { panic!("{sent:?}") };
     assert!(first.born <= second.born);
 }
+
+/// The births of a call, and of the next, which goes to a gateway whose clock is an hour behind.
+fn births_across_an_hour(first_answer: Option<Answer>) -> (Timestamp, Timestamp) {
+    let mut rig = Rig::watching();
+    rig.now = rig.now + Duration::from_secs(3600);
+    rig.call().unwrap();
+    let mut sent = rig.sent();
+    first_answer.into_iter().for_each(|answer| rig.hear(ServerMessage::Answer { number: 1, answer }));
+    rig.reconnect();
+    rig.call().unwrap();
+    sent.extend(rig.sent());
+    let [ClientMessage::Call(first), ClientMessage::Call(second)] = &sent[..] else { panic!("{sent:?}") };
+    (first.born, second.born)
+}
+
+#[test]
+fn no_call_is_born_before_one_that_may_yet_run() {
+    for answer in [None, Some(Answer::Unknown)] {
+        let (first, second) = births_across_an_hour(answer);
+        assert_eq!(first, second);
+    }
+}
+
+#[test]
+fn a_wrong_clock_is_left_behind_once_its_calls_are_answered() {
+    let committed = Answer::Committed { shard: ShardId(0), position: Position(11), value: Value::Null };
+    for answer in [committed, Answer::Refused(Error::new(ErrorCode::Overloaded, "no"))] {
+        assert_eq!(births_across_an_hour(Some(answer)).1, Timestamp(5_000_000));
+    }
+}

@@ -217,4 +217,7 @@ pub enum ErrorCode {
     Unavailable,
     /// The client was silent for too long.
     Idle,
+    /// The call was born ahead of the gateway's clock: this one is wrong, or one that the session used before.
+    /// The session's calls are refused until the clock catches up. A new session's are not.
+    Clock,
 }

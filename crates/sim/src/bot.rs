@@ -212,6 +212,10 @@ impl Sim {
             Phase::Stormy { .. } if client.core.is_online() => {
                 client.bot.act(&mut client.core, now, &self.scenario, &mut self.dice);
             }
+            // What the documents tell a client to do. With clocks that were nearly right, it must not be needed.
+            Phase::Healed { .. } if client.is_ahead && self.scenario.has_wrong_clocks() => {
+                self.start_session(index)
+            }
             Phase::Healed { .. } if !client.has_probed && client.core.unanswered_calls() == 0 => {
                 let to = Cells::numbered([Value::Point(client.bot.at)]);
                 client.bot.probe = client.core.call(now, "move", to).ok();

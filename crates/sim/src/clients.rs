@@ -10,7 +10,7 @@ use std::sync::Arc;
 use zonedb_checker::{self as checker, Detail, Transcript};
 use zonedb_client::{self as client, Config, Core, Effect, Saved};
 use zonedb_model::{Cells, HistoryId, Key, Moment, Position, Row, ShardId};
-use zonedb_protocol::{Answer, ClientMessage, Frame, Ops, Section, ServerMessage, Token, Welcome};
+use zonedb_protocol::{Answer, ClientMessage, ErrorCode, Frame, Ops, Section, ServerMessage, Token, Welcome};
 
 pub struct Client {
     pub core: Core,
@@ -33,6 +33,8 @@ pub struct Client {
     pub forges: bool,
     /// A call that it made after the faults has been acknowledged.
     pub has_probed: bool,
+    /// Its probe was refused for a birth that a wrong clock has left it with.
+    pub is_ahead: bool,
 }
 
 impl Client {
@@ -60,6 +62,7 @@ impl Client {
             is_rewound: false,
             forges: false,
             has_probed: false,
+            is_ahead: false,
         }
     }
 
@@ -168,7 +171,11 @@ impl Sim {
             client::Event::Answer { number, answer } => {
                 let is_acknowledged = matches!(answer, Answer::Committed { .. } | Answer::Rejected { .. });
                 let is_excused = answer == Answer::Unknown && self.scenario.confounds_births();
-                client.has_probed |= (is_acknowledged || is_excused) && client.bot.probe == Some(number);
+                if client.bot.probe == Some(number) {
+                    client.has_probed |= is_acknowledged || is_excused;
+                    client.is_ahead =
+                        matches!(&answer, Answer::Refused(error) if error.code == ErrorCode::Clock);
+                }
                 client.transcript.push(self.now, &checker::Event::Reported { number, answer });
             }
             client::Event::Violation(_)
@@ -182,9 +189,12 @@ impl Sim {
 
     /// The player's program ends, with its calls unanswered, and another starts.
     pub fn replace_session(&mut self, index: usize) {
-        if !matches!(self.phase, Phase::Stormy { .. }) {
-            return;
+        if matches!(self.phase, Phase::Stormy { .. }) {
+            self.start_session(index);
         }
+    }
+
+    pub fn start_session(&mut self, index: usize) {
         let next = Client::new(self.clients[index].caller, &self.scenario, &mut self.dice);
         let mut ended = std::mem::replace(&mut self.clients[index], next);
         ended.record_results(self.now);

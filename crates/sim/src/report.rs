@@ -2,12 +2,11 @@
 
 use crate::game::{self, Edition};
 use crate::sim::{EPOCH, Sim};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
-use zonedb_checker::{Counts, Promise, Record, Rules, Setting, ShardLog, Verdict};
-use zonedb_model::log::Cause;
+use zonedb_checker::{Counts, Record, Rules, Setting, ShardLog};
 use zonedb_model::planted::{self, Bug};
 use zonedb_model::{Moment, codec, rare};
 
@@ -64,19 +63,6 @@ pub fn run(seed: u64, options: Options) -> Report {
     }
 }
 
-/// Strikes out C5 if all that broke it was the order of calls. A verdict spells out only its first few
-/// violations, so the logs are searched again for a call that ran twice.
-fn excuse_order(verdict: &mut Verdict, logs: &[ShardLog]) {
-    let stories = logs.iter().flat_map(|log| &log.batches).flat_map(|batch| batch.stories().flatten());
-    let mut calls =
-        stories.filter_map(|story| if let Cause::Call { id, .. } = story.cause { Some(id) } else { None });
-    let mut ran = BTreeSet::new();
-    let mut spelt_out = verdict.violations.iter().filter(|violation| violation.promise == Promise::C5);
-    if calls.all(|id| ran.insert(id)) && spelt_out.all(|violation| violation.what.contains("ran before")) {
-        verdict.broken.remove(&Promise::C5);
-    }
-}
-
 fn print_log(log: &ShardLog) {
     let transactions =
         log.batches.iter().flat_map(|batch| batch.txns().flatten().zip(batch.stories().flatten()));
@@ -108,10 +94,7 @@ fn judge(sim: &mut Sim) -> Report {
         record.logs.iter().for_each(print_log);
     }
     codec::encode(&record).hash(&mut sim.digest);
-    let mut verdict = zonedb_checker::check(&record);
-    if sim.scenario.confounds_births() {
-        excuse_order(&mut verdict, &record.logs);
-    }
+    let verdict = zonedb_checker::check(&record);
     let failures: Vec<_> =
         sim.failure.take().into_iter().chain((!verdict.held()).then(|| verdict.to_string())).collect();
     let failure = (!failures.is_empty()).then(|| failures.join("\n"));

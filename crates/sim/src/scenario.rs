@@ -136,9 +136,13 @@ impl Scenario {
     }
 
     /// Rows forget sessions within seconds, and all that is left of them, their calls' births, may be hours out.
-    /// No call may run twice even then, but one may be unknown or out of order: see `journal/call-records.md`.
+    /// Calls run once and in order even then, but may be answered unknown: see `journal/call-records.md`.
     pub fn confounds_births(&self) -> bool {
-        self.clock_error > millis(10_000) && self.limits.shard != Default::default()
+        self.has_wrong_clocks() && self.limits.shard != Default::default()
+    }
+
+    pub fn has_wrong_clocks(&self) -> bool {
+        self.clock_error > millis(10_000)
     }
 
     pub fn nodes_on(&self, machine: usize) -> Vec<usize> {

@@ -2,6 +2,9 @@
 //!
 //! Every attempt at a call has the same number and `born`, and attempts go out in the order of their
 //! numbers. A call ends as refused only if no attempt can have run (C1).
+//!
+//! No call is born before an earlier one that may yet run. A row that has forgotten the session runs only calls
+//! born after all that it forgot, so this keeps their order (C5) whatever the clocks say.
 
 use super::link::NEVER;
 use super::{Config, Effect, Event, TooManyCalls};
@@ -10,8 +13,8 @@ use std::time::Duration;
 use zonedb_model::{Cells, Frontier, Moment, Timestamp, rare};
 use zonedb_protocol::{Answer, CALL_WINDOW, Call, ClientMessage, Error, ErrorCode};
 
-/// Births do not go back when the next gateway's clock is behind by less than this. A row that has forgotten the
-/// session relies on that to shut out its older calls. Gateways take births from further ahead.
+/// Births do not go back when the next gateway's clock is behind by less than this, or a row that has just
+/// forgotten the session would not run them. Gateways take births from further ahead.
 const CLOCKS_DIFFER_BY: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -24,6 +27,8 @@ pub(super) struct Calls {
     /// A gateway's clock, and when it read so.
     clock: Option<(Timestamp, Moment)>,
     last_born: Timestamp,
+    /// The latest birth of any call that has ended as unknown.
+    unknown_born: Timestamp,
     answered: Frontier,
 }
 
@@ -73,12 +78,7 @@ impl Calls {
     pub fn send(&mut self, now: Moment, effects: &mut VecDeque<Effect>) {
         let (Some((time, read_at)), Some(oldest)) = (self.clock, self.unanswered.front()) else { return };
         let settled_below = oldest.number;
-        let reckoned = time + (now - read_at);
-        self.last_born = if self.last_born - reckoned < CLOCKS_DIFFER_BY {
-            self.last_born.max(reckoned)
-        } else {
-            reckoned
-        };
+        self.last_born = self.next_birth(time + (now - read_at));
         let first = self.unanswered.partition_point(|call| call.number <= self.sent_through);
         for call in
             self.unanswered.range_mut(first..).take_while(|call| call.number < settled_below + CALL_WINDOW)
@@ -95,6 +95,23 @@ impl Calls {
         }
     }
 
+    fn next_birth(&self, reckoned: Timestamp) -> Timestamp {
+        if self.last_born - reckoned < CLOCKS_DIFFER_BY {
+            return self.last_born.max(reckoned);
+        }
+        // Births rise along the queue, so the last that has one has the latest.
+        let sent = self.unanswered.partition_point(|call| call.born.is_some());
+        let pending = self.unanswered.range(..sent).next_back().and_then(|call| call.born);
+        reckoned.max(self.unknown_born).max(pending.unwrap_or_default())
+    }
+
+    fn end(&mut self, call: Unanswered, answer: Answer) -> Event {
+        if answer == Answer::Unknown {
+            self.unknown_born = self.unknown_born.max(call.born.unwrap_or_default());
+        }
+        Event::Answer { number: call.number, answer }
+    }
+
     pub fn on_answer(&mut self, number: u64, mut answer: Answer) -> Option<Event> {
         if let Answer::Committed { shard, position, .. } | Answer::Rejected { shard, position, .. } = answer {
             self.answered.raise(shard, position);
@@ -106,13 +123,13 @@ impl Calls {
             rare!("client: refused after an unanswered attempt");
             answer = Answer::Unknown;
         }
-        Some(Event::Answer { number, answer })
+        Some(self.end(call, answer))
     }
 
     pub fn on_disconnect(&mut self, resend: bool, events: &mut VecDeque<Event>) {
         self.sent_through = 0;
         while let Some(call) = self.unanswered.pop_front_if(|call| !resend && call.attempts > 0) {
-            events.push_back(Event::Answer { number: call.number, answer: Answer::Unknown });
+            events.push_back(self.end(call, Answer::Unknown));
         }
     }
 
@@ -126,7 +143,7 @@ impl Calls {
                 0 => Answer::Refused(Error::new(ErrorCode::Unavailable, "no gateway could be reached")),
                 _ => Answer::Unknown,
             };
-            events.push_back(Event::Answer { number: call.number, answer });
+            events.push_back(self.end(call, answer));
         }
     }
 }

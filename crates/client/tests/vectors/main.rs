@@ -164,6 +164,20 @@ fn calls(resend: bool) -> Scene {
     scene
 }
 
+/// Every gateway says the same time in its welcome, so after a long wait the next one's clock is far behind.
+fn births(name: &str, first_answer: Option<ServerMessage>) -> Scene {
+    let mut scene =
+        Scene::connected(&format!("a clock that is far behind, after a call that is {name}"), true);
+    for _ in 0..30 {
+        scene.wait(1400).receive(ServerMessage::Heartbeat);
+    }
+    scene.call("ping", json!({}));
+    first_answer.into_iter().for_each(|answer| _ = scene.receive(answer));
+    scene.step("closed").reconnect().call("ping", json!({}));
+    scene.receive(answer(2, Answer::Refused(error(ErrorCode::Clock))));
+    scene
+}
+
 fn connections() -> Scene {
     let mut scene = watching("pings, silence, hand-overs and goodbyes");
     for _ in 0..7 {
@@ -207,6 +221,11 @@ fn violations() -> impl Iterator<Item = Scene> {
 fn the_shared_vectors_are_what_this_client_does() {
     let scenes = [values(), changes(), resets(), calls(true), calls(false), connections()]
         .into_iter()
+        .chain([
+            births("pending", None),
+            births("unknown", Some(answer(1, Answer::Unknown))),
+            births("committed", Some(committed(1, Value::Null))),
+        ])
         .chain(violations());
     let scenes: Vec<_> = scenes.map(|scene| scene.finish()).collect();
     let text = format!("[\n{}\n]\n", scenes.join(",\n"));

@@ -79,11 +79,10 @@ impl Connection {
         let declared = cx.map().game.schema.call_named(&call.name).ok_or_else(unknown)?;
         schema::check(&declared.params, &call.args)
             .map_err(|why| Error::new(ErrorCode::BadArguments, why))?;
-        if call.born - (self.connected.1 + (cx.now - self.connected.0)) > BORN_AHEAD_LIMIT {
-            return Err(Error::new(
-                ErrorCode::BadArguments,
-                "`born` is in the future: reckon it from the time in the welcome",
-            ));
+        let ahead = call.born - (self.connected.1 + (cx.now - self.connected.0));
+        if ahead > BORN_AHEAD_LIMIT {
+            let why = format!("the call was born {} s ahead of this gateway's clock", ahead.as_secs());
+            return Err(Error::new(ErrorCode::Clock, why));
         }
         let key = declared
             .params

@@ -62,7 +62,9 @@ impl Translator {
             Incoming::Call { number, name, args, settled_below, born } => {
                 let args = pack(schema, &name, &args, |schema| Some(&schema.call_named(&name)?.params))
                     .map_err(|error| ServerMessage::Answer { number, answer: Answer::Refused(error) })?;
-                let (settled_below, born) = (settled_below.unwrap_or(1), born.unwrap_or(time));
+                // The order of calls needs births that do not go back, even if the clock does.
+                self.latest_time = self.latest_time.max(time);
+                let (settled_below, born) = (settled_below.unwrap_or(1), born.unwrap_or(self.latest_time));
                 ClientMessage::Call(Call { number, name, args, settled_below, born })
             }
             Incoming::Subscribe { id, .. } if self.subscriptions.contains_key(&id) => {

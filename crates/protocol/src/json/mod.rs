@@ -17,7 +17,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use zonedb_model::{Frontier, SessionId, codec};
+use zonedb_model::{Frontier, SessionId, Timestamp, codec};
 
 pub const SUBPROTOCOL: &str = "zonedb.v1.json";
 
@@ -29,6 +29,8 @@ pub struct Translator {
     subscriptions: BTreeMap<SubscriptionId, (Subscription, Begun)>,
     /// The highest position of every shard that any frame has named.
     seen: Frontier,
+    /// The latest time at which a call has come.
+    latest_time: Timestamp,
 }
 
 type Begun = bool;
@@ -57,7 +59,13 @@ impl Bookmark {
 
 impl Translator {
     pub fn new(session: SessionId) -> Self {
-        Self { session, known: None, subscriptions: BTreeMap::new(), seen: Frontier::default() }
+        Self {
+            session,
+            known: None,
+            subscriptions: BTreeMap::new(),
+            seen: Frontier::default(),
+            latest_time: Timestamp(0),
+        }
     }
 
     /// Takes note of a frame, and returns the token that goes on from it.

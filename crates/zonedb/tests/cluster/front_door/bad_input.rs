@@ -85,7 +85,7 @@ async fn malformed_truncated_and_huge_messages_end_only_their_own_connection() {
 
 #[tokio::test]
 async fn wrong_names_and_arguments_and_too_much_of_anything_get_typed_errors() {
-    use ErrorCode::{BadArguments, Limit, UnknownName};
+    use ErrorCode::{BadArguments, Clock, Limit, UnknownName};
     let cluster = Cluster::start(Shape::default()).await;
     let (mut wire, Welcome { time, .. }) = Wire::greet(&cluster.gateways[0], hello("")).await.unwrap();
     let failure = |message| match message {
@@ -105,7 +105,7 @@ async fn wrong_names_and_arguments_and_too_much_of_anything_get_typed_errors() {
         (call(6, "move", [Value::Point(point(1, 1)), Value::Int(2)], time), BadArguments),
         (call(7, "give", [Value::Int(2), Value::Int(-5)], time), BadArguments),
         (call(8, "say", [Value::Bytes(vec![0; 100_000])], time), BadArguments),
-        (call(9, "join", [], Timestamp(u64::MAX)), BadArguments),
+        (call(9, "join", [], Timestamp(u64::MAX)), Clock),
         (subscribe(1, "everything", []), UnknownName),
         (subscribe(2, "view", [Value::Float(f64::NAN)]), BadArguments),
         (subscribe(3, "view", [Value::Float(1e300)]), BadArguments),
