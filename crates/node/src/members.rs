@@ -25,6 +25,8 @@ pub struct Members {
     pub index: u64,
     pub voters: Vec<Seat>,
     pub learners: Vec<Seat>,
+    /// The learner that the next membership may promote. No other can be, so a majority knows of it beforehand.
+    pub nominee: Option<Seat>,
 }
 
 impl Members {
@@ -44,6 +46,7 @@ impl Members {
         let mut members = self.clone();
         members.voters.retain(|seat| *seat != gone);
         members.learners.retain(|seat| *seat != gone);
+        members.nominee.take_if(|seat| *seat == gone);
         members
     }
 
@@ -51,6 +54,10 @@ impl Members {
         let mut members = self.without(seat);
         members.learners.push(seat);
         members
+    }
+
+    pub fn with_nominee(&self, nominee: Option<Seat>) -> Self {
+        Self { nominee, ..self.clone() }
     }
 
     pub fn with_voter(&self, seat: Seat) -> Self {

@@ -109,10 +109,19 @@ impl Replica {
             members.voters.iter().copied().filter(|seat| !wanted.contains(seat) && seat.replica != self.id);
         let knows_it_is_one =
             |seat: &Seat| self.raft.prs().get(seat.replica.0).is_some_and(|it| it.matched >= members.index);
-        match members.learners.iter().find(|seat| self.is_fit(node, **seat) && knows_it_is_one(seat)) {
+        let is_ready = |seat: &Seat| self.is_fit(node, *seat) && knows_it_is_one(seat);
+        if let Some(nominee) = members.nominee {
+            if self.lag_of(nominee).is_none() {
+                // If it has restarted it waits for every voter, and a dead one too, for as long as it is the nominee.
+                rare!("node: a nomination was withdrawn");
+                return Some(members.with_nominee(None));
+            }
             // Even a dead voter goes only after this. Two voters would be stuck for good if either were destroyed,
             // whereas four get going again when the one that seemed dead returns.
-            Some(ready) => Some(members.with_voter(*ready)),
+            return is_ready(&nominee).then(|| members.with_voter(nominee));
+        }
+        match members.learners.iter().copied().find(is_ready) {
+            Some(ready) => Some(members.with_nominee(Some(ready))),
             None if members.learners.is_empty() => {
                 leaving.min_by_key(|seat| node.peers.is_up(seat.node)).map(|seat| members.without(seat))
             }

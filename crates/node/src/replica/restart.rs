@@ -8,6 +8,9 @@
 //! *and* every later one that anyone has proposed, since any of those may be the one in force. A replica that
 //! has left its group does not answer, and the map names those who followed it.
 //!
+//! A replacement must not wait for the dead voter that it replaces, and cannot tell that it is new. It goes on when
+//! a majority has answered and none names it as a voter or a nominee, since then no vote of its own can still count.
+//!
 //! A group is founded by the same rule: its founders find that none of them has anything.
 
 use super::{RETRY_AFTER, Replica};
@@ -21,7 +24,7 @@ use raft::eraftpb::Entry;
 use rand::Rng;
 use std::time::Duration;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Moment, NodeId, rare};
+use zonedb_model::{Moment, NodeId, ReplicaId, rare};
 
 /// A vote for no replica, which uses up a term's.
 const NOBODY: u64 = u64::MAX;
@@ -93,6 +96,10 @@ impl Inquiry {
     fn voters(&self) -> impl Iterator<Item = Seat> {
         self.memberships().flat_map(|members| &members.voters).copied()
     }
+
+    fn names_as_nominee(&self, replica: ReplicaId) -> bool {
+        self.memberships().any(|members| members.nominee.is_some_and(|seat| seat.replica == replica))
+    }
 }
 
 impl Replica {
@@ -146,7 +153,10 @@ impl Replica {
         witnesses.sort_by_key(|seat| seat.replica);
         witnesses.dedup();
         // When nobody knows anything, or only of members that have since changed, somebody will know more later.
-        let asks_again = inquiry.sum.settled.index == 0 || inquiry.is_outdated(node, self.group);
+        // And a nominee that is kept waiting will have its nomination withdrawn.
+        let asks_again = inquiry.sum.settled.index == 0
+            || inquiry.is_outdated(node, self.group)
+            || inquiry.names_as_nominee(self.id);
         witnesses.retain(|seat| seat.replica != self.id && (asks_again || !inquiry.heard.contains(seat)));
         let nonce = inquiry.nonce;
         for witness in witnesses {
@@ -175,11 +185,10 @@ impl Replica {
             true
         } else if inquiry.is_outdated(node, self.group) {
             false
-        } else if inquiry.voters().any(|seat| seat == me) {
+        } else if inquiry.voters().any(|seat| seat == me) || inquiry.names_as_nominee(self.id) {
             inquiry.voters().all(excused)
         } else {
-            // Had it ever been a voter, one of any majority would know. So it has no past, and need not wait
-            // for the dead replica that it is here to replace.
+            // Had anyone been free to promote it, one of any majority would know.
             inquiry.memberships().all(|members| members.has_majority(excused))
         };
         if enough {
@@ -219,7 +228,7 @@ impl Replica {
         (self.id.0 <= count && voters.len() as u64 == count).then_some(Members {
             index: 1,
             voters,
-            learners: Vec::new(),
+            ..Members::default()
         })
     }
 

@@ -3,6 +3,7 @@
 mod decoding;
 mod failover;
 mod feeds;
+mod promotions;
 mod repair;
 mod restarts;
 mod rig;

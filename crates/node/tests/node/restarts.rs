@@ -4,6 +4,7 @@ use crate::rig::{Rig, Shape, ZONE, ms};
 use zonedb_model::NodeId;
 use zonedb_model::operator::{Order, Response, Role};
 use zonedb_node::Recovered;
+use zonedb_node::wire::Note;
 
 fn short_retention() -> Rig {
     let mut rig = Rig::new(Shape { retention: ms(500), ..Shape::default() });
@@ -51,7 +52,7 @@ fn a_restored_replica_votes_for_nobody_below_its_floor() {
     let mut rig = Rig::new(Shape::default());
     let [writer, behind, restored] = rig.cast();
     let copy = rig.hosts[restored].disk.clone();
-    rig.withheld = Some(behind);
+    rig.lose(move |_, to, note| to == behind && matches!(note, Note::Append { .. }));
     rig.run(ms(2000));
     rig.hosts[restored].disk = copy;
     rig.restart(restored);
@@ -60,7 +61,7 @@ fn a_restored_replica_votes_for_nobody_below_its_floor() {
         rig.run(ms(1));
     }
     rig.hosts[writer].crash();
-    rig.withheld = None;
+    rig.lose_nothing();
     rig.run(ms(5000));
     assert_eq!((rig.role(behind), rig.role(restored)), (Some(Role::Electing), Some(Role::CatchingUp)));
     rig.restart(writer);

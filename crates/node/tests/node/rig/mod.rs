@@ -48,6 +48,9 @@ impl Default for Shape {
     }
 }
 
+/// Is shown who sends each note to whom, and says whether it is lost.
+type Censor = Box<dyn FnMut(usize, usize, &Note) -> bool>;
+
 pub struct Rig {
     pub now: Moment,
     pub hosts: Vec<Host>,
@@ -58,8 +61,7 @@ pub struct Rig {
     pub loss: f64,
     /// Delays are drawn from up to this, so messages overtake each other.
     pub jitter: Duration,
-    /// This node is sent no entries, but all else.
-    pub withheld: Option<usize>,
+    censor: Option<Censor>,
     pub audited: bool,
     pub bytes_between_nodes: usize,
     /// What nodes have sent to the test itself.
@@ -83,7 +85,7 @@ impl Rig {
             random: SmallRng::seed_from_u64(shape.seed),
             loss: 0.0,
             jitter: Duration::ZERO,
-            withheld: None,
+            censor: None,
             audited: true,
             bytes_between_nodes: 0,
             received: Vec::new(),
@@ -121,6 +123,15 @@ impl Rig {
         host.start(self.now);
         self.hosts.push(host);
         id
+    }
+
+    /// From now on, the notes between `ZONE`'s replicas that `is_lost` picks are lost.
+    pub fn lose(&mut self, is_lost: impl FnMut(usize, usize, &Note) -> bool + 'static) {
+        self.censor = Some(Box::new(is_lost));
+    }
+
+    pub fn lose_nothing(&mut self) {
+        self.censor = None;
     }
 
     pub fn run(&mut self, span: Duration) {
@@ -174,10 +185,15 @@ impl Rig {
             _ if self.hosts[from.0 as usize].mute => {}
             (PLAYERS, Message::Reply(reply)) => self.players.on_reply(self.now, reply),
             (Peer::Seed(seed), message) => self.transmit(Peer::Node(from), NodeId(seed.into()), message),
-            (Peer::Node(to), Message::Replication(packet)) if self.withheld == Some(to.0 as usize) => {
-                let packet =
-                    wire::sift(&packet, |item| !matches!(item, Item::Note { note: Note::Append { .. }, .. }));
-                self.transmit(Peer::Node(from), to, Message::Replication(packet.unwrap()));
+            (Peer::Node(to), Message::Replication(packet)) if let Some(censor) = &mut self.censor => {
+                let keep = |item: &Item| match item {
+                    Item::Note { group, note, .. } if *group == ZONE.into() => {
+                        !censor(from.0 as usize, to.0 as usize, note)
+                    }
+                    _ => true,
+                };
+                let packet = wire::sift(&packet, keep).unwrap();
+                self.transmit(Peer::Node(from), to, Message::Replication(packet));
             }
             (Peer::Node(to), message) if !self.random.random_bool(self.loss) => {
                 self.bytes_between_nodes += codec::encode(&message).len();
