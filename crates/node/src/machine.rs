@@ -30,6 +30,7 @@ impl Machine {
 
     pub fn restore(group: GroupId, grid: Grid, mut checkpoint: &[u8]) -> Result<(Cover, Self), Malformed> {
         let cover: Cover = codec::take(&mut checkpoint)?;
+        let cover = Cover { members: cover.members.checked()?, ..cover };
         let machine = match group.shard() {
             _ if cover.group != group => return Err(Malformed),
             Some(shard) => Self::Shard(Box::new(Shard::restore(shard, grid, checkpoint)?)),

@@ -1,9 +1,15 @@
 //! Who a group's replicas are.
 //!
-//! A membership is a log record, and is in force from the moment it is appended. Each differs from the last
-//! by one replica, and is proposed only once the last, and an entry of the writer's own term, have committed.
+//! A membership is a log record, and is in force from the moment it is appended. It is proposed only once the last,
+//! and an entry of the writer's own term, have committed.
+//!
+//! A replica is replaced in four of them. Its successor becomes a learner, then the nominee, and then a voter in a
+//! *swap*, which is Raft's joint consensus: everything needs a majority of the old voters and one of the new. The
+//! fourth ends the swap, by dropping either of the two.
 
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use zonedb_model::codec::Malformed;
 use zonedb_model::{NodeId, ReplicaId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,15 +24,23 @@ impl From<&(ReplicaId, NodeId)> for Seat {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Swap {
+    pub old: Seat,
+    pub new: Seat,
+}
+
 /// The default, at index 0, stands for knowing none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Members {
     /// Where it is in the log.
     pub index: u64,
+    /// Both of a swap's are among them.
     pub voters: Vec<Seat>,
     pub learners: Vec<Seat>,
     /// The learner that the next membership may promote. No other can be, so a majority knows of it beforehand.
     pub nominee: Option<Seat>,
+    pub swap: Option<Swap>,
 }
 
 impl Members {
@@ -38,20 +52,47 @@ impl Members {
         self.voters.iter().any(|seat| seat.replica == replica)
     }
 
-    pub fn has_majority(&self, counts: impl Fn(Seat) -> bool) -> bool {
-        self.voters.iter().filter(|seat| counts(**seat)).count() * 2 > self.voters.len()
+    /// For one that was read from a disk or a peer.
+    pub fn checked(self) -> Result<Self, Malformed> {
+        let ids: BTreeSet<ReplicaId> = self.seats().map(|seat| seat.replica).collect();
+        let is_swap =
+            |Swap { old, new }| old != new && self.voters.contains(&old) && self.voters.contains(&new);
+        let is_sound = ids.len() == self.seats().count()
+            && !ids.contains(&ReplicaId(raft::INVALID_ID))
+            && !self.voters.is_empty()
+            && self.nominee.is_none_or(|nominee| self.learners.contains(&nominee))
+            && self.swap.is_none_or(is_swap);
+        if is_sound || self == Self::default() { Ok(self) } else { Err(Malformed) }
     }
 
+    /// No replica is on its way in or out.
+    pub fn is_steady(&self) -> bool {
+        self.learners.is_empty() && self.swap.is_none()
+    }
+
+    pub fn has_majority(&self, counts: impl Fn(Seat) -> bool) -> bool {
+        let without = |absent: Option<Seat>| {
+            let voters = self.voters.iter().copied().filter(|seat| Some(*seat) != absent);
+            voters.clone().filter(|seat| counts(*seat)).count() * 2 > voters.count()
+        };
+        match self.swap {
+            Some(Swap { old, new }) => without(Some(old)) && without(Some(new)),
+            None => without(None),
+        }
+    }
+
+    /// `gone` is a learner, or one of a swap's two.
     pub fn without(&self, gone: Seat) -> Self {
         let mut members = self.clone();
         members.voters.retain(|seat| *seat != gone);
         members.learners.retain(|seat| *seat != gone);
         members.nominee.take_if(|seat| *seat == gone);
+        members.swap.take_if(|swap| [swap.old, swap.new].contains(&gone));
         members
     }
 
     pub fn with_learner(&self, seat: Seat) -> Self {
-        let mut members = self.without(seat);
+        let mut members = self.clone();
         members.learners.push(seat);
         members
     }
@@ -60,9 +101,10 @@ impl Members {
         Self { nominee, ..self.clone() }
     }
 
-    pub fn with_voter(&self, seat: Seat) -> Self {
-        let mut members = self.without(seat);
-        members.voters.push(seat);
-        members
+    pub fn with_swap(&self, swap: Swap) -> Self {
+        assert_eq!((self.nominee, self.swap), (Some(swap.new), None), "only the nominee is promoted");
+        let mut members = self.without(swap.new);
+        members.voters.push(swap.new);
+        Self { swap: Some(swap), ..members }
     }
 }

@@ -80,7 +80,7 @@ pub fn decode(mut rest: &[u8]) -> Result<(u64, Payload<'_>), Malformed> {
     let term = take_varint(&mut rest)?;
     let payload = match take_varint(&mut rest)? {
         EMPTY => Payload::Empty,
-        MEMBERS => Payload::Members(codec::decode(rest)?),
+        MEMBERS => Payload::Members(Members::checked(codec::decode(rest)?)?),
         BATCH => Payload::Batch(decode_batch(rest)?),
         FOUNDING => Payload::Founding(rest),
         COMMAND => Payload::Command(rest),

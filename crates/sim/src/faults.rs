@@ -34,9 +34,11 @@ kinds! {
     Blackout: 2,
     Restart: 3,
     Pause: 5,
-Starve: 3,
-/// A node sleeps through its writers' replacement, and wakes to hear everything but that.
-Usurp: 4,
+    Starve: 3,
+    /// A node sleeps through its writers' replacement, and wakes to hear everything but that.
+    Usurp: 4,
+    /// A node is away for so long that its replicas are rebuilt, and comes back in the middle of that.
+    Vanish: 1,
     HarmDisk: 8,
     /// The schedule in which plain Raft loses committed calls to one rolled-back disk.
     Amnesia: 3,
@@ -48,10 +50,10 @@ Usurp: 4,
     /// Holds back one link, which is how feeds get far apart.
     StallLink: 8,
     SlowLink: 4,
-/// One shard's feeds lag behind the others'.
-HoldFeed: 8,
-/// Rows and letters stay in transit, or unreleased, while the rest goes on.
-LoseMail: 5,
+    /// One shard's feeds lag behind the others'.
+    HoldFeed: 8,
+    /// Rows and letters stay in transit, or unreleased, while the rest goes on.
+    LoseMail: 5,
     Weather: 5,
     JumpClock: 4,
     Drain: 3,
@@ -81,13 +83,9 @@ pub enum What {
         machines: [usize; 2],
     },
     CopyDisks,
-    HarmDisks {
-        machine: usize,
-        harm: Harm,
-    },
-    Destroy {
-        machine: usize,
-    },
+    /// The nodes of each of these two share a machine.
+    HarmDisks(Vec<usize>, Harm),
+    Destroy(Vec<usize>),
     FullDisk(usize),
     SlowDisk(usize, Duration),
     /// What is sent on these links is lost.
@@ -133,10 +131,10 @@ const MISHAPS: [Mishap; 11] = {
     [Reset, HalfOpen, BlackHole, LateUplink, Deaf, Trickle, Away, Rewind, LoseToken, ForgeToken, NewSession]
 };
 
-const HARMS: [Harm; 5] =
+pub const HARMS: [Harm; 5] =
     [Harm::Wipe, Harm::RollBack, Harm::RollBack, Harm::CorruptLog, Harm::CorruptCheckpoint];
 
-fn links(from: &[Host], to: &[Host]) -> Vec<(Host, Host)> {
+pub fn links(from: &[Host], to: &[Host]) -> Vec<(Host, Host)> {
     from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
 }
 
@@ -144,8 +142,11 @@ impl Sim {
     pub fn draw_fault(&mut self) {
         if self.storm_ends().is_some() {
             let kind = self.dice.weighted(&self.scenario.faults);
-            let lasts =
-                if self.dice.chance(0.1) { self.dice.span(2_000, 15_000) } else { self.dice.span(20, 2_500) };
+            let lasts = match kind {
+                Kind::Vanish => self.scenario.repair_after + self.dice.span(1_500, 6_000),
+                _ if self.dice.chance(0.1) => self.dice.span(2_000, 15_000),
+                _ => self.dice.span(20, 2_500),
+            };
             let what = self.draw_what(kind);
             self.schedule(Duration::ZERO, what, lasts);
             // Faults come in clusters, since a second that strikes during the recovery from a first finds the most.
@@ -190,11 +191,13 @@ impl Sim {
             }
             Kind::Restart => What::Restart(host),
             Kind::Usurp => self.draw_usurpation(node),
+            Kind::Vanish if dice.chance(0.5) => What::Pause(Host::Node(node)),
+            Kind::Vanish => What::Crash { hosts: vec![Host::Node(node)], silently: true },
             Kind::Pause => What::Pause(host),
             Kind::Starve => What::Starve(host, millis(dice.pick(&[3, 30, 150, 600]))),
-            Kind::HarmDisk => What::HarmDisks { machine, harm: dice.pick(&HARMS) },
+            Kind::HarmDisk => What::HarmDisks(self.scenario.nodes_on(machine), dice.pick(&HARMS)),
             Kind::Amnesia => self.draw_amnesia(),
-            Kind::Destroy => What::Destroy { machine },
+            Kind::Destroy => What::Destroy(self.scenario.nodes_on(machine)),
             Kind::FullDisk => What::FullDisk(node),
             Kind::SlowDisk => What::SlowDisk(node, dice.span(20, 1_500)),
             Kind::Isolate => self.divide(&[host], &others),
@@ -254,8 +257,8 @@ impl Sim {
             What::Cut([links(&absent, &servers), links(&servers, &absent)].concat()),
             lasts,
         );
-        let (machine, harm) = (self.scenario.machines[forgetful], Harm::RollBackToLastCopy);
-        self.schedule(lasts, What::HarmDisks { machine, harm }, millis(10));
+        let nodes = self.scenario.nodes_on(self.scenario.machines[forgetful]);
+        self.schedule(lasts, What::HarmDisks(nodes, Harm::RollBackToLastCopy), millis(10));
         let away = self.dice.span(1_000, 3_000);
         self.schedule(lasts, What::Crash { hosts: vec![Host::Node(dying)], silently: true }, away);
         What::CopyDisks

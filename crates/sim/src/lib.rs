@@ -14,6 +14,7 @@
 //! Faults stay within what is promised: at most one machine's disks are lost or behind at a time.
 
 mod agenda;
+mod ambush;
 mod auditor;
 mod bot;
 mod campaign;

@@ -27,6 +27,9 @@ struct Args {
     /// Print every event of one seed.
     #[arg(long, conflicts_with = "seeds")]
     trace: bool,
+    /// Keep replicas on the move in every seed, and aim the faults at each step of their moves.
+    #[arg(long)]
+    churn: bool,
     /// Plant a bug, to see that it is found.
     #[arg(long, value_name = "BUG", value_parser = bug)]
     plant: Option<Bug>,
@@ -50,7 +53,8 @@ fn main() -> ExitCode {
     let seeds: Vec<_> = (args.seed..=u64::MAX).take(args.seeds as usize).collect();
     let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let progress = if args.seeds > 1 { ProgressBar::new(args.seeds) } else { ProgressBar::hidden() };
-    let summary = run_seeds(&seeds, threads, Options { planted: args.plant, trace: args.trace }, |report| {
+    let options = Options { planted: args.plant, churn: args.churn, trace: args.trace };
+    let summary = run_seeds(&seeds, threads, options, |report| {
         progress.inc(1);
         match &report.failure {
             Some(why) => progress.suspend(|| println!("seed {} FAILED: {why}", report.seed)),

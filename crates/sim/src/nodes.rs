@@ -82,6 +82,7 @@ impl Sim {
         let effects: Vec<_> = core.effects().collect();
         self.poll_again(Host::Node(index), next);
         let has_sent = effects.iter().any(|effect| matches!(effect, Effect::Send(..)));
+        self.watch_members(index, &effects);
         effects.into_iter().for_each(|effect| self.carry_out(index, effect));
         self.begin_sync(index);
 

@@ -16,6 +16,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     pub planted: Option<Bug>,
+    /// Every seed keeps replicas on the move and ambushes them, as one in ten does otherwise.
+    pub churn: bool,
     /// Prints every event.
     pub trace: bool,
 }
@@ -39,7 +41,7 @@ pub struct Report {
 /// Runs one seed on this thread. A panic in a core is a failure, unless the build aborts on one.
 pub fn run(seed: u64, options: Options) -> Report {
     planted::plant(options.planted);
-    let mut sim = Sim::new(seed, options.trace);
+    let mut sim = Sim::new(seed, options);
     rare::take();
     let report = catch_unwind(AssertUnwindSafe(|| {
         sim.run();

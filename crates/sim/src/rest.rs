@@ -103,7 +103,7 @@ impl Sim {
         }
     }
 
-    fn is_destroyed(&self, node: usize) -> bool {
+    pub fn is_destroyed(&self, node: usize) -> bool {
         self.nodes[node].process.down_until == NEVER
     }
 

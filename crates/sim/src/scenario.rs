@@ -49,10 +49,12 @@ pub struct Scenario {
     pub stormy_for: Duration,
     pub fault_gap: Duration,
     pub faults: Vec<(Kind, u32)>,
+    /// The chance that writing a membership springs an ambush.
+    pub ambushes: f64,
 }
 
 impl Scenario {
-    pub fn draw(dice: &mut Dice) -> Self {
+    pub fn draw(dice: &mut Dice, churn: bool) -> Self {
         let small = dice.pick(&[(2, 1), (3, 1), (2, 2), (2, 2), (4, 1), (3, 2), (5, 1), (3, 3)]);
         // Gateways steer clients only in worlds of more than 16 zones.
         let (columns, rows) = if dice.chance(0.06) { (6, 3) } else { small };
@@ -105,11 +107,50 @@ impl Scenario {
             stormy_for,
             fault_gap: stormy_for / dice.roll(6..24),
             faults,
+            ambushes: 0.0,
         };
         match dice.roll(0..100) {
+            _ if churn => stormy.into_churning(dice),
             0 => stormy.into_crowded(),
             1..9 if replicas == 3 => stormy.into_timed(),
+            90.. => stormy.into_churning(dice),
             _ => stormy,
+        }
+    }
+
+    /// Replicas are always on the move, and most faults are ambushes. A small world and a light load leave time for it.
+    fn into_churning(mut self, dice: &mut Dice) -> Self {
+        let layouts: [&[usize]; 6] = [
+            &[0, 1, 2, 3],
+            &[0, 1, 2, 3, 4],
+            &[0, 1, 2, 3, 4, 5],
+            &[0, 1, 2, 2],
+            &[0, 1, 2, 0, 1, 2],
+            &[0, 1, 2, 3, 0, 1],
+        ];
+        let mut machines = dice.pick(&layouts).to_vec();
+        let (founders, count) = (machines.len(), machines.iter().max().map_or(0, |last| last + 1));
+        machines.extend((count == 3 || dice.chance(0.3)).then_some(count));
+        let stormy_for = millis(dice.pick(&[12_000, 20_000, 30_000]));
+        let others: u32 = self.faults.iter().map(|(_, weight)| weight).sum();
+        self.faults.extend([
+            (Kind::Drain, others * dice.pick(&[1, 3])),
+            (Kind::Vanish, others * dice.pick(&[0, 1])),
+        ]);
+        Self {
+            grid: Grid { columns: dice.pick(&[2, 2, 3]), rows: 1, ..self.grid },
+            replicas: if count == 6 && dice.chance(0.6) { 5 } else { 3 },
+            machines,
+            founders,
+            has_keeper: false,
+            gateways: 1,
+            repair_after: millis(dice.pick(&[1_000, 3_000])),
+            clients: 3,
+            deed_gap: stormy_for * 3 / dice.roll(600..1200),
+            stormy_for,
+            fault_gap: millis(dice.pick(&[800, 1_500, 3_000])),
+            ambushes: dice.pick(&[0.02, 0.05, 0.15]),
+            ..self
         }
     }
 

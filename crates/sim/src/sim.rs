@@ -8,6 +8,7 @@ use crate::gateways::{Connection, SimGateway};
 use crate::network::Network;
 use crate::nodes::SimNode;
 use crate::operator::Operator;
+use crate::report::Options;
 use crate::scenario::Scenario;
 use rustc_hash::FxHasher;
 use std::hash::Hash;
@@ -107,9 +108,9 @@ impl Process {
 }
 
 impl Sim {
-    pub fn new(seed: u64, tracing: bool) -> Self {
+    pub fn new(seed: u64, options: Options) -> Self {
         let mut dice = Dice::new(seed);
-        let scenario = Scenario::draw(&mut dice);
+        let scenario = Scenario::draw(&mut dice, options.churn);
         Self {
             now: Moment(0),
             agenda: Agenda::default(),
@@ -129,7 +130,7 @@ impl Sim {
             healing_took: Duration::ZERO,
             digest: FxHasher::default(),
             failure: None,
-            tracing,
+            tracing: options.trace,
             scenario,
             dice,
         }

@@ -32,9 +32,9 @@ impl Sim {
             What::Starve(host, by) => self.process(host).starved = (until, by),
             What::Outage { machines } => self.put_out(machines, until),
             What::CopyDisks => self.nodes.iter_mut().for_each(|node| node.disk.take_copy()),
-            What::HarmDisks { machine, harm } => has_struck = self.harm(machine, harm, until),
-            What::Destroy { machine } => {
-                has_struck = self.has_machines_to_spare() && self.harm(machine, Harm::Wipe, NEVER)
+            What::HarmDisks(nodes, harm) => has_struck = self.harm(&nodes, harm, until),
+            What::Destroy(nodes) => {
+                has_struck = self.can_do_without(&nodes) && self.harm(&nodes, Harm::Wipe, NEVER)
             }
             What::FullDisk(node) => self.nodes[node].disk.full_until = until,
             What::SlowDisk(node, by) => self.nodes[node].disk.slow = (until, by),
@@ -119,21 +119,24 @@ impl Sim {
     }
 
     /// Losing two of a shard's three disks is beyond the promises, so one machine must be whole before the next.
-    fn harm(&mut self, machine: usize, harm: Harm, until: Moment) -> bool {
+    fn harm(&mut self, nodes: &[usize], harm: Harm, until: Moment) -> bool {
+        let machine = self.scenario.machines[nodes[0]];
         let has_copies = self.scenario.replicas > 1 && self.phase != Phase::Founding;
         if !has_copies || *self.harmed.get_or_insert(machine) != machine {
             return false;
         }
-        for index in self.scenario.nodes_on(machine) {
+        for &index in nodes {
             self.stop_node(index, until);
             self.nodes[index].disk.harm(harm, &mut self.dice);
         }
         true
     }
 
-    fn has_machines_to_spare(&self) -> bool {
-        BTreeSet::from_iter(&self.scenario.machines[..self.scenario.founders]).len()
-            > usize::from(self.scenario.replicas) + usize::from(self.scenario.has_keeper)
+    /// Whether enough machines would be left for every replica, counting those that are yet to join.
+    fn can_do_without(&self, nodes: &[usize]) -> bool {
+        let left = (0..self.nodes.len()).filter(|index| !nodes.contains(index) && !self.is_destroyed(*index));
+        BTreeSet::from_iter(left.map(|index| self.scenario.machines[index])).len()
+            >= usize::from(self.scenario.replicas) + usize::from(self.scenario.has_keeper)
     }
 
     pub fn look_after_harm(&mut self) {
@@ -148,7 +151,14 @@ impl Sim {
                 |core: &Node| core.is_ready() && core.map().is_some_and(|map| map.version == newest.version);
             node.core.as_deref().is_some_and(is_current) && !node.disk_failed && node.disk.is_idle()
         };
-        if self.scenario.nodes_on(machine).iter().all(is_whole) {
+        // A destroyed node is made good once the map, which all the others agree on, has given it up.
+        let is_replaced = |&index: &usize| {
+            newest.groups().all(|(_, placement)| placement.nodes().all(|node| node != node_id(index)))
+                && (0..self.nodes.len()).all(|other| self.is_destroyed(other) || is_whole(&other))
+        };
+        let is_made_good =
+            |index: &usize| if self.is_destroyed(*index) { is_replaced(index) } else { is_whole(index) };
+        if self.scenario.nodes_on(machine).iter().all(is_made_good) {
             trace!(self, "machine {machine} is whole again");
             self.harmed = None;
         }

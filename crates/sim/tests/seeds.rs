@@ -46,7 +46,7 @@ fn is_found(bug: Bug, promises: &[&str]) {
         Some(why) if shows(why) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     };
-    let options = Options { planted: Some(bug), trace: false };
+    let options = Options { planted: Some(bug), ..Options::default() };
     let summary = run_seeds(&Vec::from_iter(1..=2000), threads().min(4), options, stop_when_found);
     let (&seed, _) = summary.failures.iter().find(|(_, why)| shows(why)).expect("the bug was not found");
     all_pass(&[seed]);

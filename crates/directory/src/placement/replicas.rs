@@ -1,6 +1,6 @@
 //! Moving replicas: off nodes that are lost or being drained, and on to nodes that have too few.
 
-use super::{Layout, Site, Slot};
+use super::{Layout, Slot};
 use crate::news::Health;
 use std::cmp::Reverse;
 use zonedb_model::map::{Group, Holds};
@@ -31,10 +31,9 @@ impl Layout<'_> {
             let free = self.sites.iter().filter(|(_, site)| site.takes(slot.group));
             // The best node is waited for if it is busy, or those that are free would get all the peers.
             let best = free.filter(|(new, _)| self.fits(slot, old, **new)).min_by_key(|(new, site)| {
-                let is_leaving = self.shares_machine(**new, &slot.placement.leaving, old);
                 let shares_directory =
                     slot.group == Group::Directory && site.member.holds != Holds::Directory;
-                (is_leaving, shares_directory, self.peers_over(slot, old, **new), site.replicas)
+                (shares_directory, self.peers_over(slot, old, **new), site.replicas)
             });
             if let Some((&new, _)) = best.filter(|(_, site)| site.copying < at_once) {
                 rare!("replica rebuilt elsewhere");
@@ -111,22 +110,7 @@ impl Layout<'_> {
 
     /// Whether `new` may take the place of `old`.
     fn fits(&self, slot: &Slot, old: NodeId, new: NodeId) -> bool {
-        let is_beside_old = self.sites[&new].member.machine == self.sites[&old].member.machine;
-        new != old
-            && !self.shares_machine(new, &slot.placement.replicas, old)
-            && (!is_beside_old || self.may_stay_on_machine(slot, old))
-    }
-
-    /// For a moment both would be voters, and losing their machine then would leave two of four, for good.
-    /// So that is done only if the old one is dead, so that repair cannot wait, or if there is no other machine.
-    fn may_stay_on_machine(&self, slot: &Slot, old: NodeId) -> bool {
-        let is_another = |(node, site): (&NodeId, &Site)| {
-            site.health != Health::Lost
-                && site.member.holds.admits(slot.group)
-                && !self.shares_machine(*node, &slot.placement.replicas, *node)
-                && slot.placement.replicas.iter().all(|(_, other)| other != node)
-        };
-        self.sites[&old].health == Health::Lost || !self.sites.iter().any(is_another)
+        new != old && !self.shares_machine(new, &slot.placement.replicas, old)
     }
 
     fn shares_machine(&self, new: NodeId, replicas: &[(ReplicaId, NodeId)], except: NodeId) -> bool {

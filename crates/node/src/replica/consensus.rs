@@ -7,12 +7,12 @@ use super::{RETRY_AFTER, Replica};
 use crate::commons::Commons;
 use crate::disk::DiskOp;
 use crate::log::{EntryId, Log};
-use crate::members::{Members, Seat};
+use crate::members::{Seat, Swap};
 use crate::record::{self, Payload};
 use crate::wire::Note;
 use bytes::Bytes;
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry, Message, MessageType};
-use raft::{Raft, StateRole};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, Entry, Message, MessageType};
+use raft::{Changer, Progress, Raft, StateRole};
 use zonedb_model::{Moment, ReplicaId, rare};
 
 /// Together these bound what a follower has been sent and has not acknowledged.
@@ -46,19 +46,41 @@ pub fn new_raft(id: ReplicaId, log: Log, term: u64, vote: u64) -> Raft<Log> {
     raft
 }
 
-/// Puts the log's newest membership in force. Voters are added first, since Raft never accepts having none.
+/// Puts the log's newest membership in force, whatever was before.
+///
+/// raft-rs changes by one legal step at a time, so this walks there. Raft acts on none of the steps between, whose
+/// majorities mean nothing, and keeps what it knew of each member.
 pub fn install_members(raft: &mut Raft<Log>) {
-    let members: Members = raft.store().members().clone();
-    let mut gone: Vec<u64> = raft.prs().iter().map(|(id, _)| *id).collect();
-    gone.retain(|id| members.seats().all(|seat| seat.replica.0 != *id));
-    let voters = members.voters.iter().map(|seat| (seat.replica.0, ConfChangeType::AddNode));
-    let learners = members.learners.iter().map(|seat| (seat.replica.0, ConfChangeType::AddLearnerNode));
-    let gone = gone.into_iter().map(|id| (id, ConfChangeType::RemoveNode));
-    for (node_id, change_type) in voters.chain(learners).chain(gone) {
-        let single = ConfChangeSingle { change_type, node_id, ..Default::default() };
-        let change = ConfChangeV2 { changes: vec![single].into(), ..Default::default() };
-        raft.apply_conf_change(&change).expect("every membership has a voter");
+    use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
+    let (members, end) = (raft.store().members().clone(), raft.raft_log.last_index());
+    let tracker = raft.mut_prs();
+    let known: Vec<(u64, Progress)> = tracker.iter().map(|(id, progress)| (*id, progress.clone())).collect();
+    let step = |change_type, node_id| ConfChangeSingle { change_type, node_id, ..Default::default() };
+
+    if let Ok((configuration, changes)) = Changer::new(tracker).leave_joint() {
+        tracker.apply_conf(configuration, changes, end);
     }
+    // Voters are added first, since Raft never accepts having none.
+    let before = members.swap.map_or(members.clone(), |swap| members.without(swap.new));
+    let voters = before.voters.iter().map(|seat| step(AddNode, seat.replica.0));
+    let learners = before.learners.iter().map(|seat| step(AddLearnerNode, seat.replica.0));
+    let gone = known.iter().filter(|(id, _)| before.seats().all(|seat| seat.replica.0 != *id));
+    for step in voters.chain(learners).chain(gone.map(|(id, _)| step(RemoveNode, *id))) {
+        let (configuration, changes) = Changer::new(tracker).simple(&[step]).expect("there is a voter");
+        tracker.apply_conf(configuration, changes, end);
+    }
+    if let Some(Swap { old, new }) = members.swap {
+        let steps = [step(AddNode, new.replica.0), step(RemoveNode, old.replica.0)];
+        let (configuration, changes) =
+            Changer::new(tracker).enter_joint(false, &steps).expect("there is a voter");
+        tracker.apply_conf(configuration, changes, end);
+    }
+    for (id, known) in known {
+        if let Some(progress) = tracker.get_mut(id) {
+            *progress = known;
+        }
+    }
+    raft.post_conf_change();
 }
 
 impl Replica {
@@ -139,13 +161,6 @@ impl Replica {
         let Message { term, index, commit, reject, .. } = message;
         let id = EntryId { term: message.log_term, index };
         Some(match message.msg_type {
-            // Raft sends while a membership is half installed. A replica that held its own removal could not campaign,
-            // and with the longest log it would let no other win.
-            MessageType::MsgAppend
-                if self.log().members().seats().all(|seat| seat.replica.0 != message.to) =>
-            {
-                return None;
-            }
             MessageType::MsgAppend => {
                 self.leading.as_mut()?.told(message.to, commit);
                 Note::Append {

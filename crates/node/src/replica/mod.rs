@@ -234,7 +234,7 @@ impl Replica {
             Machine::Shard(shard) => shard.committed(),
             Machine::Directory(directory) => Position(directory.as_ref().map_or(0, |it| it.map().version)),
         };
-        let steady = log.proposed_members().is_empty() && log.members().learners.is_empty();
+        let steady = log.proposed_members().is_empty() && log.members().is_steady();
         let voters = log.members().voters.iter().filter(|_| role == Role::Writer && steady);
         let voters = voters.map(|seat| seat.replica).collect();
         ReplicaReport { group: self.group.into(), role, term: self.raft.term, position, voters }

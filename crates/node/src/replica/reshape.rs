@@ -3,7 +3,7 @@
 
 use super::Replica;
 use crate::commons::Commons;
-use crate::members::{Members, Seat};
+use crate::members::{Members, Seat, Swap};
 use crate::record::Payload;
 use crate::wire::Health;
 use std::time::Duration;
@@ -31,6 +31,11 @@ impl Replica {
         seat.replica != self.id
             && node.peers.is_up(seat.node)
             && self.lag_of(seat).is_some_and(|lag| lag <= LAG_MAX)
+    }
+
+    /// Whether entries are flowing to it, however far behind it is.
+    fn is_following(&self, node: &Commons, seat: Seat) -> bool {
+        seat.replica == self.id || node.peers.is_up(seat.node) && self.lag_of(seat).is_some()
     }
 
     /// Hands over to the best voter there is. Returns whether there is one, now or soon.
@@ -81,51 +86,59 @@ impl Replica {
         }
         let (me, wanted) = (self.seat(node), wanted.collect::<Vec<_>>());
         match self.next_members(node, &wanted) {
+            // A leader never removes itself: it hands over, and is removed by its heir.
+            Some(next) if !next.is_voter(self.id) => _ = self.flee(node),
             // A membership is in force at once, so one without a working majority would stop the group.
             Some(next) if next.has_majority(|seat| seat == me || self.is_fit(node, seat)) => {
                 rare!("node: a group's members changed");
                 let next = Members { index: self.log().end().index + 1, ..next };
-                tracing::info!(group = %self.group, voters = ?next.voters, learners = ?next.learners, "changing members");
+                tracing::info!(group = %self.group, members = ?next, "changing members");
                 self.propose(node, &Payload::Members(next));
             }
-            None if !wanted.contains(&me) && self.log().members().learners.is_empty() => _ = self.flee(node),
             _ => {}
         }
         true
     }
 
-    /// A leader never removes itself: it hands over, and is removed by its heir.
     fn next_members(&self, node: &Commons, wanted: &[Seat]) -> Option<Members> {
         let members = self.log().members();
+        if let Some(Swap { old, new }) = members.swap {
+            // It is called off if the map has thought again, or if the newcomer has failed and the other has not.
+            let worth = |seat: Seat| (self.is_following(node, seat), wanted.contains(&seat));
+            if worth(new) < worth(old) {
+                rare!("node: a swap was called off");
+                return Some(members.without(new));
+            }
+            return Some(members.without(old));
+        }
         if let Some(unwanted) = members.learners.iter().find(|seat| !wanted.contains(seat)) {
             return Some(members.without(*unwanted));
         }
-        if let Some(missing) =
-            wanted.iter().find(|seat| members.seats().all(|member| member.node != seat.node))
-        {
+        if let Some(missing) = wanted.iter().find(|seat| members.seats().all(|member| member != **seat)) {
             return Some(members.with_learner(*missing));
         }
-        let leaving =
-            members.voters.iter().copied().filter(|seat| !wanted.contains(seat) && seat.replica != self.id);
-        let knows_it_is_one =
-            |seat: &Seat| self.raft.prs().get(seat.replica.0).is_some_and(|it| it.matched >= members.index);
-        let is_ready = |seat: &Seat| self.is_fit(node, *seat) && knows_it_is_one(seat);
-        if let Some(nominee) = members.nominee {
-            if self.lag_of(nominee).is_none() {
-                // If it has restarted it waits for every voter, and a dead one too, for as long as it is the nominee.
+        let is_ready = |seat: &Seat| {
+            let progress = self.raft.prs().get(seat.replica.0);
+            self.is_fit(node, *seat) && progress.is_some_and(|it| it.matched >= members.index)
+        };
+        match members.nominee {
+            // If it has restarted it waits for every voter, and a dead one too, for as long as it is the nominee.
+            Some(nominee) if !self.is_following(node, nominee) => {
                 rare!("node: a nomination was withdrawn");
-                return Some(members.with_nominee(None));
+                Some(members.with_nominee(None))
             }
-            // Even a dead voter goes only after this. Two voters would be stuck for good if either were destroyed,
-            // whereas four get going again when the one that seemed dead returns.
-            return is_ready(&nominee).then(|| members.with_voter(nominee));
-        }
-        match members.learners.iter().copied().find(is_ready) {
-            Some(ready) => Some(members.with_nominee(Some(ready))),
-            None if members.learners.is_empty() => {
-                leaving.min_by_key(|seat| node.peers.is_up(seat.node)).map(|seat| members.without(seat))
+            Some(new) if is_ready(&new) => {
+                Some(members.with_swap(Swap { old: self.predecessor(node, new, wanted)?, new }))
             }
-            None => None,
+            Some(_) => None,
+            None => members.learners.iter().copied().find(is_ready).map(|it| members.with_nominee(Some(it))),
         }
+    }
+
+    /// Whom `new` replaces: a voter on its own machine if there is one, so that no majority counts a machine twice.
+    fn predecessor(&self, node: &Commons, new: Seat, wanted: &[Seat]) -> Option<Seat> {
+        let machine = |seat: Seat| node.map().nodes.get(&seat.node).map(|member| &member.machine);
+        let leaving = self.log().members().voters.iter().copied().filter(|seat| !wanted.contains(seat));
+        leaving.min_by_key(|old| (machine(*old) != machine(new), self.is_following(node, *old)))
     }
 }

@@ -80,7 +80,7 @@ impl Replica {
             return Err(Malformed);
         }
         let mut replica = Self::empty(node, group, saved.id);
-        let mut log = Log::new(saved.base, saved.members, node.budgets.catch_up_bytes.clone());
+        let mut log = Log::new(saved.base, saved.members.checked()?, node.budgets.catch_up_bytes.clone());
         if !disk.records.is_empty() {
             let trimmed = (base + 1).checked_sub(disk.first).ok_or(Malformed)?;
             for record in disk.records.into_iter().skip(trimmed as usize) {

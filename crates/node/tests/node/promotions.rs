@@ -1,4 +1,4 @@
-//! Faults that strike while a replacement is being made a voter.
+//! Faults that strike while a replacement takes another replica's place.
 
 use crate::rig::{Rig, Shape, ZONE, ms};
 use std::cell::Cell;
@@ -34,6 +34,98 @@ fn drain(rig: &mut Rig, node: usize) {
         rig.received.clear();
         rig.hosts[0].node.as_ref().unwrap().map().unwrap().nodes[&node].draining
     });
+}
+
+fn ends_the_swap(members: &Members) -> bool {
+    promotes(members) && members.is_steady()
+}
+
+/// Runs until a membership is sent to anyone. From then on it reaches only `informed`.
+fn until_proposed(rig: &mut Rig, step: fn(&Members) -> bool, informed: Vec<usize>) {
+    let proposed = Rc::new(Cell::new(false));
+    let seen = proposed.clone();
+    rig.lose(move |_, to, note| {
+        seen.set(seen.get() || carries(note, step));
+        seen.get() && matches!(note, Note::Append { .. }) && !informed.contains(&to)
+    });
+    rig.until("it is proposed", ms(20_000), |_| proposed.get());
+}
+
+#[test]
+fn a_machine_may_be_lost_at_any_step_of_a_move_between_its_own_nodes() {
+    let steps: [fn(&Members) -> bool; 3] = [|members| members.nominee.is_some(), promotes, ends_the_swap];
+    for step in steps {
+        for (leaver, informed) in [(0, 1), (2, 1), (2, 2)] {
+            let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+            let cast = rig.cast();
+            rig.add_node_beside(cast[leaver]);
+            drain(&mut rig, cast[leaver]);
+            until_proposed(&mut rig, step, vec![cast[informed]]);
+            rig.hosts[cast[leaver]].crash();
+            rig.hosts[NEW].crash();
+            rig.lose_nothing();
+            rig.finish();
+        }
+    }
+}
+
+#[test]
+fn a_swap_is_called_off_if_the_newcomer_dies() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [writer, other, leaver] = rig.cast();
+    rig.add_node();
+    drain(&mut rig, leaver);
+    until_proposed(&mut rig, promotes, vec![]);
+    rig.hosts[NEW].crash();
+    rig.run(ms(1000));
+    rig.lose_nothing();
+    rig.run(ms(1000));
+    // The three that are left are all voters, so they can spare another.
+    rig.hosts[other].crash();
+    let before = rig.players.acknowledged.len();
+    rig.until("calls go on", ms(5000), |rig| rig.players.acknowledged.len() > before + 100);
+    assert_eq!(rig.role(writer), Some(Role::Writer));
+}
+
+/// It would have the longest log and no right to campaign, so nobody could be elected.
+#[test]
+fn a_replica_is_never_sent_its_own_removal() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [writer, _, leaver] = rig.cast();
+    rig.add_node();
+    drain(&mut rig, leaver);
+    until_proposed(&mut rig, ends_the_swap, vec![leaver]);
+    rig.run(ms(50));
+    rig.hosts[writer].crash();
+    rig.lose_nothing();
+    rig.finish();
+}
+
+#[test]
+fn a_follower_that_slept_through_its_leaders_removal_votes_for_another() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [leaver, sleeper, _] = rig.cast();
+    rig.lose(move |from, to, _| from == sleeper || to == sleeper);
+    rig.add_node();
+    drain(&mut rig, leaver);
+    rig.until("the old leader is deleted", ms(20_000), |rig| rig.role(leaver).is_none());
+    let [heir] = rig.nodes_that_are(Role::Writer).try_into().unwrap();
+    rig.hosts[heir].crash();
+    rig.run(ms(10));
+    rig.lose_nothing();
+    rig.finish();
+}
+
+#[test]
+fn a_starting_replica_asks_again_when_its_groups_members_change() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [_, starter, leaver] = rig.cast();
+    rig.lose(move |from, to, _| (from, to) == (leaver, starter));
+    rig.restart(starter);
+    rig.add_node();
+    drain(&mut rig, leaver);
+    rig.until("the silent voter is deleted", ms(20_000), |rig| rig.role(leaver).is_none());
+    rig.finish();
 }
 
 #[test]
@@ -75,17 +167,10 @@ fn a_replacement_that_voted_and_was_wiped_does_not_go_back_to_an_earlier_term() 
 #[test]
 fn a_nominee_that_restarts_does_not_wait_for_ever_for_the_voter_that_it_replaces() {
     let mut rig = Rig::new(Shape { columns: 1, repair_after: ms(4000), ..Shape::default() });
-    let [writer, _, dead] = rig.cast();
-    let nominated = Rc::new(Cell::new(false));
-    let seen = nominated.clone();
-    rig.lose(move |_, to, note| {
-        let nominates = to == NEW && carries(note, |members| members.nominee.is_some());
-        seen.set(seen.get() || nominates);
-        nominates
-    });
+    let [writer, other, dead] = rig.cast();
     rig.hosts[dead].crash();
     rig.add_node();
-    rig.until("it is nominated", ms(20_000), |_| nominated.get());
+    until_proposed(&mut rig, |members| members.nominee.is_some(), vec![other]);
     rig.restart(NEW);
     rig.lose_nothing();
     rig.until("it is promoted", ms(5000), |rig| rig.role(NEW) == Some(Role::Follower));

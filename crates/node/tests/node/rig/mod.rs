@@ -108,12 +108,17 @@ impl Rig {
         rig
     }
 
+    /// On a machine of its own.
     pub fn add_node(&mut self) -> usize {
+        self.add_node_beside(self.hosts.len())
+    }
+
+    pub fn add_node_beside(&mut self, neighbour: usize) -> usize {
         let id = self.hosts.len();
         let mut host = Host::new(Config {
             id: NodeId(id as u32),
             address: format!("node{id}:7400"),
-            machine: format!("machine{id}"),
+            machine: format!("machine{neighbour}"),
             holds: Holds::Both,
             seeds: 3,
             random_seed: self.random.random::<u32>().into(),

@@ -15,6 +15,8 @@ struct Player {
     shard: ShardId,
     awaiting: Option<Receipt>,
     node: NodeId,
+    /// The last that gave no reply. Like a gateway, it does not follow the next hint to there.
+    silent: Option<NodeId>,
     ticket: u64,
     send_at: Moment,
     began: Option<Moment>,
@@ -39,6 +41,7 @@ impl Players {
             shard: grid.home(Key(key)),
             awaiting: None,
             node: NodeId(0),
+            silent: None,
             ticket: key << 32,
             send_at: Moment(0),
             began: None,
@@ -77,6 +80,7 @@ impl Players {
                 (player.began, player.id.number) = (Some(now), player.id.number + 1);
             } else if player.ticket % 2 == 1 {
                 self.resends += 1;
+                player.silent = Some(player.node);
                 player.node.0 += 1;
             }
             player.node.0 %= nodes;
@@ -101,7 +105,10 @@ impl Players {
                 self.longest_wait = self.longest_wait.max(now - player.began.take().unwrap());
             }
             Ok(answer) => panic!("{:?} was answered {answer:?}", player.id),
-            Err(Decline::NotWriter(hint)) => player.node = hint.unwrap_or(NodeId(player.node.0 + 1)),
+            Err(Decline::NotWriter(hint)) => {
+                let hint = hint.filter(|hint| player.silent.take_if(|silent| silent == hint).is_none());
+                player.node = hint.unwrap_or(NodeId(player.node.0 + 1));
+            }
             Err(Decline::Elsewhere { shard, awaiting }) => {
                 (player.shard, player.awaiting) = (shard, awaiting)
             }

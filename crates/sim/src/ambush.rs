@@ -1,0 +1,81 @@
+//! Faults that wait for a group's members to change.
+//!
+//! Each step of a change lasts one commit, so a fault at a random moment almost never meets it. These spring when a
+//! node writes a membership, and strike the nodes that it names.
+
+use crate::agenda::Host;
+use crate::faults::{Fault, HARMS, What, links};
+use crate::network::node_index;
+use crate::sim::{Sim, trace};
+use zonedb_node::members::{Members, Seat};
+use zonedb_node::record::{self, Payload};
+use zonedb_node::{DiskOp, Effect, GroupId};
+
+fn memberships(effects: &[Effect]) -> Vec<(GroupId, Members)> {
+    let mut found = Vec::new();
+    for effect in effects {
+        let Effect::Write(write) = effect else { continue };
+        for op in &write.ops {
+            let DiskOp::Append { group, records, .. } = op else { continue };
+            found.extend(records.iter().filter_map(|record| match record::decode(record) {
+                Ok((_, Payload::Members(members))) => Some((*group, members)),
+                _ => None,
+            }));
+        }
+    }
+    found
+}
+
+impl Sim {
+    /// Call it before a node's effects are carried out, so that some of what it is sending can still be lost.
+    pub fn watch_members(&mut self, node: usize, effects: &[Effect]) {
+        let Some((group, members)) = memberships(effects).pop() else { return };
+        trace!(self, "Node({node}) writes for {group} {members:?}");
+        if let Some(machine) = self.indispensable_machine(&members) {
+            self.fail(format!("{group} could not do without machine {machine}: {members:?} (C3)"));
+        }
+        if members.index > 1 && self.storm_ends().is_some() && self.dice.chance(self.scenario.ambushes) {
+            self.ambush(node, &members);
+        }
+    }
+
+    fn indispensable_machine(&self, members: &Members) -> Option<usize> {
+        let machine = |seat: Seat| self.scenario.machines[node_index(seat.node)];
+        let mut machines = members.seats().map(machine).filter(|_| self.scenario.replicas > 1);
+        machines.find(|lost| !members.has_majority(|seat| machine(seat) != *lost))
+    }
+
+    fn ambush(&mut self, node: usize, members: &Members) {
+        let named: Vec<usize> = members.seats().map(|seat| node_index(seat.node)).collect();
+        if self.dice.chance(0.6) {
+            let unaware: Vec<_> =
+                named.iter().copied().filter(|_| self.dice.chance(0.6)).map(Host::Node).collect();
+            let cut = links(&[Host::Node(node)], &unaware);
+            let what = if self.dice.chance(0.7) { What::Cut(cut) } else { What::Stall(cut) };
+            let lasts = self.dice.span(20, 3_000);
+            trace!(self, "ambush: {what:?} for {lasts:?}");
+            self.strike(Fault { what, lasts });
+        }
+        let commit = 2 * (self.scenario.sync_time + self.scenario.latency);
+        for _ in 0..self.dice.pick(&[1, 1, 2]) {
+            let victim = if self.dice.chance(0.3) { node } else { self.dice.pick(&named) };
+            let within = commit * self.dice.pick(&[1, 1, 4, 50]);
+            let (after, what, lasts) =
+                (self.dice.up_to(within), self.draw_blow(victim), self.dice.span(20, 6_000));
+            self.schedule(after, what, lasts);
+        }
+    }
+
+    fn draw_blow(&mut self, victim: usize) -> What {
+        let machine = self.scenario.nodes_on(self.scenario.machines[victim]);
+        let nodes = if self.dice.chance(0.7) { machine } else { vec![victim] };
+        match self.dice.roll(0..10) {
+            0..2 => What::Destroy(nodes),
+            2..5 => What::HarmDisks(nodes, self.dice.pick(&HARMS)),
+            5..7 => What::Crash { hosts: nodes.into_iter().map(Host::Node).collect(), silently: true },
+            7 => What::Pause(Host::Node(victim)),
+            8 => What::LoseNotes(victim),
+            _ => What::Drain(victim),
+        }
+    }
+}
