@@ -57,6 +57,7 @@ const CODES = [
   "unavailable",
   "idle",
   "clock",
+  "expired",
 ] as const;
 
 export type Reset = (typeof RESETS)[number];

@@ -16,7 +16,12 @@ impl Allowance {
     }
 
     pub fn take(&mut self, now: Moment) -> bool {
-        let earned = self.earned.max(now).0 + self.each_micros;
+        self.take_many(now, 1)
+    }
+
+    /// All or none.
+    pub fn take_many(&mut self, now: Moment, count: usize) -> bool {
+        let earned = self.earned.max(now).0 + self.each_micros * count as u64;
         let is_allowed = earned - now.0 <= self.burst_micros;
         if is_allowed {
             self.earned = Moment(earned);

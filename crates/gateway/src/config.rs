@@ -19,7 +19,10 @@ pub struct Config {
     pub shortest_tick: Duration,
     /// Whether clients are sent to the gateway of their region. They must be able to reach each by its `url`.
     pub steers: bool,
+    /// While it owes shards this many players' comings and goings, it takes no new connections.
+    pub presences_owed: usize,
     pub limits: Limits,
+    pub guest_limits: Limits,
 }
 
 impl Config {
@@ -32,8 +35,15 @@ impl Config {
             longest_tick: Duration::from_millis(50),
             shortest_tick: Duration::from_millis(2),
             steers: true,
+            presences_owed: 200_000,
             limits: Limits::default(),
+            guest_limits: Limits::for_guests(),
         }
+    }
+
+    #[inline]
+    pub fn limits_of(&self, is_guest: bool) -> &Limits {
+        if is_guest { &self.guest_limits } else { &self.limits }
     }
 }
 
@@ -47,8 +57,9 @@ pub struct Limits {
     /// The rows that its queries together may follow, be owned by or be centred on, and how many more it may ask
     /// for each second. Finding one costs a transaction. Further subscriptions fail.
     pub anchors: usize,
-    /// A query whose area can overlap more zones fails, since the gateway would have to mirror them all.
-    pub zones_a_query: usize,
+    /// The zones that its queries' areas can overlap, added up, and how many more it may ask for each second.
+    /// The gateway has to mirror them all. Further subscriptions fail.
+    pub zones: usize,
     /// A subscription whose snapshot is larger fails.
     pub snapshot_bytes: usize,
     /// Further calls are refused until some are answered.
@@ -65,12 +76,27 @@ pub struct Limits {
     pub changes_a_frame: usize,
 }
 
+impl Limits {
+    fn for_guests() -> Self {
+        Self {
+            subscriptions: 32,
+            keys_a_query: 128,
+            zones: 64,
+            anchors: 128,
+            snapshot_bytes: 16 << 20,
+            calls_a_second: 1000,
+            subscriptions_a_second: 10,
+            ..Self::default()
+        }
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
             subscriptions: 64,
             keys_a_query: 1024,
-            zones_a_query: 2048,
+            zones: 256,
             anchors: 4096,
             snapshot_bytes: 64 << 20,
             unanswered_calls: 4096,

@@ -11,6 +11,8 @@ pub struct ConnectionId(pub u64);
 #[derive(Clone, Debug)]
 pub struct Admitted {
     pub caller: Key,
+    /// Anyone can be one, so guests have lower limits.
+    pub is_guest: bool,
     /// For a new guest: the credential to present from now on.
     pub credential: Option<String>,
 }

@@ -6,14 +6,15 @@ use crate::connection::{ClientId, Connection, Farewell};
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId, Effect};
 use crate::feeds::Feeds;
+use crate::presences::Presences;
 use crate::router::Router;
 use crate::stream::Workbench;
 use crate::{Config, Metrics};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::map::{GatewayReport, LEASE, Map, MapUpdate};
-use zonedb_model::request::{Ask, Presence};
+use zonedb_model::map::{GatewayReport, Map, MapUpdate};
+use zonedb_model::request::Ask;
 use zonedb_model::{Message, Moment, NodeId, Peer, Timestamp, rare};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, Hello, ServerMessage};
 
@@ -34,8 +35,7 @@ pub struct Gateway {
     cx: Context,
     services: Option<Services>,
     clients: Clients,
-    /// Players whose connections have closed, and when each goes offline unless it has come back.
-    absent: VecDeque<(Moment, ClientId, Presence)>,
+    presences: Presences,
     next_upkeep: Moment,
     next_report: Moment,
     stopping_since: Option<Moment>,
@@ -47,7 +47,7 @@ impl Gateway {
             cx: Context::new(config, now),
             services: None,
             clients: Clients::default(),
-            absent: VecDeque::new(),
+            presences: Presences::default(),
             next_upkeep: now,
             next_report: now,
             stopping_since: None,
@@ -127,6 +127,10 @@ impl Gateway {
             return self
                 .close(id, unavailable("this gateway is starting, stopping or cut off from the cluster"));
         }
+        if self.presences.is_full(self.cx.config.presences_owed) {
+            let why = "this gateway has too many players' leaving still to record";
+            return self.close(id, Error::new(ErrorCode::Overloaded, why).into());
+        }
         // With an older game it would fail, for good, subscriptions and calls that are in fact right.
         let map = self.cx.map();
         let known = hello.known.filter(|known| known.history == map.world.history);
@@ -144,7 +148,7 @@ impl Gateway {
         }
         let client = self
             .clients
-            .insert(|client| Connection::new(&self.cx, (id, client), wall, admitted.caller, &hello))
+            .insert(|client| Connection::new(&self.cx, (id, client), wall, &admitted, &hello))
             .client;
         self.with(client, |connection, cx, services| Ok(connection.greet(cx, services, admitted, hello)?));
     }
@@ -229,8 +233,10 @@ impl Gateway {
         }
         services.feeds.upkeep(cx, self.clients.round_age(now).max(self.clients.last_round()));
         services.router.upkeep(cx);
-        while let Some((_, client, presence)) = self.absent.pop_front_if(|(until, _, _)| *until <= now) {
-            services.router.start(cx, client, presence.row, Ask::Presence(presence));
+        for (client, presence) in self.presences.take_due(now) {
+            if !presence.online || self.clients.get(client).is_some() {
+                services.router.start(cx, client, presence.row, Ask::Presence(presence));
+            }
         }
         if now >= self.next_report {
             self.report();
@@ -268,10 +274,7 @@ impl Gateway {
         while let Some(finished) = self.services.as_mut().and_then(|services| services.router.next_finished())
         {
             if let (Ask::Presence(presence), false) = (&finished.ask, finished.is_done()) {
-                let is_current = !presence.online || self.clients.get(finished.client).is_some();
-                self.absent.extend(
-                    is_current.then(|| (self.cx.now + UPKEEP_EVERY, finished.client, presence.clone())),
-                );
+                self.presences.retry((finished.client, presence.clone()));
             }
             self.with(finished.client, |connection, cx, _| {
                 connection.on_finished(cx, finished);
@@ -320,8 +323,9 @@ impl Gateway {
 
     fn forget(&mut self, id: ConnectionId) {
         let Some(connection) = self.clients.remove(id) else { return };
-        let presence = connection.presence(&self.cx, false);
-        self.absent.extend(presence.map(|presence| (self.cx.now + LEASE, connection.client, presence)));
+        if let Some(presence) = connection.presence(&self.cx, false) {
+            self.presences.leave(self.cx.now, (connection.client, presence));
+        }
     }
 
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {

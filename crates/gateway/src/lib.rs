@@ -20,6 +20,7 @@ mod gateway;
 mod metrics;
 mod mirror;
 mod plan;
+mod presences;
 mod router;
 mod stream;
 

@@ -23,6 +23,10 @@ impl Plan {
         self.selections.iter().flat_map(Selection::anchors).copied()
     }
 
+    pub fn most_zones(&self, grid: &Grid) -> usize {
+        self.selections.iter().map(|selection| selection.most_zones(grid)).sum()
+    }
+
     pub fn has_anchor(&self, row: RowId) -> bool {
         self.selections.iter().any(|selection| selection.anchors().binary_search(&row).is_ok())
     }
@@ -145,7 +149,6 @@ fn holds(cell: &Value, test: Test, value: &Value) -> bool {
 /// Makes plans for one caller.
 pub struct Planner<'a> {
     pub schema: &'a Schema,
-    pub grid: &'a Grid,
     pub limits: &'a Limits,
     pub seal_key: &'a [u8; 16],
     pub caller: Key,
@@ -160,10 +163,6 @@ impl Planner<'_> {
         let binding = Binding { planner: self, query, args };
         let selections =
             query.selects.iter().map(|select| binding.selection(select)).collect::<Result<Vec<_>, _>>()?;
-        let limit = self.limits.zones_a_query;
-        if selections.iter().map(|selection| selection.most_zones(self.grid)).sum::<usize>() > limit {
-            return Err(Error::new(ErrorCode::Limit, format!("a query may overlap at most {limit} zones")));
-        }
         let fingerprint = SipHasher13::new_with_key(self.seal_key).hash(&codec::encode(&selections));
         let is_fixed = selections
             .iter()

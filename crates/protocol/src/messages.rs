@@ -220,4 +220,6 @@ pub enum ErrorCode {
     /// The call was born ahead of the gateway's clock: this one is wrong, or one that the session used before.
     /// The session's calls are refused until the clock catches up. A new session's are not.
     Clock,
+    /// The connection has outlasted its JWT. Resume with a new one.
+    Expired,
 }

@@ -191,7 +191,13 @@ impl Sim {
             Upward::Open => self.send_down(id, Downward::Closed),
             _ if connection.severed || connection.accepted != Some(gateway.process.life) => {}
             Upward::Message(ClientMessage::Hello(hello)) => self.with_gateway(index, |core, now| {
-                core.on_connect(now, wall, name, Admitted { caller, credential: None }, *hello);
+                core.on_connect(
+                    now,
+                    wall,
+                    name,
+                    Admitted { caller, is_guest: false, credential: None },
+                    *hello,
+                );
             }),
             Upward::Message(message) => {
                 self.with_gateway(index, |core, now| core.on_client(now, name, message))

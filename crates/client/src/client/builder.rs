@@ -27,6 +27,7 @@ pub struct Builder {
 pub(super) struct Hooks {
     pub on_event: Box<dyn FnMut(&Event) + Send>,
     pub tap: Box<dyn FnMut(Traffic) + Send>,
+    pub renew: Option<Box<dyn FnMut() -> String + Send>>,
 }
 
 /// How the first connection is getting on.
@@ -43,13 +44,20 @@ impl Builder {
             config: Config::new(gateways, u64::from_le_bytes(super::socket::random())),
             authorities: Vec::new(),
             patience: Duration::from_secs(30),
-            hooks: Hooks { on_event: Box::new(|_| {}), tap: Box::new(|_| {}) },
+            hooks: Hooks { on_event: Box::new(|_| {}), tap: Box::new(|_| {}), renew: None },
         }
     }
 
     /// A JWT, or what [`Client::credential`] gave a guest. Without one, the client is a new guest.
     pub fn credential(mut self, credential: impl Into<String>) -> Self {
         self.config.credential = credential.into();
+        self
+    }
+
+    /// Is asked for a JWT before each connection, and must not block. A connection ends when its JWT expires, and
+    /// only with a new one can the client resume.
+    pub fn renew_credential(mut self, renew: impl FnMut() -> String + Send + 'static) -> Self {
+        self.hooks.renew = Some(Box::new(renew));
         self
     }
 

@@ -226,7 +226,12 @@ impl Task {
 
     fn carry_out(&mut self, effect: Effect) {
         match effect {
-            Effect::Connect(url) => self.connection.dialling = Some(Box::pin(self.dialler.clone().dial(url))),
+            Effect::Connect(url) => {
+                if let Some(credential) = self.hooks.renew.as_mut().map(|renew| renew()) {
+                    self.shared.lock().core.set_credential(credential);
+                }
+                self.connection.dialling = Some(Box::pin(self.dialler.clone().dial(url)));
+            }
             Effect::Send(message) => {
                 (self.hooks.tap)(Traffic::Sent(&message));
                 self.connection.send(Opcode::Binary, &zonedb_model::codec::encode(&message));

@@ -188,6 +188,7 @@ fn connections() -> Scene {
     scene.receive(ServerMessage::Redirect { url: "ws://first".into() }).step("open").welcome(7);
     scene.receive(redirect()).step("closed").reconnect().receive(redirect()).step("open");
     scene.receive(ServerMessage::Goodbye(error(ErrorCode::Idle))).reconnect();
+    scene.receive(ServerMessage::Goodbye(error(ErrorCode::Expired))).reconnect();
     scene.receive(ServerMessage::Goodbye(error(ErrorCode::Unauthorized))).wait(5000);
     scene
 }

@@ -64,7 +64,7 @@ impl Connection {
 
     /// Returns the row that the call is addressed to.
     fn admit(&mut self, cx: &Context, services: &Services, call: &Call) -> Result<RowId, Error> {
-        let (limits, calls) = (&cx.config.limits, &mut self.calls);
+        let (limits, calls) = (cx.config.limits_of(self.is_guest), &mut self.calls);
         if calls.unanswered >= limits.unanswered_calls
             || calls.unanswered_bytes >= limits.unanswered_bytes
             || !calls.allowance.take(cx.now)

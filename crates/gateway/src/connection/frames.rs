@@ -104,7 +104,7 @@ impl Connection {
             };
             let request = Request {
                 feeds: &services.feeds,
-                limits: &cx.config.limits,
+                limits: cx.config.limits_of(self.is_guest),
                 sealer,
                 with_snapshots,
                 even_if_empty,

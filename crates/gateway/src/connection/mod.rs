@@ -48,6 +48,7 @@ pub struct Connection {
     pub is_blocked: bool,
     /// It has something that should not wait for its turn in the sweep.
     pub is_urgent: bool,
+    is_guest: bool,
     stream: Stream,
     connected: (Moment, Timestamp),
     heard: Moment,
@@ -56,6 +57,7 @@ pub struct Connection {
     steering: steering::Steering,
     subscribing: Allowance,
     anchoring: Allowance,
+    roaming: Allowance,
 }
 
 impl Connection {
@@ -63,10 +65,10 @@ impl Connection {
         cx: &Context,
         ids: (ConnectionId, ClientId),
         wall: Timestamp,
-        caller: Key,
+        admitted: &Admitted,
         hello: &Hello,
     ) -> Self {
-        let (world, limits) = (&cx.map().world, &cx.config.limits);
+        let (world, limits) = (&cx.map().world, cx.config.limits_of(admitted.is_guest));
         let is_this_history = hello.known.is_some_and(|known| known.history == world.history);
         let trusted = |positions: &Frontier| {
             positions
@@ -77,11 +79,12 @@ impl Connection {
         Self {
             id: ids.0,
             client: ids.1,
-            caller,
+            caller: admitted.caller,
             session: hello.session,
             number: hello.connection,
             is_blocked: false,
             is_urgent: false,
+            is_guest: admitted.is_guest,
             stream: Stream::new(trusted(&hello.floors), trusted(&hello.answered)),
             connected: (cx.now, wall),
             heard: cx.now,
@@ -90,6 +93,7 @@ impl Connection {
             steering: steering::Steering::new(hello.redirected),
             subscribing: Allowance::new(limits.subscriptions_a_second, 2 * limits.subscriptions),
             anchoring: Allowance::new(limits.anchors as u32, 2 * limits.anchors),
+            roaming: Allowance::new(limits.zones as u32, 2 * limits.zones),
         }
     }
 

@@ -18,24 +18,32 @@ impl Connection {
         if self.stream.subscriptions().any(|(other, _)| other.id == id) {
             return Err(Error::new(ErrorCode::Protocol, "that subscription id is in use"));
         }
-        let limits = cx.config.limits;
-        if self.stream.subscriptions().count() >= limits.subscriptions
+        match self.admit_subscription(cx, &subscription) {
+            Ok(plan) => {
+                self.stream.subscribe(subscription, plan);
+                self.is_urgent = true;
+            }
+            Err(error) => self.fail(cx, id, error),
+        }
+        Ok(())
+    }
+
+    fn admit_subscription(&mut self, cx: &Context, subscription: &Subscription) -> Result<Plan, Error> {
+        let too_much = |why| Err(Error::new(ErrorCode::Limit, why));
+        if self.stream.subscriptions().count() >= cx.config.limits_of(self.is_guest).subscriptions
             || self.stream.ended() >= ENDED_LIMIT
             || !self.subscribing.take(cx.now)
         {
-            let why = "this connection has too many subscriptions, or makes them too fast";
-            self.fail(cx, id, Error::new(ErrorCode::Limit, why));
-        } else if let Some(plan) = self.plan(cx, &subscription) {
-            let plans = self.stream.subscriptions().map(|(_, plan)| plan).chain([&plan]);
-            if count_anchors(plans) <= limits.anchors && plan.anchors().all(|_| self.anchoring.take(cx.now)) {
-                self.stream.subscribe(subscription, plan);
-                self.is_urgent = true;
-            } else {
-                let why = "this connection follows too many rows, or changes them too fast";
-                self.fail(cx, id, Error::new(ErrorCode::Limit, why));
-            }
+            return too_much("this connection has too many subscriptions, or makes them too fast");
         }
-        Ok(())
+        let plan = self.plan(cx, subscription, self.stream.subscriptions().map(|(_, plan)| plan))?;
+        if !self.anchoring.take_many(cx.now, plan.anchors().count()) {
+            return too_much("this connection changes the rows that it follows too fast");
+        }
+        if !self.roaming.take_many(cx.now, plan.most_zones(&cx.map().world.grid)) {
+            return too_much("this connection changes the zones that it watches too fast");
+        }
+        Ok(plan)
     }
 
     pub(super) fn resume(
@@ -48,18 +56,18 @@ impl Connection {
         let count = subscriptions.len();
         subscriptions.sort_by_key(|subscription| subscription.id);
         subscriptions.dedup_by_key(|subscription| subscription.id);
-        if subscriptions.len() < count || count > cx.config.limits.subscriptions {
+        if subscriptions.len() < count || count > cx.config.limits_of(self.is_guest).subscriptions {
             return Err(Error::new(
                 ErrorCode::Protocol,
                 "the token has too many subscriptions, or one of them twice",
             ));
         }
-        let planned = subscriptions
-            .into_iter()
-            .filter_map(|subscription| self.plan(cx, &subscription).map(|plan| (subscription, plan)));
-        let queries: Vec<_> = planned.collect();
-        if count_anchors(queries.iter().map(|(_, plan)| plan)) > cx.config.limits.anchors {
-            return Err(Error::new(ErrorCode::Protocol, "the token's queries follow too many rows"));
+        let mut queries = Vec::new();
+        for subscription in subscriptions {
+            match self.plan(cx, &subscription, queries.iter().map(|(_, plan)| plan)) {
+                Ok(plan) => queries.push((subscription, plan)),
+                Err(error) => self.fail(cx, subscription.id, error),
+            }
         }
         let sealer =
             Sealer { key: &cx.config.seal_key, history: cx.map().world.history, caller: self.caller };
@@ -80,7 +88,9 @@ impl Connection {
             .map(|(subscription, plan)| (subscription.clone(), plan.fingerprint))
             .collect();
         for (subscription, fingerprint) in old {
-            let plan = self.plan(cx, &subscription);
+            let others = self.stream.subscriptions().filter(|(other, _)| other.id != subscription.id);
+            let plan = self.plan(cx, &subscription, others.map(|(_, plan)| plan));
+            let plan = plan.map_err(|error| self.fail(cx, subscription.id, error)).ok();
             if plan.as_ref().is_some_and(|plan| plan.fingerprint == fingerprint) {
                 continue;
             }
@@ -98,24 +108,33 @@ impl Connection {
         }
     }
 
-    /// If there can be no plan, the client is told why.
-    fn plan(&self, cx: &mut Context, subscription: &Subscription) -> Option<Plan> {
-        let (config, schema) = (&cx.config, &cx.map().game.schema);
-        let planner = Planner {
-            schema,
-            grid: &cx.map().world.grid,
-            limits: &config.limits,
-            seal_key: &config.seal_key,
-            caller: self.caller,
+    /// A plan that fits within the connection's limits, beside the `others` that it has.
+    fn plan<'a>(
+        &self,
+        cx: &Context,
+        subscription: &Subscription,
+        others: impl Iterator<Item = &'a Plan>,
+    ) -> Result<Plan, Error> {
+        let (limits, map) = (cx.config.limits_of(self.is_guest), cx.map());
+        let planner =
+            Planner { schema: &map.game.schema, limits, seal_key: &cx.config.seal_key, caller: self.caller };
+        let plan = planner.plan(subscription)?;
+        let add = |(zones, anchors), plan: &Plan| {
+            (zones + plan.most_zones(&map.world.grid), anchors + plan.anchors().count())
         };
-        planner.plan(subscription).map_err(|error| self.fail(cx, subscription.id, error)).ok()
+        let (zones, anchors) = add(others.fold((0, 0), add), &plan);
+        let limit = if zones > limits.zones {
+            format!("overlap at most {} zones", limits.zones)
+        } else if anchors > limits.anchors {
+            format!("follow at most {} rows", limits.anchors)
+        } else {
+            return Ok(plan);
+        };
+        let whose = if self.is_guest { "a guest's" } else { "a connection's" };
+        Err(Error::new(ErrorCode::Limit, format!("{whose} queries together may {limit}")))
     }
 
     pub(super) fn fail(&self, cx: &mut Context, id: SubscriptionId, error: Error) {
         cx.effects.tell(self.id, ServerMessage::SubscriptionFailed { id, error });
     }
-}
-
-fn count_anchors<'a>(plans: impl Iterator<Item = &'a Plan>) -> usize {
-    plans.flat_map(Plan::anchors).count()
 }

@@ -101,3 +101,20 @@ impl Stream {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_digest_of_queries_takes_the_key_to_compute() {
+        let plan = Plan { selections: Vec::new(), fingerprint: 7, is_fixed: true };
+        let digest = |key, id| {
+            let sealer = Sealer { key: &[key; 16], history: HistoryId(1), caller: Key(1) };
+            sealer.digest([(SubscriptionId(id), &plan)].into_iter())
+        };
+        assert_eq!(digest(1, 1), digest(1, 1));
+        assert_ne!(digest(1, 1), digest(2, 1));
+        assert_ne!(digest(1, 1), digest(1, 2));
+    }
+}

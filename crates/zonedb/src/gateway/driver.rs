@@ -150,12 +150,12 @@ impl Driver {
 
     fn on_hello(&mut self, now: Moment, id: ConnectionId, address: IpAddr, hello: Hello) {
         match self.sign_in.admit(now, address, &hello.credential) {
-            Ok(admitted) => {
-                if let Some(oldest) = self.sign_in.remember(id, admitted.caller) {
+            Ok(pass) => {
+                if let Some(oldest) = self.sign_in.remember(id, &pass) {
                     let error = Error::new(ErrorCode::Limit, "this identity has too many connections");
                     self.sockets.dismiss(now, oldest, error);
                 }
-                self.core.on_connect(now, self.clock.wall(), id, admitted, hello);
+                self.core.on_connect(now, self.clock.wall(), id, pass.admitted, hello);
             }
             Err(error) => {
                 tracing::debug!(%address, "refused a sign-in: {error}");
@@ -185,6 +185,13 @@ impl Driver {
     fn sweep(&mut self, now: Moment) {
         self.next_sweep = now + SWEEP_EVERY;
         self.sockets.sweep(now);
+        while let Some(id) = self.sign_in.next_expired(now) {
+            self.sockets.dismiss(
+                now,
+                id,
+                Error::new(ErrorCode::Expired, "the JWT has expired: resume with a new one"),
+            );
+        }
         let readiness = match self.exit_by {
             Some(_) => Err("stopping"),
             None if self.core.is_ready() => Ok(()),

@@ -58,9 +58,12 @@ pub struct Args {
     /// Whether to send each client to the gateway of its region. Each must be reachable by its --url.
     #[arg(long, env = "ZONEDB_STEER", default_value = "on", value_parser = ["on", "off"])]
     steer: String,
-    /// The most zones that one query may overlap. The gateway mirrors them all, so keep it as low as the game allows.
+    /// The most zones that a connection's queries may overlap, added up. The gateway mirrors them all [default: 256].
     #[arg(long, env = "ZONEDB_QUERY_ZONES", value_name = "N")]
     query_zones: Option<usize>,
+    /// The same for a guest, who never gets more than others [default: 64].
+    #[arg(long, env = "ZONEDB_GUEST_ZONES", value_name = "N")]
+    guest_zones: Option<usize>,
     /// Take faults from the standard input, and end when it does.
     #[arg(long, hide = true)]
     testing: bool,
@@ -91,7 +94,9 @@ pub async fn run(args: Args) -> Result<()> {
     config.longest_tick = args.longest_tick.map_or(config.longest_tick, Duration::from_millis);
     config.shortest_tick = args.shortest_tick.map_or(config.shortest_tick, Duration::from_millis);
     anyhow::ensure!(config.shortest_tick <= config.longest_tick, "--shortest-tick is above --longest-tick");
-    config.limits.zones_a_query = args.query_zones.unwrap_or(config.limits.zones_a_query);
+    config.limits.zones = args.query_zones.unwrap_or(config.limits.zones);
+    config.guest_limits.zones =
+        args.guest_zones.unwrap_or(config.guest_limits.zones).min(config.limits.zones);
     config.steers = args.steer == "on";
     let origins = Origins::new(args.allow_origin, address, &url);
     let http = http::Http::new(monitor.routes().merge(crate::site::routes(args.site, &args.access, &url)));

@@ -8,6 +8,7 @@ use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::Deserialize;
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 use zonedb_protocol::Error;
 
 /// For clocks that disagree.
@@ -21,8 +22,19 @@ pub struct Verifier {
 }
 
 #[derive(Deserialize)]
-struct Claims {
-    sub: String,
+pub struct Claims {
+    pub sub: String,
+    exp: f64,
+}
+
+impl Claims {
+    /// How long it is until this token would be refused.
+    pub fn lasts(&self) -> Duration {
+        // It is taken for all of its last second.
+        let end = self.exp.round() + (LEEWAY_SECONDS + 1) as f64;
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        Duration::from_secs_f64((end - now).clamp(0.0, u32::MAX.into()))
+    }
 }
 
 impl Verifier {
@@ -37,16 +49,17 @@ impl Verifier {
             validation.set_issuer(&[issuer]);
             validation.required_spec_claims.insert("iss".into());
         }
+        let follow = |url| KeySet::follow(url, args.jwt_key_set_trust.as_deref());
         let secret = args.jwt_secret.as_ref().filter(|secret| !secret.is_empty());
         Ok(Self {
             secret: secret.map(|secret| DecodingKey::from_secret(secret.as_bytes())),
             public_key: args.jwt_public_key.as_deref().map(read_public_key).transpose()?,
-            key_set: args.jwt_key_set.clone().map(KeySet::follow).transpose()?,
+            key_set: args.jwt_key_set.clone().map(follow).transpose()?,
             validation,
         })
     }
 
-    pub fn subject(&mut self, token: &str) -> Result<String, Error> {
+    pub fn claims(&mut self, token: &str) -> Result<Claims, Error> {
         let header = jsonwebtoken::decode_header(token);
         let header = header.map_err(|_| unauthorized("the credential is not a signed JWT"))?;
         self.validation.algorithms = vec![header.alg];
@@ -54,17 +67,17 @@ impl Verifier {
         let own_key = if shared { &self.secret } else { &self.public_key };
         let outcome = own_key.as_ref().map(|key| self.check(token, key));
         match (outcome, &self.key_set) {
-            (Some(Ok(subject)), _) => Ok(subject),
+            (Some(Ok(claims)), _) => Ok(claims),
             (_, Some(key_set)) if !shared => self.check(token, &key_set.key(header.kid.as_deref())?),
             (Some(refusal), _) => refusal,
             (None, _) => Err(unauthorized(format!("this gateway has no key for {:?} JWTs", header.alg))),
         }
     }
 
-    fn check(&self, token: &str, key: &DecodingKey) -> Result<String, Error> {
+    fn check(&self, token: &str, key: &DecodingKey) -> Result<Claims, Error> {
         let why = match jsonwebtoken::decode::<Claims>(token, key, &self.validation) {
             Ok(token) if token.claims.sub.is_empty() => "has an empty `sub`",
-            Ok(token) => return Ok(token.claims.sub),
+            Ok(token) => return Ok(token.claims),
             Err(error) => match error.kind() {
                 ErrorKind::ExpiredSignature => "has expired",
                 ErrorKind::ImmatureSignature => "is not valid yet",

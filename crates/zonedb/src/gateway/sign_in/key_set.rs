@@ -9,9 +9,11 @@ use axum::http::Uri;
 use jsonwebtoken::DecodingKey;
 use jsonwebtoken::jwk::{AlgorithmParameters, Jwk};
 use serde_json::Value;
+use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
+use ureq::tls::{PemItem, RootCerts, TlsConfig};
 use zonedb_protocol::{Error, ErrorCode};
 
 const REFRESH_EVERY: Duration = Duration::from_secs(600);
@@ -30,13 +32,14 @@ struct Fetched {
 }
 
 impl KeySet {
-    pub fn follow(url: String) -> Result<Self> {
+    pub fn follow(url: String, trusted: Option<&Path>) -> Result<Self> {
         check_url(&url)?;
+        let roots = trusted.map_or(Ok(RootCerts::WebPki), read_roots)?;
         let (fetched, (refresh, asked)) = (Arc::new(Mutex::new(None)), mpsc::sync_channel(1));
         let shared = fetched.clone();
         std::thread::spawn(move || {
             loop {
-                match fetch(&url) {
+                match fetch(&url, &roots) {
                     Ok(keys) => *shared.lock().expect("no holder of this lock panics") = Some(keys),
                     Err(error) => tracing::warn!(url, "cannot fetch the key set: {error:#}"),
                 }
@@ -65,10 +68,21 @@ impl KeySet {
     }
 }
 
-fn fetch(url: &str) -> Result<Fetched> {
-    let mut document = get(url)?;
+fn read_roots(path: &Path) -> Result<RootCerts> {
+    let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let certificates = ureq::tls::parse_pem(&pem).filter_map(|item| match item {
+        Ok(PemItem::Certificate(certificate)) => Some(certificate),
+        _ => None,
+    });
+    let certificates: Vec<_> = certificates.collect();
+    ensure!(!certificates.is_empty(), "{} has no certificate in PEM", path.display());
+    Ok(RootCerts::new_with_certs(&certificates))
+}
+
+fn fetch(url: &str, roots: &RootCerts) -> Result<Fetched> {
+    let mut document = get(url, roots)?;
     if let Some(url) = document["jwks_uri"].as_str() {
-        document = get(url)?;
+        document = get(url, roots)?;
     }
     let listed = document["keys"].as_array().context("it lists no `keys`")?;
     // A set may hold kinds of key that are of no use here, and a secret that is published is none.
@@ -80,9 +94,10 @@ fn fetch(url: &str) -> Result<Fetched> {
     Ok(Fetched { at: Instant::now(), keys: keys.collect() })
 }
 
-fn get(url: &str) -> Result<Value> {
+fn get(url: &str, roots: &RootCerts) -> Result<Value> {
     let https = check_url(url)?;
-    let tls = ureq::tls::TlsConfig::builder().unversioned_rustls_crypto_provider(crypto_provider()).build();
+    let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(crypto_provider());
+    let tls = tls.root_certs(roots.clone()).build();
     let config =
         ureq::Agent::config_builder().tls_config(tls).https_only(https).timeout_global(Some(FETCH_LIMIT));
     let request = config.build().new_agent().get(url);

@@ -11,7 +11,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use jwt::Verifier;
 use ring::{digest, hmac};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -23,6 +23,7 @@ const FIRST_HASHED: u64 = 1 << 51;
 const RANGE: u64 = 1 << 50;
 const FIRST_GUEST: u64 = FIRST_HASHED + RANGE;
 const GUEST_PREFIX: &str = "guest.";
+const GUEST_CONNECTIONS: usize = 4;
 const JWT_SECRET_BYTES_MIN: usize = 16;
 
 #[derive(clap::Args)]
@@ -41,13 +42,16 @@ pub struct Args {
     /// Take an OIDC provider's JWTs: the URL of its key set, or of its /.well-known/openid-configuration.
     #[arg(long, env = "ZONEDB_JWT_KEY_SET", requires = "jwt_audience", value_name = "URL")]
     jwt_key_set: Option<String>,
+    /// Certificates in PEM to trust for that URL, in place of the web's usual authorities.
+    #[arg(long, env = "ZONEDB_JWT_KEY_SET_TRUST", requires = "jwt_key_set", value_name = "FILE")]
+    jwt_key_set_trust: Option<PathBuf>,
     /// What a JWT's `aud` must name. Without this, a provider's tokens for any other app would do.
     #[arg(long, env = "ZONEDB_JWT_AUDIENCE", value_name = "AUD")]
     jwt_audience: Option<String>,
     /// What a JWT's `iss` must be.
     #[arg(long, env = "ZONEDB_JWT_ISSUER", value_name = "ISS")]
     jwt_issuer: Option<String>,
-    /// One more connection of an identity closes its oldest.
+    /// One more connection of an identity closes its oldest. A guest has at most 4.
     #[arg(long, env = "ZONEDB_CONNECTIONS_EACH", default_value_t = 32, value_name = "COUNT")]
     connections_each: usize,
     /// New guests that one address, other than loopback, may ask for in a minute.
@@ -66,6 +70,18 @@ impl Args {
     }
 }
 
+pub struct Pass {
+    pub admitted: Admitted,
+    /// A guest's never does.
+    expires: Option<Moment>,
+}
+
+impl Pass {
+    fn guest(caller: Key, credential: Option<String>) -> Self {
+        Self { admitted: Admitted { caller, is_guest: true, credential }, expires: None }
+    }
+}
+
 pub struct SignIn {
     args: Args,
     verifier: Verifier,
@@ -73,7 +89,9 @@ pub struct SignIn {
     /// New guests by address since `minute_began`.
     new_guests: HashMap<IpAddr, u32>,
     minute_began: Moment,
-    callers: FastMap<ConnectionId, Key>,
+    /// With when each one's JWT expires.
+    callers: FastMap<ConnectionId, (Key, Option<Moment>)>,
+    expiries: BTreeSet<(Moment, ConnectionId)>,
     /// Oldest first.
     connections: FastMap<Key, Vec<ConnectionId>>,
 }
@@ -87,35 +105,50 @@ impl SignIn {
             new_guests: HashMap::new(),
             minute_began: Moment(0),
             callers: FastMap::default(),
+            expiries: BTreeSet::new(),
             connections: FastMap::default(),
         })
     }
 
-    pub fn admit(&mut self, now: Moment, address: IpAddr, credential: &str) -> Result<Admitted, Error> {
-        let caller = match credential.strip_prefix(GUEST_PREFIX) {
-            None if !credential.is_empty() => key_of_subject(&self.verifier.subject(credential)?),
-            _ if self.args.guests == "off" => {
-                return Err(unauthorized("guests are not allowed: bring a JWT"));
+    pub fn admit(&mut self, now: Moment, address: IpAddr, credential: &str) -> Result<Pass, Error> {
+        match credential.strip_prefix(GUEST_PREFIX) {
+            None if !credential.is_empty() => {
+                let claims = self.verifier.claims(credential)?;
+                let admitted =
+                    Admitted { caller: key_of_subject(&claims.sub), is_guest: false, credential: None };
+                Ok(Pass { admitted, expires: Some(now + claims.lasts()) })
             }
-            None => return self.new_guest(now, address),
-            Some(signed) => self.old_guest(signed).ok_or_else(|| {
+            _ if self.args.guests == "off" => Err(unauthorized("guests are not allowed: bring a JWT")),
+            None => self.new_guest(now, address),
+            Some(signed) => self.old_guest(signed).map(|caller| Pass::guest(caller, None)).ok_or_else(|| {
                 unauthorized("this guest's credential is not from this cluster: leave it out to get another")
-            })?,
-        };
-        Ok(Admitted { caller, credential: None })
+            }),
+        }
     }
 
     /// Returns a connection of that caller to close, if it now has too many. The newest is kept, since
     /// the others may be dead without our knowing.
-    pub fn remember(&mut self, id: ConnectionId, caller: Key) -> Option<ConnectionId> {
-        self.callers.insert(id, caller);
+    pub fn remember(&mut self, id: ConnectionId, pass: &Pass) -> Option<ConnectionId> {
+        let Admitted { caller, is_guest, .. } = pass.admitted;
+        self.callers.insert(id, (caller, pass.expires));
+        self.expiries.extend(pass.expires.map(|expires| (expires, id)));
         let connections = self.connections.entry(caller).or_default();
         connections.push(id);
-        (connections.len() > self.args.connections_each).then(|| connections.remove(0))
+        let most = self.args.connections_each.min(if is_guest { GUEST_CONNECTIONS } else { usize::MAX });
+        (connections.len() > most).then(|| connections.remove(0))
+    }
+
+    /// A connection to close, because its JWT has expired.
+    pub fn next_expired(&mut self, now: Moment) -> Option<ConnectionId> {
+        self.expiries.first().filter(|(expires, _)| *expires <= now)?;
+        self.expiries.pop_first().map(|(_, id)| id)
     }
 
     pub fn forget(&mut self, id: ConnectionId) {
-        let Some(caller) = self.callers.remove(&id) else { return };
+        let Some((caller, expires)) = self.callers.remove(&id) else { return };
+        if let Some(expires) = expires {
+            self.expiries.remove(&(expires, id));
+        }
         let connections = self.connections.entry(caller).or_default();
         connections.retain(|other| *other != id);
         if connections.is_empty() {
@@ -123,7 +156,7 @@ impl SignIn {
         }
     }
 
-    fn new_guest(&mut self, now: Moment, address: IpAddr) -> Result<Admitted, Error> {
+    fn new_guest(&mut self, now: Moment, address: IpAddr) -> Result<Pass, Error> {
         if now - self.minute_began > Duration::from_secs(60) {
             (self.minute_began, self.new_guests) = (now, HashMap::new());
         }
@@ -134,7 +167,7 @@ impl SignIn {
         *count += 1;
         let caller = Key(FIRST_GUEST + zonedb_net::random() % RANGE);
         let signature = BASE64_URL_SAFE_NO_PAD.encode(hmac::sign(&self.guest_key, &caller.0.to_le_bytes()));
-        Ok(Admitted { caller, credential: Some(format!("{GUEST_PREFIX}{caller}.{signature}")) })
+        Ok(Pass::guest(caller, Some(format!("{GUEST_PREFIX}{caller}.{signature}"))))
     }
 
     fn old_guest(&self, signed: &str) -> Option<Key> {

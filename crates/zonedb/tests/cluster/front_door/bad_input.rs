@@ -148,15 +148,17 @@ async fn the_welcome_comes_before_the_refusal_of_json_that_was_sent_with_the_hel
 #[tokio::test]
 async fn a_connection_may_follow_only_so_many_rows() {
     let cluster = Cluster::start(Shape::default()).await;
-    let (mut wire, _) = Wire::greet(&cluster.gateways[0], hello("")).await.unwrap();
-    for id in 1..=5 {
-        wire.send(subscribe(id, "follow", [Value::List((0..1000).map(Value::Int).collect())])).await;
+    for (credential, keys) in [(cluster.jwt(Key(1)), 1000), (String::new(), 30)] {
+        let (mut wire, _) = Wire::greet(&cluster.gateways[0], hello(credential)).await.unwrap();
+        for id in 1..=5 {
+            wire.send(subscribe(id, "follow", [Value::List((0..keys).map(Value::Int).collect())])).await;
+        }
+        let failure = |message| match message {
+            ServerMessage::SubscriptionFailed { id, error } => Some((id.0, error.code)),
+            _ => None,
+        };
+        assert_eq!(wire.find(failure).await, (5, ErrorCode::Limit));
     }
-    let failure = |message| match message {
-        ServerMessage::SubscriptionFailed { id, error } => Some((id.0, error.code)),
-        _ => None,
-    };
-    assert_eq!(wire.find(failure).await, (5, ErrorCode::Limit));
 }
 
 #[tokio::test]
@@ -164,7 +166,7 @@ async fn a_flood_from_a_client_that_never_reads_takes_bounded_memory_and_every_c
     const CALLS: u64 = 300_000;
     let cluster = Cluster::start(Shape::default()).await;
     let (gateway, bystander) = (&cluster.gateways[0], Bystander::arrive(&cluster).await);
-    let (wire, Welcome { time, .. }) = Wire::greet(gateway, hello("")).await.unwrap();
+    let (wire, Welcome { time, .. }) = Wire::greet(gateway, hello(cluster.jwt(Key(1)))).await.unwrap();
     let (mut answers, mut calls) = wire.0.into_inner().into_split();
     let flood = tokio::spawn(async move {
         let each = |number| framed(Opcode::Binary, &codec::encode(&call(number, "join", [], time)));
@@ -318,17 +320,4 @@ impl Extremes {
             }
         }
     }
-}
-
-#[tokio::test]
-async fn a_query_over_too_many_zones_fails_alone() {
-    let cluster =
-        Cluster::start(Shape { gateway_flags: vec![("--query-zones", "2")], ..Shape::default() }).await;
-    let client = super::player(&cluster, zonedb_model::Key(1)).await;
-    let city = |y| serde_json::json!({ "min": { "x": 0, "y": 0 }, "max": { "x": 200, "y": y } });
-    for (query, args) in [("city", city(101)), ("view", serde_json::json!({ "radius": 1e6 }))] {
-        let error = client.subscribe(query, args).await.err().expect("it overlaps all four zones");
-        assert!(error.to_string().contains("at most 2 zones"), "{error}");
-    }
-    assert!(client.subscribe("city", city(100)).await.is_ok());
 }

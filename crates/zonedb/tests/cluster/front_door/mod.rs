@@ -3,7 +3,9 @@
 //! `Wire` speaks through a stock WebSocket library, so our own framing is held against somebody else's.
 
 mod bad_input;
+mod budgets;
 mod clients;
+mod keys;
 mod sign_in;
 mod tokens;
 
@@ -62,7 +64,12 @@ impl Wire {
     }
 
     async fn receive(&mut self) -> ServerMessage {
-        binary::decode_server(&self.next().await.expect("it is open").into_payload().into()).unwrap()
+        loop {
+            let message = self.next().await.expect("it is open");
+            if !message.is_ping() {
+                return binary::decode_server(&message.into_payload().into()).unwrap();
+            }
+        }
     }
 
     /// Skips messages until `pick` takes one.

@@ -8,16 +8,17 @@ use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use rcgen::KeyPair;
 use serde_json::{Value as Json, json};
 use std::sync::{Arc, Mutex};
+use zonedb_client::{Client, Disconnect, Event};
 use zonedb_model::{Cells, Key, Value};
 use zonedb_protocol::{Answer, Call, ClientMessage, ErrorCode, Hello, ServerMessage, binary};
 
-const REFUSED: Result<Key, ErrorCode> = Err(ErrorCode::Unauthorized);
+pub(super) const REFUSED: Result<Key, ErrorCode> = Err(ErrorCode::Unauthorized);
 
-async fn caller(gateway: &Process, credential: &str) -> Result<Key, ErrorCode> {
+pub(super) async fn caller(gateway: &Process, credential: &str) -> Result<Key, ErrorCode> {
     Wire::greet(gateway, hello(credential)).await.map(|(_, welcome)| welcome.caller)
 }
 
-fn in_seconds(seconds: i64) -> i64 {
+pub(super) fn in_seconds(seconds: i64) -> i64 {
     jsonwebtoken::get_current_timestamp() as i64 + seconds
 }
 
@@ -63,6 +64,37 @@ async fn forged_expired_and_unsigned_jwts_are_refused() {
     ] {
         assert_eq!(caller(&cluster.gateways[0], &credential).await, REFUSED, "{what}");
     }
+}
+
+#[tokio::test]
+async fn a_connection_ends_with_its_jwt_and_resumes_with_the_next() {
+    let cluster = Cluster::start(Shape::default()).await;
+    // All but a few seconds of the leeway have passed.
+    let brief = || by_secret(JWT_SECRET, &json!({ "sub": "7", "exp": in_seconds(-24) }));
+    let events = Arc::new(Mutex::new(Vec::new()));
+    let noted = events.clone();
+    let builder = Client::builder(cluster.urls().iter()).renew_credential(brief);
+    let client =
+        builder.on_event(move |event| noted.lock().unwrap().push(event.clone())).connect().await.unwrap();
+    client.call("join", json!({})).await.unwrap();
+    let _view = client.subscribe("view", json!({ "radius": 5 })).await.unwrap();
+
+    let (mut lasting, _) = Wire::greet(&cluster.gateways[0], hello(cluster.jwt(Key(8)))).await.unwrap();
+    let credential = brief();
+    let (mut wire, _) = Wire::greet(&cluster.gateways[0], hello(&credential)).await.unwrap();
+    assert_eq!(wire.goodbye().await, ErrorCode::Expired);
+    assert_eq!(caller(&cluster.gateways[0], &credential).await, REFUSED);
+    lasting.send(ClientMessage::Hello(hello("").into())).await;
+    assert_eq!(lasting.goodbye().await, ErrorCode::Protocol, "it was still open");
+
+    eventually("a resume", async || events.lock().unwrap().contains(&Event::Resumed).then_some(())).await;
+    client.call("move", json!({ "to": { "x": 11, "y": 10 } })).await.unwrap();
+    let events = events.lock().unwrap();
+    let expired = |event: &Event| matches!(event, Event::Disconnected(Disconnect::Goodbye(error)) if error.code == ErrorCode::Expired);
+    assert!(
+        events.iter().any(expired) && !events.iter().any(|event| matches!(event, Event::Reset(_))),
+        "{events:?}"
+    );
 }
 
 #[tokio::test]
