@@ -126,10 +126,14 @@ pub enum Note {
         term: u64,
         commit: EntryId,
     },
-    /// From a follower that has waited too long for a commit, or has taken a snapshot.
+    /// From a follower that has waited too long for a commit, has taken a snapshot, or has been canvassed.
     Nudge {
         term: u64,
         end: u64,
+    },
+    /// Answers a nudge in `term`.
+    NotLeading {
+        term: u64,
     },
 
     /// A `trial` is Raft's pre-vote.

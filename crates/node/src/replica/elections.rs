@@ -1,8 +1,7 @@
 //! When to campaign, and whom to vote for.
 //!
-//! A follower keeps its leader for as long as the leader's node is up, however quiet the group. That cannot
-//! last for ever in error: a replica that stops leading either follows a new leader, who tells everyone, or has
-//! none, and then it canvasses or inquires, which tells its old followers.
+//! A follower keeps its leader for as long as the leader's node is up, however quiet the group. A replica that stops
+//! leading may have no cause to say so. So a follower that turns a candidate away asks its leader whether it still leads.
 
 use super::Replica;
 use crate::commons::Commons;
@@ -105,6 +104,9 @@ impl Replica {
             self.stand_down(node);
         }
         if trial && self.raft.leader_id != INVALID_ID {
+            if let Some(leader) = self.leader().filter(|_| self.leading.is_none()) {
+                self.nudge(node, leader);
+            }
             return self.assert_leadership(node, from);
         }
         if !self.standing.admits(end) {
@@ -125,6 +127,14 @@ impl Replica {
         let mut message = self.message(kind, from, term);
         (message.log_term, message.index) = (end.term, end.index);
         self.step(node, message);
+    }
+
+    pub(super) fn on_not_leading(&mut self, node: &mut Commons, from: Seat, term: u64) {
+        if (self.raft.leader_id, self.raft.term) == (from.replica.0, term) {
+            rare!("node: a follower's leader had stopped leading");
+            self.stand_down(node);
+            self.rouse(node.now);
+        }
     }
 
     pub(super) fn on_ballot(

@@ -135,6 +135,9 @@ impl Replica {
     }
 
     pub(super) fn on_nudge(&mut self, node: &mut Commons, from: Seat, term: u64, end: u64) {
+        if self.leading.is_none() {
+            return self.tell(node, from, Note::NotLeading { term });
+        }
         let Some(progress) = self.raft.prs().get(from.replica.0) else { return };
         if term == self.raft.term && (end < progress.matched || progress.state == ProgressState::Snapshot) {
             self.probe_afresh(node, from, end);

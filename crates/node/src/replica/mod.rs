@@ -111,6 +111,7 @@ impl Replica {
             Note::Appended { term, index, watched } => self.on_appended(node, from, term, index, watched),
             Note::Rejected { term, index, hint } => self.on_rejected(node, from, term, index, hint),
             Note::Nudge { term, end } => self.on_nudge(node, from, term, end),
+            Note::NotLeading { term } => self.on_not_leading(node, from, term),
             Note::Canvass { term, trial, end } => self.on_canvass(node, from, term, trial, end),
             Note::Ballot { term, trial, granted } => self.on_ballot(node, from, term, trial, granted),
             Note::TakeOver { term } => self.on_take_over(node, term),

@@ -116,6 +116,29 @@ fn a_follower_that_slept_through_its_leaders_removal_votes_for_another() {
     rig.finish();
 }
 
+/// The old leader follows its heir, who has removed it and so tells it nothing. It has no cause to speak.
+#[test]
+fn a_follower_gives_up_a_leader_that_was_removed_and_does_not_know_it() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [leaver, sleeper, other] = rig.cast();
+    let removed = Rc::new(Cell::new(false));
+    let seen = removed.clone();
+    rig.lose(move |from, to, note| {
+        seen.set(seen.get() || carries(note, ends_the_swap));
+        from == sleeper || to == sleeper
+    });
+    rig.add_node();
+    drain(&mut rig, leaver);
+    rig.until("the old leader is removed", ms(20_000), |_| removed.get());
+    rig.hosts[other].crash();
+    rig.hosts[sleeper].paused = true;
+    rig.until("the heir steps down", ms(2000), |rig| rig.role(NEW) == Some(Role::Electing));
+    rig.hosts[sleeper].paused = false;
+    rig.hosts[sleeper].inbox.clear();
+    rig.lose_nothing();
+    rig.finish();
+}
+
 #[test]
 fn a_starting_replica_asks_again_when_its_groups_members_change() {
     let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
