@@ -11,7 +11,7 @@ use crate::connection::{ClientId, Connection};
 use crate::effects::ConnectionId;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
-use zonedb_model::{FastMap, Key, Moment, SessionId};
+use zonedb_model::{FastMap, Key, Moment, SessionId, prefetch};
 
 /// Connections in a lane are served from the same heads, so they can share what they have in common.
 const LANE: usize = 32;
@@ -21,7 +21,8 @@ const IDLE_TICK: Duration = Duration::from_millis(100);
 const TICK_A_FRAME: Duration = Duration::from_micros(12);
 const TICK_A_CONNECTION: Duration = Duration::from_micros(3);
 
-pub type Lane = smallvec::SmallVec<[ClientId; LANE]>;
+/// Places in the sweep.
+pub type Lane = std::ops::Range<usize>;
 
 /// A longer gap between two rounds means that there was nobody to serve.
 const LONGEST_ROUND: Duration = Duration::from_secs(10);
@@ -141,12 +142,25 @@ impl Clients {
             self.begin_round(now, version, frames, config);
         }
         let (sweep, lanes) = (&mut self.sweep, self.order.len().div_ceil(LANE).max(1));
-        let lane = self.order.iter().skip(sweep.lane * LANE).take(LANE).map(|(_, client)| *client).collect();
+        let lane = sweep.lane * LANE..self.order.len().min((sweep.lane + 1) * LANE);
         sweep.lane = if sweep.lane + 1 < lanes { sweep.lane + 1 } else { 0 };
         // Lanes that are a little late catch up. After a long delay, the round just starts from now.
         let earliest = Moment(now.0.saturating_sub(sweep.tick.as_micros() as u64 / 4));
         sweep.due = sweep.due.max(earliest) + sweep.tick / lanes as u32;
         Some(lane)
+    }
+
+    /// Who has this place in the sweep. A connection has gone cold since its last turn, and what a turn reads is
+    /// three pointers deep. So each of the next three has one more level fetched meanwhile.
+    pub fn call_up(&self, place: usize) -> ClientId {
+        let slot = |ahead| {
+            self.slots.get(self.order.get(place + ahead).map(|(_, it): &(_, ClientId)| it)?.slot as usize)
+        };
+        let stream = |ahead| slot(ahead).and_then(Option::as_ref).map(Connection::stream);
+        slot(3).inspect(|slot| prefetch(*slot));
+        stream(2).inspect(|stream| stream.prefetch_queries());
+        stream(1).inspect(|stream| stream.prefetch_selections());
+        self.order[place].1
     }
 
     fn begin_round(&mut self, now: Moment, version: u64, frames: u64, config: &Config) {

@@ -186,12 +186,14 @@ impl Gateway {
         let next_ping = self.cx.cluster.poll(now, &mut self.cx.effects);
         let Some(services) = &mut self.services else { return next_ping };
         services.router.poll(&mut self.cx);
+        services.workbench.tidy();
         let version = services.feeds.version;
         if now >= self.next_upkeep {
             self.upkeep();
         }
         let lane = self.clients.next_lane(now, version, self.cx.metrics.frames, &self.cx.config);
-        for client in lane.into_iter().flatten() {
+        for place in lane.into_iter().flatten() {
+            let client = self.clients.call_up(place);
             if self.clients.get(client).is_some_and(|connection| !connection.is_urgent) {
                 self.with(client, Connection::take_turn);
             }
@@ -209,7 +211,6 @@ impl Gateway {
         }
         self.hand_out_answers();
         let services = self.services.as_mut().expect("it has a map");
-        services.workbench.tidy();
         let due = [
             services.router.next_pause(),
             self.clients.next_lane_at(version),

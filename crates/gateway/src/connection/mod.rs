@@ -158,6 +158,10 @@ impl Connection {
         Some(Presence { row, session: self.session, connection: self.number, gateway: cx.config.id, online })
     }
 
+    pub fn stream(&self) -> &Stream {
+        &self.stream
+    }
+
     /// The zone that this client's own row is in, or else one that it watches.
     pub fn zone(&self) -> Option<ShardId> {
         let own =

@@ -24,7 +24,8 @@ pub struct Reading {
     pub sieve: Sieve,
     /// How much of the past its picture is to have.
     pub since: Option<Since>,
-    picture: Picture,
+    /// From its first part to its last.
+    picture: Option<Box<Picture>>,
     state: State,
     /// When the feed began to fail, and when it last did.
     trouble: Option<(Moment, Moment)>,
@@ -45,7 +46,7 @@ enum State {
 impl Reading {
     /// Asks `node` for a picture. The feed's `opening` is ignored.
     pub fn start(cx: &mut Context, id: FeedId, node: NodeId, sieve: Sieve, since: Option<Since>) -> Self {
-        let (picture, state) = (Picture::default(), State::LeftBehind);
+        let (picture, state) = (None, State::LeftBehind);
         let mut reading = Self { mirror: None, id, node, sieve, since, picture, state, trouble: None };
         reading.open(cx);
         reading
@@ -96,19 +97,20 @@ impl Reading {
     }
 
     pub fn on_part(&mut self, cx: &mut Context, index: u32, part: Part) {
-        if self.mirror.is_some() || index < self.picture.parts {
+        let expected = self.picture.as_ref().map_or(0, |picture| picture.parts);
+        if self.mirror.is_some() || index < expected {
             return;
         }
-        if index > self.picture.parts {
+        if index > expected {
             rare!("gateway: a gap in a picture");
             return self.reopen(cx);
         }
-        match self.picture.add(part) {
-            Ok(None) => {}
+        let blank = || Picture::new(self.id.shard, self.sieve, cx.map().world.grid.area(self.id.shard));
+        let mut picture = self.picture.take().unwrap_or_else(|| Box::new(blank()));
+        match picture.add(part) {
+            Ok(None) => self.picture = Some(picture),
             Ok(Some(outline)) => {
-                let (shard, picture) = (self.id.shard, std::mem::take(&mut self.picture));
-                let area = cx.map().world.grid.area(shard);
-                self.mirror = Some(picture.develop(cx.now, shard, self.sieve, area, outline));
+                self.mirror = Some(picture.develop(cx.now, outline));
                 cx.metrics.pictures += 1;
             }
             Err(_) => self.fail(cx, None),
@@ -142,10 +144,12 @@ impl Reading {
             State::Open { heard } if cx.cluster.is_silent(self.node) || now - heard > FORGOTTEN_AFTER => {
                 self.fail(cx, None)
             }
-            State::Open { .. } if self.node != writer && self.mirror.is_some() => {
-                if cx.cluster.reach(now, writer, &mut cx.effects) {
-                    self.reopen_at(cx, writer);
-                }
+            State::Open { .. }
+                if self.node != writer
+                    && self.mirror.is_some()
+                    && cx.cluster.reach(now, writer, &mut cx.effects) =>
+            {
+                self.reopen_at(cx, writer)
             }
             _ => {}
         }
@@ -185,7 +189,7 @@ impl Reading {
     fn open(&mut self, cx: &mut Context) {
         cx.feed_openings += 1;
         (self.id.opening, self.state) = (cx.feed_openings, State::Open { heard: cx.now });
-        self.picture = Picture::default();
+        self.picture = None;
         let start = self.head().map_or(Start::Picture(self.since), Start::After);
         let open = FeedRequest::Open { feed: self.id, start, stories: false, sieve: self.sieve };
         cx.cluster.reach(cx.now, self.node, &mut cx.effects);

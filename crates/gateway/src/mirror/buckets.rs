@@ -1,11 +1,12 @@
 //! One table's rows in one zone, by where they are: a square grid that grows finer as the zone fills.
 
 use super::index::Stripes;
-use zonedb_model::{Point, Rect, RowId};
+use zonedb_model::{Point, Rect, RowId, prefetch};
 
 /// The grid is doubled above four times this many rows a bucket, and halved below a quarter of it.
 const ROWS_A_BUCKET: usize = 8;
 const LONGEST_SIDE: usize = 256;
+const PREFETCHED_MAX: usize = 16;
 
 pub struct Buckets {
     stripes: Stripes,
@@ -55,10 +56,7 @@ impl Buckets {
     /// 64 at a time into a word, so a test with no branches of its own costs no wrong guesses.
     #[inline]
     pub fn search(&self, area: Rect, wanted: impl Fn(Point) -> bool, mut visit: impl FnMut(RowId, Point)) {
-        let (left, top) = self.stripes.of(area.min);
-        let (right, bottom) = self.stripes.of(area.max);
-        for y in top..=bottom {
-            let buckets = &self.buckets[y * self.stripes.count() + left..=y * self.stripes.count() + right];
+        for buckets in self.near(area) {
             for chunk in buckets.iter().flat_map(|bucket| bucket.chunks(64)) {
                 let mut hits =
                     chunk.iter().rev().fold(0, |hits, (point, _)| hits << 1 | u64::from(wanted(*point)));
@@ -69,6 +67,18 @@ impl Buckets {
                 }
             }
         }
+    }
+
+    pub fn prefetch(&self, area: Rect) {
+        self.near(area).flatten().take(PREFETCHED_MAX).for_each(|bucket| prefetch(&bucket[..]));
+    }
+
+    /// Each row of the buckets that `area` touches.
+    #[inline]
+    fn near(&self, area: Rect) -> impl Iterator<Item = &[Vec<(Point, RowId)>]> {
+        let ((left, top), (right, bottom)) = (self.stripes.of(area.min), self.stripes.of(area.max));
+        let side = self.stripes.count();
+        (top..=bottom).map(move |y| &self.buckets[y * side + left..=y * side + right])
     }
 
     fn bucket(&mut self, point: Point) -> &mut Vec<(Point, RowId)> {

@@ -5,6 +5,7 @@
 //! distance from the head. So each stream picks its own consistent frontier, and a shard that is late
 //! holds up only the streams that touch it.
 
+mod apply;
 mod buckets;
 mod history;
 mod index;
@@ -20,13 +21,8 @@ use buckets::Buckets;
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use timeline::Timeline;
-use zonedb_model::codec::Malformed;
-use zonedb_model::log::{Batch, Change, Receipt, Transit, Txn};
-use zonedb_model::{
-    Cells, ColumnSet, FastMap, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp,
-    TableId,
-};
-use zonedb_protocol::{At, Op};
+use zonedb_model::log::Transit;
+use zonedb_model::{Cells, FastMap, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp, TableId};
 
 pub struct Mirror {
     pub shard: ShardId,
@@ -86,109 +82,6 @@ impl Mirror {
         self.history.head()
     }
 
-    /// Takes what is new in a batch, which begins no later than just after the head.
-    pub fn take(&mut self, now: Moment, batch: &Batch) -> Result<(), Malformed> {
-        let known = (self.head().next().0 - batch.first.0) as usize;
-        batch.txns().skip(known).try_for_each(|txn| txn.map(|txn| self.apply(now, txn)))
-    }
-
-    fn apply(&mut self, now: Moment, txn: Txn) {
-        let position = self.head().next();
-        for need in txn.needs {
-            self.needs.raise(need.shard, position, need.now.0);
-        }
-        if let Some(Receipt { from, seq }) = txn.received {
-            self.received.raise(from, position, seq.0);
-        }
-        for change in txn.changes {
-            let (at, mut changed, mut update) = (At { shard: self.shard, position }, ColumnSet::ALL, None);
-            let (id, kind, new) = match change {
-                Change::Insert(row) => (row.id, Kind::Local, Some(row.cells)),
-                Change::Delete(row) => (row.id, Kind::Local, None),
-                Change::Update { id, new, .. } => {
-                    self.scratch.clear();
-                    Op::Update { at, id, cells: new.view() }.pack(ColumnSet::ALL, &mut self.scratch);
-                    (changed, update) = (new.view().columns(), Packed::new(&self.scratch));
-                    (id, Kind::Local, Some(self.rows[&id].cells.view().patch(new.view())))
-                }
-                Change::Arrive(row) => {
-                    let from = txn.received.expect("an arrival comes in an envelope").from;
-                    (row.id, Kind::Arrive { from }, Some(row.cells))
-                }
-                Change::Depart { transit, old } => {
-                    let Transit { row, to, seq } = transit.clone();
-                    changed = old.map_or(changed, |old| old.view().differences(row.cells.view()));
-                    self.departed.push((transit, position));
-                    (row.id, Kind::Depart { to, seq }, Some(row.cells))
-                }
-                Change::Release(transit) => {
-                    self.release(&transit, position);
-                    continue;
-                }
-            };
-            let stays = new.clone().filter(|_| !matches!(kind, Kind::Depart { .. }));
-            let old = self.set(id, stays.map(|cells| Version { cells, since: position }));
-            self.history.push_event(Event { at, stamp: txn.stamp, id, kind, old, new, changed, update });
-        }
-        self.history.end_txn(txn.stamp, now);
-    }
-
-    fn release(&mut self, transit: &Transit, position: Position) {
-        let index = self.departed.iter().position(|(other, _)| {
-            (other.seq, other.to, other.row.id) == (transit.seq, transit.to, transit.row.id)
-        });
-        let (transit, since) = self.departed.swap_remove(index.expect("only a row in transit is released"));
-        self.released.push_back((transit, since, position));
-    }
-
-    /// Replaces or removes a row, keeps the indexes in step, and returns what was there.
-    fn set(&mut self, id: RowId, new: Option<Version>) -> Option<Version> {
-        let to = new.as_ref().map(|version| version.cells.place());
-        let old = match new {
-            Some(version) => self.rows.insert(id, version),
-            None => self.rows.remove(&id),
-        };
-        match (old.as_ref().map(|version| version.cells.place()), to) {
-            (from, to) if from == to => {}
-            (Some(Place::At(from)), Some(Place::At(to))) => self.buckets(id.table()).shift(id, from, to),
-            (from, to) => {
-                from.into_iter().for_each(|place| self.unindex(id, place));
-                to.into_iter().for_each(|place| self.index(id, place));
-            }
-        }
-        old
-    }
-
-    fn index(&mut self, id: RowId, place: Place) {
-        match place {
-            Place::At(point) => self.buckets(id.table()).insert(id, point),
-            Place::With(owner) => self.owned.entry(owner).or_default().push(id),
-            Place::Home => {}
-        }
-    }
-
-    fn unindex(&mut self, id: RowId, place: Place) {
-        match place {
-            Place::At(point) => self.buckets(id.table()).remove(id, point),
-            Place::With(owner) => {
-                let rows = self.owned.get_mut(&owner).expect("an owned row is indexed");
-                rows.retain(|other| *other != id);
-                if rows.is_empty() {
-                    self.owned.remove(&owner);
-                }
-            }
-            Place::Home => {}
-        }
-    }
-
-    fn buckets(&mut self, table: TableId) -> &mut Buckets {
-        let index = usize::from(table.0);
-        if self.placed.len() <= index {
-            self.placed.resize_with(index + 1, || Buckets::new(self.area));
-        }
-        &mut self.placed[index]
-    }
-
     /// Forgets the transactions up to and including `position`.
     pub fn trim(&mut self, position: Position) {
         self.history.trim(position);
@@ -229,6 +122,15 @@ impl Mirror {
         ))
     }
 
+    /// Announces a search.
+    pub fn prefetch(&self, tables: &[TableId], area: Rect) {
+        self.placed_in(tables).for_each(|buckets| buckets.prefetch(area));
+    }
+
+    fn placed_in(&self, tables: &[TableId]) -> impl Iterator<Item = &Buckets> {
+        tables.iter().filter_map(|table| self.placed.get(usize::from(table.0)))
+    }
+
     /// Visits the rows of `tables` whose points at `position` were in `area` and are wanted.
     #[inline]
     pub fn search_at<'a>(
@@ -240,7 +142,7 @@ impl Mirror {
         mut visit: impl FnMut(Found<'a>),
     ) {
         let is_head = position == self.head();
-        for buckets in tables.iter().filter_map(|table| self.placed.get(usize::from(table.0))) {
+        for buckets in self.placed_in(tables) {
             buckets.search(area, &wanted, |id, point| {
                 if is_head || self.rows[&id].since <= position {
                     visit(Found { id, point, cells: Err(self) });

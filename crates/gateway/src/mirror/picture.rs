@@ -3,26 +3,36 @@
 //! A node sends the present and the transactions that led to it. Those are undone, newest first, and
 //! then applied again, so that a cold mirror's history is made by the same code as a live one's.
 
-use super::{Mirror, Version};
+use super::{History, Mirror, Version};
 use zonedb_model::codec::Malformed;
 use zonedb_model::feed::{Outline, Part};
 use zonedb_model::log::{Batch, Change, Txn};
-use zonedb_model::{Cells, FastMap, Moment, Position, Rect, RowId, Seq, ShardId, Sieve};
+use zonedb_model::{Cells, FastMap, Moment, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp};
+
+/// Stands for any position before a mirror's history.
+const BEFORE: Position = Position(0);
 
 /// The parts so far.
-#[derive(Default)]
 pub struct Picture {
     pub parts: u32,
-    rows: FastMap<RowId, Cells>,
+    /// It has the rows, each put in its place while it was still in the cache, and nothing else yet.
+    mirror: Mirror,
     past: Vec<Txn>,
 }
 
 impl Picture {
+    pub fn new(shard: ShardId, sieve: Sieve, area: Rect) -> Self {
+        Self { parts: 0, mirror: Mirror::empty(shard, sieve, area, BEFORE, Stamp(0)), past: Vec::new() }
+    }
+
     /// Returns the outline if this part was the last.
     pub fn add(&mut self, part: Part) -> Result<Option<Outline>, Malformed> {
         self.parts += 1;
         match part {
-            Part::Rows(rows) => self.rows.extend(rows.into_iter().map(|row| (row.id, row.cells))),
+            Part::Rows(rows) => {
+                self.mirror.rows.reserve(rows.len());
+                rows.into_iter().for_each(|row| self.put(row.id, Some(row.cells)));
+            }
             Part::Past(batches) => {
                 for txn in batches.iter().flat_map(Batch::txns) {
                     self.past.push(txn?);
@@ -33,49 +43,42 @@ impl Picture {
         Ok(None)
     }
 
-    pub fn develop(
-        self,
-        now: Moment,
-        shard: ShardId,
-        sieve: Sieve,
-        area: Rect,
-        mut outline: Outline,
-    ) -> Mirror {
-        let Self { mut rows, past, .. } = self;
+    pub fn develop(mut self, now: Moment, mut outline: Outline) -> Mirror {
+        let past = std::mem::take(&mut self.past);
         let mut received: FastMap<ShardId, Seq> = outline.received.drain(..).collect();
         for txn in past.iter().rev() {
             txn.needs.iter().for_each(|need| outline.needs.set(need.shard, need.was));
             received.extend(txn.received.map(|receipt| (receipt.from, Seq(receipt.seq.0 - 1))));
-            txn.changes.iter().rev().for_each(|change| undo(change, &mut rows, &mut outline));
+            txn.changes.iter().rev().for_each(|change| self.undo(change, &mut outline));
         }
 
-        let (oldest, before) = (Position(outline.position.0 - past.len() as u64), Position(0));
-        let mut mirror = Mirror::empty(shard, sieve, area, oldest, outline.stamp_before_past);
-        mirror.rows.reserve(rows.len());
-        for (id, cells) in rows {
-            mirror.set(id, Some(Version { cells, since: before }));
-        }
-        mirror.departed.extend(outline.transits.into_iter().map(|transit| (transit, before)));
-        outline.needs.iter().for_each(|(other, position)| mirror.needs.raise(other, before, position.0));
-        received.into_iter().for_each(|(from, seq)| mirror.received.raise(from, before, seq.0));
+        let (mut mirror, oldest) = (self.mirror, Position(outline.position.0 - past.len() as u64));
+        mirror.history = History::new(mirror.area, oldest, outline.stamp_before_past);
+        mirror.departed.extend(outline.transits.into_iter().map(|transit| (transit, BEFORE)));
+        outline.needs.iter().for_each(|(other, position)| mirror.needs.raise(other, BEFORE, position.0));
+        received.into_iter().for_each(|(from, seq)| mirror.received.raise(from, BEFORE, seq.0));
         past.into_iter().for_each(|txn| mirror.apply(now, txn));
         mirror
     }
-}
 
-fn undo(change: &Change, rows: &mut FastMap<RowId, Cells>, outline: &mut Outline) {
-    match change {
-        Change::Insert(row) | Change::Arrive(row) => _ = rows.remove(&row.id),
-        Change::Delete(row) => _ = rows.insert(row.id, row.cells.clone()),
-        Change::Update { id, old, new } => {
-            let cells = rows.get_mut(id).expect("an updated row exists");
-            *cells = cells.view().replace(new.view().columns(), old.view());
+    fn undo(&mut self, change: &Change, outline: &mut Outline) {
+        match change {
+            Change::Insert(row) | Change::Arrive(row) => self.put(row.id, None),
+            Change::Delete(row) => self.put(row.id, Some(row.cells.clone())),
+            Change::Update { id, old, new } => {
+                let cells = self.mirror.rows[id].cells.view().replace(new.view().columns(), old.view());
+                self.put(*id, Some(cells));
+            }
+            Change::Depart { transit, old } => {
+                let index = outline.transits.iter().rposition(|other| other == transit);
+                outline.transits.swap_remove(index.expect("a departed row is in transit"));
+                self.put(transit.row.id, old.clone());
+            }
+            Change::Release(transit) => outline.transits.push(transit.clone()),
         }
-        Change::Depart { transit, old } => {
-            let index = outline.transits.iter().rposition(|other| other == transit);
-            outline.transits.swap_remove(index.expect("a departed row is in transit"));
-            rows.extend(old.clone().map(|cells| (transit.row.id, cells)));
-        }
-        Change::Release(transit) => outline.transits.push(transit.clone()),
+    }
+
+    fn put(&mut self, id: RowId, cells: Option<Cells>) {
+        self.mirror.set(id, cells.map(|cells| Version { cells, since: BEFORE }));
     }
 }

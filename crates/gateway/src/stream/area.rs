@@ -225,7 +225,12 @@ fn search<'a>(
             visit(&found, shard);
         }
     };
-    for (mirror, position) in grid.shards_in(bounds).filter_map(|shard| cut.get(shard)) {
+    let zones = || grid.shards_in(bounds).filter_map(|shard| cut.get(shard));
+    // The buckets of a crowd are in the cache already, from the last of its members.
+    if selection.nearest().is_none() {
+        zones().for_each(|(mirror, _)| mirror.prefetch(&selection.tables, bounds));
+    }
+    for (mirror, position) in zones() {
         mirror.search_at(position, &selection.tables, bounds, &wanted, |found| filter(found, mirror.shard));
     }
     for source in cut.frontier.shards() {

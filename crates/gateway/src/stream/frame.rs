@@ -1,38 +1,20 @@
 //! Makes a stream's next frame.
 
-use super::area::{Lens, Reach};
+use super::area::Lens;
 use super::cut::Cut;
 use super::follow::Anchor;
 use super::owned::Owner;
 use super::section::Section;
 use super::survey::{Survey, index_of};
-use super::{Lack, Query, Sealer, Stream};
+use super::{Lack, Query, Sealer, Stream, Workbench};
 use crate::Limits;
 use crate::feeds::Feeds;
 use crate::mirror::Kind;
 use crate::plan::{Scope, Selection};
 use bytes::Bytes;
 use smallvec::SmallVec;
-use zonedb_model::{Cells, FastMap, Frontier, Grid, ShardId, rare};
+use zonedb_model::{Cells, Grid, ShardId, rare};
 use zonedb_protocol::{Frame, Ops, SubscriptionId};
-
-/// Room to work in, shared by all streams.
-#[derive(Default)]
-pub struct Workbench {
-    bytes: Vec<u8>,
-    near: Vec<Reach>,
-    /// The last section made for each plan that has no aim, with its frontiers. A crowd that watches
-    /// the same thing from the same frontier gets the same bytes.
-    shared: FastMap<u64, (Frontier, Frontier, Bytes)>,
-}
-
-impl Workbench {
-    pub fn tidy(&mut self) {
-        self.shared.clear();
-        self.bytes.clear();
-        self.bytes.shrink_to(1 << 20);
-    }
-}
 
 pub struct Request<'a> {
     pub feeds: &'a Feeds,
@@ -123,7 +105,7 @@ impl Stream {
             left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));
             self.owes_frame = false;
             let (reset, ended) = (self.reset.take(), std::mem::take(&mut self.ended));
-            let seal = request.sealer.seal(self, &mut workbench.bytes);
+            let seal = workbench.shelf.put(request.sealer.seal(self, &mut workbench.bytes));
             Frame { reset, frontier: self.frontier.clone(), left, seal, sections, ended }
         });
         Ok(Progress { frame, is_cut_short, held_by: end.held_by, anchors_travelled, too_large })
@@ -177,11 +159,8 @@ impl<'a, 'w> Writer<'a, 'w> {
     fn live(&mut self, query: &mut Query) {
         let (start, end) = (&self.survey.start.frontier, &self.survey.end.frontier);
         let can_share = query.plan.is_fixed && self.reshaped.is_none();
-        let shared = self
-            .workbench
-            .shared
-            .get(&query.plan.fingerprint)
-            .filter(|(from, to, _)| can_share && from == start && to == end);
+        let shared = can_share.then(|| self.workbench.shared.get(&query.plan.fingerprint)).flatten();
+        let shared = shared.filter(|(from, to, _)| from == start && to == end);
         let ops = shared.map(|(_, _, ops)| ops.clone()).or_else(|| {
             let ops = self.changes_and_turn(query)?;
             if can_share {
@@ -252,7 +231,7 @@ impl<'a, 'w> Writer<'a, 'w> {
                 }
             }
         }
-        section.finish().map(Bytes::copy_from_slice)
+        section.finish().map(|ops| self.workbench.shelf.put(ops))
     }
 
     fn fresh(&mut self, query: &mut Query) {
@@ -289,7 +268,7 @@ impl<'a, 'w> Writer<'a, 'w> {
                 }
             }
         }
-        let ops = section.finish().map(Bytes::copy_from_slice);
+        let ops = section.finish().map(|ops| self.workbench.shelf.put(ops));
         self.add(query, true, ops);
     }
 }

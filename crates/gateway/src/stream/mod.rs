@@ -18,9 +18,11 @@ mod owned;
 mod seal;
 mod section;
 mod survey;
+mod workbench;
 
-pub use frame::{Progress, Request, Workbench};
+pub use frame::{Progress, Request};
 pub use seal::Sealer;
+pub use workbench::Workbench;
 
 use crate::feeds::Want;
 use crate::plan::Plan;
@@ -29,7 +31,7 @@ use follow::Anchor;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use zonedb_model::feed::Since;
-use zonedb_model::{Frontier, Position, RowId, ShardId};
+use zonedb_model::{Frontier, Position, RowId, ShardId, prefetch};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 #[derive(Default)]
@@ -98,6 +100,14 @@ impl Stream {
 
     pub fn subscriptions(&self) -> impl Iterator<Item = (&Subscription, &Plan)> {
         self.live.iter().chain(&self.starting).map(|query| (&query.subscription, &query.plan))
+    }
+
+    pub fn prefetch_queries(&self) {
+        prefetch(&self.live[..]);
+    }
+
+    pub fn prefetch_selections(&self) {
+        self.live.iter().for_each(|query| prefetch(&query.plan.selections[..]));
     }
 
     /// How many subscriptions have ended since the last frame.

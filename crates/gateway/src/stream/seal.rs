@@ -8,7 +8,6 @@ use super::area::Reach;
 use super::follow::Anchor;
 use super::{Query, Stream};
 use crate::plan::Plan;
-use bytes::Bytes;
 use siphasher::sip::{SipHasher13, SipHasher24};
 use smallvec::SmallVec;
 use std::hash::Hasher;
@@ -26,7 +25,7 @@ pub struct Sealer<'a> {
 }
 
 impl Sealer<'_> {
-    pub(super) fn seal(&self, stream: &Stream, scratch: &mut Vec<u8>) -> Bytes {
+    pub(super) fn seal<'s>(&self, stream: &Stream, scratch: &'s mut Vec<u8>) -> &'s [u8] {
         let reaches = stream.live.iter().flat_map(|query| query.plan.selections.iter().zip(&query.reaches));
         let reaches: SmallVec<[_; 2]> =
             reaches.filter(|(selection, _)| selection.nearest().is_some()).map(|(_, reach)| *reach).collect();
@@ -35,7 +34,7 @@ impl Sealer<'_> {
         codec::append(&(digest, &stream.anchors, reaches), scratch);
         let signature = self.sign(&stream.frontier, scratch);
         scratch.extend_from_slice(&signature);
-        Bytes::copy_from_slice(scratch)
+        scratch
     }
 
     fn open(&self, frontier: &Frontier, seal: &[u8]) -> Option<Aim> {

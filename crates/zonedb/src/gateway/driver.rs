@@ -173,7 +173,13 @@ impl Driver {
     }
 
     fn take_effects(&mut self, now: Moment) {
-        for effect in self.core.effects() {
+        let effects = self.core.effects();
+        for effect in effects.as_slice() {
+            if let Effect::Tell(id, _) = effect {
+                self.sockets.prefetch(*id);
+            }
+        }
+        for effect in effects {
             match effect {
                 Effect::Send(to, message) => self.net.send(to, &message),
                 Effect::Tell(id, message) => self.sockets.tell(id, &message),

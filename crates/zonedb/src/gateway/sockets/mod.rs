@@ -216,6 +216,7 @@ impl Sockets {
             Err(error) => return Err(error),
             Ok(()) => self.more_events = self.events.iter().count() == EVENTS_A_TURN,
         }
+        self.events.iter().for_each(|event| self.connections.prefetch(ConnectionId(event.token().0 as u64)));
         for event in &self.events {
             self.more_to_accept |= event.token() == LISTENER;
             let id = ConnectionId(event.token().0 as u64);

@@ -31,6 +31,10 @@ impl<T> Table<T> {
         self.slot(id)?.as_mut()
     }
 
+    pub fn prefetch(&self, id: ConnectionId) {
+        self.slots.get(id.0 as u32 as usize).inspect(|slot| zonedb_model::prefetch(*slot));
+    }
+
     pub fn remove(&mut self, id: ConnectionId) -> Option<T> {
         self.slot(id)?.take().inspect(|_| self.free.push(id.0 as u32 as usize))
     }

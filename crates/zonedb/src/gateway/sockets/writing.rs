@@ -16,6 +16,11 @@ const POLICY_VIOLATION: u16 = 1008;
 const CLOSE_REASON_BYTES_MAX: usize = 123;
 
 impl Sockets {
+    /// Announces a `tell`.
+    pub fn prefetch(&self, id: ConnectionId) {
+        self.connections.prefetch(id);
+    }
+
     /// It is written at the next `flush`.
     pub fn tell(&mut self, id: ConnectionId, message: &ServerMessage) {
         let Some(connection) = self.connections.get(id).filter(|connection| connection.is_websocket()) else {

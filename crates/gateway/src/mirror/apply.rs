@@ -1,0 +1,158 @@
+//! Takes a shard's transactions into its mirror.
+
+use super::{Buckets, Event, Kind, Mirror, Packed, Version};
+use zonedb_model::codec::{self, Malformed};
+use zonedb_model::log::{Batch, Change, LoneUpdate, Receipt, Transit, Txn};
+use zonedb_model::{Cells, CellsRef, ColumnSet, Moment, Place, Position, RowId, Stamp, TableId, prefetch};
+use zonedb_protocol::{At, Op};
+
+impl Mirror {
+    /// Takes what is new in a batch, which begins no later than just after the head.
+    pub fn take(&mut self, now: Moment, batch: &Batch) -> Result<(), Malformed> {
+        let mut txns = &batch.txns[..];
+        for _ in batch.first.0..self.head().next().0.min(batch.last().next().0) {
+            codec::take::<Txn>(&mut txns)?;
+        }
+        while !txns.is_empty() {
+            let updates: smallvec::SmallVec<[_; 16]> =
+                std::iter::from_fn(|| LoneUpdate::take(&mut txns)).take(16).collect();
+            if updates.is_empty() {
+                self.apply(now, codec::take(&mut txns)?);
+            }
+            // Lookups that follow each other closely wait for memory together.
+            updates.iter().for_each(|update| prefetch(self.rows[&update.id].cells.view().bytes()));
+            for update in updates {
+                self.update(update.stamp, update.id, update.new);
+                self.history.end_txn(update.stamp, now);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply(&mut self, now: Moment, txn: Txn) {
+        let at = self.next_at();
+        for need in txn.needs {
+            self.needs.raise(need.shard, at.position, need.now.0);
+        }
+        if let Some(Receipt { from, seq }) = txn.received {
+            self.received.raise(from, at.position, seq.0);
+        }
+        for change in txn.changes {
+            let mut changed = ColumnSet::ALL;
+            let (id, kind, new) = match change {
+                Change::Insert(row) => (row.id, Kind::Local, Some(row.cells)),
+                Change::Delete(row) => (row.id, Kind::Local, None),
+                Change::Arrive(row) => {
+                    let from = txn.received.expect("an arrival comes in an envelope").from;
+                    (row.id, Kind::Arrive { from }, Some(row.cells))
+                }
+                Change::Depart { transit, old } => {
+                    let Transit { row, to, seq } = transit.clone();
+                    changed = old.map_or(changed, |old| old.view().differences(row.cells.view()));
+                    self.departed.push((transit, at.position));
+                    (row.id, Kind::Depart { to, seq }, Some(row.cells))
+                }
+                Change::Update { id, new, .. } => {
+                    self.update(txn.stamp, id, new.view());
+                    continue;
+                }
+                Change::Release(transit) => {
+                    self.release(&transit, at.position);
+                    continue;
+                }
+            };
+            let stays = new.clone().filter(|_| !matches!(kind, Kind::Depart { .. }));
+            let old = self.set(id, stays.map(|cells| Version { cells, since: at.position }));
+            self.history.push_event(Event {
+                at,
+                stamp: txn.stamp,
+                id,
+                kind,
+                old,
+                new,
+                changed,
+                update: None,
+            });
+        }
+        self.history.end_txn(txn.stamp, now);
+    }
+
+    fn update(&mut self, stamp: Stamp, id: RowId, patch: CellsRef) {
+        let at = self.next_at();
+        self.scratch.clear();
+        Op::Update { at, id, cells: patch }.pack(ColumnSet::ALL, &mut self.scratch);
+        let (changed, update) = (patch.columns(), Packed::new(&self.scratch));
+        let new: Cells = self.rows[&id].cells.view().patch(patch);
+        let old = self.set(id, Some(Version { cells: new.clone(), since: at.position }));
+        self.history.push_event(Event {
+            at,
+            stamp,
+            id,
+            kind: Kind::Local,
+            old,
+            new: Some(new),
+            changed,
+            update,
+        });
+    }
+
+    fn next_at(&self) -> At {
+        At { shard: self.shard, position: self.head().next() }
+    }
+
+    fn release(&mut self, transit: &Transit, position: Position) {
+        let index = self.departed.iter().position(|(other, _)| {
+            (other.seq, other.to, other.row.id) == (transit.seq, transit.to, transit.row.id)
+        });
+        let (transit, since) = self.departed.swap_remove(index.expect("only a row in transit is released"));
+        self.released.push_back((transit, since, position));
+    }
+
+    /// Replaces or removes a row, keeps the indexes in step, and returns what was there.
+    pub(super) fn set(&mut self, id: RowId, new: Option<Version>) -> Option<Version> {
+        let to = new.as_ref().map(|version| version.cells.place());
+        let old = match new {
+            Some(version) => self.rows.insert(id, version),
+            None => self.rows.remove(&id),
+        };
+        match (old.as_ref().map(|version| version.cells.place()), to) {
+            (from, to) if from == to => {}
+            (Some(Place::At(from)), Some(Place::At(to))) => self.buckets(id.table()).shift(id, from, to),
+            (from, to) => {
+                from.into_iter().for_each(|place| self.unindex(id, place));
+                to.into_iter().for_each(|place| self.index(id, place));
+            }
+        }
+        old
+    }
+
+    fn index(&mut self, id: RowId, place: Place) {
+        match place {
+            Place::At(point) => self.buckets(id.table()).insert(id, point),
+            Place::With(owner) => self.owned.entry(owner).or_default().push(id),
+            Place::Home => {}
+        }
+    }
+
+    fn unindex(&mut self, id: RowId, place: Place) {
+        match place {
+            Place::At(point) => self.buckets(id.table()).remove(id, point),
+            Place::With(owner) => {
+                let rows = self.owned.get_mut(&owner).expect("an owned row is indexed");
+                rows.retain(|other| *other != id);
+                if rows.is_empty() {
+                    self.owned.remove(&owner);
+                }
+            }
+            Place::Home => {}
+        }
+    }
+
+    fn buckets(&mut self, table: TableId) -> &mut Buckets {
+        let index = usize::from(table.0);
+        if self.placed.len() <= index {
+            self.placed.resize_with(index + 1, || Buckets::new(self.area));
+        }
+        &mut self.placed[index]
+    }
+}

@@ -1,0 +1,50 @@
+//! Room to work in, shared by all streams, so that a frame needs next to no memory of its own.
+
+use super::area::Reach;
+use bytes::{Bytes, BytesMut};
+use zonedb_model::{FastMap, Frontier};
+
+const SHELF_BYTES: usize = 32 << 10;
+
+#[derive(Default)]
+pub struct Workbench {
+    pub(super) bytes: Vec<u8>,
+    pub(super) shelf: Shelf,
+    pub(super) near: Vec<Reach>,
+    /// The last section made for each plan that has no aim, with its frontiers. A crowd that watches
+    /// the same thing from the same frontier gets the same bytes.
+    pub(super) shared: FastMap<u64, (Frontier, Frontier, Bytes)>,
+}
+
+impl Workbench {
+    /// Call before each lane, by when the last one's frames are gone.
+    pub fn tidy(&mut self) {
+        self.shared.clear();
+        self.shelf.rewind();
+        self.bytes.clear();
+        self.bytes.shrink_to(1 << 20);
+    }
+}
+
+/// Holds the parts of frames until they are sent, and is then used again. The allocator would put them among
+/// rows of the same size, in memory that has long left the cache.
+#[derive(Default)]
+pub struct Shelf(BytesMut);
+
+impl Shelf {
+    pub fn put(&mut self, bytes: &[u8]) -> Bytes {
+        if bytes.is_empty() || bytes.len() > SHELF_BYTES / 4 {
+            return Bytes::copy_from_slice(bytes);
+        }
+        if self.0.capacity() < bytes.len() && !self.0.try_reclaim(bytes.len()) {
+            self.0 = BytesMut::with_capacity(SHELF_BYTES);
+        }
+        self.0.extend_from_slice(bytes);
+        self.0.split().freeze()
+    }
+
+    /// Starts again from the front, if all that it held has been sent.
+    fn rewind(&mut self) {
+        _ = self.0.try_reclaim(SHELF_BYTES);
+    }
+}
