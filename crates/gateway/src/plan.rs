@@ -47,7 +47,7 @@ pub struct Selection {
 pub enum Scope {
     Within { centre: Centre, radius: i32, nearest: Option<usize> },
     Rect(Rect),
-    Keys(Vec<RowId>),
+    Keys(SmallVec<[RowId; 2]>),
     OwnedBy(RowId),
 }
 
@@ -73,12 +73,20 @@ impl Selection {
         }
     }
 
-    /// What to mirror in the zones of its area. A view that walks is near home, where all is wanted.
+    /// What to mirror in the zones of its area.
     pub fn sieve(&self) -> Sieve {
         match self.scope {
-            Scope::Within { centre: Centre::Row(_), .. } => Sieve::ALL,
             Scope::Keys(_) => Sieve::default(),
             _ => Sieve::of(self.tables.iter().copied()),
+        }
+    }
+
+    /// The row that its area is centred on, and its radius.
+    pub fn walks_with(&self) -> Option<(RowId, i32)> {
+        if let Scope::Within { centre: Centre::Row(row), radius, .. } = self.scope {
+            Some((row, radius))
+        } else {
+            None
         }
     }
 
@@ -255,7 +263,7 @@ impl Binding<'_> {
                     keys.iter().flat_map(|key| tables.iter().map(|table| RowId::new(*table, *key))).collect();
                 rows.sort_unstable();
                 rows.dedup();
-                Scope::Keys(rows)
+                Scope::Keys(rows.into())
             }
         })
     }

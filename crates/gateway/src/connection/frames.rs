@@ -179,7 +179,12 @@ impl Connection {
         let feeds = &mut services.feeds;
         match lack {
             Lack::Shards(wants) => {
-                wants.iter().for_each(|want| feeds.want(cx, *want));
+                // Near home all will soon be wanted. Far away it is for one frame, after a teleport.
+                let walks = self.stream.walks();
+                for &want in &wants {
+                    let sieve = if walks && cx.is_near(want.shard) { Sieve::ALL } else { want.sieve };
+                    feeds.want(cx, Want { sieve, ..want });
+                }
                 return wants.iter().find(|want| !feeds.has(want)).map(|want| want.shard);
             }
             Lack::Progress(shard) => {

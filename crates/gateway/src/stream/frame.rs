@@ -67,7 +67,7 @@ impl Stream {
             rare!("gateway: a frame is cut short");
         }
 
-        let reaches: SmallVec<[_; 2]> =
+        let reaches: SmallVec<[_; 8]> =
             self.live.iter().flat_map(|query| query.reaches.iter().copied()).collect();
         let mut writer = Writer::new(&survey, &self.anchors, request, workbench);
         self.live.iter_mut().for_each(|query| writer.live(query));

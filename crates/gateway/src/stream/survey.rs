@@ -185,13 +185,16 @@ impl Stream {
         self.frontier.shards().map(|shard| (shard, sieve_for(shard, self.live.iter(), &self.anchors, grid)))
     }
 
+    /// Whether it has, or has asked for, a view that goes where some row goes.
+    pub fn walks(&self) -> bool {
+        self.subscriptions().flat_map(|(_, plan)| &plan.selections).any(|it| it.walks_with().is_some())
+    }
+
     /// The zones that a view could soon reach, if it goes on moving.
     pub fn zones_ahead(&self, grid: &Grid) -> impl Iterator<Item = ShardId> {
         let selections = self.live.iter().flat_map(|query| &query.plan.selections);
         let areas = selections.filter_map(|selection| {
-            let Scope::Within { centre: crate::plan::Centre::Row(row), radius, .. } = selection.scope else {
-                return None;
-            };
+            let (row, radius) = selection.walks_with()?;
             let centre = self.anchors[index_of(&self.anchors, row)].point?;
             Some(zonedb_model::Rect::around(centre, radius + grid.zone_mm / 16))
         });
