@@ -17,6 +17,7 @@ use anyhow::Result;
 use game::Source;
 use servers::Servers;
 use settings::Settings;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use zonedb_model::map::{Holds, Member, World};
@@ -74,6 +75,11 @@ async fn serve(data: &Path, settings: &Settings, mut source: Source) -> Result<(
     println!("  Console   http://{}/console#{}", settings.gateways[0], settings.admin_token);
     println!("  Connect   ws://{}/  or  ws://{}/", settings.gateways[0], settings.gateways[1]);
     println!("  World     {columns} by {rows} zones of {} m, kept in {}", zone_mm / 1000, data.display());
+    let metrics = |servers: &[SocketAddr]| {
+        servers.iter().map(|address| format!("http://{address}/metrics")).collect::<Vec<_>>().join("  ")
+    };
+    println!("  Metrics   gateways  {}", metrics(&settings.gateways));
+    println!("            nodes     {}", metrics(&settings.monitors));
     let config = format!(" --config {}", data.join(DEV_CONFIG).display());
     // After `cargo run` there is no `zonedb` on the path.
     let zonedb = std::env::args_os().next().map_or("zonedb".into(), PathBuf::from);

@@ -54,10 +54,11 @@ pub fn kill_node(data: &Path, node: NodeId) -> Result<()> {
 impl Servers {
     pub fn start(data: &Path, page: &Path, settings: &Settings) -> Result<Self> {
         let mut servers = Vec::new();
-        for (address, id) in settings.join.iter().zip(1..) {
+        for ((address, monitor), id) in settings.join.iter().zip(&settings.monitors).zip(1..) {
             let name = node_name(id);
             let mut command = command("node", address, settings)?;
             command.args(["--id", &id.to_string(), "--machine", &name, "--data"]).arg(data.join(&name));
+            command.args(["--http", &monitor.to_string()]);
             servers.push(Server::start(name, command, data)?);
         }
         for (address, number) in settings.gateways.iter().zip(1..) {

@@ -31,6 +31,9 @@ pub struct Settings {
     subscribe: Playing,
     #[serde(skip)]
     pub gateways: Vec<SocketAddr>,
+    /// Where each node serves its metrics.
+    #[serde(skip)]
+    pub monitors: Vec<SocketAddr>,
 }
 
 /// In tables of their own, because a gateway that read `url` at the top would take it for its own address.
@@ -69,6 +72,11 @@ impl Settings {
         settings.gateways =
             free.filter(|it| !settings.join.contains(&it.to_string())).take(GATEWAYS).collect();
         ensure!(settings.gateways.len() == GATEWAYS, "no port can be listened on at {}", Ipv4Addr::LOCALHOST);
+        let is_ours = |address: &SocketAddr| {
+            settings.gateways.contains(address) || settings.join.contains(&address.to_string())
+        };
+        settings.monitors =
+            quiet_ports().map(loopback).filter(|address| !is_ours(address)).take(NODES).collect();
         settings.call.url = format!("ws://{}/", settings.gateways[0]);
         settings.subscribe = settings.call.clone();
         settings.save(&path).with_context(|| format!("cannot write {}", path.display()))?;
@@ -86,8 +94,7 @@ impl Settings {
     }
 
     fn new(taken: Option<u16>) -> Self {
-        let ports = QUIET_PORTS.cycle().skip(random() as usize % QUIET_PORTS.len()).take(QUIET_PORTS.len());
-        let ports = ports.filter(|&port| Some(port) != taken && is_free(port)).take(NODES);
+        let ports = quiet_ports().filter(|&port| Some(port) != taken).take(NODES);
         Self {
             join: ports.map(|port| loopback(port).to_string()).collect(),
             secret: random_secret(),
@@ -96,6 +103,7 @@ impl Settings {
             call: Playing::default(),
             subscribe: Playing::default(),
             gateways: Vec::new(),
+            monitors: Vec::new(),
         }
     }
 
@@ -107,6 +115,12 @@ impl Settings {
         file.sync_all()?;
         Ok(fs::rename(temporary, path)?)
     }
+}
+
+/// Those that are free, from a random one on.
+fn quiet_ports() -> impl Iterator<Item = u16> {
+    let ports = QUIET_PORTS.cycle().skip(random() as usize % QUIET_PORTS.len()).take(QUIET_PORTS.len());
+    ports.filter(|&port| is_free(port))
 }
 
 fn loopback(port: u16) -> SocketAddr {

@@ -16,7 +16,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let operator = super::operator(&args.access)?;
+    let operator = super::reach(&args.access).await?;
     let nodes = super::nodes_named(&*operator.latest_map().await?, &args.node)?;
     // All are marked first, or one's replicas would move to the next.
     for &node in &nodes {

@@ -28,7 +28,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let operator = super::operator(&args.access)?;
+    let operator = super::reach(&args.access).await?;
     let game = operator.latest_map().await?.game.clone();
     let open = || File::open(&args.file).with_context(|| format!("cannot read {}", args.file.display()));
     let input: Box<dyn BufRead> = if args.file.as_os_str() == "-" {

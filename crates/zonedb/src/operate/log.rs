@@ -50,7 +50,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn print(args: Args) -> Result<()> {
-    let operator = super::operator(&args.access)?;
+    let operator = super::reach(&args.access).await?;
     let status = operator.status().await?;
     let mut shards: Vec<_> = args.shards.iter().copied().map(ShardId).collect();
     if shards.is_empty() {

@@ -11,9 +11,13 @@ pub mod stop_waiting;
 
 use crate::access::Access;
 use anyhow::{Result, bail, ensure};
+use std::time::Duration;
+use tokio::time::timeout;
 use zonedb_model::map::Map;
 use zonedb_model::{NodeId, Peer};
 use zonedb_operator::Operator;
+
+const SAY_AFTER: Duration = Duration::from_secs(1);
 
 fn operator(access: &Access) -> Result<Operator> {
     ensure!(
@@ -22,6 +26,21 @@ fn operator(access: &Access) -> Result<Operator> {
          folder where `zonedb dev` runs"
     );
     Ok(Operator::with_config(access.net_config(Peer::Operator(zonedb_net::random()))))
+}
+
+/// An operator that has found the cluster. It says so if that is taking a while.
+async fn reach(access: &Access) -> Result<Operator> {
+    let operator = operator(access)?;
+    let mut search = Box::pin(operator.map());
+    match timeout(SAY_AFTER, &mut search).await {
+        Ok(found) => found?,
+        Err(_) => {
+            eprintln!("No cluster has answered at {} yet. Still trying...", access.join.join(", "));
+            (&mut search).await?
+        }
+    };
+    drop(search);
+    Ok(operator)
 }
 
 /// The nodes that a person means by an id, an address or a machine's name.

@@ -28,7 +28,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let status = super::operator(&args.access)?.status().await?;
+    let status = super::reach(&args.access).await?.status().await?;
     let summary = Summary::of(&status);
     let text = if args.json { serde_json::to_string(&summary)? } else { summary.text() };
     _ = writeln!(std::io::stdout(), "{text}");
