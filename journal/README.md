@@ -8,7 +8,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 | **Shards** | [Transactions](shard-transactions.md), [moves](moves.md), [keys and homes](keys-and-homes.md), [call records](call-records.md), [the game's runtime](game-runtime.md) |
 | **Nodes** | [Every start is suspect](restart-rule.md), [liveness](liveness.md), [batching](node-batching.md), [one log and one sync](log-and-sync.md), [the log in memory](log-in-memory.md), [links](links.md), [starting 2,000 zones](starting-2000-zones.md) |
 | **The directory** | [Placement](placement.md), [regions](regions.md), [a thousand processes](many-processes.md) |
-| **Gateways** | [One way to make a frame](frames.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [far zones](far-zones.md), [sockets](client-sockets.md) |
+| **Gateways** | [One way to make a frame](frames.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [far zones](far-zones.md), [sockets](client-sockets.md), [budgets](client-budgets.md) |
 | **Clients** | [The wire format](wire-format.md), [two clients alike](typescript-client.md) |
 | **Checking** | [The checker](checker.md), [the simulator](simulator.md), [the independent audit](independent-audit.md), [test switches](test-switches.md), [faults on separate machines](faults-on-machines.md), [every bug found](bugs.md) |
 | **Measuring** | [How latency is measured](measuring-latency.md), [the baseline](baseline.md), [many machines](scale.md) |
@@ -24,9 +24,9 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - Dead letters are never dropped.
 - Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
 - Damage on a disk is found when a node starts, and not before. A disk that the node's own log has filled does not free itself.
-- The script's budget does not count JavaScript's operators, so a contrived game can stall a node for seconds.
-- A publish does not check handlers against the messages and timers that are already under way.
-- No client has a budget of CPU. Unless `--query-zones` is lowered, a guest can make a gateway mirror 2,048 zones.
+- A run's limit of time is looked at only every 10,000 steps, so a game that is written to can still stall a node for seconds ([game-runtime.md](game-runtime.md)).
+- A message or timer for a new handler fails on a node that has yet to hear of the publish.
+- Clients' budgets are in zones, rows and calls, not CPU. Many guests, or reconnects, add up ([client-budgets.md](client-budgets.md)).
 - A large snapshot is encoded in one go, and holds up the gateway's other clients meanwhile.
 - The independent audit checks no bound on time or memory, and has never met a redirect.
 
@@ -43,6 +43,5 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - The systemd units in the operations guide have not been run.
 
 ### Security
-- A JWT is checked only when a connection begins. Limits are for each gateway, not for the cluster.
+- A JWT cannot be revoked before it expires. Limits are for each gateway, not for the cluster.
 - Whoever has the cluster's secret can claim to be any node, and the secret cannot be changed while the cluster runs.
-- RSA and Ed25519 keys, and a key set fetched over HTTPS, have no test.

@@ -49,5 +49,29 @@ The tests found two faults in the first version:
   and the *next* call failed. The limit now counts from the heap's size as each run begins.
 - `while (true) n++` was blamed on the function's first line, because QuickJS notes its place only at calls. Each loop now starts with an empty one.
 
-**Not covered.** Operators are not metered, so a loop that compares megabyte strings with `===` can take seconds, and `ctx.within` is charged
-for the rows that it returns, not those it looks at. Publishing needs the admin token: this guards against mistakes, not against a game's own author.
+## And a clock after all
+
+Operators are not metered, and `ctx.within` is charged for the rows that it returns, not those it looks at. To count operators, every one
+would have to be rewritten into a call, since any may be given a long string (reasoned, not built). But replicas copy effects, so a
+rejection need not be repeatable, and a thread's *processor* time stands still while it is paused or waits for a core. So a node also
+rejects a run after 250 ms of that. The clock is first read 2,000 steps into a run, so 10,000 short calls read it fewer than ten times.
+The simulator loads games without it. Processor time until the rejection, one run each on a busy machine:
+
+| An endless loop of | Steps alone | With the clock |
+|---|---|---|
+| `n++` | 16 ms | 16 ms |
+| `map.get` of a 64 KiB key | 615 ms | 256 ms |
+| `===` on two strings of 1 MiB | 16 s | 392 ms |
+| 1,000 statements of arithmetic | 25 s | 508 ms |
+| `===` on two strings of 8 MiB | not run | 1.2 s |
+
+**Not covered**, as the last row shows. QuickJS lets us look only every 10,000 steps, a number that is compiled into it, so a game can still
+overrun by twice 10,000 of its dearest steps. Closing that takes a patched QuickJS, or a process that can be killed. Publishing needs the
+admin token: this guards against mistakes, not against a game's own author.
+
+## Handlers across a publish
+
+Arguments are stored by place. After a publish that removed a handler, its messages became dead letters and its timers were dropped with a
+line in the log. One that swapped two parameters of a type had them misread in silence. Asking every shard what it has under way would
+race with the old code, which is still sending. So `zonedb publish` compares the two programs' declarations, as it does tables, and the operator
+must name a handler to break it. Handlers stay out of the schema, which clients get.

@@ -3,11 +3,15 @@
 //! A *step* is a function call or a turn of a loop. QuickJS reports them ten thousand at a time, and its
 //! count runs on between calls, so the limit is exact to that many. Large allocations, host functions and
 //! built-ins that loop in C are charged as the steps they are worth.
+//!
+//! An operator is free, however long its strings, and so is the searching that the host does. Against those a
+//! server also has a limit of processor time, far above what the steps allow. Only a long run looks at that clock.
 
 use rquickjs::allocator::{Allocator, RustAllocator};
 use std::cell::Cell;
 use std::ptr::null_mut;
 use std::rc::Rc;
+use std::time::Duration;
 
 /// Some tens of milliseconds, during which the node's other shards wait.
 pub(crate) const RUN_STEPS: i64 = 1_000_000;
@@ -18,6 +22,7 @@ const HEAP_BYTES: usize = 32 << 20;
 /// Allowed beyond the limits, for the error that says where they were passed.
 const RESERVE_BYTES: usize = 1 << 20;
 const STEPS_PER_INTERRUPT: i64 = 10_000;
+const STEPS_PER_LOOK: i64 = 2000;
 const BYTES_PER_STEP: usize = 32;
 /// QuickJS takes and returns blocks this small for reasons of its own.
 const UNCHARGED_BYTES: usize = 4096;
@@ -26,6 +31,7 @@ const UNCHARGED_BYTES: usize = 4096;
 pub(crate) enum Spent {
     Steps,
     Memory,
+    Time,
 }
 
 impl Spent {
@@ -33,12 +39,25 @@ impl Spent {
         match self {
             Self::Steps => "this takes too many steps for one transaction: is there an endless loop?",
             Self::Memory => "this takes too much memory for one transaction",
+            Self::Time => "this takes too long for one transaction: is there an endless loop?",
         }
     }
 }
 
+/// How long a run may go on, by a clock that should count only this thread's work.
+#[derive(Clone, Copy)]
+pub struct TimeLimit {
+    pub clock: fn() -> Duration,
+    pub limit: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct Budget {
+    pub time_limit: Cell<Option<TimeLimit>>,
+    /// Set at the run's first look at the clock.
+    deadline: Cell<Option<Duration>>,
+    /// The next look is when fewer steps than this are left.
+    next_look: Cell<i64>,
     steps_left: Cell<i64>,
     heap_bytes: Cell<usize>,
     heap_limit_bytes: Cell<usize>,
@@ -49,6 +68,8 @@ pub(crate) struct Budget {
 impl Budget {
     pub fn refill(&self, steps: i64) {
         self.steps_left.set(steps);
+        self.next_look.set(steps - STEPS_PER_LOOK);
+        self.deadline.set(None);
         self.heap_limit_bytes.set(self.heap_bytes.get() + HEAP_BYTES);
         self.spent.set(None);
     }
@@ -60,10 +81,23 @@ impl Budget {
     /// Whether the run may go on.
     pub fn charge(&self, steps: i64) -> bool {
         self.steps_left.set(self.steps_left.get().saturating_sub(steps));
-        if self.steps_left.get() < 0 && self.spent().is_none() {
-            self.spent.set(Some(Spent::Steps));
+        if self.steps_left.get() < self.next_look.get() && self.spent().is_none() {
+            self.spent.set(self.look());
         }
         self.spent().is_none()
+    }
+
+    #[cold]
+    fn look(&self) -> Option<Spent> {
+        if self.steps_left.get() < 0 {
+            return Some(Spent::Steps);
+        }
+        self.next_look.set((self.steps_left.get() - STEPS_PER_LOOK).max(0));
+        let TimeLimit { clock, limit } = self.time_limit.get()?;
+        let now = clock();
+        let deadline = self.deadline.get().unwrap_or(now + limit);
+        self.deadline.set(Some(deadline));
+        (now > deadline).then_some(Spent::Time)
     }
 
     pub fn should_interrupt(&self) -> bool {

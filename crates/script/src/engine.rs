@@ -96,6 +96,10 @@ impl Engine {
         drop(self.cx.catch());
         if let Some(spent) = spent {
             message = spent.reason().into();
+        } else if message == "not a function"
+            && let Some(callees) = stack.as_ref().and_then(|stack| self.program.callees(stack))
+        {
+            message = format!("{callees} is not a function");
         } else if ["read-only", "not extensible", "not configurable"].iter().any(|end| message.ends_with(end))
         {
             message += " (whatever outlives a call is frozen: keep state in a table)";

@@ -3,9 +3,10 @@
 //! [`compile`] strips the types, runs the module once to learn what it declares, and packs both into a
 //! [`Game`]. [`load`] runs it again in one QuickJS context, which then serves every shard of a thread.
 //! Whatever a run does, the next finds the context as it was: see `stateless` and `js/sandbox.js`.
-//! A run's work is counted, never timed: see `budget`.
+//! A run's work is counted, and timed only as a last resort: see `budget`.
 
 mod budget;
+mod callees;
 mod context;
 mod convert;
 mod declare;
@@ -18,6 +19,7 @@ mod sources;
 mod stateless;
 mod strip;
 
+pub use budget::TimeLimit;
 pub use migrate::may_follow;
 pub use sources::Sources;
 pub use strip::to_javascript;
@@ -50,8 +52,33 @@ pub fn compile(sources: &Sources, previous: Option<&Schema>) -> Result<Game, Str
     Ok(Game { schema: declared.schema, program: packed.into() })
 }
 
-/// Loads a game for this thread.
+/// The handlers of `old` that `new` would fail or misread the messages and timers of, each with why.
+pub fn broken_handlers(old: &Game, new: &Game) -> Vec<(String, String)> {
+    // There is nothing to compare with before the first game, or if another version of zonedb compiled it.
+    let (Ok((_, old)), Ok((_, new))) = (start(old), start(new)) else { return Vec::new() };
+    let check = |(name, params): (String, Vec<_>)| {
+        let next = new.handlers.iter().find(|(other, _)| *other == name);
+        let why = migrate::handler_may_follow(&params, next.map(|(_, params)| &params[..])).err()?;
+        Some((name, why))
+    };
+    old.handlers.into_iter().filter_map(check).collect()
+}
+
+/// Loads a game for this thread. Nothing but its inputs decides what a run does.
 pub fn load(game: &Game) -> Result<Box<dyn Logic>, String> {
+    load_within(game, None)
+}
+
+/// The same, but that a run is also rejected if it takes too long. Replicas copy effects, so they need not agree on that.
+pub fn load_within(game: &Game, time_limit: Option<TimeLimit>) -> Result<Box<dyn Logic>, String> {
+    let (engine, declared) = start(game)?;
+    let budget = engine.budget.clone();
+    let runtime = runtime::Runtime::new(engine, &declared).map_err(|error| error.to_string())?;
+    budget.time_limit.set(time_limit);
+    Ok(Box::new(runtime))
+}
+
+fn start(game: &Game) -> Result<(Engine, declare::Declared), String> {
     let program = postcard::from_bytes(&game.program)
         .map_err(|_| "the game was not compiled by this version of zonedb: publish it again")?;
     let engine = Engine::start(program)?;
@@ -59,5 +86,5 @@ pub fn load(game: &Game) -> Result<Box<dyn Logic>, String> {
     if declared.schema != game.schema {
         return Err("the game's program does not declare the schema that came with it".into());
     }
-    Ok(Box::new(runtime::Runtime::new(engine, &declared).map_err(|error| error.to_string())?))
+    Ok((engine, declared))
 }

@@ -1,5 +1,5 @@
 //! Whether one schema may follow another. Rows are never rewritten, so every row that was valid must
-//! stay valid and keep its meaning.
+//! stay valid and keep its meaning. The same goes for the arguments of messages and timers that are under way.
 
 use zonedb_model::schema::{Field, Schema, Table, Type};
 use zonedb_model::{ColumnId, Value};
@@ -54,8 +54,6 @@ fn column_may_follow(name: &str, old: &Field, new: &Field) -> Result<(), String>
     if old.id != new.id {
         return Err(stale(name));
     }
-    // A row may lack the cell, and then the default is its value.
-    let absent = |field: &Field| field.default.clone().or(field.optional.then_some(Value::Null));
     if absent(old).is_some() && absent(old) != absent(new) {
         return Err(format!(
             "a new default for `{name}` would change the rows that rely on the old one: \
@@ -63,6 +61,31 @@ fn column_may_follow(name: &str, old: &Field, new: &Field) -> Result<(), String>
         ));
     }
     Ok(())
+}
+
+/// Arguments are stored by their place in the list, not by name.
+pub(crate) fn handler_may_follow(old: &[Field], new: Option<&[Field]>) -> Result<(), String> {
+    let new = new.ok_or("it is gone")?;
+    for (index, old) in old.iter().enumerate() {
+        let name = &old.name;
+        let new = new.get(index).filter(|new| new.name == *name);
+        let new = new.ok_or_else(|| format!("its parameter `{name}` is gone, or is in another place"))?;
+        if !widens(&old.kind, &new.kind) || (old.optional && !new.optional) {
+            return Err(format!("the new type of its parameter `{name}` cannot hold all the old values"));
+        }
+        if absent(old).is_some() && absent(old) != absent(new) {
+            return Err(format!("its parameter `{name}` has another default"));
+        }
+    }
+    match new[old.len()..].iter().find(|added| absent(added).is_none()) {
+        Some(added) => Err(format!("its new parameter `{}` needs .default(...) or .optional()", added.name)),
+        None => Ok(()),
+    }
+}
+
+/// What a cell that is lacking stands for, if it may be lacking.
+fn absent(field: &Field) -> Option<Value> {
+    field.default.clone().or(field.optional.then_some(Value::Null))
 }
 
 fn widens(old: &Type, new: &Type) -> bool {

@@ -1,7 +1,7 @@
 //! A game's JavaScript, as it is stored in the directory, with the way back to its TypeScript's lines.
 
 use crate::sources::{Sources, candidates};
-use crate::{stateless, strip};
+use crate::{callees, stateless, strip};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -46,13 +46,23 @@ impl Program {
 
     /// The innermost frame of a QuickJS stack trace that is the game's own, as `file.ts:line`.
     pub fn blame(&self, stack: &str) -> Option<String> {
-        stack.lines().find_map(|frame| {
-            let frame = frame.trim().trim_start_matches("at ").trim_end_matches(')');
-            let mut parts = frame.rsplit('(').next()?.rsplitn(3, ':');
-            let (column, line, name) =
-                (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?, parts.next()?);
-            Some(format!("{name}:{}", self.modules.get(name)?.source_line((line, column))))
-        })
+        let (name, module, at) = stack.lines().find_map(|frame| self.place(frame))?;
+        Some(format!("{name}:{}", module.source_line(at)))
+    }
+
+    /// What a trace's "not a function" is about, unless a built-in threw it.
+    pub fn callees(&self, stack: &str) -> Option<String> {
+        let (_, module, (line, column)) = self.place(stack.lines().next()?)?;
+        let lines = module.code.split_inclusive('\n').take(line.checked_sub(1)? as usize);
+        let offset = lines.map(str::len).sum::<usize>() as u32 + column.checked_sub(1)?;
+        Some(callees::around(&module.code, offset).join(" or ")).filter(|names| !names.is_empty())
+    }
+
+    fn place<'a>(&self, frame: &'a str) -> Option<(&'a str, &Module, (u32, u32))> {
+        let frame = frame.trim().trim_start_matches("at ").trim_end_matches(')');
+        let mut parts = frame.rsplit('(').next()?.rsplitn(3, ':');
+        let (column, line, name) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?, parts.next()?);
+        Some((name, self.modules.get(name)?, (line, column)))
     }
 }
 

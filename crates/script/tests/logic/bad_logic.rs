@@ -1,8 +1,10 @@
 //! Bad logic costs its own call, which says where it went wrong, and nothing else.
 
 use crate::{World, assert_says, compile};
+use std::cell::Cell;
+use std::time::Duration;
 use zonedb_model::Value;
-use zonedb_script::Sources;
+use zonedb_script::{Sources, TimeLimit};
 
 /// Runs `body` from line 7, below types that the JavaScript lacks.
 #[track_caller]
@@ -27,6 +29,36 @@ fn a_throw_names_its_line() {
         &["mine"],
     );
     fails("[1]\n.map((x) => x)\n.map((x: any) => x.a.b);", &["index.ts:9: "]);
+}
+
+#[test]
+fn what_is_not_a_function_is_named() {
+    fails("\nctx.gte(hero, 1);", &["index.ts:8: `ctx.gte` is not a function"]);
+    fails("const f: any = 3; f();", &["index.ts:7: `f` is not a function"]);
+    fails("[1].map((x) => x).filtr((x) => x).join();", &["index.ts:7: `.filtr` is not"]);
+    fails("[1].forEach((x) => 'é🦀'.padd(x));", &["index.ts:7: `\"é🦀\".padd` is not"]);
+    fails("ctx.lg(Math.abs(2));", &["index.ts:7: `Math.abs` or `ctx.lg` is not"]);
+    fails("[1].map(3);", &["index.ts:7: not a function"]);
+}
+
+/// This clock moves a millisecond each time that it is read.
+#[test]
+fn work_that_is_not_counted_ends_by_the_clock() {
+    thread_local!(static LOOKS: Cell<u32> = const { Cell::new(0) });
+    let clock = || Duration::from_millis(LOOKS.replace(LOOKS.get() + 1).into());
+    let game = "export const short = call(hero, {}, () => 3);
+        export const long = call(hero, {}, () => { for (let n = 0; n < 100_000; n++); });
+        export const searching = call(hero, {}, (ctx) => { for (let n = 0; n < 1000; n++) ctx.within(hero, { x: 0, y: 0 }, 1); });";
+    let mut world = World::new(game);
+    assert!(world.call("long", []).is_ok() && world.call("searching", []).is_ok());
+
+    let limit = TimeLimit { clock, limit: Duration::from_millis(5) };
+    world.logic = zonedb_script::load_within(&compile(game, None).unwrap(), Some(limit)).unwrap();
+    assert_says(world.call("long", []), &["index.ts:3: ", "takes too long"]);
+    assert_says(world.call("searching", []), &["index.ts:4: ", "takes too long"]);
+    LOOKS.set(0);
+    assert!((0..10_000).all(|_| world.call("short", []) == Ok(Value::Int(3))));
+    assert!(LOOKS.get() < 10, "short calls read the clock {} times", LOOKS.get());
 }
 
 #[test]

@@ -83,3 +83,28 @@ fn a_change_that_would_lose_data_is_refused() {
         assert_says(compile(&PET.replace(from, to), Some(&old)), &[words]);
     }
 }
+
+#[test]
+fn a_handler_that_would_fail_or_misread_what_is_under_way_is_found() {
+    let with = |params: &str| {
+        compile(&format!("export const pay = handler({{ {params} }}, () => {{}});"), None).unwrap()
+    };
+    let old = with("gold: t.u8(), gems: t.u8(), tip: t.u8().default(1)");
+    let broken = |new| zonedb_script::broken_handlers(&old, &new);
+    assert_eq!(
+        broken(with(
+            "gold: t.u32(), gems: t.u8().optional(), tip: t.u8().default(1), note: t.string().optional()"
+        )),
+        []
+    );
+    assert_eq!(broken(compile("", None).unwrap()), [("pay".into(), "it is gone".into())]);
+    for (params, why) in [
+        ("gems: t.u8(), gold: t.u8(), tip: t.u8().default(1)", "`gold` is gone, or is in another place"),
+        ("gold: t.u8(), gems: t.u8()", "`tip` is gone"),
+        ("gold: t.string(), gems: t.u8(), tip: t.u8().default(1)", "type of its parameter `gold`"),
+        ("gold: t.u8(), gems: t.u8(), tip: t.u8().default(2)", "`tip` has another default"),
+        ("gold: t.u8(), gems: t.u8(), tip: t.u8().default(1), note: t.string()", "`note` needs .default"),
+    ] {
+        assert_says(broken(with(params)).pop().map_or(Ok(()), |(_, why)| Err(why)), &[why]);
+    }
+}

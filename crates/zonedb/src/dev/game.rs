@@ -88,6 +88,11 @@ impl Source {
         if game == *map.game {
             return Ok(None);
         }
+        for (name, why) in zonedb_script::broken_handlers(&map.game, &game) {
+            eprintln!(
+                "Messages and timers under way may be lost on `{name}`: {why}. `zonedb publish` would refuse this."
+            );
+        }
         Ok(Some(operator.publish(game, map.game_version).await?))
     }
 

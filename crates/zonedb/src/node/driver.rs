@@ -21,7 +21,11 @@ use tokio::time::{Instant, Sleep};
 use zonedb_model::{Message, Moment};
 use zonedb_net::{Event, Net};
 use zonedb_node::{Config, Effect, Node, Recovered};
+use zonedb_script::TimeLimit;
 
+/// Half of the silence after which peers take a node for dead.
+const RUN_LIMIT: TimeLimit =
+    TimeLimit { clock: crate::clock::thread_time, limit: Duration::from_millis(250) };
 const STALE_AFTER: Duration = Duration::from_micros(500);
 const CHORES_EVERY: Duration = Duration::from_millis(250);
 /// A node that was told to stop does so after this long, whatever it could not hand over.
@@ -301,7 +305,8 @@ impl Driver {
 
 fn new_core(config: &Config, recovered: Recovered, clock: Clock) -> Node {
     let config = Config { random_seed: zonedb_net::random(), ..config.clone() };
-    Node::new(config, recovered, Box::new(zonedb_script::load), clock.now(), clock.wall())
+    let load = |game: &_| zonedb_script::load_within(game, Some(RUN_LIMIT));
+    Node::new(config, recovered, Box::new(load), clock.now(), clock.wall())
 }
 
 /// tokio's timers round up to a millisecond, which a core that has more to do at once must not pay.

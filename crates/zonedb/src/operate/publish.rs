@@ -3,6 +3,7 @@
 use crate::access::Access;
 use anyhow::{Result, anyhow};
 use std::path::PathBuf;
+use zonedb_model::schema::Game;
 use zonedb_script::Sources;
 
 #[derive(clap::Args)]
@@ -13,15 +14,19 @@ pub struct Args {
     /// Only check that it compiles and may follow the running game.
     #[arg(long)]
     check: bool,
+    /// Handlers that may be removed or changed, although their messages and timers under way would then fail.
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    break_handlers: Vec<String>,
     #[command(flatten)]
     access: Access,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let sources = Sources::read(&args.game)?;
-    let operator = super::operator(&args.access)?;
+    let operator = super::reach(&args.access).await?;
     let map = operator.latest_map().await?;
     let game = zonedb_script::compile(&sources, Some(&map.game.schema))
+        .and_then(|game| check_handlers(&map.game, &game, &args.break_handlers).map(|()| game))
         .map_err(|why| anyhow!("{why}\nNothing was published, and the cluster runs what it ran before."))?;
     if game == *map.game {
         println!("This game is running already, as version {}.", map.game_version);
@@ -31,4 +36,13 @@ pub async fn run(args: Args) -> Result<()> {
         println!("Published as version {}.", operator.publish(game, map.game_version).await?);
     }
     Ok(())
+}
+
+fn check_handlers(old: &Game, new: &Game, allowed: &[String]) -> Result<(), String> {
+    let broken = zonedb_script::broken_handlers(old, new);
+    let Some((name, why)) = broken.iter().find(|(name, _)| !allowed.contains(name)) else { return Ok(()) };
+    Err(format!(
+        "messages and timers that are under way may be lost on the handler `{name}`: {why}. Keep it as it was, and \
+         add another. Once nothing sends to it and its timers have fired, publish with --break-handlers {name}"
+    ))
 }

@@ -21,6 +21,7 @@ export const nan = call(player, {}, (ctx) => { bump(ctx); ctx.update(player, ctx
 export const outside = call(player, {}, (ctx) => { bump(ctx); ctx.update(player, ctx.caller, { at: { x: -1, y: 1 } }); });
 export const huge = call(player, {}, (ctx) => { bump(ctx); ctx.update(player, ctx.caller, { note: "x".repeat(1e5) }); });
 export const write = call(player, { note: t.string() }, (ctx, { note }) => { bump(ctx); });
+export const compares = call(player, {}, (ctx) => { bump(ctx); const [a, b] = ["x".repeat(1e6), "x".repeat(1e6)]; while (a === b); });
 "#;
 
 #[tokio::test]
@@ -48,6 +49,11 @@ async fn a_bad_call_is_turned_away_and_leaves_nothing() {
             "{answer:?}"
         );
     }
+    let answer = client.call("compares", json!({})).await;
+    assert!(
+        matches!(&answer, Err(Error::Rejected { reason, .. }) if reason.contains("too long")),
+        "{answer:?}"
+    );
     // These go round the client's own checks.
     let bad = [
         Value::Int(5),

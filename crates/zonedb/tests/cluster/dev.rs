@@ -96,6 +96,12 @@ async fn it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time() {
         ["player", "npc", "item"].iter().all(|table| view.rows().iter().any(|row| row.table() == *table))
     );
     assert!(dev.run(&["status"]).contains("node-3"));
+    let output = dev.output();
+    let metrics = output.split_whitespace().filter(|word| word.ends_with("/metrics"));
+    let read = |url| {
+        ureq::get(url).config().proxy(None).build().call().unwrap().body_mut().read_to_string().unwrap()
+    };
+    assert_eq!(metrics.map(read).filter(|page| page.contains("zonedb_writers")).count(), 3);
     assert!(dev.run(&["dev"]).contains("is in use by another zonedb"));
 
     // A gateway that is added by hand tells clients its own address, and not that of dev's.

@@ -101,6 +101,8 @@ async fn a_bad_publish_leaves_the_old_game_and_a_good_one_breaks_nothing() {
     };
     attempt(&format!("{DRIFTMERE}\nexport const = ;"), "index.ts:").await;
     attempt(&DRIFTMERE.replace("hp: t.u8(), payload", "payload"), "`npc.hp` is gone").await;
+    attempt(&DRIFTMERE.replace("receive", "accept"), "--break-handlers receive").await;
+    succeeds(&cluster, &["publish", "--check", "--break-handlers", "receive"]).await;
     write(&cluster, "index.ts", &DRIFTMERE.replace("not enough gold", "stolen"));
     fails(&cluster, &["publish", "--admin-token", "a guess at the admin token"], "admin token is wrong")
         .await;
@@ -188,4 +190,14 @@ async fn a_load_and_a_tail_lose_and_repeat_nothing_while_each_node_is_killed() {
     payloads.sort();
     assert_eq!((seen, payloads.len() as u64), (ROWS, ROWS));
     assert!(payloads.windows(2).all(|pair| pair[0] != pair[1]));
+}
+
+#[tokio::test]
+async fn a_verb_says_that_it_is_waiting_for_a_cluster() {
+    let port = crate::harness::Port::reserve();
+    let output =
+        crate::harness::zonedb().args(["status", "--join", &port.address.to_string()]).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(said.starts_with(&format!("No cluster has answered at {} yet", port.address)), "{said}");
+    assert!(said.contains("check that the cluster is running"), "{said}");
 }
