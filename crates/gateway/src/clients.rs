@@ -141,9 +141,8 @@ impl Clients {
         if self.sweep.lane == 0 {
             self.begin_round(now, version, frames, config);
         }
-        let width = if config.trial == crate::Trial::WideLanes { 4 * LANE } else { LANE };
-        let (sweep, lanes) = (&mut self.sweep, self.order.len().div_ceil(width).max(1));
-        let lane = sweep.lane * width..self.order.len().min((sweep.lane + 1) * width);
+        let (sweep, lanes) = (&mut self.sweep, self.order.len().div_ceil(LANE).max(1));
+        let lane = sweep.lane * LANE..self.order.len().min((sweep.lane + 1) * LANE);
         sweep.lane = if sweep.lane + 1 < lanes { sweep.lane + 1 } else { 0 };
         // Lanes that are a little late catch up. After a long delay, the round just starts from now.
         let earliest = Moment(now.0.saturating_sub(sweep.tick.as_micros() as u64 / 4));

@@ -23,22 +23,6 @@ pub struct Config {
     pub presences_owed: usize,
     pub limits: Limits,
     pub guest_limits: Limits,
-    pub trial: Trial,
-}
-
-/// Rival designs, here only to be measured.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum Trial {
-    #[default]
-    None,
-    /// Every change is encoded anew for each client, and no section is shared.
-    EncodeEach,
-    /// The nearest K are found with a heap.
-    Heap,
-    /// An answer waits for the client's next turn, and shares a write with its frame.
-    AnswersWait,
-    /// 128 connections in a lane.
-    WideLanes,
 }
 
 impl Config {
@@ -51,7 +35,6 @@ impl Config {
             longest_tick: Duration::from_millis(50),
             shortest_tick: Duration::from_millis(2),
             steers: true,
-            trial: Trial::None,
             presences_owed: 200_000,
             limits: Limits::default(),
             guest_limits: Limits::for_guests(),

@@ -24,7 +24,7 @@ mod presences;
 mod router;
 mod stream;
 
-pub use config::{Config, Limits, Trial};
+pub use config::{Config, Limits};
 pub use effects::{Admitted, ConnectionId, Effect};
 pub use gateway::Gateway;
 pub use metrics::{Metrics, Spans};

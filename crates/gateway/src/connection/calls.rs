@@ -18,13 +18,12 @@ pub struct Calls {
     unanswered: usize,
     unanswered_bytes: usize,
     allowance: Allowance,
-    held: Vec<(u64, Answer)>,
 }
 
 impl Calls {
     pub fn new(limits: &Limits) -> Self {
         let allowance = Allowance::new(limits.calls_a_second, limits.unanswered_calls);
-        Self { last_number: 0, unanswered: 0, unanswered_bytes: 0, allowance, held: Vec::new() }
+        Self { last_number: 0, unanswered: 0, unanswered_bytes: 0, allowance }
     }
 }
 
@@ -125,16 +124,7 @@ impl Connection {
             Answer::Refused(_) => cx.metrics.refusals += 1,
             Answer::Unknown => {}
         }
-        if cx.config.trial == crate::Trial::AnswersWait {
-            return self.calls.held.push((number, answer));
-        }
         cx.effects.tell(self.id, ServerMessage::Answer { number, answer });
-    }
-
-    pub(super) fn tell_answers(&mut self, cx: &mut Context) {
-        for (number, answer) in self.calls.held.drain(..) {
-            cx.effects.tell(self.id, ServerMessage::Answer { number, answer });
-        }
     }
 }
 

@@ -59,7 +59,6 @@ impl Connection {
     /// On `Err` the connection is to be closed.
     pub fn take_turn(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         self.is_urgent = false;
-        self.tell_answers(cx);
         if cx.now >= self.pace.next_upkeep {
             self.upkeep(cx, services)?;
         }
@@ -107,7 +106,6 @@ impl Connection {
                 feeds: &services.feeds,
                 limits: cx.config.limits_of(self.is_guest),
                 sealer,
-                trial: cx.config.trial,
                 with_snapshots,
                 even_if_empty,
             };

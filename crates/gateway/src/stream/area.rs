@@ -160,29 +160,6 @@ impl<'s> Lens<'s> {
         }
     }
 
-    /// The same, with a heap of the nearest so far. The search starts at twice the last reach.
-    pub fn reach_by_heap(&self, count: usize, last: Option<Reach>, cut: &Cut, grid: &Grid) -> Option<Reach> {
-        let (centre, (whole, _)) = self.circle?;
-        let mut heap = std::collections::BinaryHeap::with_capacity(count + 1);
-        for squared in [last.map_or(whole, |(squared, _)| (2 * squared).min(whole)), whole] {
-            let bounds = Rect::around(centre, (squared as f64).sqrt() as i32 + 1).within(self.bounds);
-            heap.clear();
-            let is_near = |point| centre.distance_squared(point) <= squared;
-            search(self.selection, bounds, is_near, cut, grid, |found, _| {
-                let reach = (centre.distance_squared(found.point), found.id);
-                if heap.len() < count {
-                    heap.push(reach);
-                } else if let Some(mut furthest) = heap.peek_mut().filter(|furthest| reach < **furthest) {
-                    *furthest = reach;
-                }
-            });
-            if heap.len() == count || squared == whole {
-                break;
-            }
-        }
-        heap.peek().copied().filter(|_| heap.len() == count)
-    }
-
     /// Writes the rows that leave and enter as the view turns from this lens over the shards of `before`
     /// to `new` over those of `after`. The two cuts agree wherever both have a shard.
     pub fn turn_to<'a>(

@@ -7,10 +7,10 @@ use super::owned::Owner;
 use super::section::Section;
 use super::survey::{Survey, index_of};
 use super::{Lack, Query, Sealer, Stream, Workbench};
+use crate::Limits;
 use crate::feeds::Feeds;
 use crate::mirror::Kind;
 use crate::plan::{Scope, Selection};
-use crate::{Limits, Trial};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use zonedb_model::{Cells, Grid, ShardId, rare};
@@ -20,7 +20,6 @@ pub struct Request<'a> {
     pub feeds: &'a Feeds,
     pub limits: &'a Limits,
     pub sealer: Sealer<'a>,
-    pub trial: Trial,
     pub with_snapshots: bool,
     /// Make a frame even if it would say only that the frontier has moved.
     pub even_if_empty: bool,
@@ -121,7 +120,6 @@ struct Writer<'a, 'w> {
     grid: &'w Grid,
     workbench: &'w mut Workbench,
     room_bytes: usize,
-    trial: Trial,
     sections: Vec<zonedb_protocol::Section>,
     too_large: Vec<SubscriptionId>,
     /// Some query's aim, or the frontier's set of shards, is not what it was.
@@ -151,7 +149,6 @@ impl<'a, 'w> Writer<'a, 'w> {
             reshaped,
             grid: &request.feeds.world().grid,
             workbench,
-            trial: request.trial,
             room_bytes: request.limits.snapshot_bytes,
             sections: Vec::new(),
             too_large: Vec::new(),
@@ -161,7 +158,7 @@ impl<'a, 'w> Writer<'a, 'w> {
 
     fn live(&mut self, query: &mut Query) {
         let (start, end) = (&self.survey.start.frontier, &self.survey.end.frontier);
-        let can_share = query.plan.is_fixed && self.reshaped.is_none() && self.trial != Trial::EncodeEach;
+        let can_share = query.plan.is_fixed && self.reshaped.is_none();
         let shared = can_share.then(|| self.workbench.shared.get(&query.plan.fingerprint)).flatten();
         let shared = shared.filter(|(from, to, _)| from == start && to == end);
         let ops = shared.map(|(_, _, ops)| ops.clone()).or_else(|| {
@@ -199,7 +196,7 @@ impl<'a, 'w> Writer<'a, 'w> {
             lenses.push(lens.map(|lens| (lens, lens.changes(&survey.start, &survey.end, &mut section))));
             followed_changes(selection, survey, self.old_anchors, &mut section);
         }
-        section.end_changes(self.trial != Trial::EncodeEach);
+        section.end_changes();
 
         let is_reshaped = self.reshaped.is_some();
         for ((selection, reach), old) in query.plan.selections.iter().zip(&mut query.reaches).zip(lenses) {
@@ -209,11 +206,7 @@ impl<'a, 'w> Writer<'a, 'w> {
                 if let Some(count) =
                     selection.nearest().filter(|_| is_disturbed || is_reshaped || !new.is_aimed_like(&old))
                 {
-                    *reach = if self.trial == Trial::Heap {
-                        aim(None).reach_by_heap(count, *reach, after, grid)
-                    } else {
-                        aim(None).reach_of(count, *reach, after, grid, &mut self.workbench.near)
-                    };
+                    *reach = aim(None).reach_of(count, *reach, after, grid, &mut self.workbench.near);
                     new = aim(*reach);
                 }
                 if is_reshaped || !new.is_aimed_like(&old) {

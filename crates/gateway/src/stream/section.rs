@@ -40,12 +40,10 @@ impl<'a, 'o> Section<'a, 'o> {
     }
 
     /// Writes the changes. The order of their stamps keeps each shard's order and each row's.
-    pub fn end_changes(&mut self, may_copy: bool) {
+    pub fn end_changes(&mut self) {
         self.changes.sort_by_key(|(event, _, _)| event.stamp);
         for &(event, effect, columns) in &self.changes {
-            if let (Effect::Update, Some(update), true) =
-                (effect, &event.update, may_copy && columns == event.changed)
-            {
+            if let (Effect::Update, Some(update), true) = (effect, &event.update, columns == event.changed) {
                 update.write(self.out);
                 continue;
             }

@@ -91,13 +91,6 @@ pub async fn run(args: Args) -> Result<()> {
     let (id, clock, monitor) = (GatewayId(zonedb_net::random()), Clock::start(), Monitor::default());
     let seal_key = derive_key(secret, "resume tokens").as_ref()[..16].try_into()?;
     let mut config = Config::new(id, url.clone(), args.access.join.len().try_into()?, seal_key);
-    config.trial = match std::env::var("ZONEDB_TRIAL").as_deref() {
-        Ok("encode-each") => zonedb_gateway::Trial::EncodeEach,
-        Ok("heap") => zonedb_gateway::Trial::Heap,
-        Ok("answers-wait") => zonedb_gateway::Trial::AnswersWait,
-        Ok("wide-lanes") => zonedb_gateway::Trial::WideLanes,
-        _ => zonedb_gateway::Trial::None,
-    };
     config.longest_tick = args.longest_tick.map_or(config.longest_tick, Duration::from_millis);
     config.shortest_tick = args.shortest_tick.map_or(config.shortest_tick, Duration::from_millis);
     anyhow::ensure!(config.shortest_tick <= config.longest_tick, "--shortest-tick is above --longest-tick");
