@@ -6,7 +6,9 @@ use nix::sys::signal::Signal;
 use nix::time::{ClockId, clock_gettime};
 use nix::unistd::{Pid, SysconfVar, sysconf};
 use serde::{Deserialize, Serialize};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, SystemTime};
 use zonedb_model::{Moment, Timestamp};
@@ -109,6 +111,16 @@ impl Usage {
         let cpu = Duration::from_secs_f64(ticks / sysconf(SysconfVar::CLK_TCK).ok()?? as f64);
         Some(Self { cpu, memory_bytes: bytes("VmRSS:")?, peak_memory_bytes: bytes("VmHWM:")? })
     }
+}
+
+/// The space that a folder's files take. Those that are removed meanwhile count for nothing.
+pub fn disk_bytes(folder: &Path) -> u64 {
+    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+    let size = |entry: std::fs::DirEntry| {
+        let about = entry.metadata().ok()?;
+        Some(if about.is_dir() { disk_bytes(&entry.path()) } else { about.blocks() * 512 })
+    };
+    entries.filter_map(size).sum()
 }
 
 /// Lets this process, and those it starts, open as many files as the system allows them. Returns how many.

@@ -2,7 +2,7 @@
 
 use super::Shared;
 use super::cues::Cue;
-use super::diary::{Diary, Traffic};
+use super::diary::{Diary, Gaps, Traffic};
 use super::line::{Line, NEVER};
 use super::routine::Routine;
 use super::wire::{Heard, Wire};
@@ -41,6 +41,9 @@ pub struct Bot<'a> {
     /// Its gateway, from the welcome until the connection ends.
     pub(super) gateway: Option<SocketAddr>,
     pub(super) last_heard: Moment,
+    /// These two are of the present connection.
+    pub(super) last_frame: Option<Moment>,
+    pub(super) gaps: Gaps,
     pub(super) routine_due: Moment,
     /// The frontier whose shards the diary has as present.
     pub(super) noted: Frontier,
@@ -81,6 +84,8 @@ impl<'a> Bot<'a> {
             address: None,
             gateway: None,
             last_heard: Moment(0),
+            last_frame: None,
+            gaps: Gaps::default(),
             routine_due: NEVER,
             noted: Frontier::default(),
             slow: false,
@@ -193,6 +198,9 @@ impl<'a> Bot<'a> {
         match &message {
             ServerMessage::Frame(frame) => {
                 traffic.add(Traffic { bytes: 0, frames: 1, changes: changes.0 });
+                if let Some(last) = self.last_frame.replace(now).filter(|_| shared.measured.contains(&now)) {
+                    self.gaps.add(Gaps::of(now - last));
+                }
                 self.on_frame(
                     now,
                     frame.sections.iter().any(|section| section.fresh || !section.ops.0.is_empty()),

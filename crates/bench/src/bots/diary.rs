@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::Duration;
 use zonedb_checker::{Transcript, Violation};
 use zonedb_model::{Moment, ShardId};
 
@@ -26,6 +27,8 @@ pub struct Harvest {
 pub struct Tally {
     /// By group, and then by slot from time 0.
     pub traffic: Vec<Vec<Traffic>>,
+    /// By gateway, from the warm-up's end to the calls' end.
+    pub gaps: BTreeMap<SocketAddr, Gaps>,
     /// By group: the rows that bots held and how many bots were asked, summed over one census a second.
     pub census: Vec<(u64, u64)>,
     /// From when a call was scheduled to when it was made.
@@ -55,6 +58,7 @@ impl Tally {
             mine.resize(theirs.len(), Traffic::default());
             mine.iter_mut().zip(theirs).for_each(|(mine, theirs)| mine.add(theirs));
         }
+        other.gaps.into_iter().for_each(|(gateway, gaps)| self.gaps.entry(gateway).or_default().add(gaps));
         self.census.resize(other.census.len(), (0, 0));
         for (mine, (rows, bots)) in self.census.iter_mut().zip(other.census) {
             *mine = (mine.0 + rows, mine.1 + bots);
@@ -83,6 +87,31 @@ impl Traffic {
         self.bytes += other.bytes;
         self.frames += other.frames;
         self.changes += other.changes;
+    }
+}
+
+/// The times from one frame to the next on the same connection.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Gaps {
+    pub count: u64,
+    pub seconds: f64,
+    squares: f64,
+}
+
+impl Gaps {
+    pub fn of(gap: Duration) -> Self {
+        Self { count: 1, seconds: gap.as_secs_f64(), squares: gap.as_secs_f64().powi(2) }
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.count += other.count;
+        self.seconds += other.seconds;
+        self.squares += other.squares;
+    }
+
+    /// From a moment taken at random until the next frame. A long gap is both likelier and worse.
+    pub fn mean_wait_seconds(&self) -> f64 {
+        self.squares / self.seconds / 2.0
     }
 }
 

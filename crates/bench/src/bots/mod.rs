@@ -19,7 +19,7 @@ use crate::game::Driftmere;
 use crate::host;
 use crate::plan::{CONVERGENCE, Member, Plan};
 use crate::scoreboard::Scoreboard;
-use crate::workload::Source;
+use crate::workload::{Source, seconds};
 use anyhow::Result;
 use bot::Bot;
 use choices::Chooser;
@@ -31,6 +31,7 @@ use std::collections::BinaryHeap;
 use std::fmt::Display;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -78,6 +79,8 @@ struct Shared<'a> {
     /// Time 0 and the end of the calls. Both are `NEVER` until they are known.
     zero: Moment,
     end: Moment,
+    /// From the warm-up's end to the calls' end.
+    measured: Range<Moment>,
     chooser: Chooser<'a>,
     tally: Tally,
     /// Read from the scoreboard at most once a turn.
@@ -163,6 +166,7 @@ pub fn play(job: &Job) -> Result<Harvest> {
         gateways: job.gateways.iter().map(|url| address_of(url)).collect::<io::Result<_>>()?,
         zero: NEVER,
         end: NEVER,
+        measured: NEVER..NEVER,
         chooser: Chooser::new(&plan, &game),
         tally: Tally { traffic, census: vec![(0, 0); groups], ..Tally::default() },
         acknowledged: None,
@@ -194,6 +198,7 @@ impl<'a> Troupe<'a> {
         };
         let end = zero + self.shared.plan.duration();
         (self.shared.zero, self.shared.end) = (zero, end);
+        self.shared.measured = zero + seconds(self.shared.plan.workload.warmup)..end;
         self.run_until(sockets, zero)?;
         (0..count).for_each(|index| self.touch(index, |bot, _, shared| bot.begin(zero, shared)));
         for second in

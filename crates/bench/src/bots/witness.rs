@@ -130,6 +130,7 @@ impl Bot<'_> {
                 other => format!("connection ended: {other:?}").to_lowercase(),
             },
         );
+        self.hand_in_gaps(shared);
         let Some(gateway) = self.gateway.take() else { return };
         shared.add_clients(gateway, -1);
         if *why != Disconnect::Asked {
@@ -140,6 +141,14 @@ impl Bot<'_> {
                 noticed: now,
                 redirected,
             });
+        }
+    }
+
+    fn hand_in_gaps(&mut self, shared: &mut Shared) {
+        let gaps = std::mem::take(&mut self.gaps);
+        self.last_frame = None;
+        if let Some(gateway) = self.gateway.filter(|_| gaps.count > 0) {
+            shared.tally.gaps.entry(gateway).or_default().add(gaps);
         }
     }
 
@@ -171,6 +180,7 @@ impl Bot<'_> {
                 self.report(Promise::L1, None, what, shared);
             }
         }
+        self.hand_in_gaps(shared);
         self.resuming.iter_mut().for_each(|resuming| resuming.last_news = None);
         self.end_resume();
         if self.transcript.detail == checker::Detail::Everything {

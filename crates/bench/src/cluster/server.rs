@@ -47,6 +47,10 @@ impl Server {
         self.launch.data.is_some()
     }
 
+    pub fn data(&self) -> Option<PathBuf> {
+        self.launch.data.clone()
+    }
+
     pub fn is_down(&self) -> bool {
         self.faults
             .iter()

@@ -1,8 +1,9 @@
-//! The processor time and memory that each process used, sampled from `/proc`.
+//! The processor time, memory and disk that each process used, sampled as it runs.
 
-use crate::host::Usage;
+use crate::host::{self, Usage};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use std::path::Path;
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +39,7 @@ struct Sample {
     /// Seconds in all, so far.
     cpu: f64,
     memory_bytes: u64,
+    disk_bytes: Option<u64>,
 }
 
 impl Footprint {
@@ -45,9 +47,11 @@ impl Footprint {
         Self { name, trade, peak_memory_bytes: 0, samples: Vec::new(), last: None }
     }
 
-    pub fn sample(&mut self, at: f64, pid: Option<u32>) {
-        let mut sample =
-            Sample { at, cpu: self.samples.last().map_or(0.0, |last| last.cpu), memory_bytes: 0 };
+    /// `data` is a node's folder. It has a file for each shard, so it is measured only once a second.
+    pub fn sample(&mut self, at: f64, pid: Option<u32>, data: Option<&Path>) {
+        let last = self.samples.last();
+        let disk_bytes = data.filter(|_| last.is_none_or(|last| last.at < at.floor())).map(host::disk_bytes);
+        let mut sample = Sample { at, cpu: last.map_or(0.0, |last| last.cpu), memory_bytes: 0, disk_bytes };
         if let Some((pid, usage)) = pid.zip(pid.and_then(Usage::of)) {
             let before = self.last.replace((pid, usage.cpu)).filter(|(last, _)| *last == pid);
             sample.cpu +=
@@ -69,6 +73,10 @@ impl Footprint {
     /// The most that was seen in this time.
     pub fn memory_bytes(&self, window: &Range<f64>) -> Option<u64> {
         self.within(window).map(|sample| sample.memory_bytes).max()
+    }
+
+    pub fn disk_bytes(&self, window: &Range<f64>) -> Option<u64> {
+        self.within(window).find_map(|sample| sample.disk_bytes)
     }
 
     fn within(&self, window: &Range<f64>) -> impl Iterator<Item = &Sample> {

@@ -209,16 +209,15 @@ impl<'a> Watch<'a> {
         let (length, mut before) = (self.plan.duration() + CONVERGENCE, (zero, 0));
         host::sleep_until(zero).await;
         while !self.crew.has_finished()? {
-            let mut pids = Vec::new();
+            let mut processes = Vec::new();
             if let Servers::Here(cluster) = self.servers {
-                pids.extend(cluster.borrow().servers.iter().map(|server| server.pid()));
+                processes.extend(cluster.borrow().servers.iter().map(|server| (server.pid(), server.data())));
             }
-            pids.extend(self.crew.pids().chain([std::process::id()]).map(Some));
+            processes.extend(self.crew.pids().chain([std::process::id()]).map(|pid| (Some(pid), None)));
             let (elapsed, commits) = (now() - zero, self.scoreboard.count(Count::Commits));
-            self.footprints
-                .iter_mut()
-                .zip(pids)
-                .for_each(|(footprint, pid)| footprint.sample(elapsed.as_secs_f64(), pid));
+            for (footprint, (pid, data)) in self.footprints.iter_mut().zip(processes) {
+                footprint.sample(elapsed.as_secs_f64(), pid, data.as_deref());
+            }
             self.look_for_deaths();
             if now() - before.0 >= Duration::from_secs(1) {
                 let rate = (commits - before.1) as f64 / (now() - before.0).as_secs_f64();

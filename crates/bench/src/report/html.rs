@@ -73,12 +73,14 @@ impl Report {
             })
         };
         let (cpu, memory) = (highest(|one| &one.cores_by_second), highest(|one| &one.memory_mib_by_second));
+        let [disk, ..] = highest(|one| &one.disk_mib_by_second).map(|curve| [curve]);
         let plots = [
             self.plot("From call to view, ms", Scale::Latency, &view),
             self.plot("From call to answer, ms", Scale::Latency, &ack),
             self.plot("A second", Scale::fitting(&load), &load),
             self.plot("Cores used by the busiest", Scale::fitting(&cpu), &cpu),
             self.plot("MiB held by the largest", Scale::fitting(&memory), &memory),
+            self.plot("MiB on the fullest disk", Scale::fitting(&disk), &disk),
         ];
         let (name, summary, text) =
             (escape(&self.workload), escape(&self.summary()), escape(&self.to_string()));

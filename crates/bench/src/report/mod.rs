@@ -1,5 +1,6 @@
 //! What a run came to: as data here, which is also the JSON, and then as text and as a page.
 
+mod gateways;
 mod html;
 mod text;
 
@@ -10,6 +11,7 @@ use crate::part::{Footprint, Trade};
 use crate::plan::Plan;
 use crate::workload::{Expect, Metric, Options};
 use anyhow::{Context, Result, ensure};
+use gateways::GatewayRow;
 use serde::{Serialize, Serializer};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -48,6 +50,7 @@ pub struct Report {
     totals: BTreeMap<String, Amount>,
     per_second: Rates,
     groups: Vec<GroupRow>,
+    by_gateway: Vec<GatewayRow>,
     processes: Vec<ProcessRow>,
     /// How late calls were made, and how long the bots' loops took to come round.
     bots: [Spread; 2],
@@ -140,6 +143,8 @@ struct ProcessRow {
     /// For each second of the run.
     cores_by_second: Vec<f64>,
     memory_mib_by_second: Vec<f64>,
+    /// Empty but for a node.
+    disk_mib_by_second: Vec<f64>,
 }
 
 /// The calls that were scheduled in one second.
@@ -209,6 +214,7 @@ impl Report {
             per_second: Rates::of(&outcome, calls, &totals, &window),
             groups: group_rows(&plan, &outcome, &totals),
             totals,
+            by_gateway: GatewayRow::all(&outcome.tally, &window),
             processes: outcome
                 .footprints
                 .iter()
@@ -337,6 +343,9 @@ impl ProcessRow {
             peak_memory_mib: footprint.peak_memory_bytes as f64 / MIB,
             cores_by_second: seconds().map(|span| (footprint.cores(&span) * 100.0).round() / 100.0).collect(),
             memory_mib_by_second: seconds().map(|span| memory(span).round()).collect(),
+            disk_mib_by_second: seconds()
+                .filter_map(|span| Some((footprint.disk_bytes(&span)? as f64 / MIB).round()))
+                .collect(),
         }
     }
 }

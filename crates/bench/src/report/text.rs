@@ -1,6 +1,6 @@
 //! The report for a terminal. What matters most comes last, and the very last line sums it up.
 
-use super::{Amount, Expectation, Grade, Report, Spread};
+use super::{Amount, Expectation, GatewayRow, Grade, Report, Spread};
 use crate::part::Trade;
 use std::fmt::{Display, Formatter, Result};
 
@@ -51,6 +51,7 @@ impl Display for Report {
         }
         self.write_load(f)?;
         self.write_processes(f)?;
+        GatewayRow::write_all(&self.by_gateway, f)?;
         self.write_happenings(f)?;
         writeln!(f)?;
         self.expectations.iter().try_for_each(|expectation| writeln!(f, "{expectation}"))?;

@@ -32,6 +32,19 @@ fn smoke_holds_with_every_bot_checked_in_full() {
 }
 
 #[test]
+fn the_report_shows_the_nodes_disks_and_each_gateways_share() {
+    for process in SMOKE.report["processes"].as_array().unwrap() {
+        let mut disk = process["disk_mib_by_second"].as_array().unwrap().iter();
+        assert_eq!(disk.any(|mib| mib.as_f64() > Some(0.0)), process["role"] == "node", "{process}");
+    }
+    let gateways = SMOKE.report["by_gateway"].as_array().unwrap();
+    let total = |field: &str| gateways.iter().map(|gateway| gateway[field].as_f64().unwrap()).sum::<f64>();
+    let frames = SMOKE.report["per_second"]["frames"].as_f64().unwrap();
+    assert!((100.0..220.0).contains(&total("clients")), "{gateways:?}");
+    assert!((0.9..1.1).contains(&(total("frames_per_second") / frames)), "{gateways:?}");
+}
+
+#[test]
 fn a_saved_record_gives_the_same_figures() {
     let again = judge_altered(0, |_| {});
     assert_eq!(
