@@ -57,19 +57,20 @@ impl Wire {
         self.0.send(Message::text(message.to_string())).await.unwrap();
     }
 
-    /// `None` once it is closed.
+    /// `None` once it is closed. The gateway's pings, which may follow any message, are left to the library.
     async fn next(&mut self) -> Option<Message> {
-        let next = tokio::time::timeout(PATIENCE, self.0.next()).await.expect("the gateway says something");
-        next?.ok().filter(|message| !message.is_close())
+        loop {
+            let next =
+                tokio::time::timeout(PATIENCE, self.0.next()).await.expect("the gateway says something");
+            let message = next?.ok().filter(|message| !message.is_close())?;
+            if !message.is_ping() {
+                return Some(message);
+            }
+        }
     }
 
     async fn receive(&mut self) -> ServerMessage {
-        loop {
-            let message = self.next().await.expect("it is open");
-            if !message.is_ping() {
-                return binary::decode_server(&message.into_payload().into()).unwrap();
-            }
-        }
+        binary::decode_server(&self.next().await.expect("it is open").into_payload().into()).unwrap()
     }
 
     /// Skips messages until `pick` takes one.
