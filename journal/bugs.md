@@ -40,7 +40,7 @@
 | The checker went on timing a call that a client which does not resend had given up at a redirect | The simulator, seed 18291 | `every_seed_that_ever_failed_passes` |
 | A follower that slept through its leader's removal went on following the deleted replica, whose node was up, and ignored every candidate. With a second replica destroyed the shard never had a writer again | The simulator, seed 58361 | `every_seed_that_ever_failed_passes` |
 | A mirror stood still for all its watchers while it was widened or fetched the past for one of them (L2) | Reading | `a_mirror_moves_on_while_it_is_widened_and_never_steps_back`, `a_mirror_moves_on_while_it_fetches_the_past` |
-| An attempt that was born by a clock far ahead, and delayed until its row had forgotten the session, ran after later calls (C5) | The simulator, seed 22598. At first it was excused | `no_call_is_born_before_one_that_may_yet_run` |
+| An attempt that was born by a clock far ahead, and delayed until its row had forgotten the session, could run after later calls (C5) | Reasoning, after the simulator's seed 22598. At first it was excused | `no_call_is_born_before_one_that_may_yet_run` |
 | A gateway's queue of presence news grew without bound while a shard was down | Reading the code | `news_that_cannot_be_delivered_is_bounded_and_none_is_lost` |
 | A publish that removed a handler dropped its timers, and one that reordered its parameters had messages misread | Reading the code | `a_handler_that_would_fail_or_misread_what_is_under_way_is_found` |
 | A loop that compared long strings held a node for 16 s within its budget | Reading the code, then timing it | `a_bad_call_is_turned_away_and_leaves_nothing` |

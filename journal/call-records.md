@@ -51,4 +51,6 @@ Births then work as a logical clock that usually follows the real one.
 **What is left** costs only time. A clock that is still wrong, or was for over ten minutes, can get calls answered *unknown* by a row
 that has forgotten a session. The simulator excuses that where it combines clocks that are hours out with rows that forget within seconds.
 And a session with an unknown call from a clock that was far ahead is refused, with the code `Clock`, until that time comes. The simulator's
-players then start a new session, which must be served. Nothing about the order is excused any more.
+players then start a new session, which must be served. Nothing about the order is excused any more, and 8,500 seeds pass.
+That is weak evidence, though: with the rule taken out again 3,000 seeds passed too, and so does 22598, whose run has since changed. The rule rests on the
+argument above, on `no_call_is_born_before_one_that_may_yet_run`, and on the clients' shared vectors.
