@@ -9,7 +9,8 @@
 //! has left its group does not answer, and the map names those who followed it.
 //!
 //! A replacement must not wait for the dead voter that it replaces, and cannot tell that it is new. It goes on when
-//! a majority has answered and none names it as a voter or a nominee, since then no vote of its own can still count.
+//! a majority has answered from other machines, and none names it as a voter or a nominee, since then no vote of its
+//! own can still count.
 //!
 //! A group is founded by the same rule: its founders find that none of them has anything.
 
@@ -102,6 +103,10 @@ impl Inquiry {
     }
 }
 
+fn is_beside(node: &Commons, seat: Seat) -> bool {
+    node.map().nodes.get(&seat.node).is_some_and(|member| member.machine == node.config.machine)
+}
+
 impl Replica {
     fn testimony(&self) -> Testimony {
         let log = self.log();
@@ -188,8 +193,10 @@ impl Replica {
         } else if inquiry.voters().any(|seat| seat == me) || inquiry.names_as_nominee(self.id) {
             inquiry.voters().all(excused)
         } else {
-            // Had anyone been free to promote it, one of any majority would know.
-            inquiry.memberships().all(|members| members.has_majority(excused))
+            // Had anyone been free to promote it, one of any majority would know. But a witness on its own machine
+            // may have forgotten when it did.
+            let is_reliable = |seat: Seat| excused(seat) && !is_beside(node, seat);
+            inquiry.voters().all(excused) || inquiry.memberships().all(|it| it.has_majority(is_reliable))
         };
         if enough {
             let sum = self.standing.inquiry.take().expect("it was there just now").sum;

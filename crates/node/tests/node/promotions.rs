@@ -201,3 +201,33 @@ fn a_nominee_that_restarts_does_not_wait_for_ever_for_the_voter_that_it_replaces
     rig.hosts[writer].crash();
     rig.finish();
 }
+
+/// The two that are left are a majority of the members that they know of, and know of nothing since. If the
+/// newcomer believed them, it would later vote for the laggard, who lacks what only it and the writer had synced.
+#[test]
+fn a_wiped_replacement_does_not_take_the_word_of_a_replica_that_was_wiped_with_it() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [writer, laggard, leaver] = rig.cast();
+    let is_swapped = Rc::new(Cell::new(false));
+    let seen = is_swapped.clone();
+    rig.lose(move |_, to, note| {
+        seen.set(seen.get() || carries(note, ends_the_swap));
+        to == laggard && matches!(note, Note::Append { .. })
+    });
+    rig.add_node_beside(leaver);
+    drain(&mut rig, leaver);
+    rig.until("the swap ends", ms(20_000), |_| is_swapped.get());
+    let before = rig.players.acknowledged.len();
+    rig.until("calls are committed by two", ms(100), |rig| rig.players.acknowledged.len() > before + 12);
+
+    rig.hosts[writer].paused = true;
+    for node in [leaver, NEW] {
+        rig.hosts[node].disk = Recovered::default();
+        rig.restart(node);
+    }
+    rig.run(ms(3000));
+    assert_eq!([rig.role(leaver), rig.role(NEW)], [Some(Role::Starting); 2]);
+    rig.hosts[writer].paused = false;
+    rig.lose_nothing();
+    rig.finish();
+}
