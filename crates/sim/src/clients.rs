@@ -33,7 +33,9 @@ pub struct Client {
     pub forges: bool,
     /// A call that it made after the faults has been acknowledged.
     pub has_probed: bool,
-    /// Its probe was refused for a birth that a wrong clock has left it with.
+    /// Some call of its session has ended as unknown, which alone can keep its births ahead of the clock.
+    has_unknown_call: bool,
+    /// Its probe was refused for such a birth.
     pub is_ahead: bool,
 }
 
@@ -62,6 +64,7 @@ impl Client {
             is_rewound: false,
             forges: false,
             has_probed: false,
+            has_unknown_call: false,
             is_ahead: false,
         }
     }
@@ -173,9 +176,10 @@ impl Sim {
                 let is_excused = answer == Answer::Unknown && self.scenario.confounds_births();
                 if client.bot.probe == Some(number) {
                     client.has_probed |= is_acknowledged || is_excused;
-                    client.is_ahead =
-                        matches!(&answer, Answer::Refused(error) if error.code == ErrorCode::Clock);
+                    client.is_ahead = client.has_unknown_call
+                        && matches!(&answer, Answer::Refused(error) if error.code == ErrorCode::Clock);
                 }
+                client.has_unknown_call |= answer == Answer::Unknown;
                 client.transcript.push(self.now, &checker::Event::Reported { number, answer });
             }
             client::Event::Violation(_)
