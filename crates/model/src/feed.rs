@@ -55,7 +55,8 @@ pub enum FeedEvent {
         index: u32,
         part: Part,
     },
-    /// Without `books`, and without `stories` unless they were asked for.
+    /// Without `books`, and without `stories` unless they were asked for. Behind a sieve, its `txns` are
+    /// [`steps`](crate::sifting::steps).
     Batch {
         feed: FeedId,
         batch: Batch,

@@ -21,6 +21,7 @@ pub mod request;
 mod row;
 pub mod schema;
 mod sieve;
+pub mod sifting;
 mod time;
 mod value;
 

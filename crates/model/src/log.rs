@@ -119,6 +119,16 @@ pub enum Change {
     Release(Transit),
 }
 
+impl Change {
+    pub fn row(&self) -> RowId {
+        match self {
+            Self::Insert(row) | Self::Delete(row) | Self::Arrive(row) => row.id,
+            Self::Update { id, .. } => *id,
+            Self::Depart { transit, .. } | Self::Release(transit) => transit.row.id,
+        }
+    }
+}
+
 /// A row on its way. All the rows of a bundle share one envelope.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Transit {

@@ -2,9 +2,8 @@
 //!
 //! Positions, needs and receipts pass unchanged, so a sifted feed takes part in a frontier like any other.
 //! So do all rows in transit, since they may be bound for a zone where the reader watches everything.
+//! [`crate::sifting`] does the work.
 
-use crate::codec::{self, Malformed};
-use crate::log::{Change, LoneUpdate, Txn};
 use crate::{RowId, TableId};
 use serde::{Deserialize, Serialize};
 use std::ops::BitOr;
@@ -49,42 +48,8 @@ impl Sieve {
 
     #[inline]
     pub fn passes(self, row: RowId) -> bool {
-        self.includes(Self::of_row(row))
-    }
-
-    /// Appends a batch's transactions to `out`, with only the changes that pass. Returns whether anything is
-    /// left in them but their stamps.
-    pub fn sift(self, mut txns: &[u8], out: &mut Vec<u8>) -> Result<bool, Malformed> {
-        let mut news = false;
-        while !txns.is_empty() {
-            let start = txns;
-            match LoneUpdate::take(&mut txns) {
-                Some(update) if self.passes(update.id) => {
-                    out.extend_from_slice(&start[..start.len() - txns.len()]);
-                    news = true;
-                }
-                Some(LoneUpdate { stamp, .. }) => codec::append(&Txn { stamp, ..Txn::default() }, out),
-                None => {
-                    let mut txn: Txn = codec::take(&mut txns)?;
-                    txn.changes.retain(|change| self.keeps(change));
-                    news |= !txn.changes.is_empty() || !txn.needs.is_empty() || txn.received.is_some();
-                    codec::append(&txn, out);
-                }
-            }
-        }
-        Ok(news)
-    }
-
-    fn keeps(self, change: &mut Change) -> bool {
-        match change {
-            Change::Insert(row) | Change::Delete(row) | Change::Arrive(row) => self.passes(row.id),
-            Change::Update { id, .. } => self.passes(*id),
-            Change::Release(_) => true,
-            Change::Depart { transit, old } => {
-                old.take_if(|_| !self.passes(transit.row.id));
-                true
-            }
-        }
+        let Self { rows, row_tables: table, .. } = Self::of_row(row);
+        self.tables & table != 0 || self.row_tables & table != 0 && self.rows & rows != 0
     }
 }
 

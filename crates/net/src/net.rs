@@ -41,6 +41,7 @@ pub enum Event {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Traffic {
     pub links: usize,
+    pub writes: u64,
     pub sent_bytes: u64,
     pub received_bytes: u64,
     /// For a full queue, or for being too large.
@@ -133,14 +134,16 @@ impl Net {
         }
     }
 
-    /// One write for each peer that has messages queued. It never waits.
-    pub fn flush(&mut self) {
+    /// One write for each peer that has messages queued. It never waits. Returns how many it made.
+    pub fn flush(&mut self) -> u32 {
+        let mut writes = 0;
         while let Some(id) = self.to_write.pop() {
             let Some(link) = self.links.get_mut(&id) else { continue };
             link.listed = false;
             match link.write() {
                 Ok(count) => {
                     self.traffic.sent_bytes += count as u64;
+                    writes += u32::from(count > 0);
                     if link.outbox.len() > 0 {
                         self.congested.insert(link.peer);
                     } else if !self.congested.is_empty() {
@@ -150,6 +153,8 @@ impl Net {
                 Err(error) => self.close(id, &error.into()),
             }
         }
+        self.traffic.writes += u64::from(writes);
+        writes
     }
 
     /// Flushes, and waits until it has added all the events that there are, at least one. Cancel safe.

@@ -1,6 +1,7 @@
 //! What a node is given, and what it asks for in return.
 
 use crate::disk::{CheckpointJob, GroupId, Write};
+use std::time::Duration;
 use zonedb_model::map::Holds;
 use zonedb_model::{Message, NodeId, Peer, ShardId};
 
@@ -80,6 +81,9 @@ pub struct Metrics {
     pub requests: u64,
     pub declined: u64,
     pub overloaded: u64,
+    /// Replies that waited for a commit, and for how long in all since their requests were taken.
+    pub answers: u64,
+    pub answer_time: Duration,
     /// Transactions and Raft entries that this node proposed.
     pub transactions: u64,
     pub entries: u64,

@@ -16,6 +16,8 @@ use zonedb_model::schema::Game;
 use zonedb_model::{FastMap, FastSet, Message, Moment, NodeId, Peer, ReplicaId, ShardId, Timestamp};
 use zonedb_shard::Context;
 
+const BACKFILL_WAIT: Duration = Duration::from_millis(2);
+
 pub struct Loaded {
     pub version: u64,
     pub game: Arc<Game>,
@@ -34,10 +36,19 @@ pub struct Budgets {
     pub catch_up_bytes: Allowance,
     /// For pictures, and feeds that are behind.
     pub feed_bytes: usize,
+    /// How much of that may be spent in this poll.
+    pub feed_slice: usize,
     /// Transactions that followers may apply in this poll.
     pub applies: usize,
     /// Writers that may be handed over for no better reason than balance.
     pub handovers: usize,
+}
+
+impl Budgets {
+    pub fn spend_on_feeds(&mut self, bytes: usize) {
+        self.feed_bytes = self.feed_bytes.saturating_sub(bytes);
+        self.feed_slice = self.feed_slice.saturating_sub(bytes);
+    }
 }
 
 pub struct Commons {
@@ -155,7 +166,13 @@ impl Commons {
 
     /// Whether `reader` may be sent more of a picture, or of what it has missed.
     pub fn may_backfill(&self, reader: Peer) -> bool {
-        self.budgets.feed_bytes > 0 && !self.congested.contains(&reader)
+        self.budgets.feed_slice > 0 && self.backfill_at(reader) == self.now
+    }
+
+    /// When to try again, if it may not.
+    pub fn backfill_at(&self, reader: Peer) -> Moment {
+        let must_wait = self.budgets.feed_bytes == 0 || self.congested.contains(&reader);
+        if must_wait { self.now + BACKFILL_WAIT } else { self.now }
     }
 
     pub fn send(&mut self, to: Peer, message: Message) {

@@ -4,11 +4,13 @@
 
 use crate::log::Slot;
 use crate::record::{BatchRef, Payload};
-use bytes::Bytes;
-use zonedb_model::Sieve;
 use zonedb_model::log::Batch;
+use zonedb_model::sifting::{Digest, Sifted};
+use zonedb_model::{FastMap, Position, Sieve};
 
 const FULL_BYTES: usize = 32 << 10;
+/// Blanks take no room here, but its reader gives each a place.
+const FULL_COUNT: u32 = 1 << 14;
 /// What reading an entry or a row is counted as, beyond its bytes.
 pub const OVERHEAD_BYTES: usize = 24;
 
@@ -19,17 +21,19 @@ pub struct Detail {
     pub sieve: Sieve,
 }
 
+/// The batches of one log that have been read for a sieve, by their first positions, for the next reader that has one.
+pub type Digests<'log> = FastMap<Position, Digest<'log>>;
+
 #[derive(Default)]
 pub struct Parcel {
     /// All but its transactions.
     head: Option<Batch>,
-    txns: Vec<u8>,
-    news: bool,
+    txns: Sifted,
 }
 
 impl Parcel {
     /// Returns the work that it took, in bytes.
-    pub fn add(&mut self, slot: &Slot, detail: Detail) -> usize {
+    pub fn add<'log>(&mut self, slot: &'log Slot, detail: Detail, digests: &mut Digests<'log>) -> usize {
         let Payload::Batch(BatchRef { first, count, stamp, txns, stories, .. }) = slot.payload() else {
             return OVERHEAD_BYTES;
         };
@@ -39,30 +43,30 @@ impl Parcel {
             head.stories = slot.record.slice_ref(stories);
         }
         if detail.sieve == Sieve::ALL {
-            self.txns.extend_from_slice(txns);
-            self.news = true;
+            self.txns.add_whole(txns);
         } else {
-            self.news |= detail.sieve.sift(txns, &mut self.txns).expect("a committed batch can be read");
+            let read = || Digest::of(txns, count).expect("a committed batch can be read");
+            self.txns.add(digests.entry(first).or_insert_with(read), detail.sieve);
         }
         txns.len() + head.stories.len() + OVERHEAD_BYTES
     }
 
     /// An auditor is sent the log's own batches.
     pub fn is_full(&self, detail: Detail) -> bool {
-        detail.stories || self.txns.len() >= FULL_BYTES
+        let count = self.head.as_ref().map_or(0, |head| head.count);
+        detail.stories || self.txns.bytes() >= FULL_BYTES || count >= FULL_COUNT
     }
 
     pub fn is_empty(&self) -> bool {
         self.head.is_none()
     }
 
-    /// Whether it holds more than transactions that were sifted to nothing.
     pub fn has_news(&self) -> bool {
-        self.news
+        self.txns.has_news()
     }
 
     pub fn take(&mut self) -> Option<Batch> {
-        let Self { head, txns, .. } = std::mem::take(self);
-        Some(Batch { txns: Bytes::from(txns), ..head? })
+        let head = self.head.take()?;
+        Some(Batch { txns: std::mem::take(&mut self.txns).finish(head.stamp).into(), ..head })
     }
 }

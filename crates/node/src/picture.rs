@@ -2,10 +2,11 @@
 
 use crate::commons::Commons;
 use crate::log::Log;
-use crate::parcel::{Detail, OVERHEAD_BYTES, Parcel};
+use crate::parcel::{Detail, Digests, OVERHEAD_BYTES, Parcel};
 use std::ops::Range;
 use std::time::Duration;
 use zonedb_model::feed::{Outline, Part, RETENTION_SLACK, Since};
+use zonedb_model::prefetch;
 use zonedb_shard::{Rows, Shard};
 
 /// The least past that is sent beyond what was asked for, so that the next resumer finds it at the gateway.
@@ -52,6 +53,7 @@ impl Picture {
         let part = if self.rows.len() > 0 {
             let rows = std::iter::from_fn(|| {
                 let row = if work < limit { self.rows.next()? } else { return None };
+                prefetch(row.cells.view().bytes());
                 work += row.cells.view().bytes().len() + OVERHEAD_BYTES;
                 Some(row)
             });
@@ -65,11 +67,13 @@ impl Picture {
     }
 
     fn next_past(&mut self, log: &Log, limit: usize, work: &mut usize) -> Option<Part> {
-        let (mut batches, mut parcel) = (Vec::new(), Parcel::default());
+        let (mut batches, mut parcel, mut digests) = (Vec::new(), Parcel::default(), Digests::default());
         while (*work < limit || batches.is_empty() && parcel.is_empty())
             && let Some(index) = self.past.next()
         {
-            *work += parcel.add(log.slot(index).expect("a log is not trimmed under a feed"), self.detail);
+            let slot = log.slot(index).expect("a log is not trimmed under a feed");
+            *work += parcel.add(slot, self.detail, &mut digests);
+            digests.clear();
             if parcel.is_full(self.detail) {
                 batches.extend(parcel.take());
             }

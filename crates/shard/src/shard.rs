@@ -1,6 +1,7 @@
 //! A shard as its node sees it. The writer's methods panic on a follower, and `apply` on a writer.
 
 use crate::age::Age;
+use crate::calls::Calls;
 use crate::image::Rows;
 use crate::index::Indexes;
 use crate::leases::LeaseWatch;
@@ -14,11 +15,14 @@ use std::collections::BTreeSet;
 use zonedb_model::Sieve;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::feed::Outline;
-use zonedb_model::log::Batch;
+use zonedb_model::log::{Batch, LoneUpdate};
 use zonedb_model::logic::Logic;
 use zonedb_model::request::{Answer, Decline, Request};
 use zonedb_model::schema::Schema;
-use zonedb_model::{GatewayId, Grid, Position, RowId, Seq, ShardId, Timestamp, rare};
+use zonedb_model::{GatewayId, Grid, Position, RowId, Seq, ShardId, Timestamp, prefetch, rare};
+
+/// More rows than this would push each other out of the cache.
+const EXPECTED_MAX: usize = 256;
 
 /// What a writer is lent for each input. `schema` and `logic` must be of one published game.
 pub struct Context<'a> {
@@ -108,6 +112,21 @@ impl Shard {
         }
         let image = Image(state);
         (image.outline(), image.into_rows())
+    }
+
+    /// Fetches from memory what a call on `row` will read. It has no effect but on speed.
+    #[inline]
+    pub fn expect_call(&self, row: RowId) {
+        self.state.rows.get(&row).inspect(|cells| prefetch(cells.view().bytes()));
+        self.state.books.calls.get(&row).inspect(|calls| prefetch::<Calls>(calls));
+    }
+
+    /// The same for the `txns` of batches that are about to be applied, as far as they are easily read.
+    pub fn expect_txns<'a>(&self, batches: impl Iterator<Item = &'a [u8]>) {
+        let updates = batches.flat_map(|mut txns| std::iter::from_fn(move || LoneUpdate::take(&mut txns)));
+        // Lookups wait for memory together only if nothing comes between them.
+        let rows: Vec<_> = updates.map(|update| update.id).take(EXPECTED_MAX).collect();
+        rows.into_iter().for_each(|row| self.expect_call(row));
     }
 
     /// Follower: takes the next committed batch. After an error the shard must be thrown away.

@@ -17,6 +17,7 @@ mod project;
 pub mod signals;
 mod site;
 pub mod switches;
+mod threads;
 
 use clap::{Parser, Subcommand};
 use std::path::PathBuf;

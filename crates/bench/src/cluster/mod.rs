@@ -61,6 +61,7 @@ impl Cluster {
                     ("data", data.display().to_string()),
                     ("id", number.to_string()),
                     ("machine", name.clone()),
+                    ("http", metrics_address(address).to_string()),
                     ("admin-token", admin_token.clone()),
                 ]),
                 None => flags.push(("jwt-secret", jwt_secret.clone())),
@@ -100,6 +101,11 @@ impl Cluster {
 
     pub fn seeds(&self) -> Vec<String> {
         self.servers[..self.nodes].iter().map(|server| server.address.to_string()).collect()
+    }
+
+    /// The nodes'.
+    pub fn metrics_addresses(&self) -> Vec<SocketAddr> {
+        self.servers[..self.nodes].iter().map(|server| metrics_address(server.address)).collect()
     }
 
     pub fn gateway_urls(&self) -> Vec<String> {
@@ -150,12 +156,20 @@ pub fn random() -> u64 {
     RandomState::new().hash_one(0)
 }
 
+/// Where the node that listens on `address` serves its metrics.
+fn metrics_address(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip(), address.port() + 1)
+}
+
 /// Each server has a loopback address to itself, so that nothing takes its port while it is down.
 fn addresses(count: usize) -> Result<Vec<SocketAddr>> {
     let first = u32::from(Ipv4Addr::new(127, 1, 0, 1)) + (random() % (250 << 16)) as u32;
+    let is_free = |address| TcpListener::bind(address).is_ok();
     let free = |ip: Ipv4Addr| {
         let tries = (0..100).map(|_| SocketAddr::from((ip, 10_000 + (random() % 20_000) as u16)));
-        { tries }.find(|address| TcpListener::bind(address).is_ok()).context("found no free port on loopback")
+        { tries }
+            .find(|address| is_free(*address) && is_free(metrics_address(*address)))
+            .context("found no free port on loopback")
     };
     (first..).take(count).map(|ip| free(ip.into())).collect()
 }

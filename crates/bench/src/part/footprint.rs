@@ -28,6 +28,8 @@ pub struct Footprint {
     pub name: String,
     pub trade: Trade,
     pub peak_memory_bytes: u64,
+    /// A node's mean time from a request to its commit, from the warm-up's end to the calls' end.
+    pub commit_ms: Option<f64>,
     samples: Vec<Sample>,
     last: Option<(u32, Duration)>,
 }
@@ -44,7 +46,7 @@ struct Sample {
 
 impl Footprint {
     pub fn new(name: String, trade: Trade) -> Self {
-        Self { name, trade, peak_memory_bytes: 0, samples: Vec::new(), last: None }
+        Self { name, trade, peak_memory_bytes: 0, commit_ms: None, samples: Vec::new(), last: None }
     }
 
     /// `data` is a node's folder. It has a file for each shard, so it is measured only once a second.

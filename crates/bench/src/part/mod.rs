@@ -2,10 +2,12 @@
 //!
 //! If the cluster is on this machine too, its events are applied and its processes are watched.
 
+mod answers;
 mod crew;
 mod footprint;
 mod logs;
 
+use answers::Answers;
 pub use crew::work;
 pub use footprint::{Footprint, Trade};
 pub use logs::Recorder;
@@ -207,6 +209,7 @@ impl<'a> Watch<'a> {
 
     async fn until_finished(&mut self, zero: Moment, progress: &Progress) -> Result<()> {
         let (length, mut before) = (self.plan.duration() + CONVERGENCE, (zero, 0));
+        let (workload, mut readings) = (&self.plan.workload, Vec::new());
         host::sleep_until(zero).await;
         while !self.crew.has_finished()? {
             let mut processes = Vec::new();
@@ -224,9 +227,26 @@ impl<'a> Watch<'a> {
                 progress.advance(elapsed.as_secs(), length.as_secs(), format!("{rate:.0} commits a second"));
                 before = (now(), commits);
             }
+            if [workload.warmup, workload.duration]
+                .get(readings.len())
+                .is_some_and(|at| elapsed.as_secs_f64() >= *at)
+            {
+                readings.push(self.ask_nodes().await);
+            }
             sleep(TICK).await;
         }
+        if let [first, last] = &readings[..] {
+            for (footprint, (first, last)) in self.footprints.iter_mut().zip(first.iter().zip(last)) {
+                footprint.commit_ms = first.zip(*last).and_then(|(first, last)| last.mean_ms_since(first));
+            }
+        }
         Ok(())
+    }
+
+    async fn ask_nodes(&self) -> Vec<Option<Answers>> {
+        let Servers::Here(cluster) = self.servers else { return Vec::new() };
+        let addresses = cluster.borrow().metrics_addresses();
+        futures::future::join_all(addresses.into_iter().map(Answers::ask)).await
     }
 
     fn look_for_deaths(&mut self) {

@@ -140,6 +140,8 @@ struct ProcessRow {
     role: Trade,
     cores: f64,
     peak_memory_mib: f64,
+    /// A node's mean time from a request to its commit.
+    commit_ms: Option<f64>,
     /// For each second of the run.
     cores_by_second: Vec<f64>,
     memory_mib_by_second: Vec<f64>,
@@ -340,6 +342,7 @@ impl ProcessRow {
             name: footprint.name.clone(),
             role: footprint.trade,
             cores: footprint.cores(window),
+            commit_ms: footprint.commit_ms,
             peak_memory_mib: footprint.peak_memory_bytes as f64 / MIB,
             cores_by_second: seconds().map(|span| (footprint.cores(&span) * 100.0).round() / 100.0).collect(),
             memory_mib_by_second: seconds().map(|span| memory(span).round()).collect(),

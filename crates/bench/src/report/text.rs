@@ -118,6 +118,12 @@ impl Report {
                 each.join(" ")
             )?;
         }
+        let commits =
+            self.processes.iter().filter_map(|node| Some(format!("{} {:.2}", node.name, node.commit_ms?)));
+        let commits: Vec<_> = commits.take(32).collect();
+        if !commits.is_empty() {
+            writeln!(f, "commit_ms, the mean from a writer's taking a call: {}", commits.join(", "))?;
+        }
         if self.pinned == Some(false) { writeln!(f, "the servers did not have a core each") } else { Ok(()) }
     }
 

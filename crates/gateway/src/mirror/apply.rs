@@ -3,17 +3,26 @@
 use super::{Buckets, Event, Kind, Mirror, Packed, Version};
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::log::{Batch, Change, LoneUpdate, Receipt, Transit, Txn};
+use zonedb_model::sifting::take_blanks;
 use zonedb_model::{Cells, CellsRef, ColumnSet, Moment, Place, Position, RowId, Stamp, TableId, prefetch};
 use zonedb_protocol::{At, Op};
 
 impl Mirror {
     /// Takes what is new in a batch, which begins no later than just after the head.
     pub fn take(&mut self, now: Moment, batch: &Batch) -> Result<(), Malformed> {
-        let mut txns = &batch.txns[..];
-        for _ in batch.first.0..self.head().next().0.min(batch.last().next().0) {
-            codec::take::<Txn>(&mut txns)?;
+        let (mut txns, mut next) = (&batch.txns[..], batch.first);
+        while self.head() >= next && !txns.is_empty() {
+            next.0 += match take_blanks(&mut txns) {
+                Some(count) => count.into(),
+                None => codec::take::<Txn>(&mut txns).map(|_| 1)?,
+            };
         }
+        // The last of those may have been a run that goes beyond the head.
+        self.history.end_blanks(next.0.saturating_sub(self.head().next().0), now);
         while !txns.is_empty() {
+            if let Some(count) = take_blanks(&mut txns) {
+                self.history.end_blanks(count.into(), now);
+            }
             let updates: smallvec::SmallVec<[_; 16]> =
                 std::iter::from_fn(|| LoneUpdate::take(&mut txns)).take(16).collect();
             if updates.is_empty() {

@@ -193,6 +193,14 @@ impl History {
         });
     }
 
+    /// Passes over transactions that a sieve has emptied, giving each the lowest stamp that it could have had.
+    pub fn end_blanks(&mut self, count: u64, mirrored: Moment) {
+        let Boundary { stamp, events, .. } = *self.boundary(self.head());
+        for step in 1..=count {
+            self.boundaries.push_back(Boundary { stamp: Stamp(stamp.0 + step), events, mirrored });
+        }
+    }
+
     pub fn trim(&mut self, position: Position) {
         let events = self.span(self.oldest, position).end;
         self.marks.drop_front(events);

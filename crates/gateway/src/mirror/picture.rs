@@ -6,7 +6,8 @@
 use super::{History, Mirror, Version};
 use zonedb_model::codec::Malformed;
 use zonedb_model::feed::{Outline, Part};
-use zonedb_model::log::{Batch, Change, Txn};
+use zonedb_model::log::Change;
+use zonedb_model::sifting::{Step, steps};
 use zonedb_model::{Cells, FastMap, Moment, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp};
 
 /// Stands for any position before a mirror's history.
@@ -17,7 +18,7 @@ pub struct Picture {
     pub parts: u32,
     /// It has the rows, each put in its place while it was still in the cache, and nothing else yet.
     mirror: Mirror,
-    past: Vec<Txn>,
+    past: Vec<Step>,
 }
 
 impl Picture {
@@ -34,8 +35,8 @@ impl Picture {
                 rows.into_iter().for_each(|row| self.put(row.id, Some(row.cells)));
             }
             Part::Past(batches) => {
-                for txn in batches.iter().flat_map(Batch::txns) {
-                    self.past.push(txn?);
+                for step in batches.iter().flat_map(|batch| steps(&batch.txns)) {
+                    self.past.push(step?);
                 }
             }
             Part::End(outline) => return Ok(Some(outline)),
@@ -46,18 +47,25 @@ impl Picture {
     pub fn develop(mut self, now: Moment, mut outline: Outline) -> Mirror {
         let past = std::mem::take(&mut self.past);
         let mut received: FastMap<ShardId, Seq> = outline.received.drain(..).collect();
-        for txn in past.iter().rev() {
+        for step in past.iter().rev() {
+            let Step::Txn(txn) = step else { continue };
             txn.needs.iter().for_each(|need| outline.needs.set(need.shard, need.was));
             received.extend(txn.received.map(|receipt| (receipt.from, Seq(receipt.seq.0 - 1))));
             txn.changes.iter().rev().for_each(|change| self.undo(change, &mut outline));
         }
 
-        let (mut mirror, oldest) = (self.mirror, Position(outline.position.0 - past.len() as u64));
+        let (mut mirror, oldest) =
+            (self.mirror, Position(outline.position.0 - past.iter().map(Step::count).sum::<u64>()));
         mirror.history = History::new(mirror.area, oldest, outline.stamp_before_past);
         mirror.departed.extend(outline.transits.into_iter().map(|transit| (transit, BEFORE)));
         outline.needs.iter().for_each(|(other, position)| mirror.needs.raise(other, BEFORE, position.0));
         received.into_iter().for_each(|(from, seq)| mirror.received.raise(from, BEFORE, seq.0));
-        past.into_iter().for_each(|txn| mirror.apply(now, txn));
+        for step in past {
+            match step {
+                Step::Txn(txn) => mirror.apply(now, txn),
+                Step::Blanks(count) => mirror.history.end_blanks(count.into(), now),
+            }
+        }
         mirror
     }
 

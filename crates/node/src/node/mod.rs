@@ -14,20 +14,18 @@ use std::time::Duration;
 use zonedb_model::logic::LoadLogic;
 use zonedb_model::map::{Atlas, Map};
 use zonedb_model::operator::{Disk, Role};
-use zonedb_model::request::Decline;
+use zonedb_model::request::{Ask, Decline, Request};
 use zonedb_model::{FastMap, FastSet, GatewayId, Message, Moment, Peer, Timestamp, codec, rare};
 
 const TICK: Duration = Duration::from_millis(50);
-/// Each entry that a node proposes keeps its next batches open for this long. So an idle node proposes at once,
-/// and a busy one makes no more than 5,000 entries a second, however many calls they hold.
-const PAUSE_PER_ENTRY: Duration = Duration::from_micros(200);
-const PAUSE_MAX: Duration = Duration::from_millis(10);
 
 const CATCH_UP_BYTES_PER_TICK: usize = 2 << 20;
 const HANDOVERS_PER_TICK: usize = 8;
 const APPLIES_PER_POLL: usize = 4000;
 const FEED_BYTES_PER_MICROSECOND: usize = 100;
 const FEED_BYTES_MAX: usize = 512 << 10;
+/// About a fifth of a millisecond's work, which is as long as a picture may keep a commit waiting.
+const FEED_BYTES_PER_POLL: usize = 32 << 10;
 
 /// A node is given no writers for this long after its start.
 const WARM_UP: Duration = Duration::from_millis(500);
@@ -43,6 +41,7 @@ pub struct Node {
     cluster: cluster::Cluster,
     /// When each gateway last pinged.
     audience: FastMap<GatewayId, Moment>,
+    round: Duration,
     last_poll: Moment,
     last_tick: Moment,
     tick_at: Moment,
@@ -62,6 +61,7 @@ impl Node {
             replicas: Replicas::default(),
             cluster,
             audience: FastMap::default(),
+            round: Duration::from_millis(1),
             last_poll: now,
             last_tick: now,
             tick_at: now,
@@ -89,6 +89,21 @@ impl Node {
     pub fn turn_away(&mut self, from: Peer, ticket: u64) {
         self.commons.metrics.requests += 1;
         self.decline(from, ticket, Decline::Overloaded);
+    }
+
+    /// A node proposes for all its writers together, and no more often than this. So a lone call is proposed at once.
+    pub fn set_round(&mut self, round: Duration) {
+        self.round = round;
+    }
+
+    /// Says which requests are about to come, so that their rows are fetched from memory together.
+    pub fn expect<'a>(&self, requests: impl Iterator<Item = &'a Request>) {
+        for request in requests {
+            if let (Ask::Call(call), Some(replica)) = (&request.ask, self.replicas.get(request.shard.into()))
+            {
+                replica.expect(call.row);
+            }
+        }
     }
 
     /// Names the peers that are not keeping up with what they are sent. Their pictures and backlogs wait.
@@ -154,9 +169,8 @@ impl Node {
         self.route_loopback();
         self.follow_map();
         self.replicas.advance(&mut self.commons);
-        let proposed = (self.commons.metrics.entries - entries) as u32;
-        if proposed > 0 {
-            self.commons.seal_at = now + (PAUSE_PER_ENTRY * proposed).min(PAUSE_MAX);
+        if self.commons.metrics.entries > entries {
+            self.commons.seal_at = now + self.round;
         }
 
         self.flush();
@@ -169,6 +183,7 @@ impl Node {
         let elapsed = self.commons.now - std::mem::replace(&mut self.last_poll, self.commons.now);
         let earned = elapsed.min(TICK).as_micros() as usize * FEED_BYTES_PER_MICROSECOND;
         budgets.feed_bytes = (budgets.feed_bytes + earned).min(FEED_BYTES_MAX);
+        budgets.feed_slice = FEED_BYTES_PER_POLL;
         budgets.applies = APPLIES_PER_POLL;
     }
 

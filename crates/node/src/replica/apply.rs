@@ -1,4 +1,7 @@
 //! Carries committed entries into the state machine.
+//!
+//! Nobody waits for the state of a follower that serves no feed. It applies late and in bulk, which keeps that work out
+//! of the way of its acknowledgements, and lets it fetch many rows from memory at once.
 
 use super::Replica;
 use crate::commons::Commons;
@@ -6,20 +9,41 @@ use crate::machine::Machine;
 use crate::record::Payload;
 use std::time::Duration;
 use zonedb_directory::Directory;
-use zonedb_model::Moment;
 use zonedb_model::map::MapUpdate;
+use zonedb_model::{Moment, prefetch};
 
 /// A node that had more to apply than one poll allows says that it is busy for this long.
 const BUSY_FOR: Duration = Duration::from_millis(100);
 /// A backlog of fewer entries than this is no reason to say so.
 const BACKLOG_MIN: u64 = 256;
+/// A follower applies once it has this many transactions, or the oldest has waited for one or two of these spans.
+const BULK: u64 = 128;
+const PUT_OFF_FOR: Duration = Duration::from_millis(100);
 
 impl Replica {
-    /// Returns when to go on, if the budget ran out.
+    /// When what is committed must be applied, if any is not.
+    pub(super) fn apply_at(&self, now: Moment) -> Option<Moment> {
+        let commit = Some(self.raft.raft_log.committed).filter(|commit| self.applied < *commit)?;
+        let is_unwatched = self.caught_up && self.leading.is_none() && self.feeds.is_empty();
+        let Machine::Shard(shard) = &self.machine else { return Some(now) };
+        let slot = |index| self.log().slot(index).expect("the log reaches back to what is applied");
+        if !is_unwatched || slot(commit).position.0 - shard.committed().0 >= BULK {
+            return Some(now);
+        }
+        // Shards that are equally busy must not all fall due in one poll.
+        Some(slot(self.applied + 1).at + PUT_OFF_FOR + PUT_OFF_FOR * u32::from(self.group.0 % 64) / 64)
+    }
+
+    /// Returns when to go on, if anything is left.
     pub(super) fn apply(&mut self, node: &mut Commons) -> Option<Moment> {
         let commit = self.raft.raft_log.committed;
         if self.writer.is_some() {
             self.commit_own(node, commit);
+        }
+        match self.apply_at(node.now) {
+            Some(later) if later > node.now => return Some(later),
+            Some(_) => self.expect_entries(commit),
+            None => {}
         }
         while self.applied < commit {
             self.applied += 1;
@@ -42,6 +66,17 @@ impl Replica {
             }
         }
         None
+    }
+
+    fn expect_entries(&self, commit: u64) {
+        let Machine::Shard(shard) = &self.machine else { return };
+        let slots =
+            || (self.applied + 1..=commit).take(BULK as usize).filter_map(|index| self.log().slot(index));
+        slots().for_each(|slot| prefetch(&slot.record[..]));
+        shard.expect_txns(slots().filter_map(|slot| match slot.payload() {
+            Payload::Batch(batch) => Some(batch.txns),
+            _ => None,
+        }));
     }
 
     /// Whether it has applied all that the present leader is known to have committed, and an entry of its term.

@@ -3,10 +3,10 @@
 //! A feed is a cursor into the log, so it costs no memory however far behind it is. One that is level is sent each
 //! batch as it is applied. Pictures and backlogs draw on the node's budget, so they never stall a writer.
 
-use super::Replica;
+use super::{Replica, on_grid};
 use crate::commons::Commons;
 use crate::log::Log;
-use crate::parcel::{Detail, Parcel};
+use crate::parcel::{Detail, Digests, Parcel};
 use crate::picture::Picture;
 use crate::wire::Health;
 use std::time::Duration;
@@ -16,14 +16,16 @@ use zonedb_model::{Message, Moment, Peer, Position, rare};
 
 /// A replica that has had no leader for this long sends its readers elsewhere.
 const LEADERLESS_MAX: Duration = Duration::from_millis(600);
-/// How long a feed waits when the budget is spent.
-const BUDGET_WAIT: Duration = Duration::from_millis(2);
-/// How long transactions may wait when nothing in them passes the reader's sieve.
-const NO_NEWS_WAIT: Duration = Duration::from_millis(25);
+/// Transactions with nothing in them that the reader asked for go at these times, which are the same for all of a
+/// node's feeds, so that they share a packet.
+const NO_NEWS_EVERY: Duration = Duration::from_millis(50);
+/// No player waits for auditors and operators. Where a replica has several, they are sent batches only this often.
+const AUDITORS_EVERY: Duration = Duration::from_millis(100);
 /// Each reader costs a socket write, so a replica that has many sends to them less often, and more at once.
 const UNPACED_FEEDS: usize = 16;
 const PAUSE_PER_FEED: Duration = Duration::from_micros(100);
 const PAUSE_MAX: Duration = Duration::from_millis(15);
+const PART_BYTES: usize = 32 << 10;
 const FEEDS_MAX: usize = 4096;
 
 pub struct Feed {
@@ -137,13 +139,20 @@ impl Replica {
         }
         let mut feeds = std::mem::take(&mut self.feeds);
         let upto = if Bug::FeedUncommitted.is_planted() { self.log().end().index } else { self.applied };
-        let (effects, mut again) = (node.effects.len(), None);
+        let effects = node.effects.len();
         for feed in &mut feeds {
             while !matches!(feed.stage, Stage::Batches(_)) && node.may_backfill(feed.reader) {
                 self.pump_picture(node, feed);
             }
-            again = again.into_iter().chain(feed.pump_batches(node, self.log(), upto)).min();
         }
+        let (log, mut digests) = (self.log(), Digests::default());
+        let has_auditors = feeds.iter().filter(|feed| feed.detail.stories).count() > 1;
+        let pump = |feed: &mut Feed| {
+            let held = if has_auditors { feed.hold_if_auditor(node.now, upto) } else { None };
+            held.or_else(|| feed.pump_batches(node, log, upto, &mut digests))
+        };
+        let again = feeds.iter_mut().filter_map(pump).min();
+        drop(digests);
         if feeds.len() > UNPACED_FEEDS && node.effects.len() > effects {
             self.pump_at = node.now + (PAUSE_PER_FEED * feeds.len() as u32).min(PAUSE_MAX);
         }
@@ -161,7 +170,8 @@ impl Replica {
                 work
             }
             Stage::Picture(picture) => {
-                let (index, part, work) = picture.next_part(self.log(), node.config.limits.piece_bytes);
+                let (index, part, work) =
+                    picture.next_part(self.log(), node.config.limits.piece_bytes.min(PART_BYTES));
                 if let Part::End(outline) = &part {
                     feed.stage = Stage::Batches(Cursor::new(picture.next_entry(), outline.position));
                 }
@@ -170,7 +180,7 @@ impl Replica {
             }
             Stage::Batches(_) => 0,
         };
-        node.budgets.feed_bytes = node.budgets.feed_bytes.saturating_sub(work);
+        node.budgets.spend_on_feeds(work);
     }
 }
 
@@ -189,15 +199,30 @@ impl Feed {
         }
     }
 
+    /// Returns until when it is held.
+    fn hold_if_auditor(&mut self, now: Moment, applied: u64) -> Option<Moment> {
+        let Stage::Batches(cursor) = &mut self.stage else { return None };
+        if !self.detail.stories || !cursor.level || cursor.next > applied {
+            return None;
+        }
+        Some(*cursor.due.get_or_insert(on_grid(now + AUDITORS_EVERY, AUDITORS_EVERY)))
+            .filter(|due| *due > now)
+    }
+
     /// Returns when to go on, if it has not been sent all that is applied.
-    fn pump_batches(&mut self, node: &mut Commons, log: &Log, applied: u64) -> Option<Moment> {
-        let Stage::Batches(cursor) = &mut self.stage else { return Some(node.now + BUDGET_WAIT) };
+    fn pump_batches<'log>(
+        &mut self,
+        node: &mut Commons,
+        log: &'log Log,
+        applied: u64,
+        digests: &mut Digests<'log>,
+    ) -> Option<Moment> {
+        let Stage::Batches(cursor) = &mut self.stage else { return Some(node.backfill_at(self.reader)) };
         loop {
             let more = cursor.next <= applied && (cursor.level || node.may_backfill(self.reader));
             if let Some(slot) = log.slot(cursor.next).filter(|slot| more && slot.position > cursor.sent) {
-                let work = cursor.parcel.add(slot, self.detail);
-                node.budgets.feed_bytes =
-                    node.budgets.feed_bytes.saturating_sub(if cursor.level { 0 } else { work });
+                let work = cursor.parcel.add(slot, self.detail, digests);
+                node.budgets.spend_on_feeds(if cursor.level { 0 } else { work });
             }
             cursor.next += u64::from(more);
             let is_due = cursor.parcel.has_news() || cursor.due.is_some_and(|due| due <= node.now);
@@ -211,11 +236,10 @@ impl Feed {
                 break;
             }
         }
-        if !cursor.parcel.is_empty() {
-            cursor.due.get_or_insert(node.now + NO_NEWS_WAIT);
-        }
+        let due = cursor.due.unwrap_or(on_grid(node.now + NO_NEWS_EVERY, NO_NEWS_EVERY));
+        cursor.due = (!cursor.parcel.is_empty()).then_some(due);
         cursor.level = cursor.next > applied;
-        if cursor.level { cursor.due } else { Some(node.now + BUDGET_WAIT) }
+        if cursor.level { cursor.due } else { Some(node.backfill_at(self.reader)) }
     }
 }
 

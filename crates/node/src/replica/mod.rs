@@ -128,9 +128,8 @@ impl Replica {
 
     /// The latest that `advance` may follow a note or a sync.
     pub fn advance_by(&self, now: Moment) -> Moment {
-        let steady =
-            self.caught_up && self.applied >= self.raft.raft_log.committed && !self.is_handing_over();
-        if steady { self.tend_at } else { now }
+        let steady = self.caught_up && !self.is_handing_over();
+        if steady { self.apply_at(now).map_or(self.tend_at, |at| at.min(self.tend_at)) } else { now }
     }
 
     /// Does all that is due, and returns when to do so again if there is no input before.

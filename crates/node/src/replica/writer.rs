@@ -7,12 +7,13 @@ use super::Replica;
 use super::couriers::Couriers;
 use crate::api::Effect;
 use crate::commons::Commons;
+use crate::machine::Machine;
 use crate::record::{BatchRef, Payload};
 use rand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
 use zonedb_model::request::{Decline, Reply, Request};
-use zonedb_model::{Message, Moment, Peer, Position, rare};
+use zonedb_model::{Message, Moment, Peer, Position, RowId, rare};
 
 /// A writer whose oldest entry has been uncommitted for this long cannot reach a majority's disks.
 const STALLED_AFTER: Duration = Duration::from_millis(1200);
@@ -20,7 +21,8 @@ const STALLED_AFTER: Duration = Duration::from_millis(1200);
 const HELD_MAX: usize = 1 << 17;
 
 pub struct Writer {
-    held: VecDeque<(Position, Peer, Reply)>,
+    /// Each reply, with the position that it waits for and when its request was taken.
+    held: VecDeque<(Position, Moment, Peer, Reply)>,
     /// The last transaction that has been proposed.
     sealed: Position,
     pub couriers: Couriers,
@@ -64,6 +66,12 @@ impl Replica {
         if full || node.game.is_none() { Err(Decline::Overloaded) } else { Ok(()) }
     }
 
+    pub fn expect(&self, row: RowId) {
+        if let Machine::Shard(shard) = &self.machine {
+            shard.expect_call(row);
+        }
+    }
+
     pub fn on_request(&mut self, node: &mut Commons, from: Peer, request: &Request) -> Result<(), Decline> {
         self.admit(node)?;
         let log_is_full = self.log().bytes() > node.config.limits.log_bytes;
@@ -79,7 +87,7 @@ impl Replica {
         if held.until <= shard.committed() {
             node.send(from, Message::Reply(reply));
         } else {
-            writer.held.push_back((held.until, from, reply));
+            writer.held.push_back((held.until, node.now, from, reply));
         }
         Ok(())
     }
@@ -131,7 +139,9 @@ impl Replica {
         let Some(position) = position.filter(|position| *position > shard.committed()) else { return };
         let news = shard.commit(position);
         let held = &mut self.writer.as_mut().expect("only a writer has entries of its own").held;
-        while let Some((_, to, reply)) = held.pop_front_if(|(until, ..)| *until <= position) {
+        while let Some((_, taken, to, reply)) = held.pop_front_if(|(until, ..)| *until <= position) {
+            node.metrics.answers += 1;
+            node.metrics.answer_time += node.now - taken;
             node.send(to, Message::Reply(reply));
         }
         news.acks.into_iter().for_each(|ack| Self::send_ack(node, ack));

@@ -12,8 +12,11 @@ fn read(rig: &mut Rig, node: usize, start: Start) -> Vec<FeedEvent> {
     let mut messages = rig.ask(node, open(feed, start));
     rig.run(ms(100));
     messages.append(&mut rig.received);
-    let event = |message| if let Message::FeedEvent(event) = message { Some(event) } else { None };
-    messages.into_iter().filter_map(event).collect()
+    messages.into_iter().filter_map(feed_event).collect()
+}
+
+fn feed_event(message: Message) -> Option<FeedEvent> {
+    if let Message::FeedEvent(event) = message { Some(event) } else { None }
 }
 
 fn assert_consecutive(batches: &[Batch]) {
@@ -64,6 +67,23 @@ fn a_replica_that_took_a_snapshot_has_the_retained_past_and_no_more() {
     assert!(matches!(&events[0], FeedEvent::Batch { batch, .. } if batch.first == token.next()));
     let events = read(&mut rig, 1, Start::After(Position(1)));
     assert!(matches!(events[..], [FeedEvent::Ended { why: Ending::Trimmed, .. }]));
+}
+
+#[test]
+fn several_auditors_are_sent_every_batch_but_seldom() {
+    let mut rig = Rig::new(Shape::default());
+    let ([writer, ..], start) = (rig.cast(), rig.auditor.end(ZONE));
+    let mut events = read(&mut rig, writer, Start::After(start));
+    let mut sendings = 0;
+    for _ in 0..100 {
+        rig.run(ms(5));
+        sendings += u32::from(!rig.received.is_empty());
+        events.extend(rig.received.drain(..).filter_map(feed_event));
+    }
+    let batch = |event| if let FeedEvent::Batch { batch, .. } = event { Some(batch) } else { None };
+    let batches: Vec<_> = events.into_iter().filter_map(batch).collect();
+    assert_consecutive(&batches);
+    assert!((4..=6).contains(&sendings) && batches.len() > 20, "{sendings} for {}", batches.len());
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod tests;
 pub use folder::Folder;
 pub use medium::Medium;
 
+use crate::threads;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use checkpoints::Checkpoints;
@@ -34,6 +35,8 @@ use zonedb_node::{CheckpointJob, DiskOp, GroupId, Recovered, Write, WriteId};
 /// checkpoints is bounded by the core, to one a group.
 const BACKLOG_BYTES_MAX: usize = 512 << 20;
 const SYNC_BYTES_MAX: usize = 16 << 20;
+/// Shorter than the loop's, since a sync wakes several times and computes little.
+const LOG_SLICE: Duration = Duration::from_micros(200);
 const PURGE_EVERY: Duration = Duration::from_secs(2);
 const REOPEN_EVERY: Duration = Duration::from_millis(250);
 
@@ -157,6 +160,7 @@ impl Shared {
 }
 
 fn keep_log(mut log: Log, queue: &mpsc::Receiver<Write>, shared: &Shared) -> Result<()> {
+    threads::go_before_others(LOG_SLICE);
     while let Ok(first) = queue.recv() {
         let started = Instant::now();
         let (mut last, mut bytes) = (first.id, 0);
@@ -180,7 +184,7 @@ fn do_chores(
     queue: &mpsc::Receiver<Chore>,
     shared: &Shared,
 ) -> Result<()> {
-    give_way();
+    threads::give_way();
     loop {
         match queue.recv_timeout(PURGE_EVERY) {
             Ok(Chore::Checkpoint(job)) => {
@@ -193,15 +197,6 @@ fn do_chores(
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }
         purger.purge()?;
-    }
-}
-
-/// All of a node's threads may share one processor. This one gets about a quarter while the core wants it.
-fn give_way() {
-    #[cfg(target_os = "linux")]
-    // SAFETY: `nice` has no preconditions. On Linux it affects only the calling thread.
-    unsafe {
-        libc::nice(5);
     }
 }
 

@@ -45,6 +45,10 @@ impl Backlog {
         Some((from, request))
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Request> {
+        self.queue.iter().map(|(.., request)| request)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }

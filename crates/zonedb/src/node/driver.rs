@@ -1,10 +1,10 @@
 //! The node's one loop: take all the input there is, poll the core once, and carry out its effects.
 //!
-//! Nothing waits for a tick. Under load a turn takes longer, so more arrives meanwhile, and batches of
-//! calls, entries, socket writes and syncs all grow together. [`Pace`] makes them grow before the core is full.
+//! Nothing waits for a tick. [`Pace`] makes batches of calls, entries, socket writes and syncs grow before the core is full.
 
 use super::backlog::{self, Backlog};
 use super::metrics;
+use super::outgoing::Outgoing;
 use super::pace::Pace;
 use super::welcome::Welcome;
 use crate::clock::Clock;
@@ -12,13 +12,14 @@ use crate::disk::{Disk, Folder, Medium, Report};
 use crate::monitor::Monitor;
 use crate::signals::Stop;
 use crate::switches::{Switch, Switches, freeze};
+use crate::threads;
 use anyhow::{Context, Result};
 use prometheus::Histogram;
 use std::pin::{Pin, pin};
 use std::time::Duration;
 use tokio::task::{JoinHandle, spawn_blocking, yield_now};
 use tokio::time::{Instant, Sleep};
-use zonedb_model::{Message, Moment};
+use zonedb_model::{Message, Moment, Peer};
 use zonedb_net::{Event, Net};
 use zonedb_node::{Config, Effect, Node, Recovered};
 use zonedb_script::TimeLimit;
@@ -27,6 +28,10 @@ use zonedb_script::TimeLimit;
 const RUN_LIMIT: TimeLimit =
     TimeLimit { clock: crate::clock::thread_time, limit: Duration::from_millis(250) };
 const STALE_AFTER: Duration = Duration::from_micros(500);
+/// The core is told of this many requests ahead.
+const REQUESTS_EXPECTED: usize = 16;
+/// Shorter than that of the thread that writes checkpoints.
+const LOOP_SLICE: Duration = Duration::from_micros(600);
 const CHORES_EVERY: Duration = Duration::from_millis(250);
 /// A node that was told to stop does so after this long, whatever it could not hand over.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(10);
@@ -45,6 +50,9 @@ pub struct Driver {
     sync_seconds: Histogram,
     welcome: Welcome,
     backlog: Backlog,
+    pace: Pace,
+    outgoing: Outgoing,
+    turns: u64,
     /// That of the map which the network was last given.
     map_version: u64,
     next_chores: Moment,
@@ -88,6 +96,7 @@ impl Driver {
         folder: Folder,
         medium: Medium,
         monitor: Monitor,
+        pace: Pace,
     ) -> Result<Self> {
         let (disk, recovered) = Disk::open(folder.path(), &medium).with_context(|| {
             format!("cannot use {}: see that its disk works and has room", folder.path().display())
@@ -108,6 +117,9 @@ impl Driver {
             monitor,
             welcome: Welcome::default(),
             backlog: Backlog::default(),
+            pace,
+            outgoing: Outgoing::default(),
+            turns: 0,
             map_version: 0,
             next_chores: clock.now(),
             stop_by: None,
@@ -116,9 +128,9 @@ impl Driver {
     }
 
     pub async fn run(mut self, mut stop: Stop, mut switches: Switches) -> Result<()> {
+        threads::go_before_others(LOOP_SLICE);
         let mut events = Vec::new();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
-        let mut pace = Pace::default();
         while !self.has_stopped() {
             let began = self.clock.now();
             let next = self.turn(&mut events);
@@ -126,7 +138,7 @@ impl Driver {
                 self.do_chores()?;
             }
             let now = self.clock.now();
-            if let Some(rest) = pace.rest_after(began, now).filter(|_| next > now) {
+            if let Some(rest) = self.pace.rest_after(began, now).filter(|_| next > now) {
                 // Asleep in tokio, the thread would still be woken by every packet.
                 std::thread::sleep(rest);
             }
@@ -145,6 +157,7 @@ impl Driver {
                 () = until(deadline, timer.as_mut()) => {}
             }
         }
+        self.outgoing.send_all(&mut self.net);
         let linger = async {
             loop {
                 self.net.receive(&mut events).await;
@@ -178,30 +191,39 @@ impl Driver {
         }
         self.run_requests();
         self.node.set_congested(self.net.congested());
+        let round = self.pace.round();
+        self.node.set_round(round);
         let next = self.node.poll(self.clock.now(), self.clock.wall());
         self.follow_map();
         self.carry_out_effects();
-        if self.backlog.is_empty() { next } else { now }
+        let release = self.outgoing.release(self.clock.now(), round, &mut self.net);
+        self.turns += 1;
+        if self.backlog.is_empty() { release.map_or(next, |release| release.min(next)) } else { now }
     }
 
     fn run_requests(&mut self) {
         let mut now = self.clock.now();
         let until = now + backlog::SLICE;
-        while now < until
-            && let Some((from, request)) = self.backlog.pop()
-        {
-            self.node.on_message(now, from, Message::Request(request));
-            now = self.clock.now();
+        while now < until && !self.backlog.is_empty() {
+            self.node.expect(self.backlog.iter().take(REQUESTS_EXPECTED));
+            for (from, request) in std::iter::from_fn(|| self.backlog.pop()).take(REQUESTS_EXPECTED) {
+                self.node.on_message(now, from, Message::Request(request));
+                now = self.clock.now();
+                if now >= until {
+                    break;
+                }
+            }
         }
         self.backlog.end_slice();
     }
 
-    /// Messages leave first. On one processor the log's thread would otherwise run ahead of them, and
+    /// Messages for nodes leave first. On one processor the log's thread would otherwise run ahead of them, and
     /// the followers' syncs would follow ours instead of overlapping it.
     fn carry_out_effects(&mut self) {
         for effect in self.node.effects() {
             match effect {
-                Effect::Send(to, message) => self.net.send(to, &message),
+                Effect::Send(to @ (Peer::Node(_) | Peer::Seed(_)), message) => self.net.send(to, &message),
+                Effect::Send(to, message) => self.outgoing.push(to, message),
                 other => self.effects.push(other),
             }
         }
@@ -273,6 +295,12 @@ impl Driver {
             Some(_) => Ok(()),
         });
         metrics::publish(&self.monitor, &self.node.metrics(), self.net.traffic(), disk_works);
+        self.monitor.counter("turns_total", "Turns of the node's loop", self.turns);
+        self.monitor.gauge(
+            "round_seconds",
+            "How long calls now gather before they are proposed",
+            self.pace.round().as_secs_f64(),
+        );
         self.welcome.check(self.clock.now(), self.config.seeds, &mut self.net)
     }
 

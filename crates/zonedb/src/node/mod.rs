@@ -3,6 +3,7 @@
 mod backlog;
 mod driver;
 mod metrics;
+mod outgoing;
 mod pace;
 mod welcome;
 
@@ -13,6 +14,7 @@ use crate::signals::Stop;
 use crate::switches::Switches;
 use anyhow::{Context, Result, ensure};
 use driver::Driver;
+use pace::Pace;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -48,6 +50,9 @@ pub struct Args {
     /// How long a node may stay away before its replicas are rebuilt elsewhere.
     #[arg(long, env = "ZONEDB_REPAIR_AFTER", default_value = "30", value_name = "SECONDS", value_parser = seconds)]
     repair_after: Duration,
+    /// The least time between proposals, which grows as the node gets busy. Raise it where packets are dear.
+    #[arg(long, env = "ZONEDB_SHORTEST_ROUND", default_value = "1.5", value_name = "MS", value_parser = milliseconds)]
+    shortest_round: Duration,
     /// Where to serve /metrics, /health and /ready.
     #[arg(long, env = "ZONEDB_HTTP", value_name = "IP:PORT")]
     http: Option<SocketAddr>,
@@ -88,7 +93,8 @@ pub async fn run(args: Args) -> Result<()> {
     net.listen(listener);
     let config = config(&args, folder.node(), address);
     tracing::info!(id = %config.id, address = config.address, machine = config.machine, "starting");
-    let driver = Driver::new(config, net, folder, Medium::default(), monitor)?;
+    let driver =
+        Driver::new(config, net, folder, Medium::default(), monitor, Pace::new(args.shortest_round))?;
     println!("listening on {local}");
     driver.run(stop, switches).await
 }
@@ -119,4 +125,10 @@ fn listen(address: SocketAddr, flag: &str) -> Result<TcpListener> {
 
 fn seconds(text: &str) -> Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+fn milliseconds(text: &str) -> Result<Duration> {
+    let span = seconds(text)? / 1000;
+    ensure!(span <= Duration::from_millis(50), "at most 50 is allowed");
+    Ok(span)
 }

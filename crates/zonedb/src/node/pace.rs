@@ -1,32 +1,51 @@
-//! How often the node's loop may turn.
+//! How often a node proposes, turns its loop, and writes to its readers.
 //!
-//! A turn has a fixed cost in wake-ups, socket writes and syncs, here and on every peer that it writes to. Left
-//! alone, the loop fills its core with such turns at a tenth of the load that it can carry.
+//! Each of those has a fixed cost, here and on every peer, and left alone they fill a core at a tenth of the load that it
+//! can carry. So calls gather for a *round*, and are proposed together. That is the one long wait in a call's life. All
+//! that follows it, the appends, syncs, acknowledgements and answers, is passed on as it comes.
 
 use std::time::Duration;
 use zonedb_model::Moment;
 
-/// Turns are spaced by twice the time that they have lately taken, within these bounds.
-const SPACING_MIN: Duration = Duration::from_micros(1500);
-const SPACING_MAX: Duration = Duration::from_millis(3);
-/// Turns may run ahead of their spacing by this much: enough for a call and all that follows from it, so that
-/// a quiet node never waits.
-const BURST: Duration = Duration::from_millis(18);
+/// A round is this long on a full core.
+const ROUND_MAX: Duration = Duration::from_millis(12);
+/// Busyness is an average over about this long.
+const MEMORY: Duration = Duration::from_millis(100);
+/// A node that hears from hundreds of peers must not wake for each.
+const TURNS_PER_ROUND: u32 = 8;
+/// Turns may run ahead of their spacing by this many: enough for a call and all that follows from it.
+const TURNS_AHEAD: u32 = 6;
 
-#[derive(Default)]
 pub struct Pace {
+    shortest_round: Duration,
+    /// The share of the time that the loop has lately spent in turns.
+    busyness: f32,
+    last_turn_ended: Moment,
     /// When the turns so far would have ended, had they been evenly spaced.
     earned_at: Moment,
-    /// A moving average.
-    turn: Duration,
 }
 
 impl Pace {
+    pub fn new(shortest_round: Duration) -> Self {
+        Self { shortest_round, busyness: 0.0, last_turn_ended: Moment(0), earned_at: Moment(0) }
+    }
+
+    /// As long as it takes the node to have been idle for the shortest round. Longer rounds make a call cheaper, so this
+    /// settles where the node has time to spare, if there is such a place.
+    pub fn round(&self) -> Duration {
+        let round = self.shortest_round.div_f32((1.0 - self.busyness).max(0.01));
+        round.min(ROUND_MAX.max(self.shortest_round * 2))
+    }
+
     /// How long to let input gather after a turn from `began` to `now`.
     pub fn rest_after(&mut self, began: Moment, now: Moment) -> Option<Duration> {
-        self.turn = (self.turn * 15 + (now - began).min(SPACING_MAX)) / 16;
-        self.earned_at = self.earned_at.max(began) + (self.turn * 2).clamp(SPACING_MIN, SPACING_MAX);
-        Some((self.earned_at - now).saturating_sub(BURST)).filter(|rest| !rest.is_zero())
+        let kept = |span: Duration| (-span.div_duration_f32(MEMORY)).exp();
+        let before = self.busyness * kept(began - std::mem::replace(&mut self.last_turn_ended, now));
+        self.busyness = 1.0 - (1.0 - before) * kept(now - began);
+
+        let spacing = self.round() / TURNS_PER_ROUND;
+        self.earned_at = self.earned_at.max(began) + spacing;
+        Some((self.earned_at - now).saturating_sub(spacing * TURNS_AHEAD)).filter(|rest| !rest.is_zero())
     }
 }
 
@@ -34,22 +53,32 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// Returns how many turns of this length fit in a second, and how many came before the first rest.
-    fn turns(length: Duration) -> (u32, u32) {
-        let (mut pace, mut now, mut count, mut unrested) = (Pace::default(), Moment(0), 0, None);
-        while now < Moment(1_000_000) {
-            let rest = pace.rest_after(now, now + length);
+    const SHORTEST: Duration = Duration::from_millis(1);
+
+    /// Runs a second of turns, each followed by at least `gap`. Returns how many fitted, and the round by then.
+    fn second(pace: &mut Pace, turn_us: u64, gap_us: u64) -> (u32, u128) {
+        let [turn, gap] = [turn_us, gap_us].map(Duration::from_micros);
+        let (mut now, mut count) = (pace.last_turn_ended, 0);
+        let end = now + Duration::from_secs(1);
+        while now < end {
+            now = now + turn + pace.rest_after(now, now + turn).unwrap_or_default().max(gap);
             count += 1;
-            unrested = unrested.or(rest.map(|_| count));
-            now = now + length + rest.unwrap_or_default();
         }
-        (count, unrested.unwrap_or(count))
+        (count, pace.round().as_micros())
     }
 
     #[test]
-    fn short_turns_are_spaced_after_a_burst_and_long_ones_never_wait() {
-        let (count, unrested) = turns(Duration::from_micros(50));
-        assert!((660..690).contains(&count) && unrested >= 12, "{count}, {unrested}");
-        assert_eq!(turns(Duration::from_millis(5)), (200, 200));
+    fn rounds_grow_with_busyness_and_shrink_again() {
+        let mut pace = Pace::new(SHORTEST);
+        assert!((3900..4100).contains(&second(&mut pace, 750, 250).1));
+        assert_eq!(second(&mut pace, 5000, 0), (200, ROUND_MAX.as_micros()));
+        assert!(second(&mut pace, 10, 5000).1 < 1010);
+    }
+
+    #[test]
+    fn only_a_long_run_of_short_turns_is_spaced() {
+        let mut pace = Pace::new(SHORTEST);
+        assert!((0..TURNS_AHEAD).all(|_| pace.rest_after(Moment(0), Moment(0)).is_none()));
+        assert!((7000..8000).contains(&second(&mut pace, 10, 0).0));
     }
 }

@@ -1,0 +1,180 @@
+//! Transactions on their way through a [`Sieve`], and what a reader gets of them.
+//!
+//! A batch is read once, into a [`Digest`], however many readers sift it. A transaction of which nothing is left
+//! is a *blank*, and a run of them travels as one number. Their stamps are lost, so a reader gives each the lowest
+//! that it could have had. That is safe because stamps only order changes and bound frames, and a blank has no
+//! change and no need. The last transaction of a batch always has its own stamp.
+
+use crate::codec::{self, Malformed, put_varint, take_varint};
+use crate::log::{Change, LoneUpdate, Txn};
+use crate::{RowId, Sieve, Stamp};
+
+/// A run begins with this, where a transaction would have its stamp, which is never 0.
+const RUN: u8 = 0;
+
+/// What the `txns` of a batch on a feed are made of. The log's own have no blanks.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    Txn(Txn),
+    Blanks(u32),
+}
+
+impl Step {
+    /// How many positions it takes.
+    pub fn count(&self) -> u64 {
+        if let Self::Blanks(count) = *self { count.into() } else { 1 }
+    }
+}
+
+/// It ends after the first error.
+pub fn steps(mut txns: &[u8]) -> impl Iterator<Item = Result<Step, Malformed>> {
+    std::iter::from_fn(move || {
+        let step = match take_blanks(&mut txns) {
+            None if txns.is_empty() => return None,
+            Some(count) => Ok(Step::Blanks(count)),
+            None => codec::take(&mut txns).map(Step::Txn),
+        };
+        Some(step.inspect_err(|_| txns = &[]))
+    })
+}
+
+/// Takes a run off `txns`, if one is next. A transaction always follows it.
+#[inline]
+pub fn take_blanks(txns: &mut &[u8]) -> Option<u32> {
+    let mut rest = txns.strip_prefix(&[RUN])?;
+    let count = take_varint(&mut rest).ok()?.try_into().ok()?;
+    *txns = rest;
+    Some(count)
+}
+
+/// A batch's transactions, each with its bytes.
+pub struct Digest<'a>(Vec<(&'a [u8], Shape)>);
+
+enum Shape {
+    LoneUpdate(RowId),
+    Other(Box<Txn>),
+}
+
+impl<'a> Digest<'a> {
+    pub fn of(mut txns: &'a [u8], count: u32) -> Result<Self, Malformed> {
+        let mut pieces = Vec::with_capacity(txns.len().min(count as usize));
+        while !txns.is_empty() {
+            let start = txns;
+            let shape = match LoneUpdate::take(&mut txns) {
+                Some(update) => Shape::LoneUpdate(update.id),
+                None => Shape::Other(codec::take(&mut txns)?),
+            };
+            pieces.push((&start[..start.len() - txns.len()], shape));
+        }
+        Ok(Self(pieces))
+    }
+}
+
+/// What one reader's sieve has left of consecutive batches.
+#[derive(Default)]
+pub struct Sifted {
+    bytes: Vec<u8>,
+    /// Those after `bytes`.
+    blanks: u32,
+    news: bool,
+}
+
+impl Sifted {
+    /// For a reader that takes everything.
+    pub fn add_whole(&mut self, txns: &[u8]) {
+        self.out().extend_from_slice(txns);
+        self.news = true;
+    }
+
+    pub fn add(&mut self, digest: &Digest, sieve: Sieve) {
+        for (bytes, shape) in &digest.0 {
+            match shape {
+                Shape::LoneUpdate(row) if sieve.passes(*row) => self.add_whole(bytes),
+                Shape::LoneUpdate(_) => self.blanks += 1,
+                Shape::Other(txn) => self.add_part_of(txn, sieve),
+            }
+        }
+    }
+
+    fn add_part_of(&mut self, txn: &Txn, sieve: Sieve) {
+        let mut kept =
+            Txn { stamp: txn.stamp, needs: txn.needs.clone(), received: txn.received, ..Txn::default() };
+        for change in &txn.changes {
+            let passes = sieve.passes(change.row());
+            self.news |= passes;
+            match change {
+                Change::Depart { transit, .. } if !passes => {
+                    kept.changes.push(Change::Depart { transit: transit.clone(), old: None })
+                }
+                _ if passes || matches!(change, Change::Release(_)) => kept.changes.push(change.clone()),
+                _ => {}
+            }
+        }
+        if kept.changes.is_empty() && kept.needs.is_empty() && kept.received.is_none() {
+            self.blanks += 1;
+        } else {
+            codec::append(&kept, self.out());
+        }
+    }
+
+    /// Ends the run, if there is one.
+    fn out(&mut self) -> &mut Vec<u8> {
+        if self.blanks > 0 {
+            self.bytes.push(RUN);
+            put_varint(std::mem::take(&mut self.blanks).into(), &mut self.bytes);
+        }
+        &mut self.bytes
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Whether it has a change that the reader asked for. The rest only keeps the reader's frontiers moving.
+    pub fn has_news(&self) -> bool {
+        self.news
+    }
+
+    /// `stamp` is that of the last transaction.
+    pub fn finish(mut self, stamp: Stamp) -> Vec<u8> {
+        if self.blanks > 0 {
+            self.blanks -= 1;
+            codec::append(&Txn { stamp, ..Txn::default() }, self.out());
+        }
+        self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::Need;
+    use crate::{Cells, Key, Position, ShardId, TableId, Value};
+
+    fn update(stamp: u64, table: u16) -> Txn {
+        let (id, new) = (RowId::new(TableId(table as _), Key(7)), Cells::numbered([Value::Int(9)]));
+        let changes = [Change::Update { id, old: Cells::default(), new }].into();
+        Txn { stamp: Stamp(stamp), changes, ..Txn::default() }
+    }
+
+    #[test]
+    fn runs_of_blanks_span_batches_and_keep_needs_and_the_last_stamp() {
+        let needs = vec![Need { shard: ShardId(1), was: Position(0), now: Position(4) }];
+        let needy = Txn { needs: needs.clone(), ..update(50, 1) };
+        let batches = [
+            vec![update(10, 1), update(20, 1)],
+            vec![update(30, 1), update(40, 2), needy, update(60, 1), update(70, 1)],
+        ];
+        let mut sifted = Sifted::default();
+        for (batch, has_news) in batches.iter().zip([false, true]) {
+            let bytes: Vec<u8> = batch.iter().flat_map(codec::encode).collect();
+            sifted.add(&Digest::of(&bytes, batch.len() as u32).unwrap(), Sieve::of([TableId(2)]));
+            assert_eq!(sifted.has_news(), has_news);
+        }
+        let got: Result<Vec<_>, _> = steps(&sifted.finish(Stamp(70))).collect();
+        let bare = |stamp, needs| Step::Txn(Txn { stamp: Stamp(stamp), needs, ..Txn::default() });
+        let wanted =
+            [Step::Blanks(3), Step::Txn(update(40, 2)), bare(50, needs), Step::Blanks(1), bare(70, vec![])];
+        assert_eq!(got.unwrap(), wanted);
+    }
+}
