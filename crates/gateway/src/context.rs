@@ -50,17 +50,6 @@ impl Context {
         !self.has_regions() || map.world.grid.shards_in(around).any(|zone| map.serves(self.config.id, zone))
     }
 
-    /// Where to read a shard: at one of its followers, and not the same one as every other gateway.
-    pub fn feeder(&self, shard: ShardId) -> zonedb_model::NodeId {
-        let first = self.cluster.replica_after(shard, self.cluster.writer(shard));
-        let pick = u64::from(self.config.id.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
-        if (pick + u64::from(shard.0)).is_multiple_of(2) {
-            first
-        } else {
-            self.cluster.replica_after(shard, first)
-        }
-    }
-
     pub fn map(&self) -> &Map {
         self.cluster.map().expect("nobody is served before there is a map")
     }

@@ -138,7 +138,7 @@ impl Reading {
 
     /// Opens a feed whose pause is over, gives up on a silent node, and goes back to the writer when it can.
     pub fn tend(&mut self, cx: &mut Context) {
-        let (now, writer) = (cx.now, cx.feeder(self.shard()));
+        let (now, writer) = (cx.now, cx.cluster.writer(self.shard()));
         match self.state {
             State::Paused { until } if now >= until => self.reopen(cx),
             State::Open { heard } if cx.cluster.is_silent(self.node) || now - heard > FORGOTTEN_AFTER => {

@@ -195,7 +195,7 @@ impl Supply {
 
     fn ask(&mut self, cx: &mut Context, sieve: Sieve, since: Option<Since>) {
         let known = self.coming.as_deref().or(self.serving.as_ref()).map(|reading| reading.node);
-        let node = self.past.ask_next.take().or(known).unwrap_or_else(|| cx.feeder(self.shard));
+        let node = self.past.ask_next.take().or(known).unwrap_or_else(|| cx.cluster.writer(self.shard));
         let track = self.serving.as_ref().map_or(0, |serving| 1 - serving.id.track);
         let id = FeedId { shard: self.shard, track, opening: 0 };
         self.coming.take().filter(|old| old.node != node).inspect(|old| old.close(cx));
