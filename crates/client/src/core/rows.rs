@@ -66,7 +66,7 @@ impl Rows {
     }
 
     /// Among thousands of clients in one process, these rows have left the processor's cache since the last
-    /// frame. A sweep fetches them side by side, where look-ups would wait for each in turn.
+    /// frame. One pass fetches them side by side, where look-ups would wait for each in turn.
     fn warm(&self) {
         let touch = |(id, cells): (RowId, CellsRef)| id.key().0 ^ cells.bytes().len() as u64;
         std::hint::black_box(self.iter().map(touch).fold(0, |all, one| all ^ one));

@@ -1,0 +1,209 @@
+//! The core as its driver sees it: the connection's events, the gateway's messages and the passing of time.
+
+use super::link::Due;
+use super::{Core, Disconnect, Effect, Event, Observer, Violation, World};
+use bytes::Bytes;
+use std::sync::Arc;
+use zonedb_model::schema::Schema;
+use zonedb_model::{Moment, rare};
+use zonedb_protocol::binary::{self, Pieces};
+use zonedb_protocol::{ClientMessage, Error, ErrorCode, Frame, Hello, Known, ServerMessage, Welcome};
+
+impl Core {
+    #[inline]
+    pub fn next_effect(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    #[inline]
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// The connection that `Effect::Connect` asked for can take messages.
+    pub fn on_open(&mut self, now: Moment) {
+        let Some((connection, redirected)) = self.link.on_open(now) else { return };
+        let changes = self.stream.reconcile();
+        let hello = Hello {
+            credential: self.config.credential.clone(),
+            session: self.session,
+            connection,
+            redirected,
+            known: self.world.as_ref().map(|world| world.known),
+            floors: self.stream.floors().clone(),
+            answered: self.calls.answered().clone(),
+            token: self.stream.token(),
+        };
+        self.resuming = hello.token.is_some();
+        self.effects.push_back(Effect::Send(ClientMessage::Hello(Box::new(hello))));
+        self.effects.extend(changes.into_iter().map(Effect::Send));
+        self.send_calls(now);
+    }
+
+    /// The connection failed or could not be made. An `Effect::Close` follows, as for any other.
+    pub fn on_closed(&mut self, now: Moment) {
+        if self.link.has_socket() {
+            self.fail(now, Disconnect::Closed);
+        }
+    }
+
+    /// Some bytes came, though perhaps no whole message.
+    #[inline]
+    pub fn on_activity(&mut self, now: Moment) {
+        self.link.heard(now);
+    }
+
+    /// While the driver is not reading, silence means nothing.
+    pub fn set_reading(&mut self, now: Moment, reading: bool) {
+        self.link.set_reading(now, reading);
+    }
+
+    /// One binary WebSocket message.
+    pub fn on_bytes(&mut self, now: Moment, bytes: &[u8], observer: &mut impl Observer) {
+        match binary::decode_server(&Bytes::copy_from_slice(bytes)) {
+            Ok(message) => self.on_message(now, message, observer),
+            Err(_) if self.link.is_open() => self.violated(now, Violation::Malformed, observer),
+            Err(_) => {}
+        }
+    }
+
+    pub fn on_message(&mut self, now: Moment, message: ServerMessage, observer: &mut impl Observer) {
+        if !self.link.is_open() {
+            return;
+        }
+        self.link.heard(now);
+        match message {
+            ServerMessage::Frame(frame) => self.on_frame(now, &frame, observer),
+            ServerMessage::Answer { number, answer } => {
+                self.events.extend(self.calls.on_answer(number, answer));
+                self.send_calls(now);
+            }
+            ServerMessage::Heartbeat => {}
+            ServerMessage::Welcome(welcome) => self.on_welcome(now, *welcome, observer),
+            ServerMessage::Game { version, schema } => self.on_game(version, schema),
+            ServerMessage::SubscriptionFailed { id, error } => {
+                if self.stream.on_failed(id) {
+                    self.events.push_back(Event::SubscriptionFailed { id, error });
+                }
+            }
+            ServerMessage::Stalled(shards) => {
+                self.stalled.clone_from(&shards);
+                self.events.push_back(Event::Stalled(shards));
+            }
+            ServerMessage::Redirect { url } => {
+                self.close(Disconnect::Redirected);
+                self.effects.push_back(Effect::Connect(self.link.redirect(now, url)));
+            }
+            ServerMessage::Goodbye(error) => self.on_goodbye(now, error),
+            ServerMessage::Piece { bytes, last } => match self.pieces.add(&bytes, last) {
+                Ok(Some(whole)) => self.on_message(now, whole, observer),
+                Ok(None) => {}
+                Err(_) => self.violated(now, Violation::Malformed, observer),
+            },
+        }
+    }
+
+    /// When `poll` next has something to do. Any input may change it.
+    pub fn deadline(&self) -> Moment {
+        self.link.deadline(&self.config).min(self.calls.deadline())
+    }
+
+    /// Returns the new `deadline`. It does no harm to call this early.
+    pub fn poll(&mut self, now: Moment) -> Moment {
+        match self.link.due(now, &self.config) {
+            Some(Due::Connect) => {
+                self.effects.push_back(Effect::Connect(self.link.connect(now, &self.config)))
+            }
+            Some(Due::Ping) => self.effects.push_back(Effect::Send(ClientMessage::Ping)),
+            Some(Due::GiveUp) => self.fail(now, Disconnect::Silent),
+            None => {}
+        }
+        self.calls.expire(now, &mut self.events);
+        self.send_calls(now);
+        self.deadline()
+    }
+
+    /// As `on_message`, for a driver that keeps the frame and has called `on_activity`.
+    pub fn on_frame(&mut self, now: Moment, frame: &Frame, observer: &mut impl Observer) {
+        if !self.link.is_open() {
+            return;
+        }
+        observer.frame(frame);
+        let had_events = self.events.len();
+        let resumed = std::mem::take(&mut self.resuming).then_some(Event::Resumed);
+        self.events.extend(frame.reset.map(Event::Reset).or(resumed));
+        if let Err(violation) = self.stream.apply(frame, observer, &mut self.events) {
+            self.events.truncate(had_events);
+            self.violated(now, violation, observer);
+        }
+    }
+
+    fn on_welcome(&mut self, now: Moment, welcome: Welcome, observer: &mut impl Observer) {
+        let Welcome { caller, credential, history, grid, time, game_version, schema } = welcome;
+        let Some(schema) = schema.or_else(|| self.schema().cloned()) else {
+            return self.violated(now, Violation::Malformed, observer);
+        };
+        let known = Known { history, game_version };
+        let before = self.world.replace(World { caller, grid, known, schema }).map(|world| world.known);
+        self.stream.enter(history);
+        if before.is_some_and(|before| before.history != history) {
+            rare!("client: another history");
+            self.calls.forget_positions();
+        }
+        if let Some(credential) = credential {
+            self.config.credential = credential;
+        }
+        self.link.on_welcome();
+        self.calls.set_clock(now, time);
+        self.events.push_back(Event::Connected);
+        self.events.extend(before.is_some_and(|before| before != known).then_some(Event::GameChanged));
+        self.send_calls(now);
+    }
+
+    fn on_game(&mut self, version: u64, schema: Arc<Schema>) {
+        if let Some(world) = &mut self.world {
+            (world.known.game_version, world.schema) = (version, schema);
+            self.events.push_back(Event::GameChanged);
+        }
+    }
+
+    fn on_goodbye(&mut self, now: Moment, error: Error) {
+        if matches!(error.code, ErrorCode::Protocol | ErrorCode::Unauthorized) {
+            self.close(Disconnect::Goodbye(error.clone()));
+            self.link.go_offline();
+            self.events.push_back(Event::Stopped(error));
+        } else {
+            self.fail(now, Disconnect::Goodbye(error));
+        }
+    }
+
+    /// A call that may be sent again need not wait for the `Welcome`, which saves a hand-over a round trip.
+    pub(super) fn send_calls(&mut self, now: Moment) {
+        if self.link.is_welcomed() || (self.link.is_open() && self.config.resend) {
+            self.calls.send(now, &mut self.effects);
+        }
+    }
+
+    /// The results can no longer be trusted, so they are fetched afresh.
+    fn violated(&mut self, now: Moment, violation: Violation, observer: &mut impl Observer) {
+        self.events.push_back(Event::Violation(violation));
+        self.stream.drop_results(observer);
+        self.stream.discard();
+        self.fail(now, Disconnect::Violation);
+    }
+
+    fn fail(&mut self, now: Moment, why: Disconnect) {
+        self.close(why);
+        self.link.back_off(now, &self.config);
+    }
+
+    pub(super) fn close(&mut self, why: Disconnect) {
+        if self.link.has_socket() {
+            self.effects.push_back(Effect::Close);
+            self.events.push_back(Event::Disconnected(why));
+            self.calls.on_disconnect(self.config.resend, &mut self.events);
+            self.pieces = Pieces::default();
+            self.stalled.clear();
+        }
+    }
+}
