@@ -19,13 +19,13 @@ run. A walking player's record is one session with one outcome.
   then. Refusing all births from the future would instead stop a shard whose own clock is slow. So sessions from the future
   may fill a quarter of a row's places, and only the older half is ever forgotten.
 
-**Keys with no row** have records too, at their home, or a rejected call could succeed when it is sent again. They are swept
+**Keys with no row** have records too, at their home, or a rejected call could succeed when it is sent again. They are pruned
 after ten minutes into one birth for the whole shard, which a row takes along when it first leaves.
 
 ## What the simulator found: wrong clocks
 
 The guard against births from the future trusts the writer's clock. After about 30,000 seeds, seed 31203 set a node and a gateway
-ahead at once, with the usual limits. The node swept a fresh record as ten minutes old. Once both clocks had been put right, the
+ahead at once, with the usual limits. The node pruned a fresh record as ten minutes old. Once both clocks had been put right, the
 player still got *unknown* for every call, and would have for up to two hours.
 
 **First fix, which failed.** I kept forgotten births as up to four spans instead of one latest time, so that a moment of wrong time
@@ -46,7 +46,7 @@ the record, and one that was refused on its only attempt never runs. The client 
 Births then work as a logical clock that usually follows the real one.
 
 - *Births that never go back at all* would be simpler, but one visit to a gateway that is an hour ahead would cost every client there an hour.
-- *Letting gateways take births from the future* would spare the refusals, but the records of keys with no row could then never be swept.
+- *Letting gateways take births from the future* would spare the refusals, but the records of keys with no row could then never be pruned.
 
 **What is left** costs only time. A clock that is still wrong, or was for over ten minutes, can get calls answered *unknown* by a row
 that has forgotten a session. The simulator excuses that where it combines clocks that are hours out with rows that forget within seconds.

@@ -26,8 +26,8 @@ which is why it is on for every connection that leaves the machine.
 ## Silence
 
 TCP gives a dead peer a quarter of an hour, and its timeouts say nothing of a frozen process whose kernel still answers. So whoever
-receives and has nothing to say sends an empty frame, and a link that has spoken and heard nothing for twelve sweeps, about three seconds, is
-dropped and dialled afresh. Sweeps are counted and not timed, so a process that was paused does not blame its peers. Failover does not wait
+receives and has nothing to say sends an empty frame, and a link that has spoken and heard nothing for twelve checks, about three seconds, is
+dropped and dialled afresh. Checks are counted and not timed, so a process that was paused does not blame its peers. Failover does not wait
 for this: the cores keep their own, shorter, watch.
 
 ## TLS without certificates

@@ -12,7 +12,7 @@ When a peer goes down, every replica is roused once. Otherwise an idle replica i
 - **Its own pauses.** Silence is measured on a clock that gains at most 120 ms between two inputs. A node that was stopped for five
   seconds does not wake to find everyone dead, and a pause of all nodes costs no election
   (`a_pause_of_every_node_at_once_costs_no_election`).
-- **No sweep for lost news.** We expected to need a slow audit of each group, in case a follower never hears that its leader has
+- **No search for lost news.** We expected to need a slow audit of each group, in case a follower never hears that its leader has
   stood down. It is not needed: a replica that stops leading either has a new leader, who keeps at every member until it answers, or has
   none, and then its own canvassing tells its old followers.
 - **No split votes by design, not by chance.** Survivors campaign in turn, 60 ms apart, in an order that differs by group. When two

@@ -32,7 +32,7 @@ is one truncation. That is what [the test switches](test-switches.md) and recove
 | Fuzzing | No checksum covers the alignment in a file's header. One flipped bit made it allocate until the process aborted, as it would at every start | Ours is always 0, so we put it back before opening |
 | Reading | A failed sync panics, so a full disk would stop the process | Our file layer remembers the error, reports success, and fails all that follows. The log asks it before acknowledging |
 | Reading | Its cache of the last block is per thread and keyed by file number, so a reopened log could be read from the old one | Recovery reads on a new thread |
-| Reading | A trim is not kept when its file is purged, so rewritten records can come back | Each group stores its floor as a value |
+| Reading | A trim is not kept when its file is purged, so rewritten records can come back | Each group stores its trim point as a value |
 | Reading | Every tenth purge or so copies the old records of busy groups, which are about to be trimmed anyway | Purge only when the log has doubled |
 | Reading | After a kill it reads writes that were never synced, and takes them for durable | Every file is synced as it is opened |
 

@@ -50,7 +50,7 @@ at a higher priority), so read the medians and the shares, not the tails.
 
 Our guess was that decoding was the cost, and it was only the first half. After inlining, 40% of the apply loop's samples were
 on one instruction, the load of a hash bucket: 30,000 caches of 50 rows do not stay in the processor's, and each look-up waited
-for memory in turn. One sweep over the table first lets those loads overlap. The cores saved went into more frames, since
+for memory in turn. One pass over the table first lets those loads overlap. The cores saved went into more frames, since
 gateways send as often as they can.
 
 | At full scale | Bots' cores | Calls late, p50 and p99 | Checking and measuring |

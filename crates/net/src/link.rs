@@ -1,8 +1,8 @@
 //! One connection, from its first queued message to its end.
 //!
 //! A link notices a dead peer without a clock and without heartbeats. Whoever receives and has nothing to
-//! say answers with an empty frame within two sweeps, so a link that has spoken and then heard nothing for
-//! many sweeps is dead. Counting sweeps means that a process which was itself paused blames nobody.
+//! say answers with an empty frame within two checks, so a link that has spoken and then heard nothing for
+//! many checks is dead. Counting checks means that a process which was itself paused blames nobody.
 
 use crate::frame::{Inbox, Outbox};
 use std::future::poll_fn;
@@ -15,9 +15,9 @@ use zonedb_model::{HistoryId, Message, Peer};
 
 /// Messages to a peer that is this far behind are dropped.
 pub const QUEUE_BYTES_MAX: usize = 64 << 20;
-pub(crate) const SWEEP_EVERY: Duration = Duration::from_millis(250);
-const SILENT_SWEEPS_MAX: u32 = 12;
-const IDLE_SWEEPS_MAX: u32 = 240;
+pub(crate) const CHECK_EVERY: Duration = Duration::from_millis(250);
+const SILENT_CHECKS_MAX: u32 = 12;
+const IDLE_CHECKS_MAX: u32 = 240;
 /// One peer's share of a turn.
 const READ_BYTES_MAX: usize = 1 << 20;
 
@@ -39,12 +39,12 @@ pub(crate) struct Link {
     waker: Waker,
     owes_answer: bool,
     /// Since the first message that nothing has been heard after.
-    silent_sweeps: Option<u32>,
+    silent_checks: Option<u32>,
     /// Since the last message either way.
-    idle_sweeps: u32,
+    idle_checks: u32,
 }
 
-pub(crate) enum Health {
+pub(crate) enum Condition {
     Well,
     Silent,
     Idle,
@@ -61,15 +61,15 @@ impl Link {
             inbox: Inbox::default(),
             waker,
             owes_answer: false,
-            silent_sweeps: None,
-            idle_sweeps: 0,
+            silent_checks: None,
+            idle_checks: 0,
         }
     }
 
     /// Returns false if the message was dropped.
     pub fn queue(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> bool {
-        (self.owes_answer, self.idle_sweeps) = (false, 0);
-        self.silent_sweeps.get_or_insert(0);
+        (self.owes_answer, self.idle_checks) = (false, 0);
+        self.silent_checks.get_or_insert(0);
         self.outbox.len() < QUEUE_BYTES_MAX && self.outbox.push(encode)
     }
 
@@ -114,34 +114,34 @@ impl Link {
             Poll::Ready(Ok(()))
         })?;
         if total > 0 {
-            self.silent_sweeps = None;
+            self.silent_checks = None;
             if spoken_to || self.inbox.is_mid_frame() {
-                (self.owes_answer, self.idle_sweeps) = (true, 0);
+                (self.owes_answer, self.idle_checks) = (true, 0);
             }
         }
         Ok((total, more))
     }
 
     /// It may leave an empty frame to be written.
-    pub fn sweep(&mut self) -> Health {
+    pub fn check(&mut self) -> Condition {
         if self.stream.is_none() {
-            return Health::Well;
+            return Condition::Well;
         }
         if std::mem::take(&mut self.owes_answer) && self.outbox.len() == 0 {
             self.outbox.push(|_| {});
         }
-        self.idle_sweeps += 1;
-        self.silent_sweeps = self.silent_sweeps.map(|sweeps| sweeps + 1);
-        match (self.silent_sweeps, self.idle_sweeps) {
-            (Some(SILENT_SWEEPS_MAX..), _) => Health::Silent,
-            (_, IDLE_SWEEPS_MAX..) => Health::Idle,
-            _ => Health::Well,
+        self.idle_checks += 1;
+        self.silent_checks = self.silent_checks.map(|checks| checks + 1);
+        match (self.silent_checks, self.idle_checks) {
+            (Some(SILENT_CHECKS_MAX..), _) => Condition::Silent,
+            (_, IDLE_CHECKS_MAX..) => Condition::Idle,
+            _ => Condition::Well,
         }
     }
 
     /// If the other end closes a link that is not in use, that is likely for being idle, and no news.
     pub fn is_in_use(&self) -> bool {
-        self.idle_sweeps < IDLE_SWEEPS_MAX / 2
+        self.idle_checks < IDLE_CHECKS_MAX / 2
     }
 }
 

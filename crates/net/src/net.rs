@@ -8,7 +8,7 @@
 
 use crate::faults::Faults;
 use crate::handshake::{Failure, Greeted, Identity};
-use crate::link::{Health, Link, SWEEP_EVERY};
+use crate::link::{CHECK_EVERY, Condition, Link};
 use crate::wakeups::{LinkId, Wakeups};
 use crate::{Config, Fault, Refusal, random};
 use std::future::poll_fn;
@@ -67,7 +67,7 @@ pub struct Net {
     /// What happened outside `receive`.
     news: Vec<Event>,
     scratch: Box<[u8]>,
-    sweeps: Interval,
+    checks: Interval,
     faults: Faults,
     traffic: Traffic,
 }
@@ -75,8 +75,8 @@ pub struct Net {
 impl Net {
     /// It must be called, like all that follows, within a tokio runtime.
     pub fn new(config: Config) -> Self {
-        let mut sweeps = tokio::time::interval(SWEEP_EVERY);
-        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut checks = tokio::time::interval(CHECK_EVERY);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             identity: Identity { config: config.into(), history: None, process: random() },
             addresses: FastMap::default(),
@@ -93,7 +93,7 @@ impl Net {
             congested: FastSet::default(),
             news: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
-            sweeps,
+            checks,
             faults: Faults::default(),
             traffic: Traffic::default(),
         }
@@ -210,8 +210,8 @@ impl Net {
         if !self.to_read.is_empty() {
             cx.waker().wake_by_ref();
         }
-        while self.sweeps.poll_tick(cx).is_ready() {
-            self.sweep();
+        while self.checks.poll_tick(cx).is_ready() {
+            self.check_links();
         }
         self.flush();
         events.append(&mut self.news);
@@ -281,7 +281,7 @@ impl Net {
 
     fn accept(&mut self, cx: &mut Context<'_>) {
         let Some(listener) = &self.listener else { return };
-        // After an error, such as having no file to spare, the next sweep brings us back.
+        // After an error, such as having no file to spare, the next check brings us back.
         while let Poll::Ready(Ok((socket, address))) = listener.poll_accept(cx) {
             if self.strangers.len() < STRANGERS_MAX {
                 let identity = self.identity.clone();
@@ -342,13 +342,13 @@ impl Net {
         }
     }
 
-    fn sweep(&mut self) {
+    fn check_links(&mut self) {
         let mut ended = Vec::new();
         for (&id, link) in &mut self.links {
-            match link.sweep() {
-                Health::Well => list(&mut self.to_write, id, link),
-                Health::Silent => ended.push((id, "the peer has gone silent")),
-                Health::Idle => ended.push((id, "it was idle")),
+            match link.check() {
+                Condition::Well => list(&mut self.to_write, id, link),
+                Condition::Silent => ended.push((id, "the peer has gone silent")),
+                Condition::Idle => ended.push((id, "it was idle")),
             }
         }
         for (id, why) in ended {

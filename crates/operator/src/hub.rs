@@ -142,12 +142,12 @@ struct Task {
 impl Task {
     async fn run(mut self, mut inbox: mpsc::Receiver<Outgoing>) {
         let (mut outgoing, mut events) = (Vec::new(), Vec::new());
-        let mut sweeps = tokio::time::interval(FIND_WITHIN);
+        let mut prunings = tokio::time::interval(FIND_WITHIN);
         loop {
             tokio::select! {
                 count = inbox.recv_many(&mut outgoing, OUTGOING_MAX) => if count == 0 { return },
                 () = self.net.receive(&mut events) => {}
-                _ = sweeps.tick() => self.waiting.retain(|_, (_, asker)| !asker.is_closed()),
+                _ = prunings.tick() => self.waiting.retain(|_, (_, asker)| !asker.is_closed()),
             }
             for Outgoing { to, message, answer } in outgoing.drain(..) {
                 self.net.send(to, &message);

@@ -2,7 +2,7 @@
 
 use crate::draft::Scene;
 use crate::leases::check_leases;
-use crate::limits::{CHORES_PER_TICK, SWEEP_ROWS};
+use crate::limits::{CHORES_PER_TICK, ROWS_PER_PRUNING};
 use crate::mail::Errand;
 use crate::shard::{Context, Writer};
 use crate::state::{Note, State};
@@ -62,18 +62,18 @@ impl Transaction<'_> {
         self.finish(Cause::Timer { row, handler: timer.handler });
     }
 
-    /// Sweeping rides on other transactions, so an idle shard logs nothing.
-    pub fn sweep_if_due(&mut self) {
+    /// Pruning rides on other transactions, so an idle shard logs nothing.
+    pub fn prune_if_due(&mut self) {
         self.writer.age.observe(self.wall, self.writer.limits.session_life);
-        let last = self.writer.last_sweep;
+        let last = self.writer.last_pruned;
         if (self.wall - last).max(last - self.wall) >= self.writer.limits.pointer_life / 4 {
-            self.writer.last_sweep = self.wall;
-            self.sweep_pointers();
-            self.sweep_calls();
+            self.writer.last_pruned = self.wall;
+            self.prune_pointers();
+            self.prune_calls();
         }
     }
 
-    fn sweep_pointers(&mut self) {
+    fn prune_pointers(&mut self) {
         let state = &*self.state;
         let expired = state.books.pointers.iter().filter(|(row, pointer)| {
             let in_transit =
@@ -82,19 +82,19 @@ impl Transaction<'_> {
                 && !state.is_home_of(**row)
                 && !in_transit()
         });
-        for row in expired.map(|(&row, _)| row).take(SWEEP_ROWS).collect::<Vec<_>>() {
+        for row in expired.map(|(&row, _)| row).take(ROWS_PER_PRUNING).collect::<Vec<_>>() {
             rare!("shard: pointer expired");
             self.note(Note::Pointer(row, None));
         }
     }
 
     /// Anyone can call keys that have no row, so their records must not stay for ever.
-    fn sweep_calls(&mut self) {
+    fn prune_calls(&mut self) {
         let state = &*self.state;
         let absent = state.books.calls.iter().filter(|(row, _)| !state.rows.contains_key(row));
         let births = absent.map(|(&row, calls)| (row, calls.latest_birth()));
         let old = births.filter(|&(_, born)| born < self.writer.age.long_ago());
-        for (row, born) in old.take(SWEEP_ROWS).collect::<Vec<_>>() {
+        for (row, born) in old.take(ROWS_PER_PRUNING).collect::<Vec<_>>() {
             rare!("shard: calls to an absent row forgotten");
             self.note(Note::Calls(row, None));
             if born > self.state.books.forgotten {

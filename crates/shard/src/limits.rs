@@ -55,8 +55,8 @@ pub const LOADS_REMEMBERED: usize = 1024;
 pub const BATCH_BYTES: usize = 128 << 10;
 /// One tick runs this many chores of each kind, so that calls get their turn.
 pub const CHORES_PER_TICK: usize = 128;
-/// One sweep drops this many pointers, and as many call records.
-pub const SWEEP_ROWS: usize = 16_384;
+/// One pruning drops this many pointers, and as many call records.
+pub const ROWS_PER_PRUNING: usize = 16_384;
 
 pub fn shorten(mut text: String) -> String {
     text.truncate(text.floor_char_boundary(TEXT_BYTES));

@@ -192,7 +192,7 @@ impl Transaction<'_> {
         if papers.calls.is_some() {
             self.note(Note::Calls(id, None));
         } else if forgotten > Timestamp(0) && schema.calls.iter().any(|call| call.table == id.table()) {
-            // Its record may be one that this shard swept away while the key had no row.
+            // Its record may be one that this shard pruned while the key had no row.
             papers.calls = Some(Calls::new(forgotten).into());
         }
         papers.trail.departures.set(self.state.id, self.position());

@@ -60,7 +60,7 @@ pub struct Writer {
     /// Each row that has timers, by the first that is due.
     pub agenda: BTreeSet<(Timestamp, RowId)>,
     pub lease_watch: LeaseWatch,
-    pub last_sweep: Timestamp,
+    pub last_pruned: Timestamp,
     pub age: Age,
     pub random: SmallRng,
     pub lines: Vec<String>,
@@ -145,7 +145,7 @@ impl Shard {
             indexes: Indexes::default(),
             agenda: timers.filter_map(|(&row, timers)| Some((timers.first()?.due, row))).collect(),
             lease_watch: LeaseWatch::default(),
-            last_sweep: Timestamp(0),
+            last_pruned: Timestamp(0),
             age: Age::default(),
             random: SmallRng::seed_from_u64(seed),
             lines: Vec::new(),

@@ -132,7 +132,7 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn finish(mut self, cause: Cause) -> Position {
-        self.sweep_if_due();
+        self.prune_if_due();
         let Self { state, writer, wall, txn, sent } = self;
         (state.position, state.stamp) = (state.position.next(), txn.stamp);
         if let Some(receipt) = txn.received {

@@ -1,3 +1,5 @@
+//! One shard's supply, against a node that the test plays.
+
 use super::*;
 use crate::Config;
 use crate::effects::Effect;

@@ -88,7 +88,7 @@ fn clocks_that_were_hours_ahead_for_a_while_shut_nobody_out_afterwards() {
 }
 
 #[test]
-fn a_call_whose_record_was_swept_while_the_row_was_absent_does_not_run_on_the_key_s_next_row() {
+fn a_call_whose_record_was_pruned_while_the_row_was_absent_does_not_run_on_the_key_s_next_row() {
     let mut world = World::new(Limits { session_life: Duration::from_secs(5), ..Limits::default() });
     let key = key_at(A, 0);
     let rejected = mark(&mut world, key, 7);

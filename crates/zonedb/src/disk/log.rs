@@ -27,7 +27,7 @@ const NODE: u64 = 1 << 32;
 const MAP: &[u8] = b"map";
 const STATE: &[u8] = b"state";
 /// No record is below this. raft-engine may forget a trim of records that it has rewritten.
-const FLOOR: &[u8] = b"floor";
+const TRIM_POINT: &[u8] = b"floor";
 
 type Engine = raft_engine::Engine<Medium>;
 
@@ -46,7 +46,7 @@ pub struct Log {
     engine: Arc<Engine>,
     medium: Medium,
     batch: LogBatch,
-    floors: HashMap<GroupId, u64>,
+    trim_points: HashMap<GroupId, u64>,
 }
 
 impl Log {
@@ -65,7 +65,7 @@ impl Log {
         let engine = Engine::open_with_file_system(config, medium.clone().into())?.into();
         sync_folder(&folder)?;
         let mut log =
-            Self { engine, medium: medium.clone(), batch: LogBatch::default(), floors: HashMap::new() };
+            Self { engine, medium: medium.clone(), batch: LogBatch::default(), trim_points: HashMap::new() };
         // raft-engine caches a block for each thread, by file number, even from one engine to the next.
         let recovered = std::thread::scope(|scope| scope.spawn(|| log.read()).join());
         let recovered = recovered.expect("reading does not panic")?;
@@ -76,8 +76,8 @@ impl Log {
     pub fn stage(&mut self, op: DiskOp) -> Result<()> {
         match op {
             DiskOp::Append { group, first, records } => {
-                if self.floors.get(&group).is_some_and(|&floor| first < floor) {
-                    self.set_floor(group, first)?;
+                if self.trim_points.get(&group).is_some_and(|&point| first < point) {
+                    self.set_trim_point(group, first)?;
                 }
                 let entries =
                     (first..).zip(records).map(|(index, data)| Entry { index, data, ..Entry::default() });
@@ -85,10 +85,13 @@ impl Log {
             }
             DiskOp::Trim { group, below } => {
                 self.batch.add_command(number(group), Command::Compact { index: below });
-                self.set_floor(group, below.max(self.floors.get(&group).copied().unwrap_or_default()))
+                self.set_trim_point(
+                    group,
+                    below.max(self.trim_points.get(&group).copied().unwrap_or_default()),
+                )
             }
             DiskOp::Clear(group) => {
-                self.floors.remove(&group);
+                self.trim_points.remove(&group);
                 self.batch.add_command(number(group), Command::Clean);
                 Ok(())
             }
@@ -107,9 +110,9 @@ impl Log {
         Purger { engine: self.engine.clone(), medium: self.medium.clone(), kept_bytes: 0 }
     }
 
-    fn set_floor(&mut self, group: GroupId, floor: u64) -> Result<()> {
-        self.floors.insert(group, floor);
-        self.batch.put(number(group), FLOOR.to_vec(), codec::encode(&floor))
+    fn set_trim_point(&mut self, group: GroupId, point: u64) -> Result<()> {
+        self.trim_points.insert(group, point);
+        self.batch.put(number(group), TRIM_POINT.to_vec(), codec::encode(&point))
     }
 
     fn read(&mut self) -> Result<Recovered> {
@@ -117,9 +120,10 @@ impl Log {
             Recovered { map: self.engine.get(NODE, MAP).map(Into::into), ..Recovered::default() };
         let groups = self.engine.raft_groups().into_iter().filter_map(|number| number.checked_sub(1));
         for group in groups.filter_map(|number| u16::try_from(number).ok()).map(GroupId) {
-            let floor = self.engine.get(number(group), FLOOR).and_then(|bytes| codec::decode(&bytes).ok());
-            self.floors.extend(floor.map(|floor| (group, floor)));
-            let index = floor.unwrap_or_default();
+            let point =
+                self.engine.get(number(group), TRIM_POINT).and_then(|bytes| codec::decode(&bytes).ok());
+            self.trim_points.extend(point.map(|point| (group, point)));
+            let index = point.unwrap_or_default();
             if self.engine.first_index(number(group)).is_some_and(|first| first < index) {
                 self.batch.add_command(number(group), Command::Compact { index });
             }

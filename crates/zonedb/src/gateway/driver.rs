@@ -20,7 +20,7 @@ use zonedb_protocol::{Error, ErrorCode, Hello};
 
 /// How long the core makes frames before calls and feeds are looked at again.
 const CORE_SHARE: Duration = Duration::from_millis(3);
-const SWEEP_EVERY: Duration = Duration::from_millis(100);
+const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A gateway that is asked to stop does so by then, whatever is unanswered.
 const SHUTDOWN_LIMIT: Duration = Duration::from_secs(10);
 /// The time that clients get to read their last message, once all have been sent one.
@@ -34,7 +34,7 @@ pub struct Driver {
     metrics: Metrics,
     clock: Clock,
     map_version: u64,
-    next_sweep: Moment,
+    next_check: Moment,
     exit_by: Option<Moment>,
 }
 
@@ -55,7 +55,7 @@ impl Driver {
             metrics,
             clock,
             map_version: 0,
-            next_sweep: Moment(0),
+            next_check: Moment(0),
             exit_by: None,
         }
     }
@@ -91,8 +91,8 @@ impl Driver {
         events.drain(..).for_each(|event| self.on_event(start, wall, event));
         self.follow_map();
         self.sockets.read(start, wall)?;
-        if start >= self.next_sweep {
-            self.sweep(start);
+        if start >= self.next_check {
+            self.check_connections(start);
         }
         let mut now = self.clock.now();
         let share_ends = now + CORE_SHARE;
@@ -108,7 +108,7 @@ impl Driver {
             }
         };
         self.metrics.turns += now - start;
-        Ok(if self.sockets.has_work() { now } else { due.min(self.next_sweep) })
+        Ok(if self.sockets.has_work() { now } else { due.min(self.next_check) })
     }
 
     fn on_event(&mut self, now: Moment, wall: Timestamp, event: Event) {
@@ -188,9 +188,9 @@ impl Driver {
         }
     }
 
-    fn sweep(&mut self, now: Moment) {
-        self.next_sweep = now + SWEEP_EVERY;
-        self.sockets.sweep(now);
+    fn check_connections(&mut self, now: Moment) {
+        self.next_check = now + CHECK_EVERY;
+        self.sockets.check(now);
         while let Some(id) = self.sign_in.next_expired(now) {
             self.sockets.dismiss(
                 now,

@@ -186,7 +186,7 @@ impl Sockets {
         Ok(())
     }
 
-    pub fn sweep(&mut self, now: Moment) {
+    pub fn check(&mut self, now: Moment) {
         // After an error, such as having no file to spare, the listener does not speak up again.
         self.more_to_accept = true;
         while let Some((deadline, id)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
@@ -201,7 +201,7 @@ impl Sockets {
         self.counts.held_bytes = 0;
         for (id, connection) in self.connections.iter_mut() {
             self.counts.held_bytes += connection.held_bytes();
-            if connection.stage == Stage::Open && connection.pulse.sweep() {
+            if connection.stage == Stage::Open && connection.pulse.check() {
                 self.inputs.push_back(Input::Blocked(id));
             }
         }
