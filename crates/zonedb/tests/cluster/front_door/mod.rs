@@ -59,9 +59,10 @@ impl Wire {
 
     /// `None` once it is closed. The gateway's pings, which may follow any message, are left to the library.
     async fn next(&mut self) -> Option<Message> {
+        let deadline = tokio::time::Instant::now() + PATIENCE;
         loop {
             let next =
-                tokio::time::timeout(PATIENCE, self.0.next()).await.expect("the gateway says something");
+                tokio::time::timeout_at(deadline, self.0.next()).await.expect("the gateway says something");
             let message = next?.ok().filter(|message| !message.is_close())?;
             if !message.is_ping() {
                 return Some(message);
