@@ -16,7 +16,7 @@
 | A node that took the place of its own lost replacement deleted a replica that was still a voter, and never got ready. With four voters the group would have lost its majority for good | The simulator, seed 130 | `a_node_that_comes_back_replaces_its_own_lost_replacement`, `every_seed_that_ever_failed_passes` |
 | A gateway cut a whole stream when a query was redefined that had not had its snapshot yet (S6) | The simulator, seed 121 and 7 more of the first 600 | `every_seed_that_ever_failed_passes` |
 | Both clients called it a broken promise when the snapshot for a bad token was older than the token | The simulator, seed 1973 | `the_snapshot_for_a_bad_token_may_be_older_than_the_token` |
-| A gateway with an old map failed a good subscription for good, as an unknown query | The simulator, seed 1262 | `every_seed_that_ever_failed_passes` |
+| A gateway with an old map failed a good subscription for good, as an unknown query | The simulator, seed 1262 | `a_client_that_knows_a_newer_game_is_sent_away_until_the_gateway_hears_of_it` |
 | A token that was restored after its client had met another history kept its positions, and no gateway could ever reach them | The simulator, seed 49 | `a_token_that_is_restored_in_another_history_brings_no_positions` |
 | A restarted replica waited for ever if its group's members changed while it was asking, because it never asked a witness twice | The simulator, seed 584 | `every_seed_that_ever_failed_passes` |
 | A follower that had already applied more than the leader's cached snapshot refused it and asked again, which kept the cache alive: 30 s of delay, and no end in a quiet shard | The simulator, as the slowest seed to heal (728) | `every_seed_that_ever_failed_passes`, since healing is limited to 28 s |
@@ -36,7 +36,7 @@
 | Repair removed a dead voter before it promoted the learner. If one of the two voters that remained was destroyed in between, the group was stuck for good, though the "dead" one came back | The simulator, seed 2228 | `every_seed_that_ever_failed_passes` |
 | A replica was sent the entry that removed it. When the writer was then destroyed it had the longest log and no right to campaign, so nobody could be elected | The simulator, seed 6197 | `every_seed_that_ever_failed_passes` |
 | A gateway that was started with the config file of `zonedb dev` took its `url`, and sent clients to another gateway as if to itself | Adding a gateway by hand | `it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time` |
-| A call to a shard with no majority was not refused in time (C8), because an attempt was under way whenever the gateway's upkeep looked | The simulator, seeds 21956 and 34355 | `every_seed_that_ever_failed_passes` |
+| A call to a shard with no majority was not refused in time (C8), because an attempt was under way whenever the gateway's upkeep looked | The simulator, seeds 21956 and 34355 | `a_call_to_a_shard_with_no_writer_is_refused_in_time_whatever_the_latency` |
 | The checker went on timing a call that a client which does not resend had given up at a redirect | The simulator, seed 18291 | `every_seed_that_ever_failed_passes` |
 | A follower that slept through its leader's removal went on following the deleted replica, whose node was up, and ignored every candidate. With a second replica destroyed the shard never had a writer again | The simulator, seed 58361 | `every_seed_that_ever_failed_passes` |
 | A mirror stood still for all its watchers while it was widened or fetched the past for one of them (L2) | Reading | `a_mirror_moves_on_while_it_is_widened_and_never_steps_back`, `a_mirror_moves_on_while_it_fetches_the_past` |

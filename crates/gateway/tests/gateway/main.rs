@@ -1,0 +1,5 @@
+//! Stories of one gateway and a node that the test plays. The simulator has the rest.
+
+mod presence;
+mod refusals;
+mod rig;

@@ -1,0 +1,108 @@
+//! A gateway in a world of one shard on one node, a millisecond at a time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
+use zonedb_model::map::{Map, MapUpdate, Placement, World};
+use zonedb_model::request::{Answer, Ask, Decline, Reply};
+use zonedb_model::schema::{Game, Schema};
+use zonedb_model::*;
+use zonedb_protocol::{ErrorCode, Hello, Known, ServerMessage};
+
+const NODE: NodeId = NodeId(1);
+const HISTORY: HistoryId = HistoryId(1);
+
+pub struct Rig {
+    pub gateway: Gateway,
+    pub now: Moment,
+    /// How long the node takes to reply.
+    pub latency: Duration,
+    replies: VecDeque<(Moment, Reply)>,
+    map_version: u64,
+}
+
+impl Rig {
+    pub fn new(schema: Schema, configure: impl FnOnce(&mut Config)) -> Self {
+        let mut config = Config::new(GatewayId(1), String::new(), 1, [0; 16]);
+        configure(&mut config);
+        let (gateway, latency) = (Gateway::new(config, Moment(0)), Duration::ZERO);
+        let mut rig = Self { gateway, now: Moment(0), latency, replies: VecDeque::new(), map_version: 0 };
+        rig.publish(schema);
+        rig
+    }
+
+    /// The game's versions count from 1.
+    pub fn publish(&mut self, schema: Schema) {
+        self.map_version += 1;
+        let grid = Grid { columns: 1, rows: 1, zone_mm: 512_000 };
+        let replica = ReplicaId(1);
+        let placement =
+            Placement { replicas: vec![(replica, NODE)], leaving: vec![], writer: NODE, newest: replica };
+        let map = Map {
+            version: self.map_version,
+            world: World { history: HISTORY, grid, replicas: 1, retention: Duration::from_secs(60) },
+            nodes: BTreeMap::new(),
+            gateways: BTreeMap::new(),
+            directory: placement.clone(),
+            placements: vec![placement],
+            regions: BTreeMap::new(),
+            game_version: self.map_version,
+            game: Game { schema, ..Game::default() }.into(),
+        };
+        self.hear(Message::Map(MapUpdate::Whole(map.into())));
+    }
+
+    /// `game_version` is that of the game which the player has met before, if any.
+    pub fn connect(&mut self, player: u64, game_version: Option<u64>) -> ConnectionId {
+        let admitted = Admitted { caller: Key(player), is_guest: false, credential: None };
+        let hello = Hello {
+            credential: String::new(),
+            session: SessionId(player),
+            connection: 1,
+            redirected: false,
+            known: game_version.map(|game_version| Known { history: HISTORY, game_version }),
+            floors: Frontier::default(),
+            answered: Frontier::default(),
+            token: None,
+        };
+        self.gateway.on_connect(self.now, Timestamp(self.now.0), ConnectionId(player), admitted, hello);
+        ConnectionId(player)
+    }
+
+    /// Plays the node, and returns what clients are told.
+    pub fn pass(
+        &mut self,
+        span: Duration,
+        mut serve: impl FnMut(&Ask) -> Result<Answer, Decline>,
+    ) -> Vec<ServerMessage> {
+        let (end, mut told) = (self.now + span, Vec::new());
+        while self.now < end {
+            for effect in self.gateway.effects() {
+                match effect {
+                    Effect::Send(_, Message::Request(request)) => {
+                        let reply = Reply { ticket: request.ticket, result: serve(&request.ask) };
+                        self.replies.push_back((self.now + self.latency, reply));
+                    }
+                    Effect::Tell(_, message) => told.push(message),
+                    _ => {}
+                }
+            }
+            while let Some((_, reply)) = self.replies.pop_front_if(|(due, _)| *due <= self.now) {
+                self.hear(Message::Reply(reply));
+            }
+            self.now = self.now + Duration::from_millis(1);
+            self.hear(Message::Pong { map_version: self.map_version });
+            self.gateway.poll(self.now);
+        }
+        told
+    }
+
+    fn hear(&mut self, message: Message) {
+        self.gateway.on_message(self.now, Peer::Node(NODE), message);
+    }
+}
+
+pub fn goodbye(told: &[ServerMessage]) -> Option<ErrorCode> {
+    told.iter()
+        .find_map(|message| if let ServerMessage::Goodbye(why) = message { Some(why.code) } else { None })
+}
