@@ -45,3 +45,4 @@
 | A publish that removed a handler dropped its timers, and one that reordered its parameters had messages misread | Reading the code | `a_handler_that_would_fail_or_misread_what_is_under_way_is_found` |
 | A loop that compared long strings held a node for 16 s within its budget | Reading the code, then timing it | `a_bad_call_is_turned_away_and_leaves_nothing` |
 | A replacement that was wiped with the replica beside it counted that one in its majority, and went on with a floor below what it had synced. It could then have elected a laggard (C3) | Reading | `a_wiped_replacement_does_not_take_the_word_of_a_replica_that_was_wiped_with_it` |
+| A node's loop ran up a debt of rests while it had work, and then slept for 10 to 40 ms with commits waiting | A trace of every turn under `world.toml` | `rests_that_were_skipped_are_not_made_up_for` |

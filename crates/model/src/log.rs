@@ -73,7 +73,8 @@ impl<'a> LoneUpdate<'a> {
             CellsRef::take(&mut bytes).ok().filter(|_| bytes.is_empty())
         };
         let mut rest = *txns;
-        let stamp = Stamp(take_varint(&mut rest).ok()?);
+        // No transaction is stamped 0. That begins a run of blanks.
+        let stamp = Stamp(take_varint(&mut rest).ok().filter(|stamp| *stamp != 0)?);
         rest = rest.strip_prefix(ONE_UPDATE)?;
         let id = RowId::from(take_varint(&mut rest).ok()?);
         let (old, new) = (cells(&mut rest)?, cells(&mut rest)?);

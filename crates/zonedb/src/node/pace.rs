@@ -44,7 +44,8 @@ impl Pace {
         self.busyness = 1.0 - (1.0 - before) * kept(now - began);
 
         let spacing = self.round() / TURNS_PER_ROUND;
-        self.earned_at = self.earned_at.max(began) + spacing;
+        // The driver does not rest while it has work, and that must not run up a debt.
+        self.earned_at = self.earned_at.clamp(began, began + spacing * TURNS_AHEAD) + spacing;
         Some((self.earned_at - now).saturating_sub(spacing * TURNS_AHEAD)).filter(|rest| !rest.is_zero())
     }
 }
@@ -73,6 +74,13 @@ mod tests {
         assert!((3900..4100).contains(&second(&mut pace, 750, 250).1));
         assert_eq!(second(&mut pace, 5000, 0), (200, ROUND_MAX.as_micros()));
         assert!(second(&mut pace, 10, 5000).1 < 1010);
+    }
+
+    #[test]
+    fn rests_that_were_skipped_are_not_made_up_for() {
+        let mut pace = Pace::new(SHORTEST);
+        let longest = (0..1000).filter_map(|_| pace.rest_after(Moment(0), Moment(0))).max();
+        assert_eq!(longest, Some(SHORTEST / TURNS_PER_ROUND));
     }
 
     #[test]
