@@ -15,22 +15,27 @@ from pathlib import Path
 
 from check.record import World
 from check.verdict import judge
-from play import faults
 from play.cluster import CannotRun, Cluster, LocalCluster
 from play.run import Run
+from play.schedule import SHORT, TRIALS
 
 HERE = Path(__file__).resolve().parent
 WORKLOAD = HERE / "bots.toml"
+FEW_NODES = [(machine, "all") for machine in "abcd"]
+# With five machines, one can be lost while another is drained. Two more can take the directory's majority away alone.
+NODES = [(machine, "all") for machine in "aabcde"] + [(machine, "directory") for machine in "yz"]
 
 
 def options():
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
     add, addresses = parser.add_argument, lambda text: text.split(",")
     add("binaries", nargs="?", type=Path, default=HERE.parent / "target/release", help="has zonedb and zonedb-bench")
-    add("--short", action="store_true", help="six faults and fewer players: about a minute")
+    add("--short", action="store_true", help="seven faults and fewer players, and no wait is judged")
+    add("--only", action="append", choices=TRIALS, metavar="TRIAL", help="only this trial. It may be given again")
     add("--seed", type=int, default=1, help="chooses the faults' order and what players do")
     add("--folder", type=Path, help="a new folder for the record, which is otherwise kept only after a failure")
     add("--check", type=Path, metavar="FOLDER", help="only check a record again")
+    add("--faults", type=Path, metavar="FILE", help="with --check: the faults that came from outside")
     add("--nodes", type=addresses, metavar="HOST:PORT,...", help="use these empty nodes, and leave faults to others")
     add("--gateways", type=addresses, metavar="URL,...", help="with --nodes: their gateways")
     add("--duration", type=int, default=120, metavar="SECONDS", help="with --nodes: how long to play")
@@ -45,14 +50,14 @@ async def record(args, folder):
     if args.nodes:
         cluster = Cluster(args.binaries, folder, args.nodes, args.gateways)
     else:
-        cluster = LocalCluster(args.binaries, folder)
+        cluster = LocalCluster(args.binaries, folder, FEW_NODES if args.short else NODES)
     try:
         players, twins = (8, 2) if args.short else (16, 6)
-        run = Run(cluster, World.of(WORKLOAD), WORKLOAD, args.seed, players, twins)
+        run = Run(cluster, World.of(WORKLOAD), WORKLOAD, args.seed, players, twins, timed=not args.short)
         if args.nodes:
             await run.play(partial(run.endure, args.duration))
         else:
-            await run.play(partial(run.inflict, faults.SHORT if args.short else list(faults.FAULTS)))
+            await run.play(partial(run.inflict, args.only or (SHORT if args.short else list(TRIALS))))
     finally:
         cluster.close()
 
@@ -60,7 +65,7 @@ async def record(args, folder):
 def main():
     args = options()
     if args.check:
-        return judge(args.check)
+        return judge(args.check, args.faults)
     if args.folder:
         args.folder.mkdir(parents=True)
     folder = args.folder or Path(tempfile.mkdtemp(prefix="zonedb-audit-"))

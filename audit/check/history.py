@@ -52,7 +52,8 @@ class Shard:
     def append(self, steps, releases, needs, time_s):
         self.steps.append(steps)
         self.releases.append(releases)
-        self.needs.append(tuple(max(old, needs.get(shard, 0)) for shard, old in enumerate(self.needs[-1])))
+        last = self.needs[-1]
+        self.needs.append(tuple(max(old, needs.get(shard, 0)) for shard, old in enumerate(last)) if needs else last)
         self.times_s.append(time_s)
         self.apply(self.end, self.held, self.leaving)
         if self.end % SAVE_EVERY == 0:
@@ -171,6 +172,9 @@ class History:
             self.departures[shard, step.to, change["seq"], row] = step
             self.last_left[row][shard] = position
             self.seen[f"crossings of {row[0]}s"] += 1
+            self.seen["teleports of players"] += bool(
+                before and row[0] == "player" and self.world.are_far(shard, step.to)
+            )
         if step.owner is not None:
             self.owned[step.owner, shard].append(step)
         return step

@@ -163,6 +163,32 @@ def a_call_never_answered(event):
     return [] if got(event, "answer") else None
 
 
+@plant(IN_STREAMS, "no gaps or repeats")
+def a_change_lost_in_a_hand_over(event):
+    return two_changes_merged(event) if event["after"] == "redirect" else None
+
+
+@plant(IN_STREAMS, "no gaps or repeats")
+def a_change_lost_from_a_far_zone(event):
+    for ops, op in ops_of(event, "update"):
+        if op["shard"] in event["far"]:
+            ops.remove(op)
+            return [event]
+
+
+def with_context(world, events):
+    """Adds to each line what came before its frame on its connection, and the shards far from the last answer's."""
+    last, far = {}, set()
+    for event in events:
+        yield event | {"after": last.get(event["connection"]), "far": far}
+        if event.get("sent", {}).get("redirected"):
+            last[event["connection"]] = "redirect"
+        elif got(event, "frame"):
+            last[event["connection"]] = "frame"
+        elif answer := got(event, "answer", outcome="committed"):
+            far = {shard for shard, *_ in world.zones() if world.are_far(shard, answer["shard"])}
+
+
 def is_call(transaction, name):
     return transaction["cause"].get("name") == name and "committed" in transaction["cause"]
 
@@ -219,7 +245,7 @@ def is_caught(name, history, transactions, tapes, notes):
             ending.check(History(history.world, planted(transactions, planter, every=False) or transactions), notes)
             return False
         for caller, events in tapes:
-            if wrong := planted(events, planter, every=planter in EVERYWHERE):
+            if wrong := planted(with_context(history.world, events), planter, every=planter in EVERYWHERE):
                 streams.check(history, caller, wrong, notes["sessions"][str(caller)])
                 return False
     except Broken as broken:

@@ -2,6 +2,7 @@
 
 import json
 import tomllib
+from functools import cache
 from typing import NamedTuple
 
 
@@ -32,12 +33,19 @@ class World(NamedTuple):
     def height_m(self):
         return self.rows * self.zone_m
 
+    @cache
     def zones(self):
         """Each shard, and the first and last millimetre of its zone in x and y."""
         side = self.zone_m * 1000
-        for shard in range(self.columns * self.rows):
-            y, x = divmod(shard, self.columns)
-            yield shard, x * side, y * side, (x + 1) * side - 1, (y + 1) * side - 1
+        return [
+            (y * self.columns + x, x * side, y * side, (x + 1) * side - 1, (y + 1) * side - 1)
+            for y in range(self.rows)
+            for x in range(self.columns)
+        ]
+
+    def are_far(self, shard, other):
+        """Whether two or more zones lie between them."""
+        return any(abs(a - b) > 2 for a, b in zip(divmod(shard, self.columns), divmod(other, self.columns)))
 
     def shard_of(self, x_mm, y_mm):
         return y_mm // (self.zone_m * 1000) * self.columns + x_mm // (self.zone_m * 1000)

@@ -1,6 +1,7 @@
 """Holds all of one player's connections against the history, each from what its token stood for."""
 
 from collections import Counter
+from math import inf
 
 from . import frames, queries
 from .calls import Calls
@@ -8,6 +9,7 @@ from .frames import Held
 from .record import Broken, positions
 
 CLOCK_ERROR_S = 1
+LEEWAY_S = 30
 PASSING_ERRORS = ("unavailable", "overloaded", "limit")
 
 
@@ -33,6 +35,8 @@ def check(history, caller, events, last):
     if last:
         calls.finish()
         check_caught_up(history, caller, newest.held, last["wanted"])
+        if newest.stalled:
+            raise Broken("stalls are told", f"the stream was left waiting for {newest.stalled}")
     return seen
 
 
@@ -51,7 +55,8 @@ class Connection:
         self.held, self.answered = Held(), {}
         self.asked, self.at_least = {}, {}  # Subscriptions without snapshots, and the answers known when each was made.
         self.leaving, self.failed = set(), set()
-        self.welcomed = self.resuming = self.inscrutable = False
+        self.welcomed = self.resuming = self.inscrutable = self.has_streamed = False
+        self.stalled = []
         self.dishonest = bool({"corrupt", "stolen"} & self.opening.keys())
 
     def ask(self, id, query, args):
@@ -83,7 +88,7 @@ class Connection:
                     raise Broken("identity", f"{self.opening} was welcomed as {message['caller']}")
                 self.welcomed = True
             case "goodbye":
-                self.goodbye(message["error"])
+                self.goodbye(message["error"], time_s)
             case "answer":
                 self.calls.got(self.name, self.session, message)
                 if "position" in message:
@@ -94,14 +99,19 @@ class Connection:
                 self.failed.add(message["id"])
             case "frame" if not self.inscrutable:
                 self.frame(message, time_s)
-            case "redirect" | "stalled":
-                self.seen[f"times {message['type']}"] += 1
+            case "redirect":
+                self.seen["hand-overs" if self.has_streamed else "redirects before any frame"] += 1
+            case "stalled":
+                self.stalled = message["shards"]
+                self.seen["stalls"] += bool(self.stalled)
 
-    def goodbye(self, error):
+    def goodbye(self, error, time_s):
         if "bad_credential" in self.opening:
             self.seen["bad credentials turned away"] += error["code"] == "unauthorized"
         elif "corrupt" in self.opening:
             self.seen["corrupt tokens turned away"] += error["code"] == "protocol"
+        elif error["code"] == "expired" and time_s < self.opening.get("expires", inf) - LEEWAY_S - CLOCK_ERROR_S:
+            raise Broken("identity", f"{self.opening} was ended before its JWT expired")
         elif error["code"] in ("protocol", "unauthorized"):
             raise Broken("recovers", f"an honest client was turned away for good: {error}")
 
@@ -128,7 +138,11 @@ class Connection:
         self.seen["frames"] += 1
         self.seen["frames that left a shard"] += bool(frame["left"])
         self.seen["resumes"] += self.resuming and not reset
-        self.resuming = False
+        if me := self.held.state.get(("player", self.caller)):
+            shards = {op["shard"] for section in frame["sections"] for op in section["ops"] if "shard" in op}
+            is_far = any(self.history.world.are_far(me.shard, shard) for shard in shards)
+            self.seen["frames with changes far from their player"] += is_far
+        self.resuming, self.has_streamed = False, True
 
     def check_reset(self, reset, time_s):
         if self.resuming and "stolen" in self.opening and reset != "bad_token":

@@ -6,7 +6,7 @@ import multiprocessing
 import os
 from collections import Counter
 
-from . import ending, planted, streams
+from . import ending, operations, planted, planted_trials, streams, waits
 from .history import History
 from .record import Broken, World, lines
 
@@ -15,16 +15,25 @@ MUST_SEE = [
     "calls committed", "calls rejected", "calls refused", "calls answered after a resend", "calls of bots", "changes",
     "crossings of players", "crossings of items", "messages handled", "messages forwarded", "messages returned",
     "frames that left a shard", "resumes", "resets for expired", "resets for bad_token", "bad credentials turned away",
-    "forged tokens",
+    "forged tokens", "hand-overs", "teleports of players", "frames with changes far from their player",
 ]  # fmt: skip
+MUST_SEE_IN = {
+    "outage": ["calls refused by a stopped shard", "calls beside a stopped shard"],
+    "failover": ["connections ended with their JWTs"],
+    "crowd that does not read": ["crowds owed twice the bound on memory"],
+}
 WORKERS = min(4, len(os.sched_getaffinity(0)))
 case = None  # The workers inherit it.
 
 
 class Case:
-    def __init__(self, folder):
+    def __init__(self, folder, outside_faults):
         self.folder = folder
         self.notes = json.loads((folder / "notes.json").read_text())
+        if outside_faults:
+            self.notes["faults"] = list(lines(outside_faults))
+        self.notes["timed"] &= bool(self.notes["faults"])
+        self.posts = {int(caller): last["post"] for caller, last in self.notes["sessions"].items() if "post" in last}
         self.callers = [int(caller) for caller in self.notes["sessions"]]
         self.transactions = list(lines(folder / "log.jsonl"))
         self.history = History(World(**self.notes["world"]), self.transactions)
@@ -34,13 +43,23 @@ class Case:
 
 
 def check_player(caller):
+    """What was seen, the longest waits, and what was broken."""
+    seen, events = Counter(), case.events(caller)
     try:
-        return streams.check(case.history, caller, case.events(caller), case.notes["sessions"][str(caller)])
+        seen += streams.check(case.history, caller, events, case.notes["sessions"][str(caller)])
+        waits.check_outages(case.notes, events)
+        if caller in case.posts and case.notes["timed"]:
+            watch = waits.Watch(case.notes, case.posts[caller], events).check()
+            return seen + watch.seen, watch.longest, []
+        return seen, Counter(), []
     except Broken as broken:
-        return broken
+        return seen, Counter(), [Broken(broken.promise, f"player {caller}: {broken.evidence}")]
 
 
 def is_caught(name):
+    if name in planted_trials.names(case.notes):
+        tapes = ((post, case.events(caller)) for caller, post in case.posts.items())
+        return planted_trials.is_caught(name, case.history, tapes, case.notes)
     tapes = ((caller, case.events(caller)) for caller in case.callers)
     return planted.is_caught(name, case.history, case.transactions, tapes, case.notes)
 
@@ -50,42 +69,54 @@ def in_workers(function, items):
         return pool.map(function, items, chunksize=1)
 
 
-def examine(folder):
-    """What was seen, and the promises that were broken."""
+def examine(folder, outside_faults):
+    """What was seen, the longest waits, and the promises that were broken."""
     global case
-    seen, outcomes = Counter(), []
+    seen, longest, breaches = Counter(), Counter(), []
     try:
-        case = Case(folder)
+        case = Case(folder, outside_faults)
         gc.freeze()
-        outcomes += in_workers(check_player, case.callers)
+        for its_seen, its_longest, its_breaches in in_workers(check_player, case.callers):
+            seen, longest, breaches = seen + its_seen, longest | its_longest, breaches + its_breaches
         seen += case.history.seen
         seen["calls of bots"] = sum(caller not in case.callers for caller, _, _ in case.history.calls)
         seen["forged tokens"] = sum(attempt["how"] != "unaltered" for attempt in case.notes["forged"])
         seen["faults"] = len(case.notes["faults"])
+        seen += operations.check(case.history, case.notes)
         ending.check(case.history, case.notes)
     except Broken as broken:
-        outcomes.append(broken)
-    seen = sum((outcome for outcome in outcomes if isinstance(outcome, Counter)), seen)
-    return seen, [outcome for outcome in outcomes if isinstance(outcome, Broken)]
+        breaches.append(broken)
+    return seen, longest, breaches
 
 
-def judge(folder):
+def must_see(notes):
+    kinds = {fault[key] for fault in notes["faults"] for key in ("fault", "cost") if notes["timed"]}
+    return MUST_SEE + [name for kind, names in MUST_SEE_IN.items() if kind in kinds for name in names]
+
+
+def judge(folder, outside_faults=None):
     """The exit code."""
-    seen, breaches = examine(folder)
+    seen, longest, breaches = examine(folder, outside_faults)
     for name, count in sorted(seen.items()):
         print(f"{count:10,}  {name}")
+    for name, wait_s in sorted(longest.items()):
+        print(f"{wait_s:8.2f} s  the longest wait for {name}")
+    if longest:
+        print(f"{case.notes['own_delay_s']:8.2f} s  the longest that the sentinels' own process was held up")
     for broken in breaches:
         print(f"BROKEN, {broken.promise}: {broken.evidence:.2000}")
     if breaches:
         return 1
-    names = [*planted.IN_LOGS, *planted.IN_STREAMS]
+    names = [*planted.IN_LOGS, *planted.IN_STREAMS, *planted_trials.names(case.notes)]
     doubts = [
         f"it missed a planted fault: {name}" for name, caught in zip(names, in_workers(is_caught, names)) if not caught
     ]
-    doubts += [f"it saw no {name}" for name in MUST_SEE if not seen[name]]
+    doubts += [f"it saw no {name}" for name in must_see(case.notes) if not seen[name]]
     doubts += ["the bots stopped early: see bots.txt"] * case.notes["bots_gave_up"]
     for doubt in doubts:
         print(f"No promise was seen broken, but {doubt}.")
     if not doubts:
         print(f"Every promise held, and all {len(names)} planted faults were caught.")
+        if not case.notes["timed"]:
+            print("No wait was judged.")
     return 2 if doubts else 0

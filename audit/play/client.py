@@ -12,6 +12,7 @@ from websockets.exceptions import WebSocketException
 
 SILENCE_S = 2
 LINGER_S = 1
+SHUN_S = 10
 RECEIVE_BUFFER_BYTES = 32 * 1024  # Small, so that a gateway soon feels a client that does not read.
 LOST = (OSError, TimeoutError, WebSocketException)
 
@@ -47,13 +48,22 @@ class Client:
         self.last_id = max(self.wanted, default=0)
         self.history = self.clock_offset_us = self.link = None
         self.deaf_until = self.away_until = 0
+        self.born, self.silence_s, self.failed_at = 0, SILENCE_S, {}
         self.on_frame = lambda frame: None
+        self.renew = None  # Gives each connection a new JWT, and says when that stops being accepted.
+
+    def summary(self):
+        return {"session": self.session, "wanted": list(self.wanted)}
+
+    def has_reached(self, ends):
+        _, subscriptions, frontier = self.bookmark
+        return subscriptions.keys() == self.wanted.keys() and all(at >= ends.get(s, 0) for s, at in frontier.items())
 
     def call(self, name, **args):
         if self.clock_offset_us is None:
             return
         self.calls += 1
-        born = int(time.time() * 1e6) + self.clock_offset_us
+        born = self.born = max(self.born, int(time.time() * 1e6) + self.clock_offset_us)
         self.unanswered[self.calls] = {"type": "call", "number": self.calls, "name": name, "args": args, "born": born}
         self.send_call(self.unanswered[self.calls])
 
@@ -79,21 +89,31 @@ class Client:
         if self.link and not self.link.over.done():
             self.away_until = time.monotonic() + away_s
             self.link.linger_s = LINGER_S if linger else 0
-            self.link.over.set_result({})
+            self.link.over.set_result({"type": "left"})
+
+    def next_url(self, last, ending):
+        if "url" not in ending:
+            return self.random.choice([url for url in self.urls if url != last] or self.urls)
+        return last if time.monotonic() < self.failed_at.get(ending["url"], -SHUN_S) + SHUN_S else ending["url"]
 
     async def run(self):
         ending, url = {}, None
         async with asyncio.TaskGroup() as links:
             while True:
-                url = ending.get("url") or self.random.choice([u for u in self.urls if u != url] or self.urls)
+                url = self.next_url(url, ending)
                 self.connections += 1
                 self.link = Link(self, url)
+                if self.renew:
+                    self.credential, self.link.opening["expires"] = self.renew()
                 self.greet(redirected="url" in ending)
                 links.create_task(self.link.run())
                 ending = await self.link.over
                 self.link = None
-                if ending.get("error", {}).get("code") in ("protocol", "unauthorized"):
+                code = ending.get("error", {}).get("code")
+                if code in ("protocol", "unauthorized"):
                     return
+                if not ending or code not in (None, "expired"):
+                    self.failed_at[url] = time.monotonic()
                 if "url" not in ending:
                     await asyncio.sleep(self.random.uniform(0, 0.1))
                 while time.monotonic() < self.away_until:
@@ -150,7 +170,7 @@ class Link:
 
     async def run(self):
         with suppress(*LOST):
-            websocket = await asyncio.wait_for(self.open(), SILENCE_S)
+            websocket = await asyncio.wait_for(self.open(), self.client.silence_s)
             self.client.tape.write(self.name, "opened", json.dumps(self.opening))
             writer, reader = asyncio.create_task(self.write(websocket)), asyncio.create_task(self.read(websocket))
             try:
@@ -189,7 +209,7 @@ class Link:
                 await asyncio.sleep(0)  # A backlog on one connection must not starve the others.
                 while time.monotonic() < self.client.deaf_until:
                     await asyncio.sleep(0.1)
-                async with asyncio.timeout(SILENCE_S):
+                async with asyncio.timeout(self.client.silence_s):
                     text = await websocket.recv()
                 self.client.tape.write(self.name, "got", text)
                 if not self.over.done():

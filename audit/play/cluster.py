@@ -10,6 +10,7 @@ import subprocess
 import time
 
 PATIENCE_S = 90
+SPARE_PORTS = 2
 
 
 class CannotRun(Exception):
@@ -32,7 +33,10 @@ class Cluster:
     def __init__(self, binaries, folder, addresses, urls):
         self.binaries, self.folder, self.urls = binaries, folder, urls
         self.env = os.environ | {"ZONEDB_JOIN": ",".join(addresses)}
-        self.processes = []
+        self.processes, self.facts = [], []
+
+    def note(self, what, **fact):
+        self.facts.append({"what": what, "time": time.time()} | fact)
 
     def spawn(self, name, binary, *args, stdout=None):
         with open(self.folder / f"{name}.txt", "ab") as text:
@@ -55,7 +59,9 @@ class Cluster:
         return await self.tool("zonedb", "status", "--check") is not None
 
     async def status(self):
-        output = await self.tool("zonedb", "status", "--json")
+        asked, output = time.time(), await self.tool("zonedb", "status", "--json")
+        if output:
+            self.note("status", time=asked, **json.loads(output))
         return output and json.loads(output)
 
     def stopped_by_themselves(self):
@@ -68,18 +74,24 @@ class Cluster:
 
 
 class LocalCluster(Cluster):
-    """Four nodes and three gateways, each a machine of its own."""
+    """Three gateways, and a node for each of `nodes`, which gives its machine and what it hosts."""
 
-    def __init__(self, binaries, folder):
-        addresses = [f"127.0.0.1:{port}" for port in free_ports(7)]
-        super().__init__(binaries, folder, addresses[:4], [f"ws://{address}" for address in addresses[4:]])
+    def __init__(self, binaries, folder, nodes):
+        self.spare = [f"127.0.0.1:{port}" for port in free_ports(len(nodes) + 3 + SPARE_PORTS)]
+        super().__init__(binaries, folder, self.spare[: len(nodes)], [])
         self.env |= {f"ZONEDB_{name}": secrets.token_hex(16) for name in ("SECRET", "ADMIN_TOKEN", "JWT_SECRET")}
-        self.nodes = [Server(self, "node", i, address) for i, address in enumerate(addresses[:4])]
-        self.gateways = [Server(self, "gateway", i, address) for i, address in enumerate(addresses[4:])]
-        self.servers = self.nodes + self.gateways
-        self.deaths = []
-        for server in self.servers:
-            server.start()
+        self.nodes, self.gateways, self.servers, self.deaths = [], [], [], []
+        for machine, hosts in nodes:
+            self.add("node", machine, hosts)
+        self.urls = [f"ws://{self.add('gateway').address}" for _ in range(3)]
+
+    def add(self, role, machine=None, hosts="all"):
+        peers = self.nodes if role == "node" else self.gateways
+        server = Server(self, role, f"{role}{len(peers)}", self.spare.pop(0), machine, hosts)
+        peers.append(server)
+        self.servers.append(server)
+        server.start()
+        return server
 
     def stopped_by_themselves(self):
         return sorted({*self.deaths, *(server.name for server in self.servers if server.process.poll() is not None)})
@@ -88,15 +100,21 @@ class LocalCluster(Cluster):
 class Server:
     REPAIR_AFTER_S = 8
 
-    def __init__(self, cluster, role, index, address):
-        self.cluster, self.address, self.name = cluster, address, f"{role}{index}"
+    def __init__(self, cluster, role, name, address, machine, hosts):
+        self.cluster, self.role, self.name, self.address = cluster, role, name, address
+        self.machine, self.hosts = machine, hosts
         self.data = cluster.folder / "data" / self.name
         self.args = [role, "--testing", "--listen", address]
         if role == "node":
-            self.args += ["--data", self.data, "--machine", self.name, "--repair-after", self.REPAIR_AFTER_S]
+            self.args += ["--data", self.data, "--machine", machine, "--hosts", hosts]
+            self.args += ["--repair-after", self.REPAIR_AFTER_S]
 
     def start(self):
         self.process = self.cluster.spawn(self.name, "zonedb", *self.args, stdout=subprocess.PIPE)
+
+    def resident_bytes(self):
+        with open(f"/proc/{self.process.pid}/statm") as pages:
+            return int(pages.read().split()[1]) * os.sysconf("SC_PAGE_SIZE")
 
     def switch(self, line):
         if self.process.poll() is None:

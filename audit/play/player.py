@@ -16,23 +16,25 @@ NOBODY = 999_999  # No player has this key, so gifts to it come back.
 MOST_UNANSWERED = 200
 TWIN_LIFE_S = 5
 TWIN_FRAMES = 20
+HABITS = "dancer", "roamer", "dancer", "slow", "dancer", "traveller", "traveller", "slow"
+STRIDE_M = 8
 
 
-def jwt(secret, key, lifetime_s=86_400):
+def jwt(secret, key, expires=None):
     def encode(data):
         return base64.urlsafe_b64encode(data).rstrip(b"=")
 
-    claims = {"sub": str(key), "exp": int(time.time()) + lifetime_s}
+    claims = {"sub": str(key), "exp": expires or int(time.time()) + 86_400}
     body = b".".join(encode(json.dumps(part).encode()) for part in ({"alg": "HS256", "typ": "JWT"}, claims))
     return (body + b"." + encode(hmac.digest(secret.encode(), body, "sha256"))).decode()
 
 
 class Player:
-    """Most dance around a corner of four zones, some roam the world, and some read slowly."""
+    """Some dance around the middle corner of four zones, some jump about the world, some walk, and some read slowly."""
 
     def __init__(self, index, players, world, cluster, random):
         self.key, self.world, self.random = FIRST_KEY + index, world, random
-        self.habit = ("dancer", "roamer", "dancer", "slow")[index % 4]
+        self.habit = HABITS[index % len(HABITS)]
         self.others = [FIRST_KEY + i for i in range(players) if i != index]
         self.secret, self.urls = cluster.env["ZONEDB_JWT_SECRET"], cluster.urls
         self.tape = Tape(cluster.folder / f"player-{self.key}.jsonl")
@@ -41,10 +43,13 @@ class Player:
         self.bookmarks = []  # One a second.
         self.seen = {table: deque([NOBODY], maxlen=12) for table in ("player", "npc", "item")}
         self.carried = set()
+        self.middle = {"x": world.columns // 2 * world.zone_m, "y": world.rows // 2 * world.zone_m}
+        self.at, self.goal = self.anywhere(), self.anywhere()
         self.inventory = self.client.subscribe("inventory")
         self.client.subscribe("view", radius=25)
         if self.habit == "slow":
-            self.client.subscribe("city", min={"x": 0, "y": 0}, max={"x": world.width_m, "y": world.height_m})
+            low, high = ({axis: at + zones * world.zone_m for axis, at in self.middle.items()} for zones in (-1, 2))
+            self.client.subscribe("city", min=low, max=high)
         self.passing = deque(self.subscribe_to_something() for _ in range(2))
 
     def look(self, frame):
@@ -64,9 +69,20 @@ class Player:
 
     def somewhere(self):
         """Whole metres make for ties in distance, and for rows exactly on borders and edges."""
+        if self.habit == "traveller":
+            return self.stride()
         if self.habit == "roamer" or self.random.random() < 0.05:
             return self.anywhere()
-        return {axis: self.world.zone_m + self.random.choice([-4, -3, -0.001, 0, 3, 4]) for axis in "xy"}
+        return {axis: round(at + self.random.choice([-4, -3, -0.001, 0, 3, 4]), 3) for axis, at in self.middle.items()}
+
+    def stride(self):
+        """It stays in a gateway's region for long enough to be handed over, whether it walked there or jumped."""
+        if self.random.random() < 0.03:
+            self.at = self.anywhere()
+        if self.at == self.goal:
+            self.goal = self.anywhere()
+        self.at = {axis: at + max(-STRIDE_M, min(STRIDE_M, self.goal[axis] - at)) for axis, at in self.at.items()}
+        return self.at
 
     def subscribe_to_something(self):
         random, corner = self.random, self.anywhere()
@@ -120,9 +136,9 @@ class Player:
         if self.habit == "slow":
             if now > self.client.deaf_until + 3:
                 self.client.deaf_until = now + self.random.choice([0.2, 0.5, 2]) * self.world.retention_s
-        elif roll < 0.04:
+        elif roll < (0.005 if self.habit == "traveller" else 0.04):
             self.client.leave()
-        elif roll < 0.045:
+        elif 0.04 <= roll < 0.045:
             self.client.leave(away_s=self.random.choice([0.3, 1.5]) * self.world.retention_s)
         if roll > 0.92:
             self.client.unsubscribe(self.passing.popleft())
@@ -153,7 +169,9 @@ class Player:
         corrupt = last._replace(
             token=last.token[:at] + random.choice("ABCDwxyz".replace(last.token[at], "")) + last.token[at + 1 :]
         )
-        credential = random.choice([jwt(self.secret, self.key, lifetime_s=-600), jwt("another secret", self.key)])
+        credential = random.choice(
+            [jwt(self.secret, self.key, int(time.time()) - 600), jwt("another secret", self.key)]
+        )
         await asyncio.gather(
             *(self.twin(random.choice(self.bookmarks[-4:])) for _ in range(twins)),
             self.twin(last, {"bad_credential": True}, credential),

@@ -5,23 +5,24 @@ import json
 import time
 from random import Random
 
-from . import faults
 from .cluster import CannotRun, until
 from .forger import forge
 from .player import Player
+from .schedule import TRIALS, Choice
+from .sentinels import Sentinels
 
 
 class Run:
-    def __init__(self, cluster, world, workload, seed, players, twins):
+    def __init__(self, cluster, world, workload, seed, players, twins, timed):
         self.cluster, self.world, self.workload, self.seed, self.twins = cluster, world, workload, seed, twins
         self.random = Random(seed)
         self.players = [Player(i, players, world, cluster, Random(f"{seed} {i}")) for i in range(players)]
         self.notes = {
             "seed": seed,
+            "timed": timed,
             "world": world._asdict(),
             "faults": [],
             "never_whole": [],
-            "sessions": {},
             "forged": [],
         }
         self.began = time.monotonic()
@@ -32,6 +33,8 @@ class Run:
     async def play(self, trouble):
         """Plays until the coroutine function `trouble` returns, and then lets everything settle."""
         bots = await self.set_up()
+        self.sentinels = Sentinels(self.cluster, self.world, self.seed, period_s=0.2 if self.notes["timed"] else 1)
+        await self.sentinels.take_posts()
         async with asyncio.TaskGroup() as self.tasks:
             clients = [
                 self.tasks.create_task(job) for p in self.players for job in (p.client.run(), p.keep_bookmarks())
@@ -39,7 +42,11 @@ class Run:
             playing = [self.tasks.create_task(player.play()) for player in self.players]
             self.say(f"playing, at {time.time():.0f} s since 1970")
             await asyncio.sleep(4)
+            self.notes["from"] = time.time()
             await trouble()
+            await asyncio.sleep(2)
+            self.notes["to"] = time.time()
+            self.sentinels.stop_calling()
             self.notes["bots_gave_up"] = bots.poll() is not None
             bots.kill()
             for task in playing:
@@ -70,16 +77,23 @@ class Run:
             self.tasks.create_task(forging)
 
     async def inflict(self, names):
-        """One fault at a time, each with a storm of reconnections. The next comes when the cluster says it is whole."""
+        """One trial at a time, each with a storm of reconnections. The next comes when the cluster says it is whole."""
+        status = await self.cluster.status()
         for name in self.random.sample(names, len(names)):
-            victims = await faults.victims(self.cluster, name, self.random)
-            async with faults.FAULTS[name](*victims):
-                self.notes["faults"].append({"time": time.time(), "fault": name, "of": [v.name for v in victims]})
+            trial = TRIALS[name]
+            victims = trial.victims(Choice(self.cluster, status, self.random))
+            fault = {"fault": name, "cost": trial.cost, "of": [v.address for v in victims], "from": time.time()}
+            async with trial.fault(*victims):
+                fault["began"] = time.time()
                 self.say(f"{name}: {' '.join(victim.name for victim in victims)}")
                 self.storm()
-                await asyncio.sleep(self.random.choice([0.5, 2, 4]))
+                await asyncio.sleep(self.random.choice(trial.holds_s))
+                fault["held"] = time.time()
             await asyncio.sleep(2)
-            if not await until(self.cluster.is_whole):
+            is_whole = await until(self.cluster.is_whole)
+            self.notes["faults"].append(fault | {"to": time.time()})
+            status = await self.cluster.status()
+            if not is_whole:
                 self.notes["never_whole"].append(name)
                 return
 
@@ -87,6 +101,7 @@ class Run:
         """The faults come from outside, so the storms come often enough to meet some."""
         for _ in range(0, duration_s, 5):
             self.storm()
+            self.tasks.create_task(self.cluster.status())
             await asyncio.sleep(5)
 
     async def settle(self):
@@ -110,18 +125,14 @@ class Run:
             return not any(client.unanswered for client in clients)
 
         async def caught_up():
-            return all(
-                client.bookmark.subscriptions.keys() == client.wanted.keys()
-                and all(position >= last["ends"].get(shard, 0) for shard, position in client.bookmark.frontier.items())
-                for client in clients
-            )
+            ends = last["ends"]
+            return all(client.has_reached(ends) for client in clients) and await self.sentinels.have_reached(ends)
 
         for condition in (answered, calm, caught_up):
             if not await until(condition, patience_s=45):
                 self.say(f"not {condition.__name__} in time")
-        for player in self.players:
-            client = player.client
-            self.notes["sessions"][player.key] = {"session": client.session, "wanted": list(client.wanted)}
+        notes, sessions = await self.sentinels.finish()
+        self.notes |= notes | {"sessions": {player.key: player.client.summary() for player in self.players} | sessions}
 
     async def picture(self):
         return [json.loads(line) for line in (await self.cluster.tool("zonedb", "log", "--picture") or "").splitlines()]
@@ -131,6 +142,7 @@ class Run:
         for player in self.players:
             player.tape.file.close()
         self.notes |= {"picture": picture, "stopped_by_themselves": self.cluster.stopped_by_themselves()}
+        self.notes["facts"] = self.cluster.facts
         (folder / "notes.json").write_text(json.dumps(self.notes))
         missing = {line["shard"]: line["position"] for line in picture if "position" in line}
 

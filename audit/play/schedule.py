@@ -1,0 +1,134 @@
+"""Each trial by name: what is done, to whom, and what the documents let it cost."""
+
+from contextlib import AsyncExitStack, asynccontextmanager
+from functools import partial
+from typing import Callable, NamedTuple
+
+from .crowd import deaf_crowd
+from .faults import cut_off, killed, paused, powerless, powerless_after, replaced, restored, stopped, switched
+from .faults import tempted, wiped
+from .reshaping import added, drained, published, without_directory
+
+LONG = (7,)  # Longer than any bound, so that undoing a fault cannot be what meets one.
+
+
+class Trial(NamedTuple):
+    fault: Callable
+    victims: Callable  # A method of Choice.
+    cost: str  # See check/waits.py.
+    holds_s: tuple = (0.5, 2, *LONG)
+
+
+class Choice:
+    """Chooses victims by the cluster's status."""
+
+    def __init__(self, cluster, status, random):
+        self.cluster, self.status, self.random = cluster, status, random
+        nodes = {node.address: node for node in cluster.nodes}
+        self.by_id = {node["id"]: nodes[node["address"]] for node in status["nodes"]}
+
+    def replicas(self):
+        """A busy zone's writer, and then its followers."""
+        zone = self.random.choice(sorted(self.status["zones"], key=lambda zone: -zone["load"])[:8])
+        return [self.by_id[id] for id in (zone["writer"], *zone["followers"]) if id in self.by_id]
+
+    def writer(self):
+        return self.replicas()[:1]
+
+    def followers(self):
+        return self.replicas()[1:]
+
+    def two(self):
+        return self.three()[:2]
+
+    def three(self):
+        replicas = self.replicas()
+        return self.random.sample(replicas, len(replicas))
+
+    def machine_of(self, node):
+        return [other for other in self.cluster.nodes if other.machine == node.machine]
+
+    def largest_machine(self):
+        return max(map(self.machine_of, self.cluster.nodes), key=len)
+
+    def node_and_other_machine(self):
+        node, other = self.two()
+        return [node, *self.machine_of(other)]
+
+    def writer_twice(self):
+        return self.writer() * 2
+
+    def gateway(self):
+        clients = {gateway["url"]: gateway["clients"] or 0 for gateway in self.status["gateways"]}
+        return [max(self.cluster.gateways, key=lambda gateway: clients.get(f"ws://{gateway.address}", 0))]
+
+    def directory(self):
+        return [node for node in self.cluster.nodes if node.hosts == "directory"]
+
+    def directory_and_writer(self):
+        return self.directory() + self.writer()
+
+    def directory_and_gateway(self):
+        return self.directory() + self.gateway()
+
+    def all(self):
+        return list(self.cluster.servers)
+
+
+def each(fault):
+    @asynccontextmanager
+    async def together(*servers):
+        async with AsyncExitStack() as stack:
+            for server in servers:
+                await stack.enter_async_context(fault(server))
+            yield
+
+    return together
+
+
+disk_full = partial(switched, "disk_full on", "disk_full off")
+
+TRIALS = {
+    "node killed": Trial(killed, Choice.writer, "failover"),
+    "node stopped": Trial(stopped, Choice.writer, "nothing"),
+    "node paused": Trial(paused, Choice.writer, "failover"),
+    "node powerless": Trial(powerless, Choice.writer, "failover"),
+    "node cut off": Trial(cut_off("both"), Choice.writer, "failover"),
+    "node deaf": Trial(cut_off("in"), Choice.writer, "failover"),
+    "node mute": Trial(cut_off("out"), Choice.writer, "failover"),
+    "node wiped": Trial(wiped, Choice.writer, "failover"),
+    "node restored": Trial(restored, Choice.writer, "failover"),
+    "node replaced": Trial(replaced, Choice.writer, "failover"),
+    "node out of disk": Trial(disk_full, Choice.writer, "failover"),
+    "node with a slow disk": Trial(partial(switched, "slow_disk 300", "slow_disk 0"), Choice.writer, "failover"),
+    "node with a slow network": Trial(partial(switched, "slow_net 200", "slow_net 0"), Choice.writer, "failover"),
+    "machine of several nodes wiped": Trial(each(wiped), Choice.largest_machine, "failover", LONG),
+    "gateway killed": Trial(killed, Choice.gateway, "resume"),
+    "gateway stopped": Trial(stopped, Choice.gateway, "resume"),
+    "gateway paused": Trial(paused, Choice.gateway, "resume"),
+    "gateway cut off": Trial(cut_off("both"), Choice.gateway, "resume"),
+    "two nodes killed": Trial(each(killed), Choice.two, "outage", LONG),
+    "two nodes paused": Trial(each(paused), Choice.two, "outage", LONG),
+    "two followers cut off": Trial(each(cut_off("both")), Choice.followers, "outage", LONG),
+    "two followers out of disk": Trial(each(disk_full), Choice.followers, "outage", LONG),
+    "directory stopped": Trial(powerless, Choice.directory, "nothing", (12,)),
+    "node paused, with no directory": Trial(
+        partial(without_directory, paused), Choice.directory_and_writer, "failover", LONG
+    ),
+    "gateway killed, with no directory": Trial(
+        partial(without_directory, killed), Choice.directory_and_gateway, "resume", LONG
+    ),
+    "node added": Trial(added, Choice.writer, "failover"),
+    "gateway added": Trial(added, Choice.gateway, "nothing"),
+    "node drained": Trial(drained, Choice.writer, "failover"),
+    "node lost while it is drained": Trial(drained, Choice.writer_twice, "failover"),
+    "machine lost during a drain": Trial(drained, Choice.node_and_other_machine, "failover"),
+    "game published": Trial(published, Choice.writer, "nothing", (0.1,)),
+    "crowd that does not read": Trial(deaf_crowd, Choice.gateway, "nothing", (0.1,)),
+    "three nodes tempted to forget": Trial(tempted, Choice.three, "anything"),
+    "all powerless": Trial(powerless, Choice.all, "anything"),
+    "all powerless, on slow disks": Trial(partial(powerless_after, "slow_disk 300"), Choice.all, "anything"),
+    "all powerless, on full disks": Trial(partial(powerless_after, "disk_full on"), Choice.all, "anything"),
+}
+SHORT = ["node paused", "gateway killed", "node restored", "node cut off", "node wiped", "all powerless"]
+SHORT += ["two nodes killed"]
