@@ -3,7 +3,7 @@
 from collections import Counter
 
 from .driftmere import CALLS
-from .record import Broken
+from .record import CLOCK_ERROR_S, Broken
 
 
 class Calls:
@@ -11,19 +11,20 @@ class Calls:
         self.history, self.caller, self.seen = history, caller, seen
         self.made = {}  # By session and number.
         self.attempts, self.refusals = Counter(), Counter()
-        self.answered, self.awaited = set(), set()
+        self.answered, self.awaited, self.settled_below = set(), {}, Counter()
 
-    def sent(self, connection, session, call):
+    def sent(self, connection, session, call, time_s):
         id = session, call["number"]
         self.made[id] = call
         self.attempts[id] += 1
-        self.awaited.add((connection, call["number"]))
+        self.awaited[connection, call["number"]] = time_s
+        self.settled_below[session] = max(self.settled_below[session], call["settled_below"])
 
     def got(self, connection, session, answer):
         id, outcome = (session, answer["number"]), answer["outcome"]
         if (connection, answer["number"]) not in self.awaited:
             raise Broken("true answers", f"{answer} answers nothing that waits on this connection")
-        self.awaited.remove((connection, answer["number"]))
+        sent_s = self.awaited.pop((connection, answer["number"]))
         self.answered.add(id)
         self.seen[f"calls {outcome}"] += 1
         if outcome == "refused":
@@ -34,7 +35,12 @@ class Calls:
                 else {"unknown_name", "overloaded", "unavailable"}
             ):
                 raise Broken("true answers", f"{self.made[id]} got {answer}")
-        elif outcome != "unknown":
+        elif outcome == "unknown":
+            shard, position, cause = self.history.calls.get((self.caller, *id), (None, None, {}))
+            had_run = cause and self.history.shards[shard].times_s[position] < sent_s - CLOCK_ERROR_S
+            if had_run and answer["number"] >= self.settled_below[session]:
+                raise Broken("first answer", f"{self.made[id]} had run at {shard}:{position}, but got {answer}")
+        else:
             shard, position, cause = self.history.calls.get((self.caller, *id), (None, None, {}))
             said = answer["value"] if outcome == "committed" else answer["reason"]
             if (shard, position) != (answer["shard"], answer["position"]) or cause.get(outcome, ...) != said:

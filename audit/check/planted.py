@@ -158,6 +158,15 @@ def a_refused_call_that_ran(event):
         return [event]
 
 
+@plant(IN_STREAMS, "first answer")
+def an_outcome_forgotten(event):
+    if event.get("sent", {}).get("type") == "call":
+        return [event | {"time": event["time"] + 100}]
+    if answer := got(event, "answer", outcome="committed"):
+        answer["outcome"] = "unknown"
+        return [event]
+
+
 @plant(IN_STREAMS, "recovers")
 def a_call_never_answered(event):
     return [] if got(event, "answer") else None
@@ -254,4 +263,10 @@ def is_caught(name, history, transactions, tapes, notes):
 
 
 # One of these alone may be harmless, such as a refusal of a call that another connection also carried.
-EVERYWHERE = {a_snapshot_behind_an_answer, a_stolen_token_accepted, a_refused_call_that_ran, a_call_never_answered}
+EVERYWHERE = {
+    a_snapshot_behind_an_answer,
+    a_stolen_token_accepted,
+    a_refused_call_that_ran,
+    a_call_never_answered,
+    an_outcome_forgotten,
+}

@@ -5,6 +5,8 @@ import tomllib
 from functools import cache
 from typing import NamedTuple
 
+CLOCK_ERROR_S = 1
+
 
 class Broken(Exception):
     """A promise, by its name in README.md, and the evidence against it."""

@@ -6,9 +6,8 @@ from math import inf
 from . import frames, queries
 from .calls import Calls
 from .frames import Held
-from .record import Broken, positions
+from .record import CLOCK_ERROR_S, Broken, positions
 
-CLOCK_ERROR_S = 1
 LEEWAY_S = 30
 PASSING_ERRORS = ("unavailable", "overloaded", "limit")
 
@@ -27,7 +26,7 @@ def check(history, caller, events, last):
                 connection = connections[event["connection"]] = Connection(calls, tokens, event)
                 newest = connection if last and connection.session == last["session"] else newest
             elif "sent" in event:
-                connections[event["connection"]].sent(event["sent"])
+                connections[event["connection"]].sent(event["sent"], event["time"])
             else:
                 connections[event["connection"]].got(event["got"], event["time"])
         except Broken as broken:
@@ -63,7 +62,7 @@ class Connection:
         self.asked[id] = queries.make(self.history, self.caller, query, args)
         self.at_least[id] = dict(self.answered)
 
-    def sent(self, message):
+    def sent(self, message, time_s):
         match message["type"]:
             case "hello":
                 self.answered, self.resuming = positions(message["answered"]), "token" in message
@@ -77,7 +76,7 @@ class Connection:
             case "unsubscribe":
                 self.leaving.add(message["id"])
             case "call":
-                self.calls.sent(self.name, self.session, message)
+                self.calls.sent(self.name, self.session, message, time_s)
 
     def got(self, message, time_s):
         if not self.welcomed and message["type"] not in ("welcome", "goodbye"):

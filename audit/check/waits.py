@@ -21,6 +21,7 @@ from .record import Broken
 REFUSAL_S = 2  # C8.
 ACK_S, VIEW_S = 3, 5  # performance.md, "Under faults".
 EXPIRY_S = ACK_S  # No document says how soon. This is the shortest that any allows for anything under faults.
+ENDINGS = "goodbye", "redirect"
 SWITCH_S = 0.5  # A server takes a fault from its standard input, and does not say when it has.
 
 
@@ -30,17 +31,19 @@ class Call(NamedTuple):
     answer: dict = {}
 
 
-def calls_in(events):
-    """Each call, from its first attempt to its first answer."""
-    calls = {}
+def calls_in(events, by_attempt=False):
+    """Each call, from its first attempt to its first answer. Or each attempt, to its answer or its connection's end."""
+    calls, endings = {}, {}
     for event in events:
-        message = event.get("sent") or event.get("got", {})
-        id = event["connection"].split(".")[0], message.get("number")
+        message, connection = event.get("sent") or event.get("got", {}), event["connection"]
+        id = connection if by_attempt else connection.split(".")[0], message.get("number")
         if message.get("type") == "call":
             calls.setdefault(id, Call(event["time"]))
         elif message.get("type") == "answer" and not calls[id].answer:
             calls[id] = Call(calls[id].sent, event["time"], message)
-    return list(calls.values())
+        elif message.get("type") in ENDINGS and by_attempt:
+            endings[connection] = event["time"], message
+    return [call if call.answer else Call(call.sent, *endings.get(id[0], ())) for id, call in calls.items()]
 
 
 def majorities_among(status, addresses):
@@ -65,9 +68,9 @@ def check_outages(notes, events):
     for fault in notes["faults"]:
         stopped, _ = stopped_by(fault, notes)
         for call in calls if stopped else []:
-            if fault["began"] + SWITCH_S < call.sent and call.answered < fault["held"]:
-                if call.answer.get("shard") in stopped:
-                    raise Broken("needs a majority", f"{call} was answered during {fault}")
+            is_inside = fault["began"] + SWITCH_S < call.sent and call.answered < fault["held"]
+            if is_inside and call.answer.get("shard") in stopped:
+                raise Broken("needs a majority", f"{call} was answered during {fault}")
 
 
 class Watch:
@@ -83,7 +86,7 @@ class Watch:
         for fault in self.notes["faults"]:
             during = [call for call in self.calls if fault["from"] <= call.sent <= fault["to"]]
             if self.post in stopped_by(fault, self.notes)[0]:
-                self.check_stopped(fault, during)
+                self.check_stopped(fault)
             elif fault["cost"] == "outage" and fault not in self.excuses:
                 self.seen["calls beside a stopped shard"] += len(during)
             elif fault["cost"] == "nothing":
@@ -94,14 +97,15 @@ class Watch:
         self.check_expiry()
         return self
 
-    def check_stopped(self, fault, calls):
-        for call in calls:
-            if fault["began"] + REFUSAL_S <= call.sent <= fault["held"] - REFUSAL_S:
-                if call.answer.get("outcome") != "refused" or call.answered > call.sent + REFUSAL_S:
-                    raise Broken("refuses in time", f"{call} was not refused in time during {fault}")
-                self.seen["calls refused by a stopped shard"] += 1
-        refusals = [call.answered for call in calls if call.answer.get("outcome") == "refused"]
-        self.note("the first refusal", min(refusals, default=0) - fault["began"])
+    def check_stopped(self, fault):
+        """A refusal speaks for one attempt, so each is judged, unless its gateway ended the connection first."""
+        for attempt in calls_in(self.events, by_attempt=True):
+            if fault["began"] + REFUSAL_S <= attempt.sent <= fault["held"] - REFUSAL_S:
+                is_refused, wait_s = attempt.answer.get("outcome") == "refused", attempt.answered - attempt.sent
+                if wait_s > REFUSAL_S or not (is_refused or attempt.answer["type"] in ENDINGS):
+                    raise Broken("refuses in time", f"{attempt} was not refused in time during {fault}")
+                self.seen["calls refused by a stopped shard"] += is_refused
+                self.note("a refusal", wait_s)
         told = (
             e["got"].get("shards", []) for e in self.events if "got" in e and fault["from"] < e["time"] < fault["held"]
         )

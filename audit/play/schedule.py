@@ -1,12 +1,24 @@
 """Each trial by name: what is done, to whom, and what the documents let it cost."""
 
+from collections.abc import Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
-from typing import Callable, NamedTuple
+from typing import NamedTuple
 
 from .crowd import deaf_crowd
-from .faults import cut_off, killed, paused, powerless, powerless_after, replaced, restored, stopped, switched
-from .faults import tempted, wiped
+from .faults import (
+    cut_off,
+    killed,
+    paused,
+    powerless,
+    powerless_after,
+    replaced,
+    restored,
+    stopped,
+    switched,
+    tempted,
+    wiped,
+)
 from .reshaping import added, drained, published, without_directory
 
 LONG = (7,)  # Longer than any bound, so that undoing a fault cannot be what meets one.
