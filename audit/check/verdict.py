@@ -22,7 +22,7 @@ MUST_SEE_IN = {
     "failover": ["connections ended with their JWTs"],
     "crowd that does not read": ["crowds owed twice the bound on memory"],
 }
-WORKERS = min(4, len(os.sched_getaffinity(0)))
+WORKERS = min(8, len(os.sched_getaffinity(0)))
 case = None  # The workers inherit it.
 
 

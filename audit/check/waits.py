@@ -1,6 +1,6 @@
 """Holds the sentinels' waits against the bounds in docs/, and every player's answers against the outages.
 
-A fault lasts `from` before it is applied `to` when the cluster is whole again, and is surely in force from `began` until
+A fault lasts `from` before it is applied `to` when the cluster is whole again. It is surely in force from `began` until
 `held`. Its `cost` says what it may do:
 
     nothing    no call fails
