@@ -28,7 +28,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - A message or timer for a new handler fails on a node that has yet to hear of the publish.
 - Clients' budgets are in zones, rows and calls, not CPU. Many guests, or reconnects, add up ([client-budgets.md](client-budgets.md)).
 - A large snapshot is encoded in one go, and holds up the gateway's other clients meanwhile.
-- The independent audit checks no bound on time or memory, and has never met a redirect.
+- The independent audit does not reach the binary encoding's rows, hooks, dead letters, guests or wrong clocks: see [its README](../audit/README.md).
 
 ### Speed
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).
