@@ -1,6 +1,6 @@
 # What one client may cost
 
-Nothing here was measured. It is reasoned, and tested in `front_door/budgets.rs` and `crates/gateway/tests/presence.rs`.
+Nothing here was measured. It is reasoned, and tested in `front_door/budgets.rs` and `crates/gateway/tests/gateway/presence.rs`.
 
 **Zones.** The limit was 2,048 zones for each query, and a connection could have 64 queries and replace 100 a second. A mirror outlives its
 last watcher, so a limit on what is *held* is not enough: there is also one on what is asked for each second. Both count the most zones that an area

@@ -2,6 +2,8 @@
 
 use super::Settings;
 use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -46,9 +48,7 @@ pub fn kill_node(data: &Path, node: NodeId) -> Result<()> {
     let pid =
         std::fs::read_to_string(pid_file(data, &node_name(node.0))).ok().and_then(|pid| pid.parse().ok());
     let pid = pid.filter(|pid| *pid > 1).with_context(|| format!("node {node} is not running"))?;
-    // SAFETY: `kill` touches no memory.
-    ensure!(unsafe { libc::kill(pid, libc::SIGKILL) } == 0, std::io::Error::last_os_error());
-    Ok(())
+    Ok(kill(Pid::from_raw(pid), Signal::SIGKILL)?)
 }
 
 impl Servers {
@@ -142,7 +142,7 @@ fn command(verb: &str, listen: &str, settings: &Settings) -> Result<Command> {
     // SAFETY: `prctl` is safe to call between `fork` and `exec`. It ends the child even if we are killed.
     unsafe {
         command.pre_exec(|| {
-            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
+            _ = nix::sys::prctl::set_pdeathsig(Signal::SIGKILL);
             Ok(())
         });
     }

@@ -136,10 +136,9 @@ fn public_url(given: Option<String>, address: SocketAddr, tls: bool) -> Result<S
 
 /// Clients must not take the files that are needed to reach nodes, and to answer `/health`.
 fn fit_to_open_files(connections: usize) -> usize {
-    let mut limit = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: 0 };
-    // SAFETY: `limit` is valid to write to.
-    unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) };
-    let files = usize::try_from(limit.rlim_cur).unwrap_or(usize::MAX);
+    use nix::sys::resource::{Resource, getrlimit};
+    let limit = getrlimit(Resource::RLIMIT_NOFILE).ok();
+    let files = limit.and_then(|(soft, _)| usize::try_from(soft).ok()).unwrap_or(usize::MAX);
     let room = files.saturating_sub(FILES_SET_ASIDE).max(files / 2);
     if room < connections {
         tracing::info!("the limit on open files, `ulimit -n`, leaves room for only {room} clients");

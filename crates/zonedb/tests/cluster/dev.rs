@@ -1,6 +1,8 @@
 //! `zonedb dev`, used as a game's developer would.
 
 use crate::harness::{Port, eventually, send_signal, take_turn, zonedb};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Child;
@@ -59,10 +61,9 @@ impl Dev {
     async fn interrupt(mut self) {
         let pids =
             ["node-1", "node-2", "node-3", "gateway-1", "gateway-2"].map(|server| self.pid(server).unwrap());
-        send_signal(self.child.id(), libc::SIGINT);
+        send_signal(self.child.id(), Signal::SIGINT);
         assert!(eventually("dev to end", async || self.child.try_wait().unwrap()).await.success());
-        // SAFETY: signal 0 only asks whether the process exists.
-        assert!(pids.iter().all(|&pid| unsafe { libc::kill(pid as i32, 0) } != 0));
+        assert!(pids.iter().all(|&pid| kill(Pid::from_raw(pid as i32), None).is_err()));
     }
 }
 
@@ -112,7 +113,7 @@ async fn it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time() {
     assert_eq!(String::from_utf8(said).unwrap(), format!("listening on ws://{}\n", extra.address));
 
     let killed = dev.pid("node-1").unwrap();
-    send_signal(killed, libc::SIGKILL);
+    send_signal(killed, Signal::SIGKILL);
     dev.wait_for("node-1 has stopped").await;
     let walk = async || guest.call("move", json!({ "to": { "x": 100, "y": 100 } })).await.ok();
     eventually("a commit", walk).await;

@@ -1,6 +1,8 @@
 //! One `zonedb` server, and all that can be done to it. It never outlives its test.
 
 use super::{PATIENCE, eventually};
+use nix::sys::signal::Signal;
+use nix::unistd::Pid;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
@@ -91,7 +93,7 @@ impl Process {
 
     /// SIGTERM, after which it must exit cleanly.
     pub async fn terminate(&mut self) {
-        self.signal(libc::SIGTERM);
+        self.signal(Signal::SIGTERM);
         let status = self.wait().await;
         assert!(status.success(), "{} ended with {status}", self.name);
     }
@@ -104,11 +106,11 @@ impl Process {
     }
 
     pub fn pause(&self) {
-        self.signal(libc::SIGSTOP);
+        self.signal(Signal::SIGSTOP);
     }
 
     pub fn resume(&self) {
-        self.signal(libc::SIGCONT);
+        self.signal(Signal::SIGCONT);
     }
 
     /// Such as `isolate both`, `slow_net 50`, `slow_disk 200` or `disk_full on`.
@@ -181,7 +183,7 @@ impl Process {
         eventually(line, async || (self.log().matches(answer).count() > before).then_some(())).await;
     }
 
-    fn signal(&self, signal: i32) {
+    fn signal(&self, signal: Signal) {
         send_signal(self.pid(), signal);
     }
 }
@@ -195,9 +197,8 @@ impl Drop for Process {
     }
 }
 
-pub fn send_signal(pid: u32, signal: i32) {
-    // SAFETY: `kill` has no preconditions.
-    assert_eq!(unsafe { libc::kill(pid as i32, signal) }, 0);
+pub fn send_signal(pid: u32, signal: Signal) {
+    nix::sys::signal::kill(Pid::from_raw(pid as i32), signal).unwrap();
 }
 
 async fn get(address: SocketAddr, path: &str) -> Option<(u16, String)> {
