@@ -49,6 +49,13 @@ def calls_kept_waiting_by_a_stopped_shard(events, fault, stopped):
         hold_up(events, fault, "answer", 2 * waits.REFUSAL_S + 0.5, outcome="refused")
 
 
+@plant(IN_WAITS, "refuses in time", "outage")
+def a_goodbye_in_place_of_each_refusal(events, fault, stopped):
+    for event in events if stopped else []:
+        if fault["from"] < event["time"] and (answer := got(event, "answer", outcome="refused")):
+            event["got"] = {"type": "goodbye", "error": answer["error"]}
+
+
 @plant(IN_WAITS, "stalls are told", "outage")
 def a_stall_kept_secret(events, _fault, _stopped):
     events[:] = [event for event in events if not got(event, "stalled")]

@@ -98,11 +98,14 @@ class Watch:
         return self
 
     def check_stopped(self, fault):
-        """A refusal speaks for one attempt, so each is judged, unless its gateway ended the connection first."""
+        """A refusal speaks for one attempt, so each is judged, unless its JWT expired or it was handed over first."""
+        first, last = fault["began"] + REFUSAL_S, fault["held"] - REFUSAL_S
         for attempt in calls_in(self.events, by_attempt=True):
-            if fault["began"] + REFUSAL_S <= attempt.sent <= fault["held"] - REFUSAL_S:
-                is_refused, wait_s = attempt.answer.get("outcome") == "refused", attempt.answered - attempt.sent
-                if wait_s > REFUSAL_S or not (is_refused or attempt.answer["type"] in ENDINGS):
+            if first <= attempt.sent <= last:
+                answer, wait_s = attempt.answer, attempt.answered - attempt.sent
+                is_refused = answer.get("outcome") == "refused"
+                is_excused = answer.get("type") == "redirect" or answer.get("error", {}).get("code") == "expired"
+                if wait_s > REFUSAL_S or not (is_refused or is_excused):
                     raise Broken("refuses in time", f"{attempt} was not refused in time during {fault}")
                 self.seen["calls refused by a stopped shard"] += is_refused
                 self.note("a refusal", wait_s)
