@@ -71,11 +71,12 @@ impl Sim {
         let nodes = if self.dice.chance(0.7) { machine } else { vec![victim] };
         match self.dice.roll(0..10) {
             0..2 => What::Destroy(nodes),
-            2..5 => What::HarmDisks(nodes, self.dice.pick(&HARMS)),
-            5..7 => What::Crash { hosts: nodes.into_iter().map(Host::Node).collect(), silently: true },
-            7 => What::Pause(Host::Node(victim)),
-            8 => What::LoseNotes(victim),
-            _ => What::Drain(victim),
+            2 => What::Pause(Host::Node(victim)),
+            3 => What::LoseNotes(victim),
+            4 => What::Drain(victim),
+            _ if self.scenario.is_unattended => self.draw_blow(victim),
+            5..8 => What::HarmDisks(nodes, self.dice.pick(&HARMS)),
+            _ => What::Crash { hosts: nodes.into_iter().map(Host::Node).collect(), silently: true },
         }
     }
 }

@@ -61,6 +61,13 @@ kinds! {
     Client: 25,
 }
 
+impl Kind {
+    pub fn may_restart_a_node(self) -> bool {
+        use Kind::*;
+        matches!(self, Crash | Doom | Blackout | Restart | HarmDisk | Amnesia | FullDisk)
+    }
+}
+
 #[derive(Debug)]
 pub struct Fault {
     pub what: What,
@@ -191,7 +198,7 @@ impl Sim {
             }
             Kind::Restart => What::Restart(host),
             Kind::Usurp => self.draw_usurpation(node),
-            Kind::Vanish if dice.chance(0.5) => What::Pause(Host::Node(node)),
+            Kind::Vanish if self.scenario.is_unattended || dice.chance(0.5) => What::Pause(Host::Node(node)),
             Kind::Vanish => What::Crash { hosts: vec![Host::Node(node)], silently: true },
             Kind::Pause => What::Pause(host),
             Kind::Starve => What::Starve(host, millis(dice.pick(&[3, 30, 150, 600]))),

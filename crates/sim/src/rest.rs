@@ -85,7 +85,7 @@ impl Sim {
     fn await_rest(&mut self, waited: Duration) {
         let destroyed = (0..self.nodes.len()).filter(|&index| self.is_destroyed(index));
         let without: Vec<_> = destroyed.map(node_id).collect();
-        if waited >= OVERRIDE_AFTER && !without.is_empty() {
+        if waited >= OVERRIDE_AFTER && !without.is_empty() && !self.scenario.is_unattended {
             let node = self.dice.roll(0..self.nodes.len());
             self.order_once(node, Order::Override { without });
         }

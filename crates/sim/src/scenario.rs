@@ -51,6 +51,8 @@ pub struct Scenario {
     pub faults: Vec<(Kind, u32)>,
     /// The chance that writing a membership springs an ambush.
     pub ambushes: f64,
+    /// No node restarts, so none has cause to wait for a destroyed one, and the operator overrides nothing.
+    pub is_unattended: bool,
 }
 
 impl Scenario {
@@ -108,6 +110,7 @@ impl Scenario {
             fault_gap: stormy_for / dice.roll(6..24),
             faults,
             ambushes: 0.0,
+            is_unattended: false,
         };
         match dice.roll(0..100) {
             _ if churn => stormy.into_churning(dice),
@@ -137,7 +140,13 @@ impl Scenario {
             (Kind::Drain, others * dice.pick(&[1, 3])),
             (Kind::Vanish, others * dice.pick(&[0, 1])),
         ]);
+        let is_unattended = dice.chance(0.4);
+        if is_unattended {
+            self.faults.retain(|(kind, _)| !kind.may_restart_a_node());
+            self.stormy_founding = Duration::ZERO;
+        }
         Self {
+            is_unattended,
             grid: Grid { columns: dice.pick(&[2, 2, 3]), rows: 1, ..self.grid },
             replicas: if count == 6 && dice.chance(0.6) { 5 } else { 3 },
             machines,
