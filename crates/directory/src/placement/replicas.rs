@@ -6,8 +6,9 @@ use std::cmp::Reverse;
 use zonedb_model::map::{Group, Holds};
 use zonedb_model::{NodeId, ReplicaId, ShardId, rare};
 
-/// The pace of repair: a node sends or takes this many replicas at a time.
-const REPAIRS_AT_ONCE: usize = 4;
+/// The pace of repair: a node sends or takes this many replicas at a time. The planner hears that one is done only
+/// a second or two later, so with fewer the nodes would mostly be waiting for it.
+const REPAIRS_AT_ONCE: usize = 16;
 /// Draining and spreading are in less of a hurry, and leave room for repairs.
 const MOVES_AT_ONCE: usize = 2;
 /// Each of these looks at every node or every group, on a thread that may have calls to run.

@@ -85,20 +85,20 @@ fn a_short_absence_changes_nothing() {
 
 #[test]
 fn a_lost_node_is_rebuilt_at_a_pace_and_gets_its_share_again() {
-    let mut stage = Stage::new(10, 10, 5);
+    let mut stage = Stage::new(20, 20, 5);
     stage.silent.insert(NodeId(1));
     stage.run(30);
     while stage.map().groups().any(|(_, placement)| placement.nodes().any(|node| node == NodeId(1))) {
         stage.run(1);
         assert!(
-            stage.map().placements.iter().filter(|placement| !placement.leaving.is_empty()).count() <= 16
+            stage.map().placements.iter().filter(|placement| !placement.leaving.is_empty()).count() <= 64
         );
-        assert!(stage.now.0 < 60_000_000, "60 replicas take under half a minute");
+        assert!(stage.now.0 < 60_000_000, "240 replicas take under half a minute");
     }
     stage.silent.clear();
     stage.settle();
-    assert!(replicas(stage.map())[&NodeId(1)] >= 54);
-    assert!(writers(stage.map())[&NodeId(1)] >= 19);
+    assert!(replicas(stage.map())[&NodeId(1)] >= 216);
+    assert!(writers(stage.map())[&NodeId(1)] >= 76);
 }
 
 #[test]

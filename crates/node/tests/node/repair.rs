@@ -43,3 +43,13 @@ fn a_new_node_needs_only_a_seed_and_is_given_its_share() {
     assert!(rig.players.longest_wait < ms(500), "{:?}", rig.players.longest_wait);
     rig.finish();
 }
+
+#[test]
+fn a_lost_nodes_hundred_replicas_are_rebuilt_within_seconds() {
+    let mut rig = Rig::new(Shape { nodes: 12, columns: 400, repair_after: ms(3000), ..Shape::default() });
+    rig.run(ms(2000));
+    assert!(rig.metrics(7).replicas >= 90);
+    rig.hosts[7].crash();
+    rig.run(ms(3000));
+    rig.until("they are rebuilt", ms(6000), |rig| is_rid_of(rig, 0, 7));
+}
