@@ -47,6 +47,7 @@ struct Inquiry {
     /// The highest of all that was heard.
     sum: Testimony,
     ask_at: Moment,
+    asked_all: Moment,
 }
 
 impl Standing {
@@ -65,7 +66,13 @@ impl Standing {
 
 impl Inquiry {
     fn new(node: &mut Commons) -> Self {
-        Self { nonce: node.random.random(), heard: Vec::new(), sum: Testimony::default(), ask_at: node.now }
+        Self {
+            nonce: node.random.random(),
+            heard: Vec::new(),
+            sum: Testimony::default(),
+            ask_at: node.now,
+            asked_all: node.now,
+        }
     }
 
     fn add(&mut self, witness: Seat, testimony: Testimony) {
@@ -157,11 +164,12 @@ impl Replica {
         witnesses.extend(inquiry.voters());
         witnesses.sort_by_key(|seat| seat.replica);
         witnesses.dedup();
-        // When nobody knows anything, or only of members that have since changed, somebody will know more later.
-        // And a nominee that is kept waiting will have its nomination withdrawn.
-        let asks_again = inquiry.sum.settled.index == 0
-            || inquiry.is_outdated(node, self.group)
-            || inquiry.names_as_nominee(self.id);
+        // Those who have answered may know more later: that the group is founded, that whoever is silent has been
+        // replaced, or that this replica is no longer the nominee.
+        let asks_again = inquiry.sum.settled.index == 0 || node.now - inquiry.asked_all >= INQUIRE_AGAIN;
+        if asks_again {
+            inquiry.asked_all = node.now;
+        }
         witnesses.retain(|seat| seat.replica != self.id && (asks_again || !inquiry.heard.contains(seat)));
         let nonce = inquiry.nonce;
         for witness in witnesses {

@@ -26,13 +26,14 @@ fn promotes(members: &Members) -> bool {
 
 fn drain(rig: &mut Rig, node: usize) {
     let node = NodeId(node as u32);
+    let running = Vec::from_iter((0..rig.hosts.len()).filter(|host| rig.hosts[*host].node.is_some()));
     rig.until("the node is draining", ms(5000), |rig| {
-        for host in 0..rig.hosts.len() {
+        for &host in &running {
             rig.order(host, Order::Directory(DirectoryOrder::Drain { node, draining: true }));
         }
         rig.run(ms(100));
         rig.received.clear();
-        rig.hosts[0].node.as_ref().unwrap().map().unwrap().nodes[&node].draining
+        rig.hosts[running[0]].node.as_ref().unwrap().map().unwrap().nodes[&node].draining
     });
 }
 
@@ -229,5 +230,20 @@ fn a_wiped_replacement_does_not_take_the_word_of_a_replica_that_was_wiped_with_i
     assert_eq!([rig.role(leaver), rig.role(NEW)], [Some(Role::Starting); 2]);
     rig.hosts[writer].paused = false;
     rig.lose_nothing();
+    rig.finish();
+}
+
+/// With its neighbour's word worth nothing it needs the dead voter's, until it hears that that one has been replaced.
+/// The map will not say so, since it lists all who are leaving until every move is done.
+#[test]
+fn a_replacement_that_waits_for_a_dead_voter_goes_on_when_that_is_replaced() {
+    let mut rig = Rig::new(Shape { columns: 1, repair_after: ms(4000), ..Shape::default() });
+    let [_, dead, leaver] = rig.cast();
+    rig.add_node_beside(leaver);
+    rig.run(ms(5000));
+    rig.hosts[dead].crash();
+    drain(&mut rig, leaver);
+    rig.until("it is placed", ms(2000), |rig| rig.role(NEW) == Some(Role::Starting));
+    rig.add_node();
     rig.finish();
 }
