@@ -48,8 +48,16 @@ Our first rule for purging also counted a purge that had done nothing, and let a
 | A checkpoint | A copy goes to `corrupt/`, and the group is cleared and copied |
 | The frame of a batch in an older file | Nobody knows whose it was. Log and checkpoints go to `corrupt/`, and the node starts empty |
 
-A node reads its disk only at start, so damage is found only then: there is no scrubbing. With one replica there is
-nobody to copy from. A disk that the node's own log has filled is not emptied by it, and a node that is *started* on a
+That is at a start. With one replica there is nobody to copy from.
+
+**A running node checks its files** every ten minutes, at 4 MiB a second and past the kernel's cache. A checkpoint holds its own checksum. For the log's
+files we keep a running one as they are written, since raft-engine checks a file only as it opens it, and parsing its format ourselves would tie us to it.
+
+What is damaged is written again **from memory**, which holds everything. Our first version restarted the node from the damaged log, to be mended
+by the others as above. A review showed that this throws away a good copy, and that two bad disks could take turns to throw away the last.
+Now the node hands over, writes a new log beside the old, swaps them and restarts. It waits until every voter is there, only because a restart would.
+
+A disk that the node's own log has filled is not emptied by it, and a node that is *started* on a
 full disk exits and says so.
 
 The tests fill a disk by a switch. Once, by hand, a node's folder was put on a 24 MiB `tmpfs` that was then really filled during a

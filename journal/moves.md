@@ -24,5 +24,6 @@ the destination may not say no. Sending it back needs a place that may by then b
 and forwards always get in. That leaves one way to grow without bound, handlers that each send several messages, so at 64
 times the limit sending fails there too, and the letter that was being handled goes back.
 
-**Dead letters are never dropped.** They may carry gold, so they are data, as rows are, and not a queue. A game that sends
+**Dead letters are never dropped unseen.** They may carry gold, so they are data, as rows are, and not a queue. An operator reads them a
+page at a time, and asking for the next page can clear the last, so a lost answer loses nothing. A game that sends
 messages to rows that may be gone should give the handler a `returned` part, even an empty one.

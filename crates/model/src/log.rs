@@ -190,6 +190,15 @@ pub struct Letter {
     pub returning: bool,
 }
 
+/// A letter that neither its addressee nor its sender would take. It is kept until an operator clears it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeadLetter {
+    pub letter: Letter,
+    pub reason: String,
+    /// Of the transaction that gave up on it, which gave up on no other.
+    pub position: Position,
+}
+
 /// The transaction that first sent a letter, and which of its letters it was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LetterId {

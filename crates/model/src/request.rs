@@ -28,6 +28,12 @@ pub enum Ask {
     Locate(RowId),
     Presence(Presence),
     Load(Load),
+    /// The next few dead letters after a position, as encoded `DeadLetter`s in the outcome's bytes. With `clear`, those
+    /// up to that position are deleted. So nothing is deleted that the asker has not already had.
+    DeadLetters {
+        after: Position,
+        clear: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -77,6 +77,7 @@ pub struct Metrics {
     /// Replicas that have not yet heard every other voter, or caught up.
     pub recovering: u64,
     pub feeds: u64,
+    pub dead_letters: u64,
     pub log_bytes: u64,
     pub requests: u64,
     pub declined: u64,

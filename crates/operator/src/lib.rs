@@ -9,6 +9,7 @@ mod load;
 mod orders;
 mod status;
 mod tail;
+mod writers;
 
 pub use error::{Error, Result};
 pub use status::Status;

@@ -2,14 +2,12 @@
 //!
 //! A shard remembers only its recent loads. So it is sent one at a time, and one that is sent again is its latest.
 
-use crate::{Error, Operator, PATIENCE, RETRY_AFTER, Result};
+use crate::{Error, Operator, Result};
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
 use zonedb_model::map::Map;
-use zonedb_model::request::{Answer, Ask, Decline, Load, NewRow, Outcome};
+use zonedb_model::request::{Ask, Load, NewRow, Outcome};
 use zonedb_model::{NodeId, Place, RowId, ShardId, schema};
 
 /// A load is one transaction, and its writer runs no call meanwhile.
@@ -19,8 +17,6 @@ const LOAD_BYTES_MAX: usize = 128 << 10;
 const WAITING_ROWS_MAX: usize = 1 << 20;
 const LOADS_QUEUED_MAX: usize = 512;
 const LOADS_IN_FLIGHT_MAX: usize = 64;
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
-const BACKOFF_MAX: Duration = Duration::from_millis(500);
 
 type Parsed = std::result::Result<NewRow, String>;
 
@@ -55,34 +51,13 @@ impl Operator {
 
     /// Sends one load until it has committed. `writer` is where to try first, and is left at where that was.
     async fn deliver(&self, shard: ShardId, load: Load, writer: &mut NodeId) -> Result<()> {
-        let (started, mut pause) = (Instant::now(), RETRY_AFTER / 10);
-        while started.elapsed() < 2 * PATIENCE {
-            match self.hub.request(*writer, shard, Ask::Load(load.clone()), ANSWER_WITHIN).await {
-                Some(Ok(Answer::Done { outcome: Outcome::Committed(_), .. })) => return Ok(()),
-                Some(Ok(Answer::Done { outcome: Outcome::Rejected(why), .. })) => {
-                    return Err(Error::Failed(format!(
-                        "shard {shard} rejected {} of the rows: {why}",
-                        load.rows.len()
-                    )));
-                }
-                Some(Ok(Answer::Unknown)) => {
-                    return Err(Error::Failed(format!(
-                        "shard {shard} cannot tell whether it took some of the rows"
-                    )));
-                }
-                Some(Err(Decline::NotWriter(Some(other)))) => *writer = other,
-                Some(Err(Decline::NotWriter(None))) | None => {
-                    let map = self.map().await?;
-                    let nodes = map.placement(shard).nodes();
-                    let mut after = nodes.clone().skip_while(|node| node != writer).skip(1).chain(nodes);
-                    *writer = after.next().expect("a shard has replicas");
-                }
-                Some(Err(_)) => {}
+        let count = load.rows.len();
+        match self.ask_writer(shard, Ask::Load(load), writer).await? {
+            Outcome::Committed(_) => Ok(()),
+            Outcome::Rejected(why) => {
+                Err(Error::Failed(format!("shard {shard} rejected {count} of the rows: {why}")))
             }
-            sleep(pause).await;
-            pause = BACKOFF_MAX.min(pause * 2);
         }
-        Err(Error::TimedOut(format!("shard {shard} takes no rows: `zonedb status` says what it lacks")))
     }
 }
 

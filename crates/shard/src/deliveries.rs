@@ -3,14 +3,14 @@
 //! Every envelope is taken by one transaction, whatever becomes of its content, so no queue is ever stuck.
 
 use crate::draft::Scene;
-use crate::mail::{Ack, Content, DeadLetter, Envelope, Errand};
+use crate::mail::{Ack, Content, Envelope, Errand};
 use crate::papers::{Papers, Pointer};
 use crate::shard::{Context, Writer};
 use crate::state::{Note, State};
 use crate::transaction::Transaction;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use zonedb_model::log::{Cause, Change, Fate, Letter};
+use zonedb_model::log::{Cause, Change, DeadLetter, Fate, Letter};
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::{CallId, Cells, Row, RowId, ShardId, Timestamp, rare};

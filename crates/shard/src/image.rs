@@ -2,10 +2,10 @@
 //!
 //! Taking one copies the maps but not the rows. The slow part, encoding, can then run on another thread.
 
-use crate::mail::DeadLetter;
 use crate::state::State;
 use std::collections::hash_map::IntoIter;
 use zonedb_model::feed::Outline;
+use zonedb_model::log::DeadLetter;
 use zonedb_model::{Cells, Position, Row, RowId, Seq, Stamp, codec};
 
 #[derive(Clone, Debug, PartialEq)]

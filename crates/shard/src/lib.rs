@@ -32,5 +32,5 @@ mod transaction;
 
 pub use image::{Image, Rows};
 pub use limits::Limits;
-pub use mail::{Ack, DeadLetter, Envelope, Reception};
+pub use mail::{Ack, Envelope, Reception};
 pub use shard::{Context, Held, News, Shard};

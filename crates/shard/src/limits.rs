@@ -33,6 +33,9 @@ impl Default for Limits {
 /// At this many times `queue_bytes`, sending fails in handlers too: they are feeding on each other.
 pub const RUNAWAY_QUEUE_FACTOR: usize = 64;
 
+/// An operator is given dead letters until there are this many bytes of them.
+pub const DEAD_LETTER_PAGE_BYTES: usize = 128 << 10;
+
 /// A transaction that goes beyond one of these is rejected.
 pub const WRITES_PER_TRANSACTION: usize = 50_000;
 pub const BYTES_PER_TRANSACTION: usize = 8 << 20;

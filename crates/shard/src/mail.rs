@@ -90,14 +90,6 @@ pub enum Reception {
     Gap,
 }
 
-/// A letter that neither its addressee nor its sender would take. It is kept for good, like a row.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct DeadLetter {
-    pub letter: Letter,
-    pub reason: String,
-    pub position: Position,
-}
-
 /// Work that a transaction leaves for a later one in the same shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Errand {

@@ -5,7 +5,7 @@
 
 use crate::calls::{Called, Calls, Ran};
 use crate::draft::{Draft, Scene};
-use crate::limits::{LOADS_REMEMBERED, shorten};
+use crate::limits::{DEAD_LETTER_PAGE_BYTES, LOADS_REMEMBERED, shorten};
 use crate::moves::Plan;
 use crate::shard::{Context, Held};
 use crate::state::{Loaded, Note};
@@ -14,12 +14,13 @@ use zonedb_model::log::{Cause, Receipt};
 use zonedb_model::logic::{Entry, Host};
 use zonedb_model::request::{Answer, Ask, Call, Decline, Load, Outcome, Request};
 use zonedb_model::schema::{self, Schema};
-use zonedb_model::{Position, RowId, Value, rare};
+use zonedb_model::{Position, RowId, Value, codec, rare};
 
 impl Transaction<'_> {
     pub fn serve(self, context: &mut Context, request: &Request) -> Held {
         let row = match &request.ask {
             Ask::Load(load) => return self.load(context.schema, load),
+            Ask::DeadLetters { after, clear } => return self.dead_letters(*after, *clear),
             Ask::Call(call) => call.row,
             Ask::Locate(row) => *row,
             Ask::Presence(presence) => presence.row,
@@ -30,7 +31,7 @@ impl Transaction<'_> {
         match &request.ask {
             Ask::Call(call) => self.call(context, call),
             Ask::Presence(presence) => self.presence(context, presence),
-            Ask::Locate(_) | Ask::Load(_) => {
+            Ask::Locate(_) | Ask::Load(_) | Ask::DeadLetters { .. } => {
                 let exists = self.state.rows.contains_key(&row);
                 self.answer(Cause::Upkeep, Outcome::Committed(Value::Bool(exists)))
             }
@@ -112,6 +113,22 @@ impl Transaction<'_> {
         let scene =
             Scene { row: call.row, caller: Some(call.id.caller), sender: None, origin: Some(call.id) };
         self.run(context, Entry::Call(&call.name), &call.args, scene)
+    }
+
+    fn dead_letters(mut self, after: Position, clear: bool) -> Held {
+        let letters = &self.state.books.dead_letters;
+        let (seen, mut page) = (letters.partition_point(|letter| letter.position <= after), Vec::new());
+        for letter in letters.range(seen..) {
+            if page.len() >= DEAD_LETTER_PAGE_BYTES {
+                break;
+            }
+            codec::append(letter, &mut page);
+        }
+        if clear && seen > 0 {
+            rare!("shard: dead letters cleared");
+            (0..seen).for_each(|_| self.note(Note::DeadCleared));
+        }
+        self.answer(Cause::Upkeep, Outcome::Committed(Value::Bytes(page)))
     }
 
     fn load(mut self, schema: &Schema, load: &Load) -> Held {

@@ -78,6 +78,10 @@ impl Shard {
         if state.id == id && state.grid == grid { Ok(Self { state, writer: None }) } else { Err(Malformed) }
     }
 
+    pub fn dead_letter_count(&self) -> usize {
+        self.state.books.dead_letters.len()
+    }
+
     pub fn id(&self) -> ShardId {
         self.state.id
     }

@@ -5,7 +5,7 @@
 
 use crate::calls::{Called, Calls, Earlier};
 use crate::leases::Leases;
-use crate::mail::{Ack, DeadLetter, Envelope, Errand, Queue};
+use crate::mail::{Ack, Envelope, Errand, Queue};
 use crate::papers::{Pointer, Timer, Trail};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -14,7 +14,7 @@ use std::hash::Hash;
 use std::mem::replace;
 use std::sync::Arc;
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::log::{Batch, Change, LoneUpdate, Receipt, Txn};
+use zonedb_model::log::{Batch, Change, DeadLetter, LoneUpdate, Receipt, Txn};
 use zonedb_model::request::Outcome;
 use zonedb_model::{
     Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Sieve, Stamp, Timestamp,
@@ -49,7 +49,7 @@ pub struct Books {
     pub forgotten: Timestamp,
     pub minted: u64,
     pub loads: VecDeque<Loaded>,
-    pub dead_letters: Vec<Arc<DeadLetter>>,
+    pub dead_letters: VecDeque<Arc<DeadLetter>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +78,8 @@ pub enum Note {
     Loaded(Loaded),
     LoadForgotten,
     Dead(Arc<DeadLetter>),
+    /// The oldest dead letter.
+    DeadCleared,
 }
 
 /// How to take back one step. They are applied last first.
@@ -101,6 +103,7 @@ pub enum Undo {
     Loaded,
     LoadForgotten(Loaded),
     Dead,
+    DeadCleared(Arc<DeadLetter>),
 }
 
 impl State {
@@ -236,7 +239,8 @@ impl State {
             Undo::ErrandDone(errand) => books.errands.undo_pop(errand),
             Undo::Loaded => _ = books.loads.pop_back(),
             Undo::LoadForgotten(loaded) => books.loads.push_front(loaded),
-            Undo::Dead => _ = books.dead_letters.pop(),
+            Undo::Dead => _ = books.dead_letters.pop_back(),
+            Undo::DeadCleared(letter) => books.dead_letters.push_front(letter),
         }
     }
 }
@@ -271,9 +275,10 @@ impl Books {
             }
             Note::LoadForgotten => Undo::LoadForgotten(self.loads.pop_front().ok_or(Malformed)?),
             Note::Dead(letter) => {
-                self.dead_letters.push(letter);
+                self.dead_letters.push_back(letter);
                 Undo::Dead
             }
+            Note::DeadCleared => Undo::DeadCleared(self.dead_letters.pop_front().ok_or(Malformed)?),
         })
     }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use zonedb_model::Moment;
-use zonedb_node::{CheckpointJob, GroupId, Recovered, Write, WriteId};
+use zonedb_node::{CheckpointJob, DiskOp, GroupId, Recovered, Write, WriteId};
 
 #[derive(Clone, Default)]
 pub struct Contents {
@@ -80,6 +80,12 @@ impl Disk {
             self.do_job();
         }
         (self.writes, self.syncing, self.jobs) = Default::default();
+    }
+
+    pub fn replace_log(&mut self, ops: Vec<DiskOp>) {
+        let files = &mut self.durable.files;
+        let clears = Vec::from_iter(files.groups.keys().copied().map(DiskOp::Clear));
+        clears.into_iter().chain(ops).for_each(|op| files.apply(op));
     }
 
     pub fn take_copy(&mut self) {

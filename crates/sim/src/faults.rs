@@ -43,6 +43,10 @@ kinds! {
     /// The schedule in which plain Raft loses committed calls to one rolled-back disk.
     Amnesia: 3,
     Destroy: 1,
+    /// A running node is told that a checkpoint is damaged.
+    Scrub: 2,
+    /// A node stops, and its log is replaced by one written from its memory.
+    RewriteLog: 2,
     FullDisk: 3,
     SlowDisk: 3,
     Isolate: 6,
@@ -58,13 +62,14 @@ kinds! {
     JumpClock: 4,
     Drain: 3,
     Publish: 1,
+    ClearDeadLetters: 4,
     Client: 25,
 }
 
 impl Kind {
     pub fn may_restart_a_node(self) -> bool {
         use Kind::*;
-        matches!(self, Crash | Doom | Blackout | Restart | HarmDisk | Amnesia | FullDisk)
+        matches!(self, Crash | Doom | Blackout | Restart | RewriteLog | HarmDisk | Amnesia | FullDisk)
     }
 }
 
@@ -93,6 +98,8 @@ pub enum What {
     /// The nodes of each of these two share a machine.
     HarmDisks(Vec<usize>, Harm),
     Destroy(Vec<usize>),
+    Scrub(usize, ShardId),
+    RewriteLog(usize),
     FullDisk(usize),
     SlowDisk(usize, Duration),
     /// What is sent on these links is lost.
@@ -109,6 +116,7 @@ pub enum What {
     SetClock(Host, i64),
     Drain(usize),
     Publish,
+    ClearDeadLetters(ShardId),
     Client(usize, Mishap),
 }
 
@@ -227,6 +235,9 @@ impl Sim {
                 What::SetClock(host, dice.roll(-error..=error))
             }
             Kind::Drain => What::Drain(node),
+            Kind::RewriteLog => What::RewriteLog(node),
+            Kind::Scrub => What::Scrub(node, shard),
+            Kind::ClearDeadLetters => What::ClearDeadLetters(shard),
             Kind::Publish => What::Publish,
             Kind::Client => {
                 let mishaps = if self.scenario.is_timed { &MISHAPS[UNTIMELY_MISHAPS..] } else { &MISHAPS };

@@ -21,6 +21,7 @@ pub struct SimNode {
     pub disk_failed: bool,
     /// It is handing over, and will then be away for this long.
     pub stopping: Option<Duration>,
+    pub rewrites_log: bool,
     /// It loses power, until then, just after it has next sent something with writes unsynced.
     pub doomed: Option<Moment>,
 }
@@ -56,6 +57,7 @@ impl Sim {
     pub fn stop_node(&mut self, index: usize, until: Moment) {
         let node = &mut self.nodes[index];
         (node.core, node.disk_failed, node.stopping, node.doomed) = (None, false, None, None);
+        node.rewrites_log = false;
         node.process.life += 1;
         node.disk.interrupt(&mut self.dice);
         self.auditor.forget(index);
@@ -93,7 +95,10 @@ impl Sim {
             self.stop_node(index, until.max(self.now));
         } else if let Some(away) = node.stopping.filter(|_| has_stopped()) {
             trace!(self, "Node({index}) has stopped");
+            let core = node.core.as_ref().filter(|_| node.rewrites_log && !node.disk_failed);
+            let log = core.map(|core| core.transcribe());
             self.stop_node(index, self.now + away);
+            log.into_iter().for_each(|ops| self.nodes[index].disk.replace_log(ops));
         } else if node.disk_failed && self.now >= node.disk.full_until && has_stopped() {
             self.stop_node(index, self.now);
         }

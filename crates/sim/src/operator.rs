@@ -20,7 +20,7 @@ const OPERATOR: Peer = Peer::Operator(1);
 #[derive(Clone)]
 pub enum Task {
     Order(Order),
-    Load(ShardId, Load),
+    Ask(ShardId, Ask),
 }
 
 pub struct Operator {
@@ -83,7 +83,10 @@ fn first_rows(scenario: &Scenario, dice: &mut Dice) -> Vec<Task> {
         let shard = grid.shard_at(at).expect("it is in the world");
         loads.entry(shard).or_default().push(row(name, None, Value::Point(at), numbers));
     }
-    loads.into_iter().map(|(shard, rows)| Task::Load(shard, Load { id: dice.bits(), rows })).collect()
+    loads
+        .into_iter()
+        .map(|(shard, rows)| Task::Ask(shard, Ask::Load(Load { id: dice.bits(), rows })))
+        .collect()
 }
 
 impl Sim {
@@ -104,9 +107,7 @@ impl Sim {
     fn attempt(&mut self, ticket: u64, node: Peer) {
         let message = match self.operator.tasks.get(&ticket).cloned() {
             Some(Task::Order(order)) => Message::Order { ticket, order },
-            Some(Task::Load(shard, load)) => {
-                Message::Request(Request { ticket, shard, awaiting: None, ask: Ask::Load(load) })
-            }
+            Some(Task::Ask(shard, ask)) => Message::Request(Request { ticket, shard, awaiting: None, ask }),
             None => return,
         };
         self.send((Host::Operator, OPERATOR), node, message);

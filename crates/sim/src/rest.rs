@@ -13,7 +13,7 @@ use crate::sim::{NEVER, Phase, Sim, trace};
 use std::time::Duration;
 use zonedb_model::map::{Group, Map};
 use zonedb_model::operator::Order;
-use zonedb_model::request::Load;
+use zonedb_model::request::{Ask, Load};
 use zonedb_model::{Key, Moment};
 
 const FOUNDING_LIMIT: Duration = Duration::from_secs(20);
@@ -78,7 +78,7 @@ impl Sim {
         }
 
         for shard in self.scenario.grid.shards() {
-            self.operator.add(Task::Load(shard, Load { id: self.dice.bits(), rows: Vec::new() }));
+            self.operator.add(Task::Ask(shard, Ask::Load(Load { id: self.dice.bits(), rows: Vec::new() })));
         }
     }
 

@@ -12,6 +12,7 @@ use zonedb_checker::{Event as Recorded, Outage};
 use zonedb_gateway::Gateway;
 use zonedb_model::map::{Group, Map, Placement};
 use zonedb_model::operator::{DirectoryOrder, Order};
+use zonedb_model::request::Ask;
 use zonedb_model::{Moment, NodeId};
 use zonedb_node::Node;
 
@@ -28,6 +29,10 @@ impl Sim {
             }
             What::Doom(node) => self.nodes[node].doomed = Some(until),
             What::Restart(host) => self.restart(host, until),
+            What::RewriteLog(node) => {
+                self.restart(Host::Node(node), until);
+                self.nodes[node].rewrites_log = self.nodes[node].stopping.is_some();
+            }
             What::Pause(host) => self.pause(host, until),
             What::Starve(host, by) => self.process(host).starved = (until, by),
             What::Outage { machines } => self.put_out(machines, until),
@@ -35,6 +40,9 @@ impl Sim {
             What::HarmDisks(nodes, harm) => has_struck = self.harm(&nodes, harm, until),
             What::Destroy(nodes) => {
                 has_struck = self.can_do_without(&nodes) && self.harm(&nodes, Harm::Wipe, NEVER)
+            }
+            What::Scrub(node, shard) => {
+                self.with_node(node, |core, now| core.on_checkpoint_damaged(now, shard.into()))
             }
             What::FullDisk(node) => self.nodes[node].disk.full_until = until,
             What::SlowDisk(node, by) => self.nodes[node].disk.slow = (until, by),
@@ -58,6 +66,14 @@ impl Sim {
                 self.drain(node_id(node), true);
             }
             What::Publish => self.publish(),
+            // The operator's tool asks nothing of a cluster that has no game.
+            What::ClearDeadLetters(_) if self.newest_map().is_none_or(|map| map.game_version == 0) => {
+                has_struck = false
+            }
+            What::ClearDeadLetters(shard) => {
+                let after = self.auditor.tip(shard);
+                self.operator.add(Task::Ask(shard, Ask::DeadLetters { after, clear: true }));
+            }
             What::Client(index, mishap) => self.befall(index, mishap, until),
         }
         self.faults += u64::from(has_struck);

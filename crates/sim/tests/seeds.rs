@@ -24,6 +24,16 @@ fn five_hundred_seeds_pass_and_are_no_easy_ride() {
 }
 
 #[test]
+fn replicas_that_are_always_on_the_move_survive_ambushes() {
+    let options = Options { churn: true, ..Options::default() };
+    let summary = run_seeds(&Vec::from_iter(1..=150), threads(), options, |_| ControlFlow::Continue(()));
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    for path in ["node: a swap was called off", "node: a nomination was withdrawn"] {
+        assert!(!summary.never_reached().contains(&path), "{summary}");
+    }
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     all_pass(&failed_seeds());
 }

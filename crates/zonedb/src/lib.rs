@@ -61,6 +61,8 @@ enum Verb {
     Status(operate::status::Args),
     /// Print shards' committed transactions as JSON lines.
     Log(operate::log::Args),
+    /// Print the messages that nobody would take, or clear them.
+    DeadLetters(operate::dead_letters::Args),
     /// Move everything off a node, so that it can be taken away.
     Drain(operate::drain::Args),
     /// Let restarted replicas go on without nodes that are gone for good. It may lose data.
@@ -82,6 +84,7 @@ impl Verb {
             Self::Load(args) => operate::load::run(args).await,
             Self::Status(args) => operate::status::run(args).await,
             Self::Log(args) => operate::log::run(args).await,
+            Self::DeadLetters(args) => operate::dead_letters::run(args).await,
             Self::Drain(args) => operate::drain::run(args).await,
             Self::StopWaiting(args) => operate::stop_waiting::run(args).await,
         }

@@ -112,7 +112,7 @@ impl Connection {
                 self.is_urgent |= found.is_some();
                 self.stream.end_search(row, found);
             }
-            (Ask::Presence(_) | Ask::Load(_), _) => {}
+            (Ask::Presence(_) | Ask::Load(_) | Ask::DeadLetters { .. }, _) => {}
         }
     }
 

@@ -5,7 +5,7 @@ mod routing;
 
 use crate::api::{Config, Effect, Metrics};
 use crate::commons::Commons;
-use crate::disk::{GroupId, Recovered, WriteId};
+use crate::disk::{DiskOp, GroupId, Recovered, WriteId};
 use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::wire::Health;
@@ -125,6 +125,14 @@ impl Node {
         self.commons.checkpointing.remove(&group);
         if let Some(replica) = self.replicas.touch(group) {
             replica.on_checkpointed(&mut self.commons, bytes);
+        }
+    }
+
+    /// The group's checkpoint can no longer be read. If it cannot be written again just now, say so again later.
+    pub fn on_checkpoint_damaged(&mut self, now: Moment, group: GroupId) {
+        self.commons.set_time(now);
+        if let Some(replica) = self.replicas.touch(group) {
+            replica.rewrite_checkpoint(&mut self.commons);
         }
     }
 
@@ -252,12 +260,24 @@ impl Node {
             && self.replicas.iter().all(|replica| matches!(replica.role(), Role::Writer | Role::Follower))
     }
 
+    /// What would put all that it holds, but for checkpoints, in an empty log. Ask once it `has_stopped`.
+    pub fn transcribe(&self) -> Vec<DiskOp> {
+        let map = self.map().map(|map| DiskOp::Map(codec::encode(map).into()));
+        map.into_iter().chain(self.replicas.iter().flat_map(Replica::transcribe)).collect()
+    }
+
+    /// If it restarted now, no group would have to wait for a node that is away.
+    pub fn can_be_spared(&self) -> bool {
+        self.is_ready() && self.replicas.iter().all(|replica| replica.can_be_spared(&self.commons))
+    }
+
     pub fn metrics(&self) -> Metrics {
         let mut metrics = self.commons.metrics.clone();
         for replica in self.replicas.iter() {
             metrics.replicas += 1;
             metrics.writers += u64::from(replica.role() == Role::Writer);
             metrics.recovering += u64::from(matches!(replica.role(), Role::Starting | Role::CatchingUp));
+            metrics.dead_letters += replica.dead_letter_count() as u64;
             metrics.feeds += replica.feed_count() as u64;
             metrics.log_bytes += replica.log_bytes() as u64;
         }

@@ -56,7 +56,8 @@ impl Node {
 
     fn on_request(&mut self, from: Peer, request: &Request) {
         let Some(group) = Self::group_of(request.shard) else { return };
-        if matches!(request.ask, Ask::Load(_)) && !matches!(from, Peer::Operator(_)) {
+        if matches!(request.ask, Ask::Load(_) | Ask::DeadLetters { .. }) && !matches!(from, Peer::Operator(_))
+        {
             return;
         }
         self.commons.metrics.requests += 1;

@@ -57,6 +57,13 @@ impl Replica {
         }
     }
 
+    pub fn rewrite_checkpoint(&mut self, node: &mut Commons) {
+        if !self.snapshots.is_fetching() {
+            rare!("node: a damaged checkpoint was written again");
+            self.begin_checkpoint(node);
+        }
+    }
+
     pub(super) fn begin_checkpoint(&mut self, node: &mut Commons) {
         if !node.checkpointing.contains(&self.group) {
             let members = self.log().settled_members().clone();

@@ -244,6 +244,14 @@ impl Replica {
         self.feeds.len()
     }
 
+    /// Only a writer's, so that a sum over the cluster counts each once.
+    pub fn dead_letter_count(&self) -> usize {
+        match &self.machine {
+            Machine::Shard(shard) if shard.is_writer() => shard.dead_letter_count(),
+            _ => 0,
+        }
+    }
+
     pub fn log_bytes(&self) -> usize {
         self.log().bytes()
     }

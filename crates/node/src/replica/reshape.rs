@@ -27,6 +27,10 @@ impl Replica {
         self.leading.as_mut().expect("a writer leads").reshaping = reshaping;
     }
 
+    pub fn can_be_spared(&self, node: &Commons) -> bool {
+        self.log().members().voters.iter().all(|seat| node.peers.health(seat.node) == Health::Well)
+    }
+
     fn is_fit(&self, node: &Commons, seat: Seat) -> bool {
         seat.replica != self.id
             && node.peers.is_up(seat.node)

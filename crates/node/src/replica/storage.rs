@@ -133,10 +133,23 @@ impl Replica {
     }
 
     pub(super) fn save(&mut self, node: &mut Commons) {
+        self.store(node, self.state());
+    }
+
+    fn state(&self) -> DiskOp {
         let (term, vote, commit) = (self.raft.term, self.raft.vote, self.raft.raft_log.committed);
         let (base, members) = (self.log().base(), self.log().settled_members().clone());
         let saved = Saved { id: self.id, term, vote, commit, base, members };
-        self.store(node, DiskOp::State(self.group, codec::encode(&saved).into()));
+        DiskOp::State(self.group, codec::encode(&saved).into())
+    }
+
+    /// What would put all of this replica, but for its checkpoint, in an empty log.
+    pub fn transcribe(&self) -> impl Iterator<Item = DiskOp> {
+        let (group, log) = (self.group, self.log());
+        let appends = (log.base().id.index + 1..).map_while(move |first| {
+            Some(DiskOp::Append { group, first, records: vec![log.slot(first)?.record.clone()] })
+        });
+        std::iter::once(self.state()).chain(appends)
     }
 
     pub(super) fn save_ballot(&mut self, node: &mut Commons) {

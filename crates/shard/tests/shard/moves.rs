@@ -152,6 +152,18 @@ fn a_letter_to_nobody_comes_back_or_is_kept_dead_if_its_sender_has_gone_too() {
         Cause::Message { fate: Fate::Dead { .. }, .. }
     ));
     assert_eq!(world.zone(A).writer.image().dead_letters().count(), 1);
+
+    // It is cleared only by an asker who has had it, and only if that commits.
+    let died = world.zone(A).writer.position();
+    let clear = |after| Ask::DeadLetters { after, clear: true };
+    world.ask(A, clear(died.previous())).unwrap();
+    world.request(&Request { ticket: 0, shard: A, awaiting: None, ask: clear(died) });
+    assert_eq!(world.zone(A).writer.dead_letter_count(), 0);
+    world.fail_over(A);
+    assert_eq!(world.zone(A).writer.dead_letter_count(), 1);
+    world.ask(A, clear(died)).unwrap();
+    world.fail_over(A);
+    assert_eq!(world.zone(A).writer.dead_letter_count(), 0);
 }
 
 #[test]

@@ -53,7 +53,7 @@ impl Checkpoints {
     }
 }
 
-fn unseal(group: GroupId, file: Bytes) -> Option<Bytes> {
+pub fn unseal(group: GroupId, file: Bytes) -> Option<Bytes> {
     let (stored, checkpoint) = file.split_first_chunk()?;
     (*stored == checksum(group, checkpoint)).then(|| file.slice_ref(checkpoint))
 }

@@ -1,16 +1,17 @@
 //! The files under the log and the checkpoints: every change to them passes through here.
 //!
-//! It does two jobs. It makes the first error final, so that nothing is written or deleted on the strength
+//! It keeps the log's [`Sum`]s. It makes the first error final, so that nothing is written or deleted on the strength
 //! of a write that failed. And it knows which bytes are not synced yet, so that it can really drop them:
 //! after a failed sync, and when a test cuts the power. Files are only ever appended to or cut short.
 
+use super::sums::Sum;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use std::collections::HashMap;
 use std::fs::{self, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, RwLock};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
 use std::time::{Duration, Instant};
 
 /// A disk counts as working again once it takes this much.
@@ -28,6 +29,8 @@ struct State {
     failure: Option<String>,
     /// Where the unsynced bytes of each file begin.
     unsynced: HashMap<Arc<Path>, u64>,
+    /// Of the log's files, for as long as each is open.
+    sums: HashMap<Arc<Path>, Weak<Mutex<Sum>>>,
     full: bool,
     sync_delay: Duration,
 }
@@ -58,6 +61,10 @@ impl Medium {
         self.state().failure.clone().map_or(Ok(()), |why| Err(io::Error::other(why)))
     }
 
+    pub(super) fn sums(&self) -> Vec<(Arc<Path>, Weak<Mutex<Sum>>)> {
+        self.state().sums.iter().map(|(path, sum)| (path.clone(), sum.clone())).collect()
+    }
+
     /// Forgets the failure if there is room again. Nobody may be using the files.
     pub(super) fn recover(&self, folder: &Path) -> io::Result<()> {
         self.drop_unsynced()?;
@@ -77,7 +84,8 @@ impl Medium {
     }
 
     fn write_whole(&self, path: &Path, parts: &[&[u8]]) -> io::Result<()> {
-        let mut cursor = Cursor { file: self.create(path)?.into(), offset: 0 };
+        let file = File { medium: self.clone(), path: path.into(), file: self.create_file(path)?, sum: None };
+        let mut cursor = Cursor { file: file.into(), offset: 0 };
         parts.iter().try_for_each(|part| cursor.write_all(part))?;
         cursor.file.sync()?;
         self.check()
@@ -113,8 +121,16 @@ impl Medium {
         result.inspect_err(|error| drop(self.fail(&error.to_string())))
     }
 
-    fn file(&self, path: &Path, file: fs::File) -> File {
-        File { medium: self.clone(), path: path.into(), file }
+    fn create_file(&self, path: &Path) -> io::Result<fs::File> {
+        self.change(|| OpenOptions::new().read(true).write(true).create(true).truncate(true).open(path))
+    }
+
+    fn log_file(&self, path: &Path, file: fs::File) -> io::Result<File> {
+        let sum = Arc::new(Mutex::new(Sum::read(&file, file.metadata()?.len(), drop)?));
+        let sums = &mut self.state().sums;
+        sums.retain(|_, sum| sum.strong_count() > 0);
+        sums.insert(path.into(), Arc::downgrade(&sum));
+        Ok(File { medium: self.clone(), path: path.into(), file, sum: Some(sum) })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -144,15 +160,14 @@ impl FileSystem for Medium {
     type Writer = Cursor;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<File> {
-        let open = || OpenOptions::new().read(true).write(true).create(true).truncate(true).open(&path);
-        Ok(self.file(path.as_ref(), self.change(open)?))
+        self.log_file(path.as_ref(), self.create_file(path.as_ref())?)
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<File> {
         let file = OpenOptions::new().read(true).write(permission == Permission::ReadWrite).open(&path)?;
         // A process that was killed may have left writes that can be read but are not yet durable.
         file.sync_data()?;
-        Ok(self.file(path.as_ref(), file))
+        self.log_file(path.as_ref(), file)
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -176,11 +191,24 @@ pub struct File {
     medium: Medium,
     path: Arc<Path>,
     file: fs::File,
+    /// A checkpoint has none, since it holds its own.
+    sum: Option<Arc<Mutex<Sum>>>,
+}
+
+impl File {
+    fn sum(&self) -> Option<MutexGuard<'_, Sum>> {
+        self.sum.as_ref().map(|sum| sum.lock().expect("no holder of this lock panics"))
+    }
 }
 
 impl Handle for File {
     fn truncate(&self, length: usize) -> io::Result<()> {
-        self.medium.change(|| self.file.set_len(length as u64))
+        self.medium.change(|| {
+            if let Some(mut sum) = self.sum().filter(|sum| sum.length > length as u64) {
+                sum.resize(&self.file, length as u64)?;
+            }
+            self.file.set_len(length as u64)
+        })
     }
 
     fn file_size(&self) -> io::Result<usize> {
@@ -217,10 +245,12 @@ impl Read for Cursor {
 
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let File { medium, path, file } = &*self.file;
+        let File { medium, path, file, .. } = &*self.file;
         medium.change(|| {
             medium.state().unsynced.entry(path.clone()).or_insert(self.offset);
-            file.write_all_at(bytes, self.offset)
+            file.write_all_at(bytes, self.offset)?;
+            let Some(mut sum) = self.file.sum() else { return Ok(()) };
+            sum.resize(file, self.offset).map(|()| sum.extend(bytes))
         })?;
         self.offset += bytes.len() as u64;
         Ok(bytes.len())

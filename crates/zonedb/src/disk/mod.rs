@@ -11,11 +11,15 @@ mod checkpoints;
 mod folder;
 mod log;
 mod medium;
+mod rewrite;
+mod scrub;
+mod sums;
 #[cfg(test)]
 mod tests;
 
 pub use folder::Folder;
 pub use medium::Medium;
+pub use scrub::Scrubber;
 
 use crate::threads;
 use anyhow::{Context, Result};
@@ -70,6 +74,7 @@ struct Shared {
 impl Disk {
     /// It blocks while it reads everything. What fails its checksum is set aside.
     pub fn open(folder: &Path, medium: &Medium) -> Result<(Self, Recovered)> {
+        rewrite::settle(folder)?;
         let (log, mut recovered) = match Log::open(folder, medium) {
             Err(raft_engine::Error::Corruption(why) | raft_engine::Error::InvalidArgument(why)) => {
                 set_all_aside(folder, &why)?;
@@ -96,9 +101,25 @@ impl Disk {
     pub fn reopen(self, folder: &Path) -> (Self, Recovered) {
         let medium = self.shared.medium.clone();
         self.close();
+        Self::open_patiently(folder, &medium)
+    }
+
+    /// The same, with a new log that holds `ops` in place of the old one.
+    pub fn reopen_with_log(self, folder: &Path, ops: Vec<DiskOp>) -> (Self, Recovered) {
+        let medium = self.shared.medium.clone();
+        self.close();
+        if let Err(error) = rewrite::replace_log(folder, &medium, ops) {
+            tracing::error!(
+                "cannot write a new log ({error:#}), so going on with what is left of the old one"
+            );
+        }
+        Self::open_patiently(folder, &medium)
+    }
+
+    fn open_patiently(folder: &Path, medium: &Medium) -> (Self, Recovered) {
         loop {
             std::thread::sleep(REOPEN_EVERY);
-            match medium.recover(folder).map_err(Into::into).and_then(|()| Self::open(folder, &medium)) {
+            match medium.recover(folder).map_err(Into::into).and_then(|()| Self::open(folder, medium)) {
                 Ok(opened) => return opened,
                 Err(error) => tracing::debug!("the disk still fails: {error:#}"),
             }
@@ -216,10 +237,14 @@ fn set_all_aside(folder: &Path, why: &str) -> Result<()> {
 }
 
 fn weight(write: &Write) -> usize {
-    let bytes = |op: &DiskOp| match op {
+    write.ops.iter().map(weight_of).sum()
+}
+
+fn weight_of(op: &DiskOp) -> usize {
+    let bytes = match op {
         DiskOp::Append { records, .. } => records.iter().map(Bytes::len).sum(),
         DiskOp::State(_, bytes) | DiskOp::Map(bytes) => bytes.len(),
         DiskOp::Trim { .. } | DiskOp::Clear(_) => 0,
     };
-    write.ops.iter().map(|op| size_of::<DiskOp>() + bytes(op)).sum()
+    size_of::<DiskOp>() + bytes
 }

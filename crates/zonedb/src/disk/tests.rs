@@ -228,3 +228,21 @@ fn a_trimmed_log_gives_its_room_back_and_keeps_what_is_quiet() {
     drop((log, purger));
     assert!(contents(&read(folder.path())) == contents(&model));
 }
+
+#[test]
+fn a_crash_while_the_log_is_replaced_leaves_the_old_one_or_the_new() {
+    for old_one_is_aside in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let workshop = folder.path().join(rewrite::WORKSHOP);
+        for (place, bytes) in [(folder.path(), 10), (&workshop, 20)] {
+            let (mut log, _) = Log::open(place, &Medium::default()).unwrap();
+            append(1, bytes).ops.into_iter().for_each(|op| log.stage(op).unwrap());
+            log.sync().unwrap();
+        }
+        if old_one_is_aside {
+            fs::remove_dir_all(folder.path().join(log::FOLDER)).unwrap();
+        }
+        let kept = read(folder.path()).groups[&GroupId(0)].records[0].len();
+        assert_eq!((kept, workshop.exists()), (if old_one_is_aside { 20 } else { 10 }, false));
+    }
+}

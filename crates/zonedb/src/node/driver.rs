@@ -8,7 +8,7 @@ use super::outgoing::Outgoing;
 use super::pace::Pace;
 use super::welcome::Welcome;
 use crate::clock::Clock;
-use crate::disk::{Disk, Folder, Medium, Report};
+use crate::disk::{Disk, Folder, Medium, Report, Scrubber};
 use crate::monitor::Monitor;
 use crate::signals::Stop;
 use crate::switches::{Switch, Switches, freeze};
@@ -45,6 +45,7 @@ pub struct Driver {
     storage: Storage,
     folder: Folder,
     medium: Medium,
+    scrubber: Scrubber,
     clock: Clock,
     monitor: Monitor,
     sync_seconds: Histogram,
@@ -95,6 +96,7 @@ impl Driver {
         mut net: Net,
         folder: Folder,
         medium: Medium,
+        scrubber: Scrubber,
         monitor: Monitor,
         pace: Pace,
     ) -> Result<Self> {
@@ -112,6 +114,7 @@ impl Driver {
             storage: Storage::Working(disk),
             folder,
             medium,
+            scrubber,
             clock,
             sync_seconds: monitor.latency("sync_seconds", "Writing and syncing one batch of the log"),
             monitor,
@@ -286,6 +289,7 @@ impl Driver {
 
     fn do_chores(&mut self) -> Result<()> {
         self.next_chores = self.clock.now() + CHORES_EVERY;
+        self.mend_damage();
         let disk_works = self.storage.working().is_some();
         self.monitor.set_ready(match self.node.map() {
             _ if self.stop_by.is_some() => Err("stopping"),
@@ -302,6 +306,31 @@ impl Driver {
             self.pace.round().as_secs_f64(),
         );
         self.welcome.check(self.clock.now(), self.config.seeds, &mut self.net)
+    }
+
+    /// What is damaged is written again from memory. For the log that takes a restart, which waits for a good moment.
+    fn mend_damage(&mut self) {
+        for group in self.scrubber.collect() {
+            self.node.on_checkpoint_damaged(self.clock.now(), group);
+        }
+        self.monitor.counter(
+            "damage_found_total",
+            "Damaged files found while running",
+            self.scrubber.found(),
+        );
+        if self.storage.working().is_none() {
+            return;
+        }
+        if self.scrubber.is_log_damaged() && self.node.can_be_spared() {
+            tracing::warn!("handing over, to write the damaged log again");
+            self.node.begin_shutdown(self.clock.now());
+        } else if self.node.has_stopped()
+            && self.stop_by.is_none()
+            && let Storage::Working(disk) = std::mem::replace(&mut self.storage, Storage::Changing)
+        {
+            let (folder, ops) = (self.folder.path().to_owned(), self.node.transcribe());
+            self.storage = Storage::Failed(spawn_blocking(move || disk.reopen_with_log(&folder, ops)));
+        }
     }
 
     fn flip(&mut self, switch: Switch) -> Result<()> {

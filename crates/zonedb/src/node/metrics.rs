@@ -10,6 +10,11 @@ pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: 
         ("writers", "Replicas that are their group's writer", core.writers),
         ("recovering_replicas", "Replicas that have restarted and not yet caught up", core.recovering),
         ("feeds", "Open feeds", core.feeds),
+        (
+            "dead_letters",
+            "Messages that nobody would take, in the shards that this node writes",
+            core.dead_letters,
+        ),
         ("log_bytes", "The retained log", core.log_bytes),
         ("disk_failed", "1 while the disk is full or failing", u64::from(!disk_works)),
         ("links", "Connections to other servers and operators", traffic.links as u64),

@@ -8,7 +8,7 @@ mod pace;
 mod welcome;
 
 use crate::access::Access;
-use crate::disk::{Folder, Medium};
+use crate::disk::{Folder, Medium, Scrubber};
 use crate::monitor::Monitor;
 use crate::signals::Stop;
 use crate::switches::Switches;
@@ -53,6 +53,9 @@ pub struct Args {
     /// The least time between proposals, which grows as the node gets busy. Raise it where packets are dear.
     #[arg(long, env = "ZONEDB_SHORTEST_ROUND", default_value = "1.5", value_name = "MS", value_parser = milliseconds)]
     shortest_round: Duration,
+    /// How long to rest between two checks of all the files on the disk.
+    #[arg(long, env = "ZONEDB_SCRUB_EVERY", default_value = "600", value_name = "SECONDS", value_parser = seconds)]
+    scrub_every: Duration,
     /// Where to serve /metrics, /health and /ready.
     #[arg(long, env = "ZONEDB_HTTP", value_name = "IP:PORT")]
     http: Option<SocketAddr>,
@@ -93,8 +96,9 @@ pub async fn run(args: Args) -> Result<()> {
     net.listen(listener);
     let config = config(&args, folder.node(), address);
     tracing::info!(id = %config.id, address = config.address, machine = config.machine, "starting");
-    let driver =
-        Driver::new(config, net, folder, Medium::default(), monitor, Pace::new(args.shortest_round))?;
+    let medium = Medium::default();
+    let scrubber = Scrubber::start(folder.path(), &medium, args.scrub_every)?;
+    let driver = Driver::new(config, net, folder, medium, scrubber, monitor, Pace::new(args.shortest_round))?;
     println!("listening on {local}");
     driver.run(stop, switches).await
 }

@@ -3,7 +3,7 @@
 use serde_json::{Value as Json, json};
 use zonedb_model::codec::Malformed;
 use zonedb_model::feed::Outline;
-use zonedb_model::log::{Batch, Cause, Change, Fate, Letter, Story, Transit, Txn};
+use zonedb_model::log::{Batch, Cause, Change, DeadLetter, Fate, Letter, Story, Transit, Txn};
 use zonedb_model::request::Outcome;
 use zonedb_model::schema::{Field, Schema};
 use zonedb_model::{Cells, Row, RowId, ShardId};
@@ -40,6 +40,11 @@ pub fn batch(schema: &Schema, shard: ShardId, batch: &Batch) -> Result<Vec<Json>
         Ok(line)
     };
     (batch.first.0..).zip(batch.txns().zip(batch.stories())).map(line).collect()
+}
+
+pub fn dead_letter(schema: &Schema, shard: ShardId, dead: &DeadLetter) -> Json {
+    let message = letter(schema, &dead.letter);
+    json!({ "shard": shard, "position": dead.position, "reason": dead.reason, "message": message })
 }
 
 fn change(schema: &Schema, change: &Change) -> Json {

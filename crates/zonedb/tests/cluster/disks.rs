@@ -2,6 +2,7 @@
 
 use crate::harness::{Cluster, Crowd, Shape, eventually, node_id, node_index};
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use zonedb_client::json;
@@ -98,6 +99,83 @@ async fn damage_to_checkpoints_and_logs_is_found_and_mended() {
     cluster.nodes[0].start();
     cluster.wait_ready().await;
     assert_eq!(cluster.nodes[0].log().matches("is corrupt").count(), complaints);
+    crowd.audit_purses(&cluster).await;
+}
+
+/// One bit of each file, in place, since the node has them open.
+fn rot(folder: &Path) {
+    for path in files(folder) {
+        let Ok(file) = fs::File::options().read(true).write(true).open(path) else { continue };
+        let mut byte = [0];
+        if file.read_exact_at(&mut byte, 100).is_ok() {
+            file.write_all_at(&[byte[0] ^ 0x10], 100).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn checkpoints_that_rot_on_every_running_node_are_written_again_before_a_power_cut() {
+    let node_flags = vec![("--scrub-every", "0.2")];
+    let shape = Shape { retention: Duration::from_secs(1), node_flags, ..Shape::default() };
+    let mut cluster = Cluster::start(shape).await;
+    // The world then stands still, so nothing else would replace these checkpoints.
+    let keys = (1..=2000).map(Key);
+    cluster.load_players(keys.map(|key| (key, cluster.centre(SHARD)))).await;
+    let trimmed = async || {
+        let from_the_start = zonedb_operator::TailFrom::After(Default::default());
+        cluster.operator.tail([(SHARD, from_the_start)]).next().await.err()
+    };
+    eventually("the log to be trimmed", trimmed).await;
+    for node in &cluster.nodes {
+        let path = node.data.join("checkpoints").join(SHARD.to_string());
+        let mut bytes = eventually("a checkpoint", async || fs::read(&path).ok()).await;
+        assert_eq!(node.metric("damage_found_total").await, Some(0.0));
+        bytes[100] ^= 0x10;
+        fs::write(path.with_extension("rotten"), &bytes).unwrap();
+        fs::rename(path.with_extension("rotten"), &path).unwrap();
+        eventually("a new checkpoint", async || fs::read(&path).ok().filter(|now| *now != bytes)).await;
+    }
+    for node in &mut cluster.nodes {
+        node.power_loss().await;
+        node.kill();
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.start());
+    cluster.wait_ready().await;
+    assert!(cluster.nodes.iter().all(|node| !node.log().contains("is corrupt")));
+    assert_eq!(cluster.rows(SHARD).await.len(), 2000);
+}
+
+#[tokio::test]
+async fn logs_that_rot_are_written_again_from_memory_once_every_node_is_there() {
+    let mut cluster =
+        Cluster::start(Shape { node_flags: vec![("--scrub-every", "0.2")], ..Shape::default() }).await;
+    let crowd = Crowd::start(&cluster).await;
+    crowd.carry_on().await;
+    cluster.nodes[2].kill();
+    cluster.nodes[0].wait_for_log("lost touch").await;
+    cluster.nodes[1].wait_for_log("lost touch").await;
+    crowd.carry_on().await;
+    // These two alone have the latest calls.
+    for node in &cluster.nodes[..2] {
+        rot(&node.data.join("log"));
+        let found = async || node.metric("damage_found_total").await.filter(|&times| times >= 3.0);
+        eventually("the damage to be found again and again", found).await;
+        assert!(!node.log().contains("handing over"), "the shards could not do without it");
+    }
+    crowd.carry_on().await;
+
+    cluster.nodes[2].start();
+    for node in &cluster.nodes[..2] {
+        node.wait_for_log("the disk works again").await;
+    }
+    cluster.wait_ready().await;
+    crowd.carry_on().await;
+    assert_eq!(cluster.nodes[2].metric("damage_found_total").await, Some(0.0));
+    cluster.nodes.iter_mut().for_each(|node| node.kill());
+    cluster.nodes.iter_mut().for_each(|node| node.start());
+    cluster.wait_ready().await;
+    assert!(cluster.nodes.iter().all(|node| !node.log().contains("is corrupt")));
+    crowd.carry_on().await;
     crowd.audit_purses(&cluster).await;
 }
 

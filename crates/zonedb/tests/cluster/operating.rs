@@ -8,7 +8,7 @@ use zonedb_model::request::NewRow;
 use zonedb_model::schema::Game;
 use zonedb_model::{Cells, Key, Position, ShardId, Value};
 use zonedb_operator::{TailFrom, Tailed};
-use zonedb_script::DRIFTMERE;
+use zonedb_script::{DRIFTMERE, Sources};
 
 async fn succeeds(cluster: &Cluster, args: &[&str]) -> String {
     let output = cluster.cli(args).await;
@@ -42,6 +42,7 @@ async fn a_cluster_is_founded_filled_and_read_from_the_command_line() {
     succeeds(&cluster, &["found", "--zones", "2x2", "--zone-size", "100"]).await;
     fails(&cluster, &["found", "--zones", "2x2"], "Founding is done once").await;
     fails(&cluster, &["drain", "1"], "add a node first").await;
+    assert_eq!(succeeds(&cluster, &["dead-letters"]).await, "");
     write(&cluster, "index.ts", DRIFTMERE);
     succeeds(&cluster, &["publish"]).await;
 
@@ -200,4 +201,35 @@ async fn a_verb_says_that_it_is_waiting_for_a_cluster() {
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(said.starts_with(&format!("No cluster has answered at {} yet", port.address)), "{said}");
     assert!(said.contains("check that the cluster is running"), "{said}");
+}
+
+#[tokio::test]
+async fn dead_letters_are_counted_printed_and_cleared() {
+    let source = r#"
+        export const note = handler({ number: t.u32(), text: t.string() }, () => {});
+        export const write_to_nobody = call(player, {}, (ctx) => {
+          for (let number = 0; number < 300; number++) ctx.send(player, 999, note, { number, text: "x".repeat(1000) });
+        });"#;
+    let game = zonedb_script::compile(&Sources::single(&format!("{DRIFTMERE}{source}")), None).unwrap();
+    let mut cluster = Cluster::start(Shape { game: Some(game), ..Shape::default() }).await;
+    cluster.load_players([(Key(1), cluster.centre(ShardId(0)))]).await;
+    let client = cluster.client(Key(1)).await;
+    eventually("a commit", async || client.call("write_to_nobody", json!({})).await.ok()).await;
+    let all_dead = async || {
+        let mut count = 0.0;
+        for node in &cluster.nodes {
+            count += node.metric("dead_letters").await?;
+        }
+        (count == 300.0).then_some(())
+    };
+    eventually("the letters to die", all_dead).await;
+
+    let listed = succeeds(&cluster, &["dead-letters"]).await;
+    let number = |line| serde_json::from_str::<Json>(line).unwrap()["message"]["args"]["0"].as_u64().unwrap();
+    assert!(listed.lines().map(number).eq(0..300));
+    fails(&cluster, &["dead-letters", "4"], "shards 0 to 3").await;
+    assert_eq!(succeeds(&cluster, &["dead-letters", "--clear"]).await, listed);
+    let writer = cluster.writer(ShardId(0)).await;
+    cluster.nodes[writer].kill();
+    assert_eq!(succeeds(&cluster, &["dead-letters"]).await, "");
 }

@@ -1,0 +1,59 @@
+//! Asking a shard's writer, wherever it is and through any failover.
+
+use crate::{Error, Operator, PATIENCE, RETRY_AFTER, Result};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+use zonedb_model::log::DeadLetter;
+use zonedb_model::request::{Answer, Ask, Decline, Outcome};
+use zonedb_model::{NodeId, Position, ShardId, Value, codec};
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+const BACKOFF_MAX: Duration = Duration::from_millis(500);
+
+impl Operator {
+    /// The next few after a position, oldest first, and none at the end. With `clear`, those up to it are deleted.
+    pub async fn dead_letters(
+        &self,
+        shard: ShardId,
+        after: Position,
+        clear: bool,
+    ) -> Result<Vec<DeadLetter>> {
+        let map = self.map().await?;
+        // Until there is a game there are no letters, and writers answer nothing.
+        if map.game_version == 0 {
+            return Ok(Vec::new());
+        }
+        let mut writer = map.placement(shard).writer;
+        let letters = match self.ask_writer(shard, Ask::DeadLetters { after, clear }, &mut writer).await? {
+            Outcome::Committed(Value::Bytes(page)) => codec::each(&page).map(|it| it.ok()).collect(),
+            _ => None,
+        };
+        letters.ok_or_else(|| Error::Failed(format!("shard {shard}'s dead letters cannot be read")))
+    }
+
+    /// Asks until it is answered. `writer` is where to try first, and is left at where that was.
+    pub(crate) async fn ask_writer(&self, shard: ShardId, ask: Ask, writer: &mut NodeId) -> Result<Outcome> {
+        let (started, mut pause) = (Instant::now(), RETRY_AFTER / 10);
+        while started.elapsed() < 2 * PATIENCE {
+            match self.hub.request(*writer, shard, ask.clone(), ANSWER_WITHIN).await {
+                Some(Ok(Answer::Done { outcome, .. })) => return Ok(outcome),
+                Some(Ok(Answer::Unknown)) => {
+                    return Err(Error::Failed(format!(
+                        "shard {shard} cannot tell whether it did as it was asked"
+                    )));
+                }
+                Some(Err(Decline::NotWriter(Some(other)))) => *writer = other,
+                Some(Err(Decline::NotWriter(None))) | None => {
+                    let map = self.map().await?;
+                    let nodes = map.placement(shard).nodes();
+                    let mut after = nodes.clone().skip_while(|node| node != writer).skip(1).chain(nodes);
+                    *writer = after.next().expect("a shard has replicas");
+                }
+                Some(Err(_)) => {}
+            }
+            sleep(pause).await;
+            pause = BACKOFF_MAX.min(pause * 2);
+        }
+        Err(Error::TimedOut(format!("shard {shard} does not answer: `zonedb status` says what it lacks")))
+    }
+}
