@@ -6,7 +6,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 | | |
 |---|---|
 | **Shards** | [Transactions](shard-transactions.md), [moves](moves.md), [keys and homes](keys-and-homes.md), [call records](call-records.md), [the game's runtime](game-runtime.md) |
-| **Nodes** | [Every start is suspect](restart-rule.md), [liveness](liveness.md), [batching](node-batching.md), [one log and one sync](log-and-sync.md), [the log in memory](log-in-memory.md), [links](links.md), [starting 2,000 zones](starting-2000-zones.md) |
+| **Nodes** | [Every start is suspect](restart-rule.md), [changing members](changing-members.md), [liveness](liveness.md), [batching](node-batching.md), [one log and one sync](log-and-sync.md), [the log in memory](log-in-memory.md), [links](links.md), [starting 2,000 zones](starting-2000-zones.md) |
 | **The directory** | [Placement](placement.md), [regions](regions.md), [a thousand processes](many-processes.md) |
 | **Gateways** | [One way to make a frame](frames.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [far zones](far-zones.md), [sockets](client-sockets.md), [budgets](client-budgets.md) |
 | **Clients** | [The wire format](wire-format.md), [two clients alike](typescript-client.md) |
@@ -16,14 +16,11 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ## Still missed or unproven
 
 ### Safety and staying up
-- A vote cast before a wipe could be counted two changes of membership later ([restart-rule.md](restart-rule.md)). No seed has reached it.
-- With exactly three machines of several nodes each, a replica that moves between two nodes of one machine gives that machine two of
-  four votes for one commit. Losing it just then stops the shard. It takes joint consensus to close that.
-- Four of the simulator's last six bugs left a shard without a writer, when its members changed as a machine was lost. 115,000 seeds
-  have passed since, but that is where to look for more. Those fixes have only their seeds as tests.
-- Dead letters are never dropped.
+- Changes of members have had the most bugs, and the last that lost data was found by reading, not by the simulator ([changing-members.md](changing-members.md)).
+  The rule for them is reasoned and tested, not model-checked.
+- Dead letters have no bound: they are kept until an operator clears them.
 - Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
-- Damage on a disk is found when a node starts, and not before. A disk that the node's own log has filled does not free itself.
+- A disk that the node's own log has filled does not free itself.
 - A run's limit of time is looked at only every 10,000 steps, so a game that is written to can still stall a node for seconds ([game-runtime.md](game-runtime.md)).
 - A message or timer for a new handler fails on a node that has yet to hear of the publish.
 - Clients' budgets are in zones, rows and calls, not CPU. Many guests, or reconnects, add up ([client-budgets.md](client-budgets.md)).
@@ -39,7 +36,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ### Scale
 - The whole world has not been run. [docs/scale.md](../docs/scale.md) says how far we got, and what stopped us.
 - A gateway's mirrors, and the bytes between servers for each player, still grow with the world.
-- Repair rebuilds about seven replicas a second, and a drain slows answers for a second or so.
+- A drain slows answers for a second or so. What repair does to them, at sixteen replicas at a time, has not been measured.
 - The systemd units in the operations guide have not been run.
 
 ### Security

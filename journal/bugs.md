@@ -18,7 +18,7 @@
 | Both clients called it a broken promise when the snapshot for a bad token was older than the token | The simulator, seed 1973 | `the_snapshot_for_a_bad_token_may_be_older_than_the_token` |
 | A gateway with an old map failed a good subscription for good, as an unknown query | The simulator, seed 1262 | `a_client_that_knows_a_newer_game_is_sent_away_until_the_gateway_hears_of_it` |
 | A token that was restored after its client had met another history kept its positions, and no gateway could ever reach them | The simulator, seed 49 | `a_token_that_is_restored_in_another_history_brings_no_positions` |
-| A restarted replica waited for ever if its group's members changed while it was asking, because it never asked a witness twice | The simulator, seed 584 | `every_seed_that_ever_failed_passes` |
+| A restarted replica waited for ever if its group's members changed while it was asking, because it never asked a witness twice | The simulator, seed 584 | `a_starting_replica_asks_again_when_its_groups_members_change` |
 | A follower that had already applied more than the leader's cached snapshot refused it and asked again, which kept the cache alive: 30 s of delay, and no end in a quiet shard | The simulator, as the slowest seed to heal (728) | `every_seed_that_ever_failed_passes`, since healing is limited to 28 s |
 | The checker did not follow a key into its next row when the home was outside the frontier, took a query that was redefined and restored for unchanged, and believed positions from another history | The simulator, seeds 4, 76 and 1209 | `every_seed_that_ever_failed_passes` |
 | Idle gateways all pinged the same node | `scripts/many-processes.sh 700 300` | That script only: the most connections of any node |
@@ -32,13 +32,13 @@
 | An overloaded gateway took late pongs for being cut off, and its clients took late frames for silence. Reconnects kept it overloaded (L1) | `world.toml` at full scale on a busy machine | That run only: see [overload.md](overload.md) |
 | Each stream scanned every change of its zones, so a gateway that fell behind in a crowd never caught up (L1) | `storm.toml` at full scale | That run only: see [finding-changes.md](finding-changes.md) |
 | A writer that had been deposed without knowing it was sent a row that had left under its successor and come back. It still held that row, and its node panicked | The simulator, seed 206168, after about 85,000 | `a_deposed_writer_does_not_take_a_row_that_left_under_its_successor` |
-| A replica that moved between two nodes of one machine made that machine two of four voters for a moment. Destroyed just then, it left the shard without a majority for good. Such a move is now made only if there is no other machine, so **with just three machines the moment remains**: closing it needs joint consensus | The simulator, seed 204391 | `every_seed_that_ever_failed_passes` |
-| Repair removed a dead voter before it promoted the learner. If one of the two voters that remained was destroyed in between, the group was stuck for good, though the "dead" one came back | The simulator, seed 2228 | `every_seed_that_ever_failed_passes` |
-| A replica was sent the entry that removed it. When the writer was then destroyed it had the longest log and no right to campaign, so nobody could be elected | The simulator, seed 6197 | `every_seed_that_ever_failed_passes` |
+| A replica that moved between two nodes of one machine made that machine two of four voters for a moment. Destroyed just then, it left the shard without a majority for good. A swap is now one step, by joint consensus | The simulator, seed 204391 | `a_machine_may_be_lost_at_any_step_of_a_move_between_its_own_nodes` |
+| Repair removed a dead voter before it promoted the learner. If one of the two voters that remained was destroyed in between, the group was stuck for good, though the "dead" one came back | The simulator, seed 2228 | The simulator's check of every membership, in `five_hundred_seeds_pass_and_are_no_easy_ride` |
+| A replica was sent the entry that removed it. When the writer was then destroyed it had the longest log and no right to campaign, so nobody could be elected | The simulator, seed 6197 | `a_replica_is_never_sent_its_own_removal` |
 | A gateway that was started with the config file of `zonedb dev` took its `url`, and sent clients to another gateway as if to itself | Adding a gateway by hand | `it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time` |
 | A call to a shard with no majority was not refused in time (C8), because an attempt was under way whenever the gateway's upkeep looked | The simulator, seeds 21956 and 34355 | `a_call_to_a_shard_with_no_writer_is_refused_in_time_whatever_the_latency` |
 | The checker went on timing a call that a client which does not resend had given up at a redirect | The simulator, seed 18291 | `every_seed_that_ever_failed_passes` |
-| A follower that slept through its leader's removal went on following the deleted replica, whose node was up, and ignored every candidate. With a second replica destroyed the shard never had a writer again | The simulator, seed 58361 | `every_seed_that_ever_failed_passes` |
+| A follower that slept through its leader's removal went on following the deleted replica, whose node was up, and ignored every candidate. With a second replica destroyed the shard never had a writer again | The simulator, seed 58361 | `a_follower_that_slept_through_its_leaders_removal_votes_for_another` |
 | A mirror stood still for all its watchers while it was widened or fetched the past for one of them (L2) | Reading | `a_mirror_moves_on_while_it_is_widened_and_never_steps_back`, `a_mirror_moves_on_while_it_fetches_the_past` |
 | An attempt that was born by a clock far ahead, and delayed until its row had forgotten the session, could run after later calls (C5) | Reasoning, after the simulator's seed 22598. At first it was excused | `no_call_is_born_before_one_that_may_yet_run` |
 | A gateway's queue of presence news grew without bound while a shard was down | Reading the code | `news_that_cannot_be_delivered_is_bounded_and_none_is_lost` |
@@ -46,3 +46,6 @@
 | A loop that compared long strings held a node for 16 s within its budget | Reading the code, then timing it | `a_bad_call_is_turned_away_and_leaves_nothing` |
 | A replacement that was wiped with the replica beside it counted that one in its majority, and went on with a floor below what it had synced. It could then have elected a laggard (C3) | Reading | `a_wiped_replacement_does_not_take_the_word_of_a_replica_that_was_wiped_with_it` |
 | A node's loop ran up a debt of rests while it had work, and then slept for 10 to 40 ms with commits waiting | A trace of every turn under `world.toml` | `rests_that_were_skipped_are_not_made_up_for` |
+| A replacement that had voted under a promotion which only it and the writer had seen could, once wiped, vote in that term again | Reasoning about the restart rule | `a_replacement_that_voted_and_was_wiped_does_not_go_back_to_an_earlier_term` |
+| A follower kept for ever a leader that had handed over and been removed, and did not know it. With one more replica lost, the shard had no writer | The simulator, seed 6400 with `--churn` | `a_follower_gives_up_a_leader_that_was_removed_and_does_not_know_it` |
+| A replacement that needed a dead voter's word never learnt that that voter had been replaced, since it asked nobody twice unless the map said so. Its move never ended | The simulator, seeds 402 and 587, in runs with no override | `a_replacement_that_waits_for_a_dead_voter_goes_on_when_that_is_replaced` |

@@ -52,7 +52,7 @@ One busy 32-core machine, so latencies are noisy.
   In the two whose seconds were examined, the p99 of acknowledgements was under about 30 ms until the drain, and about 100 ms in the drain's worst second.
   A drain first copied four replicas at a time, and took 11 to 14 s. With two it takes 24 s, and the worst second is no better: only rarer, in one run. The cause of those seconds was not found.
 - **Repair.** 2,000 empty zones on 12 nodes, and one killed: 420 of its 500 replicas were rebuilt in 58 s. That is the pace, not the copying: each move
-  waits for the next report, and only the lost node's six peers can send.
+  waits for the next report, and only the lost node's six peers can send. It has since been made [four times as fast](changing-members.md).
 - **Bulk load.** `zonedb-bench set-up workloads/driftmere.toml` on 12 nodes founds, publishes and loads 20.2 million rows in 21 s. The loader had more than a core's work in that time, making the rows included.
 
 ## A wrong fix

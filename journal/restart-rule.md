@@ -3,7 +3,7 @@
 **Problem.** A restored disk looks like a current one, and plain Raft then loses committed calls. Our first design's rule (hear every
 other voter's term and end of log, adopt the term, keep the end as a floor) was checked exhaustively, but for three fixed members
 and syncs that take no time. This is what had to be added for a real group. The code is `crates/node/src/replica/restart.rs`.
-All of it is reasoned, and then tried by the stories in `crates/node/tests/node/restarts.rs`, by `storms.rs` and by the simulator.
+All of it is reasoned, and then tried by the stories in `crates/node/tests/node/restarts.rs` and `promotions.rs`, by `storms.rs` and by the simulator.
 
 **Which voters?** That design said: those of the newest membership that anyone names. That is not safe. Let 1 propose `{1,2}`
 and be deposed before anyone has it. 3 leads `{1,2,3}` and commits with 2. Then 2 is restored, hears `{1,2}` from 1, and asks
@@ -15,13 +15,19 @@ depends on the commit index, which a restart forgets, so two replicas could be t
 hold the whole list, and `install_members` tells raft-rs. Protobuf never reads them.
 
 **A replacement cannot know that it is new.** Its disk is as empty as a wiped voter's. If it waited for every voter, it would wait
-for the dead one that it replaces. It goes on once a majority has answered and none of them names it as a voter, committed or
-proposed. One gap is left, which we accept: a vote that it cast *before* a wipe, in a membership that only it and the silent voter
-had seen, would have to be counted two membership changes later by a candidate that had stayed in that one term throughout.
+for the dead one that it replaces. It goes on once a majority has answered and none of them names it. At first "names it" meant as a
+voter, committed or proposed, and that left a gap. A promotion is in force once appended, so the writer and the replacement alone may have it. The
+replacement votes under it, is wiped, hears from the other two that it is nobody, and is free to vote in that term again.
 
-**A dead voter is removed just after its replacement is promoted.** At first it went before, because through `{1,2,dead,4}` a restart of any
-live voter waits for the dead one. But that was so before the promotion too, and the operator can override it. The other order passes through
-two voters, and the simulator (seed 2228) destroyed one of them in that moment, which nothing can mend.
+**So a learner is nominated first,** by a membership that must commit before the promotion is proposed. A replica that anyone names as the nominee
+waits for every voter. If a majority does not, nobody can yet have promoted it. It costs one more commit for each move.
+A nominee that restarts would now wait for the dead voter, so the writer withdraws the nomination of one that stops following, and it asks until it
+hears that. That is safe once committed: a majority then holds an entry that any candidate with the old promotion lacks.
+
+**A witness on the replacement's own machine does not count** towards that majority, since one loss can wipe both. We had missed that: in a move
+within a machine, the replica that was leaving and a laggard could vouch for a successor that had helped to commit calls.
+
+**How members change** is in [changing-members.md](changing-members.md).
 
 **No tombstones.** A removed replica must not answer "nothing", or two of them could vouch for a stale third. The map already says
 which replicas have left for good, so those do not answer, and no membership that contains one is believed to be the last.

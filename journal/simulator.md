@@ -4,6 +4,7 @@
 cargo run --release -p zonedb-sim -- --seeds 100000      # on all cores; exits 0 only if every seed passed
 cargo run --release -p zonedb-sim -- --seed 584 --trace  # every event, and then the logs
 cargo run --release -p zonedb-sim -- --seeds 200 --plant trust-restarted-disk
+cargo run --release -p zonedb-sim -- --seeds 5000 --churn  # replicas always on the move: see changing-members.md
 ```
 
 A release build stops at the first panic, and names the seed. `--profile sim` goes on, and checks for overflow too.
