@@ -29,6 +29,14 @@ At first a shard had one feed, so a mirror stood still for all its watchers whil
 for one old token. That broke L2, which we saw by reading. Now the picture comes on a second feed, and the new mirror takes over once it has
 caught up with where the old one was.
 
+## Why a teleport took half a second
+
+Every run of `world.toml` had a slowest view of 500 to 900 ms, even on a quiet machine. I had put that down to the size of the pictures.
+A log of what each late stream lacked showed eight pictures of the same zone, one after another: one for the player's row, one for each
+of its five items, and then the neighbours and the tables. A survey stops at the first thing that it lacks, and each took a round.
+A departure says where the row is going, so a stream now asks at once for all that it will read there. At half scale, one run each, the slowest
+view fell from 501 ms to 156.
+
 ## What is left
 
 - A sifted feed still carries an empty transaction for each position: about 45,000 a second a gateway, in all. Runs of them

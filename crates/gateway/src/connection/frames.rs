@@ -181,7 +181,7 @@ impl Connection {
             Lack::Shards(wants) => {
                 // Near home all will soon be wanted. Far away it is for one frame, after a teleport.
                 let walks = self.stream.walks();
-                for &want in &wants {
+                for want in self.stream.wants_on_arrival(feeds).into_iter().chain(wants.iter().copied()) {
                     let sieve = if walks && cx.is_near(want.shard) { Sieve::ALL } else { want.sieve };
                     feeds.want(cx, Want { sieve, ..want });
                 }

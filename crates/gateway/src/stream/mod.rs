@@ -18,6 +18,7 @@ mod owned;
 mod seal;
 mod section;
 mod survey;
+mod wants;
 mod workbench;
 
 pub use frame::{Progress, Request};

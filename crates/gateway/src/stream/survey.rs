@@ -4,6 +4,7 @@ use super::area::Lens;
 use super::cut::Cut;
 use super::follow::{Anchor, Trace, Whereabouts, point_of};
 use super::owned::{Belongings, Owner};
+use super::wants::sieve_for;
 use super::{Lack, Query, Search, Stream};
 use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Event};
@@ -11,7 +12,7 @@ use crate::plan::{Scope, Selection};
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
-use zonedb_model::{Frontier, Grid, RowId, ShardId, Sieve, Stamp, rare};
+use zonedb_model::{Frontier, Grid, RowId, Sieve, Stamp, rare};
 
 /// An anchor's changes within a frame.
 type Path<'a> = SmallVec<[&'a Event; 2]>;
@@ -179,47 +180,6 @@ impl Stream {
         });
         caps.min()
     }
-
-    /// What the stream reads in each shard of its frontier.
-    pub fn sieves(&self, grid: &Grid) -> impl Iterator<Item = (ShardId, Sieve)> {
-        self.frontier.shards().map(|shard| (shard, sieve_for(shard, self.live.iter(), &self.anchors, grid)))
-    }
-
-    /// Whether it has, or has asked for, a view that goes where some row goes.
-    pub fn walks(&self) -> bool {
-        self.subscriptions().flat_map(|(_, plan)| &plan.selections).any(|it| it.walks_with().is_some())
-    }
-
-    /// The zones that a view could soon reach, if it goes on moving.
-    pub fn zones_ahead(&self, grid: &Grid) -> impl Iterator<Item = ShardId> {
-        let selections = self.live.iter().flat_map(|query| &query.plan.selections);
-        let areas = selections.filter_map(|selection| {
-            let (row, radius) = selection.walks_with()?;
-            let centre = self.anchors[index_of(&self.anchors, row)].point?;
-            Some(zonedb_model::Rect::around(centre, radius + grid.zone_mm / 16))
-        });
-        areas.flat_map(|area| grid.shards_in(area))
-    }
-}
-
-/// What these queries read in a shard. An owner's rows may be in any shard of the frontier.
-fn sieve_for<'q>(
-    shard: ShardId,
-    queries: impl Iterator<Item = &'q Query>,
-    anchors: &[Anchor],
-    grid: &Grid,
-) -> Sieve {
-    let is_read = |selection: &&Selection| {
-        matches!(selection.scope, Scope::OwnedBy(_))
-            || Lens::new(selection, anchors, None, grid).is_some_and(|lens| lens.overlaps(shard, grid))
-    };
-    let selections = queries.flat_map(|query| &query.plan.selections).filter(is_read).map(Selection::sieve);
-    let here = anchors
-        .iter()
-        .filter(|anchor| anchor.whereabouts.shards(anchor.row, grid).any(|other| other == shard));
-    selections
-        .chain(here.map(|anchor| Sieve::of_row(anchor.row)))
-        .fold(Sieve::default(), |all, sieve| all | sieve)
 }
 
 fn advance<'a>(anchor: &mut Anchor, trace: Trace, end: &Cut<'a>, grid: &Grid) -> Result<Path<'a>, Lack> {
