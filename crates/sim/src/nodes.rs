@@ -80,6 +80,7 @@ impl Sim {
     pub fn poll_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         let Some(core) = &mut node.core else { return };
+        core.flush();
         let next = core.poll(node.process.steady(self.now), node.process.wall(self.now));
         let effects: Vec<_> = core.effects().collect();
         self.poll_again(Host::Node(index), next);

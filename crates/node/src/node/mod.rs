@@ -231,7 +231,8 @@ impl Node {
         }
     }
 
-    fn flush(&mut self) {
+    /// Turns what the inputs so far have left to write and to send into effects. A poll does this too.
+    pub fn flush(&mut self) {
         let node = &mut self.commons;
         if let Some(write) = node.writes.flush(node.now) {
             node.effects.push(Effect::Write(write));

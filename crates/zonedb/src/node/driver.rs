@@ -192,12 +192,14 @@ impl Driver {
                 Event::Broken(_) | Event::Refused(..) => {}
             }
         }
+        // Other nodes' commits wait for these writes and acknowledgements, so our own work comes after them.
+        self.node.flush();
+        self.carry_out_effects();
         self.run_requests();
         self.node.set_congested(self.net.congested());
         let round = self.pace.round();
         self.node.set_round(round);
         let next = self.node.poll(self.clock.now(), self.clock.wall());
-        self.follow_map();
         self.carry_out_effects();
         let release = self.outgoing.release(self.clock.now(), round, &mut self.net);
         self.turns += 1;
@@ -223,6 +225,7 @@ impl Driver {
     /// Messages for nodes leave first. On one processor the log's thread would otherwise run ahead of them, and
     /// the followers' syncs would follow ours instead of overlapping it.
     fn carry_out_effects(&mut self) {
+        self.follow_map();
         for effect in self.node.effects() {
             match effect {
                 Effect::Send(to @ (Peer::Node(_) | Peer::Seed(_)), message) => self.net.send(to, &message),
