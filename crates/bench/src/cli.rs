@@ -1,6 +1,7 @@
 //! The command line.
 
 use crate::cluster::OutsideFault;
+use crate::part::Trade;
 use crate::plan::{Part, Plan};
 use crate::workload::{Options, Source};
 use anyhow::{Context, Result};
@@ -42,6 +43,18 @@ pub struct Run {
 
 #[derive(Subcommand)]
 pub enum Verb {
+    /// Start one machine's nodes or gateways, watch them, and apply the workload's events that fall on them
+    Serve(ServeArgs),
+    /// Say what each part of a run would have to record and check, for sizing its machine
+    Shares {
+        #[command(flatten)]
+        workload: WorkloadArgs,
+        #[arg(long, value_name = "N")]
+        parts: usize,
+        /// As for `part`
+        #[arg(long, value_name = "ZONES")]
+        margin: Option<u16>,
+    },
     /// Found a cluster on servers that are running and empty, publish Driftmere, and load a workload's rows
     SetUp {
         #[command(flatten)]
@@ -55,7 +68,7 @@ pub enum Verb {
     Merge {
         #[arg(required = true, value_name = "RESULT")]
         results: Vec<PathBuf>,
-        /// The highest peak of any server, which parts cannot see
+        /// The highest peak of any server, unless `serve` has watched them
         #[arg(long, value_name = "MIB")]
         memory_mib: Option<f64>,
         #[command(flatten)]
@@ -73,6 +86,41 @@ pub enum Verb {
     /// One process of bots
     #[command(hide = true)]
     Bots { job: PathBuf },
+}
+
+#[derive(Args)]
+pub struct ServeArgs {
+    #[command(flatten)]
+    pub workload: WorkloadArgs,
+    /// What the servers are
+    #[arg(long = "as", value_name = "WHAT")]
+    pub trade: Trade,
+    /// Where others reach them, one address for each
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT")]
+    pub at: Vec<String>,
+    /// Have each node serve /metrics this many ports above its own
+    #[arg(long, value_name = "N")]
+    pub http_above: Option<u16>,
+    /// Time 0, as for `part`
+    #[arg(long, value_name = "SECONDS")]
+    pub start_at: f64,
+    /// Where to write what happened to them, for `merge`
+    #[arg(long, value_name = "FILE")]
+    pub result: PathBuf,
+    /// How long they go on after the run, for the parts to fetch the ends of the logs
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    pub linger: u64,
+    #[command(flatten)]
+    pub access: Access,
+    /// A new folder for their data, logs and NAME.pid files. All but the data is kept
+    #[arg(long, value_name = "DIR")]
+    pub folder: Option<PathBuf>,
+    /// The server to run, if not the `zonedb` beside this program
+    #[arg(long, value_name = "FILE")]
+    pub zonedb: Option<PathBuf>,
+    /// Further flags for each server
+    #[arg(last = true)]
+    pub flags: Vec<String>,
 }
 
 #[derive(Args)]
@@ -96,6 +144,9 @@ pub struct PartArgs {
     /// What the gateways check sign-ins with
     #[arg(long, env = "ZONEDB_JWT_SECRET", hide_env_values = true)]
     pub jwt_secret: String,
+    /// The servers were started by `serve`, so the workload's machine events will happen
+    #[arg(long)]
+    pub served: bool,
     /// A fault that will be applied from outside to the node, or the gateway's URL, at this address
     #[arg(long, value_name = "AT,FOR,ADDRESS")]
     pub fault: Vec<OutsideFault>,

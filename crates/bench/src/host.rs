@@ -26,6 +26,11 @@ pub fn epoch() -> Timestamp {
     Timestamp((wall.as_micros() as u64).saturating_sub(now().0))
 }
 
+/// The moment at which the wall clock shows this many seconds since 1970.
+pub fn moment_at(seconds: f64) -> Moment {
+    Moment(((seconds * 1e6) as u64).saturating_sub(epoch().0))
+}
+
 pub async fn sleep_until(moment: Moment) {
     tokio::time::sleep(moment - now()).await;
 }

@@ -20,6 +20,7 @@ mod plan;
 mod progress;
 mod report;
 mod scoreboard;
+mod serve;
 mod verbs;
 mod workload;
 
@@ -41,6 +42,8 @@ pub fn main() -> ExitCode {
     let result = match cli.verb {
         None => until_interrupted(verbs::run(cli.run)),
         Some(Verb::SetUp { workload, access }) => until_interrupted(verbs::set_up(workload, access)),
+        Some(Verb::Serve(args)) => until_interrupted(serve::serve(args)),
+        Some(Verb::Shares { workload, parts, margin }) => verbs::shares(&workload, parts, margin),
         Some(Verb::Part(args)) => until_interrupted(verbs::part(args)),
         Some(Verb::Merge { results, memory_mib, outputs }) => verbs::merge(&results, memory_mib, &outputs),
         Some(Verb::Check { record, result, outputs }) => verbs::check(&record, result.as_deref(), &outputs),

@@ -10,10 +10,10 @@ use crate::plan::{Part, Plan};
 use crate::progress::Progress;
 use crate::report::{Grade, Report};
 use anyhow::{Result, ensure};
+use rayon::prelude::*;
 use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use zonedb_model::Moment;
 use zonedb_operator::Operator;
 
 /// Servers get a core each only if this many are left for the bots.
@@ -61,7 +61,7 @@ async fn conduct(
     let (share, jwt_secret) = (plan.share(Part::WHOLE), cluster.jwt_secret.clone());
     let set_up = async {
         found_world(plan, &operator, gateways.len()).await?;
-        let recorder = Recorder::from_the_beginning(&operator, &share.recorded);
+        let recorder = Recorder::from_the_beginning(&operator, &share.recorded, folder)?;
         progress.step("loading the world");
         fill_world(plan, &operator).await.map(|_| recorder)
     };
@@ -124,6 +124,20 @@ pub async fn set_up(workload: WorkloadArgs, access: Access) -> Result<Grade> {
     Ok(Grade::Held)
 }
 
+pub fn shares(workload: &WorkloadArgs, count: usize, margin: Option<u16>) -> Result<Grade> {
+    let plan = workload.plan()?;
+    let calls = plan.calls_by_zone();
+    let line = |index| {
+        let mut share = plan.share(Part { index, count });
+        margin.into_iter().for_each(|zones| plan.narrow(&mut share, zones));
+        let calls: f64 = share.recorded.iter().map(|shard| calls[usize::from(shard.0)]).sum();
+        let (part, bots, zones) = (share.part, share.members.len(), share.recorded.len());
+        format!("part {part}: {bots} bots, and {zones} zones' logs with {:.1} million calls", calls / 1e6)
+    };
+    (0..count).into_par_iter().map(line).collect::<Vec<_>>().iter().for_each(|line| println!("{line}"));
+    Ok(Grade::Held)
+}
+
 pub async fn part(args: PartArgs) -> Result<Grade> {
     let (plan, progress) = (args.workload.plan()?, Progress::start());
     let folder = Folder::create(args.keeping.folder.as_deref())?;
@@ -133,9 +147,9 @@ pub async fn part(args: PartArgs) -> Result<Grade> {
         gateways.extend(operator.map().await?.gateways.values().map(|gateway| gateway.url.clone()));
     }
     ensure!(!gateways.is_empty(), "the cluster has no gateways");
-    let zero = Moment(((args.start_at * 1e6) as u64).saturating_sub(host::epoch().0));
     let servers = Servers::Elsewhere {
-        zero,
+        zero: host::moment_at(args.start_at),
+        served: args.served,
         faults: args.fault,
         clock_error: Duration::from_millis(args.clock_error_ms),
     };
@@ -145,7 +159,7 @@ pub async fn part(args: PartArgs) -> Result<Grade> {
         plan.narrow(&mut share, zones);
     }
     progress.step(format!("taking pictures of {} shards", share.recorded.len()));
-    let recorder = Recorder::from_now(&operator, &share.recorded).await?;
+    let recorder = Recorder::from_now(&operator, &share.recorded, folder.path()).await?;
     let stage = Stage { operator, gateways, jwt_secret, folder: folder.path().into(), cores, servers };
     let recording =
         part::play(&plan, share, recorder, &stage, &progress).await.inspect_err(|_| folder.keep())?;

@@ -5,8 +5,11 @@ use crate::truth::{Debt, Kind, Timeline, transactions};
 use crate::{History, Transcript};
 use rayon::prelude::*;
 use smallvec::SmallVec;
+use std::ops::Range;
 use zonedb_model::log::Cause;
-use zonedb_model::{CallId, FastMap, Frontier, Moment, Place, ShardId, Timestamp};
+use zonedb_model::{CallId, FastMap, Frontier, Key, Moment, Place, ShardId, Timestamp};
+
+const NONE: u32 = u32::MAX;
 
 /// A call that is in the logs, and what came of it.
 #[derive(Clone, Debug)]
@@ -22,7 +25,7 @@ pub struct Deed {
 /// `drop`, the chat's for `say`, and otherwise the player's.
 #[derive(Clone, Copy, Debug)]
 pub struct Owed {
-    /// An index into [`History::deeds`].
+    /// An index into [`Deeds::all`], or beyond its end if the caller was not wanted.
     pub deed: u32,
     /// When the client asked for the oldest subscription that covers it.
     pub subscribed: Moment,
@@ -41,20 +44,18 @@ pub struct Delivery<'a> {
 
 pub struct Deeds {
     all: Vec<Deed>,
-    /// For each edit of each shard: the deed whose change it is.
-    of_edits: FastMap<ShardId, Vec<Option<u32>>>,
+    /// For each edit of each shard: the deed whose change it is, or `NONE`.
+    of_edits: FastMap<ShardId, Vec<u32>>,
 }
 
 impl History {
-    /// Sorted by call. A part of a run knows only the calls that ran in its shards, or led to something there.
-    pub fn deeds(&self) -> &[Deed] {
-        &self.deeds.get_or_init(|| Deeds::new(self)).all
+    /// Those of the wanted callers. The calls of others are most of a part's logs, and it cannot time them.
+    pub fn deeds(&self, is_wanted: impl Fn(Key) -> bool + Sync) -> Deeds {
+        Deeds::new(self, &is_wanted)
     }
 
-    /// Goes through a transcript of `Detail::Frontiers` or more. It may be called from many threads,
-    /// once `deeds` has been.
-    pub fn deliveries(&self, client: &Transcript, mut each: impl FnMut(Delivery)) {
-        let deeds = self.deeds.get_or_init(|| Deeds::new(self));
+    /// Goes through a transcript of `Detail::Frontiers` or more.
+    pub fn deliveries(&self, deeds: &Deeds, client: &Transcript, mut each: impl FnMut(Delivery)) {
         let mut owed = Vec::new();
         let stream = Stream::walk(self, client, |sight| {
             if let Sight::Step(step) = sight {
@@ -73,33 +74,42 @@ impl History {
 }
 
 impl Deeds {
-    fn new(history: &History) -> Self {
+    fn new(history: &History, is_wanted: &(dyn Fn(Key) -> bool + Sync)) -> Self {
         let timelines: Vec<_> = history.timelines().collect();
-        let ran_elsewhere = |timeline: &&Timeline| {
-            let origins = transactions(&timeline.log).filter_map(|(_, _, story)| origin(&story.cause));
-            let is_unknown = |call: &CallId| history.runs.binary_search_by_key(call, |run| run.call).is_err();
-            origins.filter(is_unknown).collect::<Vec<_>>()
-        };
-        let others: Vec<_> = timelines.par_iter().flat_map_iter(ran_elsewhere).collect();
-        let calls = history.runs.iter().map(|run| run.call).chain(others);
+        let traces: Vec<_> =
+            timelines.par_iter().with_max_len(1).map(|it| Traces::new(it, is_wanted)).collect();
+        let mut calls: Vec<_> = traces.iter().flat_map(|it| &it.wanted).map(|(call, ..)| *call).collect();
+        calls.par_sort_unstable();
+        calls.dedup();
         let mut all: Vec<_> =
-            calls.map(|call| Deed { call, crossing: false, shards: SmallVec::new() }).collect();
-        all.par_sort_unstable_by_key(|deed| deed.call);
-        all.dedup_by_key(|deed| deed.call);
-
-        let traces: Vec<_> = timelines.par_iter().map(|timeline| Traces::new(timeline, &all)).collect();
-        let mut of_edits = FastMap::default();
-        for (timeline, traces) in timelines.into_iter().zip(traces) {
-            for (index, crossing) in traces.of_transactions {
-                let deed = &mut all[index as usize];
+            calls.into_iter().map(|call| Deed { call, crossing: false, shards: SmallVec::new() }).collect();
+        let (mut of_edits, mut others) = (FastMap::default(), all.len() as u32..);
+        for (timeline, Traces { wanted, shown }) in timelines.into_iter().zip(traces) {
+            let mut deeds: Vec<_> = shown
+                .iter()
+                .zip(&mut others)
+                .map(|(shown, other)| if *shown { other } else { NONE })
+                .collect();
+            let indexes: Vec<_> =
+                wanted.par_iter().map(|(call, ..)| all.partition_point(|deed| deed.call < *call)).collect();
+            for ((_, edits, crossing), index) in wanted.into_iter().zip(indexes) {
+                edits
+                    .filter(|edit| shown[*edit as usize])
+                    .for_each(|edit| deeds[edit as usize] = index as u32);
+                let deed = &mut all[index];
                 deed.crossing |= crossing;
                 if !deed.shards.contains(&timeline.shard) {
                     deed.shards.push(timeline.shard);
                 }
             }
-            of_edits.insert(timeline.shard, traces.of_edits);
+            of_edits.insert(timeline.shard, deeds);
         }
         Self { all, of_edits }
+    }
+
+    /// Sorted by call. A part of a run knows only the calls that ran in its shards, or led to something there.
+    pub fn all(&self) -> &[Deed] {
+        &self.all
     }
 
     fn list<'a>(&self, debts: impl Iterator<Item = (&'a Watch, &'a Debt<'a>)>, owed: &mut Vec<Owed>) {
@@ -108,7 +118,7 @@ impl Deeds {
         for (watch, debt) in debts.filter(|(_, debt)| !debt.dues.is_empty()) {
             for dues in debt.dues.chunk_by(|one, other| one.timeline.shard == other.timeline.shard) {
                 let of_edits = &self.of_edits[&dues[0].timeline.shard];
-                let deeds = dues.iter().filter_map(|due| of_edits[due.edit as usize]);
+                let deeds = dues.iter().map(|due| of_edits[due.edit as usize]).filter(|deed| *deed != NONE);
                 owed.extend(deeds.map(|deed| Owed { deed, subscribed: watch.asked }));
             }
             subscriptions += 1;
@@ -120,22 +130,25 @@ impl Deeds {
     }
 }
 
-/// What the deeds did in one shard.
+/// What calls did in one shard.
 struct Traces {
-    /// Each with whether it took a row in or out.
-    of_transactions: Vec<(u32, bool)>,
-    of_edits: Vec<Option<u32>>,
+    /// For each transaction that a wanted call led to: its edits, and whether it took a row in or out.
+    wanted: Vec<(CallId, Range<u32>, bool)>,
+    /// For each edit, whether it is the change that some call is about.
+    shown: Vec<bool>,
 }
 
 impl Traces {
-    fn new(timeline: &Timeline, deeds: &[Deed]) -> Self {
-        let mut traces = Self { of_transactions: Vec::new(), of_edits: vec![None; timeline.edits.len()] };
+    fn new(timeline: &Timeline, is_wanted: &dyn Fn(Key) -> bool) -> Self {
+        let mut traces = Self { wanted: Vec::new(), shown: vec![false; timeline.edits.len()] };
+        let mut next = 0;
         for (position, _, story) in transactions(&timeline.log) {
+            let first = next;
+            next += timeline.edits[first as usize..].iter().take_while(|it| it.position == position).count()
+                as u32;
             let Some(call) = origin(&story.cause) else { continue };
-            let deed = deeds.partition_point(|deed| deed.call < call) as u32;
-            let indexes = timeline.edits_between(position.previous(), position);
-            let edits = || indexes.clone().map(|index| timeline.edit(index));
-            for (index, edit) in indexes.clone().zip(edits()) {
+            let edits = || (first..next).map(|index| timeline.edit(index));
+            for (index, edit) in (first..next).zip(edits()) {
                 let place = edit.after().map(|version| timeline.version(version).place());
                 let is_carried = edits().any(|other| place == Some(Place::With(other.id)));
                 let is_payer = match &story.cause {
@@ -143,9 +156,11 @@ impl Traces {
                     Cause::Message { letter, .. } => letter.returning,
                     _ => false,
                 };
-                traces.of_edits[index as usize] = (!is_carried && !is_payer).then_some(deed);
+                traces.shown[index as usize] = !is_carried && !is_payer;
             }
-            traces.of_transactions.push((deed, edits().any(|edit| edit.kind != Kind::Local)));
+            if is_wanted(call.caller) {
+                traces.wanted.push((call, first..next, edits().any(|edit| edit.kind != Kind::Local)));
+            }
         }
         traces
     }

@@ -26,7 +26,7 @@ mod transcript;
 mod truth;
 mod verdict;
 
-pub use deliveries::{Deed, Delivery, Owed};
+pub use deliveries::{Deed, Deeds, Delivery, Owed};
 pub use ledger::Stock;
 pub use record::{Outage, Picture, Record, Rules, Setting, ShardLog};
 pub use transcript::{Detail, Event, Transcript};

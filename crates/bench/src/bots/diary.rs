@@ -53,13 +53,13 @@ impl Tally {
     }
 
     pub fn absorb(&mut self, other: Self) {
-        self.traffic.resize(other.traffic.len(), Vec::new());
+        self.traffic.resize(self.traffic.len().max(other.traffic.len()), Vec::new());
         for (mine, theirs) in self.traffic.iter_mut().zip(other.traffic) {
             mine.resize(theirs.len(), Traffic::default());
             mine.iter_mut().zip(theirs).for_each(|(mine, theirs)| mine.add(theirs));
         }
         other.gaps.into_iter().for_each(|(gateway, gaps)| self.gaps.entry(gateway).or_default().add(gaps));
-        self.census.resize(other.census.len(), (0, 0));
+        self.census.resize(self.census.len().max(other.census.len()), (0, 0));
         for (mine, (rows, bots)) in self.census.iter_mut().zip(other.census) {
             *mine = (mine.0 + rows, mine.1 + bots);
         }

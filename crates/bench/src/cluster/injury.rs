@@ -21,6 +21,8 @@ const REPAIR_SLACK: Duration = Duration::from_secs(3);
 pub struct Injury {
     pub what: String,
     pub machine: String,
+    /// Whether this process applied it, or only expects that another did.
+    pub applied: bool,
     pub from: Moment,
     pub until: Moment,
     pub gateway: Option<SocketAddr>,
@@ -100,6 +102,15 @@ impl OutsideFault {
             None => (Some(address_of(&self.address).context("a fault's address is no node's")?), Vec::new()),
         };
         let (what, machine, from) = ("a fault from outside".to_owned(), self.address.clone(), zero + self.at);
-        Ok(Injury { what, machine, from, until: from + self.lasts, gateway, groups, disabling: false })
+        Ok(Injury {
+            what,
+            machine,
+            applied: false,
+            from,
+            until: from + self.lasts,
+            gateway,
+            groups,
+            disabling: false,
+        })
     }
 }

@@ -1,4 +1,4 @@
-//! A cluster of real processes on this machine, one for each of a workload's `machines`.
+//! A cluster of real processes on this machine, one for each of a workload's `machines`, or only some of them.
 //!
 //! Servers are told nothing of the workload but the world's size and the retention.
 
@@ -12,19 +12,22 @@ pub use injury::{Injury, OutsideFault, outages};
 use server::Server;
 pub use world::{fill_world, found_world};
 
+use crate::cli::ServeArgs;
+use crate::part::Trade;
 use crate::plan::Plan;
+use crate::scoreboard::Scoreboard;
 use anyhow::{Context, Result, bail};
 use std::hash::{BuildHasher, RandomState};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
-use zonedb_model::NodeId;
 
 const START_LIMIT: Duration = Duration::from_secs(60);
 /// How many nodes' addresses each server is started with.
 const SEEDS: usize = 8;
 
+#[derive(Default)]
 pub struct Cluster {
     /// The nodes, and then the gateways.
     pub servers: Vec<Server>,
@@ -75,9 +78,34 @@ impl Cluster {
                 folder: folder.into(),
                 data,
             };
+            let address = if index < nodes { address.to_string() } else { format!("ws://{address}") };
             servers.push(Server::start(name, address, launch)?);
         }
         Ok(Self { servers, nodes, admin_token, jwt_secret, injuries: Vec::new() })
+    }
+
+    /// This machine's share of a cluster. The servers take their secrets from the environment.
+    pub fn start_some(args: &ServeArgs, zonedb: &Path, folder: &Path) -> Result<Self> {
+        let (is_node, cores) = (args.trade == Trade::Node, crate::host::cores()?);
+        let start = |at: &String| {
+            let own = crate::bots::address_of(&format!("ws://{at}"))?;
+            let ip = if own.ip().is_loopback() { own.ip() } else { Ipv4Addr::UNSPECIFIED.into() };
+            let mut flags = vec![("listen", SocketAddr::new(ip, own.port()).to_string())];
+            flags.push(("join", args.access.join.join(",")));
+            let address = if is_node { at.clone() } else { format!("ws://{at}") };
+            flags.push((if is_node { "advertise" } else { "url" }, address.clone()));
+            let data = is_node.then(|| folder.join("data").join(server::file_name(at)));
+            flags.extend(data.iter().map(|data| ("data", data.display().to_string())));
+            let http = args.http_above.filter(|_| is_node).map(|above| own.port().saturating_add(above));
+            flags.extend(http.map(|port| ("http", SocketAddr::new(ip, port).to_string())));
+            let flags = flags.into_iter().map(|(flag, value)| format!("--{flag}={value}"));
+            let first = [if is_node { "node" } else { "gateway" }, "--testing"].map(str::to_owned);
+            let args = first.into_iter().chain(flags).chain(args.flags.iter().cloned()).collect();
+            let (program, cores, folder) = (zonedb.into(), cores.clone(), folder.into());
+            Server::start(address.clone(), address, server::Launch { program, args, cores, folder, data })
+        };
+        let servers: Vec<_> = args.at.iter().map(start).collect::<Result<_>>()?;
+        Ok(Self { nodes: if is_node { servers.len() } else { 0 }, servers, ..Self::default() })
     }
 
     pub async fn wait_listening(&mut self) -> Result<()> {
@@ -94,13 +122,20 @@ impl Cluster {
         Ok(())
     }
 
-    fn silent_nodes(&self) -> Vec<NodeId> {
-        let nodes = (1..).map(NodeId).zip(&self.servers[..self.nodes]);
-        nodes.filter(|(_, server)| server.is_silent()).map(|(node, _)| node).collect()
+    /// The server with this address, if it runs here.
+    fn at(&mut self, address: &str) -> Option<&mut Server> {
+        self.servers.iter_mut().find(|server| server.address == address)
+    }
+
+    fn busiest_gateway(&self, scoreboard: &Scoreboard) -> Option<String> {
+        let gateways = self.servers[self.nodes..].iter().enumerate();
+        let busiest =
+            gateways.max_by_key(|(index, server)| (!server.is_down(), scoreboard.clients_of(*index)));
+        busiest.map(|(_, server)| server.address.clone())
     }
 
     pub fn seeds(&self) -> Vec<String> {
-        self.servers[..self.nodes].iter().map(|server| server.address.to_string()).collect()
+        self.servers[..self.nodes].iter().map(|server| server.address.clone()).collect()
     }
 
     /// The nodes'.
@@ -109,7 +144,7 @@ impl Cluster {
     }
 
     pub fn gateway_urls(&self) -> Vec<String> {
-        self.servers[self.nodes..].iter().map(|server| format!("ws://{}", server.address)).collect()
+        self.servers[self.nodes..].iter().map(|server| server.address.clone()).collect()
     }
 }
 

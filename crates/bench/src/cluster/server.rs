@@ -8,7 +8,6 @@ use anyhow::Result;
 use nix::sys::signal::Signal;
 use std::fs::{File, OpenOptions};
 use std::io::Write;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -28,7 +27,8 @@ pub struct Launch {
 
 pub struct Server {
     pub name: String,
-    pub address: SocketAddr,
+    /// As on the map: a node's address, or a gateway's URL.
+    pub address: String,
     launch: Launch,
     process: Option<Process>,
     /// Its process is frozen for good, with its sockets open.
@@ -37,7 +37,7 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(name: String, address: SocketAddr, launch: Launch) -> Result<Self> {
+    pub fn start(name: String, address: String, launch: Launch) -> Result<Self> {
         let mut server = Self { name, address, launch, process: None, powerless: false, faults: Vec::new() };
         server.spawn()?;
         Ok(server)
@@ -55,11 +55,6 @@ impl Server {
         self.faults
             .iter()
             .any(|fault| matches!(fault, Fault::Crash {} | Fault::PowerLoss {} | Fault::Wipe {}))
-    }
-
-    pub fn is_silent(&self) -> bool {
-        self.is_down()
-            || self.faults.iter().any(|fault| matches!(fault, Fault::Pause {} | Fault::Isolate { .. }))
     }
 
     pub fn pid(&self) -> Option<u32> {
@@ -191,6 +186,11 @@ impl Server {
     }
 
     fn file(&self, extension: &str) -> PathBuf {
-        self.launch.folder.join(&self.name).with_extension(extension)
+        self.launch.folder.join(format!("{}.{extension}", file_name(&self.name)))
     }
+}
+
+/// A server may be named by its address.
+pub fn file_name(name: &str) -> String {
+    name.trim_start_matches("ws://").replace(':', "-")
 }

@@ -11,6 +11,7 @@ pub use latencies::Latencies;
 pub use series::{Figure, all_series};
 
 use crate::bots::diary::{Diary, Tally};
+use crate::cluster::Injury;
 use crate::part::{Footprint, Recording};
 use crate::plan::{CONVERGENCE, Part, Plan};
 use crate::workload::Source;
@@ -18,7 +19,7 @@ use anyhow::{Result, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use series::Selector;
-use zonedb_checker::{Deed, History, Verdict};
+use zonedb_checker::{Deeds, History, Verdict};
 use zonedb_model::{FastMap, Key, Moment, ShardId};
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +45,21 @@ pub struct FaultMark {
     pub machine: String,
     pub from: f64,
     pub until: f64,
+    /// Whether it is known to have happened. If not, the bots were only told to expect it.
+    pub applied: bool,
+}
+
+impl FaultMark {
+    fn of(injury: &Injury, zero: Moment) -> Self {
+        let [from, until] = [injury.from, injury.until].map(|moment| (moment - zero).as_secs_f64());
+        Self {
+            what: injury.what.clone(),
+            machine: injury.machine.clone(),
+            from,
+            until,
+            applied: injury.applied,
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -89,7 +105,7 @@ struct Survey<'a> {
     plan: &'a Plan,
     recording: &'a Recording,
     history: &'a History,
-    deeds: &'a [Deed],
+    deeds: &'a Deeds,
     selectors: Vec<Selector>,
     places: FastMap<Key, usize>,
     /// When the bots stopped.
@@ -103,7 +119,7 @@ impl Survey<'_> {
 
     /// The shards in which a call made transactions. Empty if it is not in the logs.
     fn touched(&self, key: Key, number: u64) -> &[ShardId] {
-        let deeds = self.deeds;
+        let deeds = self.deeds.all();
         let found = deeds.binary_search_by_key(&(key, number), |deed| (deed.call.caller, deed.call.number));
         found.map_or(&[], |index| &deeds[index].shards)
     }
@@ -129,7 +145,9 @@ pub fn judge(recording: &Recording) -> Result<Outcome> {
     let Recording { record, zero, injuries, .. } = recording;
     let history = History::new(&record.setting, &record.logs);
     let mut verdict = history.check(&record.clients);
-    let deeds = history.deeds();
+    let places: FastMap<_, _> =
+        recording.diaries.iter().enumerate().map(|(place, diary)| (diary.member.key, place)).collect();
+    let deeds = &history.deeds(|caller| places.contains_key(&caller));
     recording.tally.violations.iter().for_each(|violation| verdict.add(violation.clone()));
     let survey = Survey {
         plan,
@@ -140,29 +158,17 @@ pub fn judge(recording: &Recording) -> Result<Outcome> {
             .iter()
             .map(|series| Selector::new(plan, series, *zero, injuries))
             .collect(),
-        places: recording
-            .diaries
-            .iter()
-            .enumerate()
-            .map(|(place, diary)| (diary.member.key, place))
-            .collect(),
+        places,
         end: *zero + plan.duration() + CONVERGENCE,
     };
     let sums = survey.diaries().merge(survey.views());
-    let since = |moment: Moment| (moment - *zero).as_secs_f64();
-    let faults = injuries.iter().map(|injury| FaultMark {
-        what: injury.what.clone(),
-        machine: injury.machine.clone(),
-        from: since(injury.from),
-        until: since(injury.until),
-    });
     Ok(Outcome {
         source: plan.source.clone(),
         parts: vec![recording.part],
         sums,
         verdict,
         players: recording.diaries.iter().filter(|diary| !diary.gateways.is_empty()).count() as u64,
-        faults: faults.collect(),
+        faults: injuries.iter().map(|injury| FaultMark::of(injury, *zero)).collect(),
         tally: recording.tally.clone(),
         footprints: recording.footprints.clone(),
         deaths: recording.deaths.clone(),
@@ -170,6 +176,27 @@ pub fn judge(recording: &Recording) -> Result<Outcome> {
 }
 
 impl Outcome {
+    /// That of a machine which ran servers, and no bots.
+    pub fn of_servers(
+        plan: &Plan,
+        zero: Moment,
+        injuries: &[Injury],
+        footprints: Vec<Footprint>,
+        deaths: Vec<String>,
+    ) -> Self {
+        Self {
+            source: plan.source.clone(),
+            parts: Vec::new(),
+            sums: Sums::new(plan, all_series(plan).len()),
+            verdict: Verdict::default(),
+            tally: Tally::default(),
+            players: 0,
+            faults: injuries.iter().filter(|it| it.applied).map(|it| FaultMark::of(it, zero)).collect(),
+            footprints,
+            deaths,
+        }
+    }
+
     pub fn merge(mut self, other: Self) -> Result<Self> {
         ensure!(self.source == other.source, "the parts ran different workloads, or with different options");
         self.parts.extend(other.parts);
@@ -178,8 +205,11 @@ impl Outcome {
         self.tally.absorb(other.tally);
         self.players += other.players;
         for fault in other.faults {
-            if !self.faults.contains(&fault) {
-                self.faults.push(fault);
+            let is_same =
+                |other: &&mut FaultMark| **other == FaultMark { applied: other.applied, ..fault.clone() };
+            match self.faults.iter_mut().find(is_same) {
+                Some(known) => known.applied |= fault.applied,
+                None => self.faults.push(fault),
             }
         }
         self.footprints.extend(other.footprints);
@@ -196,6 +226,6 @@ impl Outcome {
     /// Whether it has every part, once.
     pub fn is_whole(&self) -> bool {
         let count = self.parts.len();
-        (0..count).all(|index| self.parts.contains(&Part { index, count }))
+        count > 0 && (0..count).all(|index| self.parts.contains(&Part { index, count }))
     }
 }

@@ -28,13 +28,13 @@ impl Survey<'_> {
         let series: Vec<_> =
             self.selectors.iter().enumerate().filter(|(_, one)| one.metric == Metric::ViewMs).collect();
         let batches = series.chunks(u64::BITS as usize).enumerate().map(|(number, batch)| {
-            let sendings: Vec<_> = self.deeds.par_iter().map(|deed| self.sending(deed, batch)).collect();
+            let sendings: Vec<_> =
+                self.deeds.all().par_iter().map(|deed| self.sending(deed, batch)).collect();
             self.over_bots(|bot, sums| self.observe(bot, batch, &sendings, number == 0, sums))
         });
         batches.reduce(Sums::merge).expect("every report has view_ms")
     }
 
-    /// `None` if its caller is in another part.
     fn sending(&self, deed: &Deed, batch: &Batch) -> Option<Sending> {
         let caller = self.diary(deed.call.caller)?;
         let call = caller.calls.get(deed.call.number.checked_sub(1)? as usize)?;
@@ -55,11 +55,12 @@ impl Survey<'_> {
             / self.plan.observers(group) as u64;
         let (of_group, choosy) =
             (bits(batch, |one| one.takes_observer(group)), bits(batch, Selector::omits_any));
-        self.history.deliveries(transcript, |Delivery { applied, frontier, owed }| {
+        self.history.deliveries(self.deeds, transcript, |Delivery { applied, frontier, owed }| {
             let end = applied.unwrap_or(self.end);
             let hurt = if choosy == 0 { 0 } else { bits(batch, |one| !one.spares_shards(frontier.shards())) };
             for owed in owed {
-                let Some(Sending { caller, scheduled, series }) = sendings[owed.deed as usize] else {
+                let Some(&Some(Sending { caller, scheduled, series })) = sendings.get(owed.deed as usize)
+                else {
                     sums.untimed += u64::from(first);
                     continue;
                 };

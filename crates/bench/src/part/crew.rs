@@ -18,6 +18,7 @@ use zonedb_model::schema::Schema;
 const BOTS_A_PROCESS: usize = 400;
 /// The first connections are made at this pace, which listening sockets' backlogs can take.
 const CONNECTIONS_A_SECOND: f64 = 10_000.0;
+const LONGEST_RAMP: Duration = Duration::from_secs(20);
 
 pub struct Crew {
     /// Each with its job's file.
@@ -37,6 +38,9 @@ impl Crew {
         // One core is left for recording the logs.
         let wanted = members.len().div_ceil(BOTS_A_PROCESS).min(stage.cores.len() - 1);
         let count = wanted.max(sockets.div_ceil(files)).max(1);
+        // Players do not sign in zone by zone, and regions would be cut for a world that is not the real one.
+        let mut members = members.to_vec();
+        members.sort_by_key(|member| member.key.0.wrapping_mul(0xd6e8_feb8_6659_fd93));
         let start = |index: usize| {
             let job = Job {
                 source: plan.source.clone(),
@@ -45,7 +49,7 @@ impl Crew {
                 gateways: stage.gateways.clone(),
                 jwt_secret: stage.jwt_secret.clone(),
                 ramp: Duration::from_secs_f64(plan.bot_count() as f64 / CONNECTIONS_A_SECOND)
-                    .min(Duration::from_secs(10)),
+                    .min(LONGEST_RAMP),
                 scoreboard: scoreboard.into(),
             };
             let path = stage.folder.join(format!("bots{}.job", index + 1));

@@ -6,13 +6,15 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Trade {
     Node,
     Gateway,
+    #[value(skip)]
     Bots,
     /// The process that records the logs and applies the events.
+    #[value(skip)]
     Recorder,
 }
 

@@ -1,7 +1,9 @@
 //! The shards' committed logs, followed while the bots play, since the nodes trim them.
 
+use super::spool::Spool;
 use anyhow::{Context, Result};
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::task::JoinSet;
@@ -14,7 +16,29 @@ const PICTURES_LIMIT: Duration = Duration::from_secs(300);
 /// After a run, how long each step of fetching the logs' ends may take.
 const ENDS_LIMIT: Duration = Duration::from_secs(30);
 
-type Logs = BTreeMap<ShardId, ShardLog>;
+type Pictures = BTreeMap<ShardId, Picture>;
+
+struct Logs {
+    /// Each shard's first picture, and how far its log has come.
+    shards: BTreeMap<ShardId, (Picture, Position)>,
+    spool: Spool,
+}
+
+impl Logs {
+    fn add(&mut self, tailed: Tailed) -> Result<()> {
+        match tailed {
+            Tailed::Picture { shard, rows, outline } => {
+                let position = outline.position;
+                self.shards.insert(shard, (Picture { rows, outline }, position));
+            }
+            Tailed::Batch { shard, batch } => {
+                self.shards.get_mut(&shard).expect("a picture comes first").1 = batch.last();
+                self.spool.push(shard, &batch)?;
+            }
+        }
+        Ok(())
+    }
+}
 
 pub struct Recorder {
     operator: Operator,
@@ -24,18 +48,19 @@ pub struct Recorder {
 
 impl Recorder {
     /// For a cluster that has only just been founded.
-    pub fn from_the_beginning(operator: &Operator, shards: &[ShardId]) -> Self {
+    pub fn from_the_beginning(operator: &Operator, shards: &[ShardId], folder: &Path) -> Result<Self> {
         let tail = operator.tail(shards.iter().map(|shard| (*shard, TailFrom::After(Position(0)))));
-        let logs = shards.iter().map(|&shard| (shard, ShardLog { shard, ..ShardLog::default() }));
-        Self::follow(operator, tail, logs.collect())
+        let shards = shards.iter().map(|&shard| (shard, Default::default())).collect();
+        Ok(Self::follow(operator, tail, Logs { shards, spool: Spool::create(folder)? }))
     }
 
     /// Returns once it has a picture of every shard.
-    pub async fn from_now(operator: &Operator, shards: &[ShardId]) -> Result<Self> {
-        let (mut tail, mut logs) = (pictures_of(operator, shards), Logs::new());
+    pub async fn from_now(operator: &Operator, shards: &[ShardId], folder: &Path) -> Result<Self> {
+        let mut tail = pictures_of(operator, shards);
+        let mut logs = Logs { shards: BTreeMap::new(), spool: Spool::create(folder)? };
         let first = async {
-            while logs.len() < shards.len() {
-                add(&mut logs, tail.next().await?);
+            while logs.shards.len() < shards.len() {
+                logs.add(tail.next().await?)?;
             }
             anyhow::Ok(())
         };
@@ -49,7 +74,7 @@ impl Recorder {
         following.spawn(async move {
             loop {
                 let tailed = tail.next().await.context("recording the logs")?;
-                add(&mut shared.lock().expect("no holder panics"), tailed);
+                shared.lock().expect("no holder panics").add(tailed)?;
             }
         });
         Self { operator: operator.clone(), logs, following }
@@ -58,12 +83,14 @@ impl Recorder {
     /// Takes a last picture of the `audited` shards, and waits until the logs reach all that is committed.
     /// If they never do, they are returned as they are, for the checker to find what is missing.
     pub async fn finish(mut self, audited: &[ShardId]) -> Result<(Vec<ShardLog>, bool)> {
-        let (mut tail, mut last) = (pictures_of(&self.operator, audited), Logs::new());
+        let (mut tail, mut last) = (pictures_of(&self.operator, audited), Pictures::new());
         let mut whole = timeout(ENDS_LIMIT, async {
             while last.len() < audited.len()
                 && let Ok(tailed) = tail.next().await
             {
-                add(&mut last, tailed);
+                if let Tailed::Picture { shard, rows, outline } = tailed {
+                    last.insert(shard, Picture { rows, outline });
+                }
             }
         })
         .await
@@ -74,16 +101,18 @@ impl Recorder {
             ended??;
         }
         self.following.shutdown().await;
-        let mut logs = std::mem::take(&mut *self.logs.lock().expect("no holder panics"));
-        for (shard, log) in &mut logs {
-            let picture = last.remove(shard).map(|later| later.start);
-            log.later.extend(picture.filter(|picture| picture.outline.position <= end_of(log)));
-        }
-        Ok((logs.into_values().collect(), whole))
+        let Logs { shards, spool } = &mut *self.logs.lock().expect("no holder panics");
+        let log = |(shard, (start, end))| {
+            let later = last.remove(&shard).filter(|picture| picture.outline.position <= end);
+            ShardLog { shard, start, batches: Vec::new(), later: later.into_iter().collect() }
+        };
+        let mut logs: Vec<_> = std::mem::take(shards).into_iter().map(log).collect();
+        spool.unwind(logs.iter_mut())?;
+        Ok((logs, whole))
     }
 
-    async fn catch_up(&self, pictures: &Logs) {
-        let shards: Vec<_> = self.logs.lock().expect("no holder panics").keys().copied().collect();
+    async fn catch_up(&self, pictures: &Pictures) {
+        let shards: Vec<_> = self.logs.lock().expect("no holder panics").shards.keys().copied().collect();
         let status = loop {
             match self.operator.status().await {
                 Ok(status) if shards.iter().all(|shard| status.writer(*shard).is_some()) => break status,
@@ -91,9 +120,9 @@ impl Recorder {
             }
         };
         for shard in shards {
-            let pictured = pictures.get(&shard).map(|log| log.start.outline.position);
+            let pictured = pictures.get(&shard).map(|picture| picture.outline.position);
             let wanted = status.position(shard).max(pictured).unwrap_or_default();
-            while end_of(&self.logs.lock().expect("no holder panics")[&shard]) < wanted {
+            while self.logs.lock().expect("no holder panics").shards[&shard].1 < wanted {
                 sleep(Duration::from_millis(10)).await;
             }
         }
@@ -102,17 +131,4 @@ impl Recorder {
 
 fn pictures_of(operator: &Operator, shards: &[ShardId]) -> Tail {
     operator.tail(shards.iter().map(|shard| (*shard, TailFrom::Picture)))
-}
-
-fn add(logs: &mut Logs, tailed: Tailed) {
-    match tailed {
-        Tailed::Picture { shard, rows, outline } => {
-            logs.insert(shard, ShardLog { shard, start: Picture { rows, outline }, ..ShardLog::default() });
-        }
-        Tailed::Batch { shard, batch } => logs.get_mut(&shard).expect("a picture comes first").push(batch),
-    }
-}
-
-fn end_of(log: &ShardLog) -> Position {
-    log.batches.last().map_or(log.start.outline.position, |batch| batch.last())
 }

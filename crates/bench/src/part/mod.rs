@@ -6,6 +6,7 @@ mod answers;
 mod crew;
 mod footprint;
 mod logs;
+mod spool;
 
 use answers::Answers;
 pub use crew::work;
@@ -25,6 +26,8 @@ use crew::Crew;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
+use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -57,6 +60,8 @@ pub enum Servers<'a> {
     /// The parts have agreed on time 0.
     Elsewhere {
         zero: Moment,
+        /// Whether their own machines apply the workload's events.
+        served: bool,
         faults: Vec<OutsideFault>,
         clock_error: Duration,
     },
@@ -109,15 +114,20 @@ pub async fn play(
     scoreboard.set_zero(zero);
     let injuries = match &stage.servers {
         Servers::Here(cluster) => {
-            let events = apply_events(plan, zero, cluster, &stage.operator, &scoreboard);
+            let events = apply_events(plan, zero, cluster, &stage.operator, Some(&scoreboard));
             tokio::try_join!(events, watch.until_finished(zero, progress))?;
             cluster.borrow().injuries.clone()
         }
-        Servers::Elsewhere { faults, clock_error, .. } => {
-            let injuries = faults.iter().map(|fault| fault.injury(&map, zero)).collect::<Result<_>>()?;
+        Servers::Elsewhere { served, faults, clock_error, .. } => {
+            let none = RefCell::<Cluster>::default();
+            none.borrow_mut().injuries =
+                faults.iter().map(|it| it.injury(&map, zero)).collect::<Result<_>>()?;
             setting.clock_error = *clock_error;
-            watch.until_finished(zero, progress).await?;
-            injuries
+            let events = async {
+                if *served { apply_events(plan, zero, &none, &stage.operator, None).await } else { Ok(()) }
+            };
+            tokio::try_join!(events, watch.until_finished(zero, progress))?;
+            none.into_inner().injuries
         }
     };
 
@@ -256,8 +266,10 @@ impl<'a> Watch<'a> {
     }
 }
 
+/// Piece by piece, since there may be no room in memory for a second copy of a recording.
 pub fn save(path: &Path, value: &impl Serialize) -> Result<()> {
-    std::fs::write(path, codec::encode(value)).with_context(|| format!("writing {}", path.display()))
+    let write = || anyhow::Ok(postcard::to_io(value, BufWriter::new(File::create(path)?))?.flush()?);
+    write().with_context(|| format!("writing {}", path.display()))
 }
 
 pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -107,6 +107,17 @@ impl Plan {
         });
     }
 
+    /// About how many calls each zone gets in all, if the bots stay where they begin.
+    pub fn calls_by_zone(&self) -> Vec<f64> {
+        let mut calls = vec![0.0; self.grid.zone_count()];
+        for member in self.members() {
+            let rate: f64 = self.workload.groups[member.group].calls.iter().map(|calls| calls.rate).sum();
+            let shard = self.grid.shard_at(member.place).expect("bots are in the world");
+            calls[usize::from(shard.0)] += rate * self.workload.duration;
+        }
+        calls
+    }
+
     /// How many of a group's bots are observers, in all parts together.
     pub fn observers(&self, group: usize) -> usize {
         OBSERVERS.max(self.in_full(group)).min(self.workload.groups[group].count as usize)

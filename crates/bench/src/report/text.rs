@@ -130,7 +130,12 @@ impl Report {
     fn write_happenings(&self, f: &mut Formatter) -> Result {
         writeln!(f)?;
         for fault in &self.faults {
-            writeln!(f, "{:6.2} to {:6.2} s: {}, {}", fault.from, fault.until, fault.what, fault.machine)?;
+            let doubt = if fault.applied { "" } else { " (expected, but not seen to be applied)" };
+            writeln!(
+                f,
+                "{:6.2} to {:6.2} s: {}, {}{doubt}",
+                fault.from, fault.until, fault.what, fault.machine
+            )?;
         }
         self.incidents.iter().try_for_each(|(what, count)| writeln!(f, "{count:>9} x {what}"))?;
         let checked = &self.checked;

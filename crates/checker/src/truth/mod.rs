@@ -16,11 +16,9 @@ pub(crate) use needs::{Need, Reason};
 pub(crate) use owed::{Debt, Due, Verb};
 pub(crate) use timeline::{Kind, Run, Timeline, Version, digest, transactions};
 
-use crate::deliveries::Deeds;
 use crate::{Setting, ShardLog};
 use needs::Needs;
 use rayon::prelude::*;
-use std::sync::OnceLock;
 use zonedb_model::{CallId, Frontier, Key, RowId, SessionId, ShardId, Stamp, Timestamp};
 use zonedb_protocol::At;
 
@@ -32,7 +30,6 @@ pub struct History {
     needs: Vec<Needs>,
     /// Sorted by call, and then by stamp.
     pub(crate) runs: Vec<Run>,
-    pub(crate) deeds: OnceLock<Deeds>,
 }
 
 impl History {
@@ -46,8 +43,7 @@ impl History {
             assert!(slot.replace(timeline).is_none(), "a record has one log for each shard");
         }
         runs.par_sort_unstable_by_key(|run| (run.call, run.stamp));
-        let mut history =
-            Self { setting: setting.clone(), timelines, needs: Vec::new(), runs, deeds: OnceLock::new() };
+        let mut history = Self { setting: setting.clone(), timelines, needs: Vec::new(), runs };
         history.needs = needs::work_out(&history);
         history
     }

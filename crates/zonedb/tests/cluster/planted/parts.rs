@@ -56,9 +56,10 @@ fn deliveries_name_each_call_whose_change_a_client_was_owed() {
 
     let history = History::new(&record.setting, &record.logs);
     let (mut came, mut crossings, mut never_came) = (0, 0, 0);
-    history.deliveries(&record.clients[WATCHER], |delivery| {
+    let deeds = history.deeds(|_| true);
+    history.deliveries(&deeds, &record.clients[WATCHER], |delivery| {
         *(if delivery.applied.is_some() { &mut came } else { &mut never_came }) += delivery.owed.len();
-        crossings += delivery.owed.iter().filter(|owed| history.deeds()[owed.deed as usize].crossing).count();
+        crossings += delivery.owed.iter().filter(|owed| deeds.all()[owed.deed as usize].crossing).count();
     });
     // Seven steps and a blow. Gold is private, so the gifts show nothing.
     assert_eq!((came, crossings, never_came), (8, 2, 1));
