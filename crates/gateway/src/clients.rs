@@ -9,6 +9,7 @@
 use crate::config::Config;
 use crate::connection::{ClientId, Connection};
 use crate::effects::ConnectionId;
+use crate::strain::Strain;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use zonedb_model::{FastMap, Key, Moment, SessionId, prefetch};
@@ -41,6 +42,7 @@ pub struct Clients {
     serial: u32,
     urgent: VecDeque<ClientId>,
     sweep: Sweep,
+    pub strain: Strain,
 }
 
 #[derive(Default)]
@@ -168,7 +170,8 @@ impl Clients {
         sweep.last_round = (now - sweep.began.0).min(LONGEST_ROUND);
         let sent = (frames - sweep.began.2).min(1 << 20) as u32;
         let tick = TICK_A_FRAME * sent + TICK_A_CONNECTION * self.by_id.len() as u32;
-        sweep.tick = tick.min(config.longest_tick).max(config.shortest_tick);
+        self.strain.look(now, (tick < config.shortest_tick).then_some(sweep.tick), self.by_id.len());
+        sweep.tick = tick.max(self.strain.stretch(config.shortest_tick)).min(config.longest_tick);
         sweep.began = (now, version, frames);
         if now >= sweep.next_sort {
             sweep.next_sort = now + SORT_EVERY;

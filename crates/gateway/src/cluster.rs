@@ -15,8 +15,8 @@ const SILENT_AFTER_PINGS: u32 = 4;
 const CUT_OFF_AFTER_PINGS: u32 = 15;
 /// How many more pings may go unanswered while other messages come.
 const GRACE_PINGS: u32 = 15;
-/// A node that has not been needed for this long is no longer pinged.
-const FORGET_AFTER: Duration = Duration::from_secs(30);
+/// A node that has not been needed for this long is no longer pinged. Teleports need every node now and then.
+const FORGET_AFTER: Duration = Duration::from_secs(5);
 
 pub struct Cluster {
     map: Option<Map>,

@@ -17,6 +17,8 @@ pub struct Config {
     pub longest_tick: Duration,
     /// The least time between a client's frames. It bounds the packets, where they cost more than the gateway can see.
     pub shortest_tick: Duration,
+    /// Whether an answer waits for its connection's next turn, and so shares a packet with a frame.
+    pub answers_wait: bool,
     /// Whether clients are sent to the gateway of their region. They must be able to reach each by its `url`.
     pub steers: bool,
     /// While it owes shards this many players' comings and goings, it takes no new connections.
@@ -34,6 +36,7 @@ impl Config {
             seal_key,
             longest_tick: Duration::from_millis(50),
             shortest_tick: Duration::from_millis(2),
+            answers_wait: false,
             steers: true,
             presences_owed: 200_000,
             limits: Limits::default(),

@@ -61,8 +61,6 @@ pub struct Services {
     pub router: Router,
     pub workbench: Workbench,
     pub hand_overs: Allowance,
-    /// The sweep has no time to spare.
-    pub is_full: bool,
-    /// It has fallen far behind.
+    /// The sweep has fallen far behind.
     pub is_overloaded: bool,
 }

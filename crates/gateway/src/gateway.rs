@@ -95,7 +95,6 @@ impl Gateway {
             router: Router::new(map.world.grid),
             workbench: Workbench::default(),
             hand_overs: Allowance::new(HAND_OVERS_A_SECOND, 64),
-            is_full: false,
             is_overloaded: false,
         });
         if schema.is_none() && (had_leases || !has_leases) {
@@ -180,6 +179,11 @@ impl Gateway {
         self.forget(id);
     }
 
+    /// The driver has been at work for this long, by the clock.
+    pub fn on_worked(&mut self, span: Duration) {
+        self.clients.strain.add_work(span);
+    }
+
     /// Does a small slice of the work that is due, and says when to call again: `now`, if there is more.
     pub fn poll(&mut self, now: Moment) -> Moment {
         self.cx.now = now;
@@ -223,7 +227,6 @@ impl Gateway {
         let (cx, services) = (&mut self.cx, self.services.as_mut().expect("it has a map"));
         let now = cx.now;
         self.next_upkeep = now + UPKEEP_EVERY;
-        services.is_full = self.clients.tick() >= cx.config.longest_tick;
         let lateness = self.clients.round_age(now).saturating_sub(cx.config.longest_tick);
         services.is_overloaded = lateness > OVERLOADED_AFTER
             || self.clients.last_round() > OVERLOADED_AFTER && lateness > LATE_AFTER;
@@ -266,6 +269,7 @@ impl Gateway {
             url: if self.stopping_since.is_some() { String::new() } else { self.cx.config.url.clone() },
             clients: self.clients.len() as u32,
             mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u32),
+            client_cost: self.clients.strain.client_cost(),
             crowds: crowds.into_iter().collect(),
         };
         self.cx.effects.send(node, Message::GatewayReport(report));
@@ -313,6 +317,9 @@ impl Gateway {
 
     fn close(&mut self, id: ConnectionId, farewell: Farewell) {
         self.cx.metrics.redirects += u64::from(matches!(farewell, Farewell::Redirect(_)));
+        if let Some(connection) = self.clients.named(id) {
+            connection.tell_answers(&mut self.cx);
+        }
         let last_word = match farewell {
             Farewell::Goodbye(error) => ServerMessage::Goodbye(error),
             Farewell::Redirect(url) => ServerMessage::Redirect { url },

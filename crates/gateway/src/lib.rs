@@ -22,6 +22,7 @@ mod mirror;
 mod plan;
 mod presences;
 mod router;
+mod strain;
 mod stream;
 
 pub use config::{Config, Limits};

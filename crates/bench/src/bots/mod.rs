@@ -45,6 +45,9 @@ pub const DUE_AFTER: Duration = Duration::from_secs(3);
 /// The loop naps when it is idle, rather than waiting on its sockets. On loopback a gateway would pay
 /// for waking it, as it would not for a player. The price, half a nap on average, is in every latency.
 const NAP: Duration = Duration::from_micros(200);
+/// Where the servers are elsewhere, the machines are likely virtual, and each nap costs two exits to the host.
+/// So the loop takes few, and lets calls be late for them. That too is in every latency.
+const LONG_NAP: Duration = Duration::from_millis(1);
 const READ_BYTES: usize = 128 * 1024;
 /// More than a process has sockets, so that a turn's length is the longest that any of them waits.
 const EVENTS_A_TURN: usize = 1 << 16;
@@ -63,6 +66,7 @@ pub struct Job {
     pub jwt_secret: String,
     /// The first connections are spread over this long.
     pub ramp: Duration,
+    pub naps_long: bool,
     pub scoreboard: PathBuf,
 }
 
@@ -245,7 +249,7 @@ impl<'a> Troupe<'a> {
             }
             if ready < BUSY_EVENTS {
                 let next = self.timers.peek().map_or(until, |Reverse((wake, _))| until.min(*wake));
-                std::thread::sleep(NAP.min(next - now));
+                std::thread::sleep(if self.shared.job.naps_long { LONG_NAP } else { NAP.min(next - now) });
             }
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! The processes that a part's bots run in. Each is this program again, given a file with its job.
 
-use super::{Stage, load, save};
+use super::{Servers, Stage, load, save};
 use crate::bots::diary::Harvest;
 use crate::bots::{self, Job};
 use crate::host::{self, Process};
@@ -50,6 +50,7 @@ impl Crew {
                 jwt_secret: stage.jwt_secret.clone(),
                 ramp: Duration::from_secs_f64(plan.bot_count() as f64 / CONNECTIONS_A_SECOND)
                     .min(LONGEST_RAMP),
+                naps_long: matches!(stage.servers, Servers::Elsewhere { .. }),
                 scoreboard: scoreboard.into(),
             };
             let path = stage.folder.join(format!("bots{}.job", index + 1));

@@ -24,6 +24,11 @@ const LATE_AFTER: Duration = Duration::from_millis(1300);
 const WORTH_IT: f64 = 0.03;
 /// A fresh cut is more even and more compact, so it may move this many times as many clients as shifting would.
 const CUT_PREMIUM: f64 = 1.25;
+/// Among hundreds of gateways shifting always leaves one a little uneven. It has failed only beyond this.
+const FAILED: f64 = 1.25;
+/// What a client may count for, on a fast machine or in an empty place, and on a slow one or in a crowd.
+const CHEAPEST: f64 = 0.85;
+const DEAREST: f64 = 1.4;
 
 #[derive(Default)]
 pub struct Surveyor {
@@ -48,7 +53,7 @@ impl Surveyor {
         } else if territory.has_orphans() {
             rare!("a gone gateway's zones spread");
             territory.adopt_orphans();
-        } else if !is_uneven(&territory) {
+        } else if !is_uneven(&territory, TOO_BUSY) {
             self.uneven_since = None;
             return Vec::new();
         } else if now - *self.uneven_since.get_or_insert(now) < UNEVEN_FOR || serving.iter().any(is_late) {
@@ -62,27 +67,32 @@ impl Surveyor {
     }
 }
 
-/// The clients in each zone. Those of a gateway that has just gone are on their way to the others.
-fn crowds(map: &Map, news: &News, open: impl Fn(&&GatewayReport) -> bool) -> Vec<u32> {
-    let mut counts = vec![(0u32, 0u32); map.world.grid.zone_count()];
+/// The clients in each zone, by what they cost. Those of a gateway that has just gone are on their way to the others.
+fn crowds(map: &Map, news: &News, open: impl Fn(&&GatewayReport) -> bool) -> Vec<f64> {
+    let mut costs: Vec<_> = news.gateways().filter_map(|report| report.client_cost).collect();
+    costs.sort_unstable();
+    let usual = costs.get(costs.len() / 2).filter(|cost| !cost.is_zero());
+    let mut counts = vec![(0.0, 0.0); map.world.grid.zone_count()];
     for report in news.gateways() {
-        let is_open = open(&report);
+        // A machine that is nearly full exaggerates what it would save.
+        let dearness =
+            report.client_cost.zip(usual).map(|(cost, usual)| cost.div_duration_f64(*usual).sqrt());
+        let (is_open, weight) = (open(&report), dearness.unwrap_or(1.0).clamp(CHEAPEST, DEAREST));
         for (zone, clients) in &report.crowds {
+            let load = weight * f64::from(*clients);
             match counts.get_mut(usize::from(zone.0)) {
-                Some((present, _)) if is_open => *present = present.saturating_add(*clients),
-                Some((_, coming)) if map.serves(report.id, *zone) => {
-                    *coming = coming.saturating_add(*clients)
-                }
+                Some((present, _)) if is_open => *present += load,
+                Some((_, coming)) if map.serves(report.id, *zone) => *coming += load,
                 _ => {}
             }
         }
     }
-    counts.into_iter().map(|(present, coming)| present.max(coming)).collect()
+    counts.into_iter().map(|(present, coming)| f64::max(present, coming)).collect()
 }
 
-fn is_uneven(territory: &Territory) -> bool {
+fn is_uneven(territory: &Territory, too_busy: f64) -> bool {
     let (least, most) = territory.extremes();
-    most > territory.mean() * TOO_BUSY + SLACK_CLIENTS || least < territory.mean() / 2.0 - SLACK_CLIENTS / 2.0
+    most > territory.mean() * too_busy + SLACK_CLIENTS || least < territory.mean() / 2.0 - SLACK_CLIENTS / 2.0
 }
 
 /// Returns whether the result is worth its hand-overs.
@@ -91,7 +101,7 @@ fn even_out(territory: &mut Territory) -> bool {
     let (mut shifted, mut cut) = (territory.clone(), territory.clone());
     shifted.shift_borders();
     cut.cut();
-    if is_uneven(&shifted) && !is_uneven(&cut)
+    if is_uneven(&shifted, FAILED) && !is_uneven(&cut, TOO_BUSY)
         || cut.moved_from(territory) < CUT_PREMIUM * shifted.moved_from(territory)
     {
         rare!("regions cut afresh");

@@ -30,7 +30,7 @@ pub struct Territory {
 }
 
 impl Territory {
-    pub fn new(map: &Map, serving: &[GatewayId], crowds: &[u32]) -> Self {
+    pub fn new(map: &Map, serving: &[GatewayId], crowds: &[f64]) -> Self {
         let mut regions: BTreeMap<_, _> = serving.iter().map(|id| (*id, Region::new())).collect();
         for (zone, shares) in &map.regions {
             let whole: f64 = shares.iter().map(|share| f64::from(share.weight)).sum();
@@ -40,7 +40,7 @@ impl Territory {
         }
         let orphans =
             regions.extract_if(.., |id, _| !serving.contains(id)).map(|(_, region)| region).collect();
-        let zone_loads: Vec<_> = crowds.iter().map(|crowd| f64::from(*crowd) + EMPTY_ZONE_LOAD).collect();
+        let zone_loads: Vec<_> = crowds.iter().map(|crowd| crowd + EMPTY_ZONE_LOAD).collect();
         let mean = zone_loads.iter().sum::<f64>() / serving.len() as f64;
         Self { grid: map.world.grid, zone_loads, mean, regions, orphans }
     }

@@ -160,3 +160,16 @@ fn a_lease_outlasts_a_failover_of_the_directory() {
     assert_eq!(stage.run(10), []);
     assert_eq!(stage.run(1), [Edit::Gateway(GatewayId(1), None)]);
 }
+
+#[test]
+fn slow_gateways_among_hundreds_are_given_fewer_clients_and_the_rest_stay_put() {
+    let mut stage = peopled(50, 40, 228, 100_000);
+    stage.run(6);
+    stage.slowness.extend((1..=228).step_by(10).map(|id| (GatewayId(id), 2)));
+    let moved = handed_over(&mut stage, 20);
+    tell("a tenth are slow", &stage, moved);
+    let slow =
+        stage.gateway_of_each_client().into_iter().filter(|id| stage.slowness.contains_key(id)).count();
+    assert!(slow < 100_000 * 23 / 228 * 83 / 100 && moved < 30.0, "{slow}");
+    assert_eq!(handed_over(&mut stage, 5), 0.0);
+}

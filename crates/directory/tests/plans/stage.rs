@@ -18,6 +18,8 @@ pub struct Stage {
     /// Transactions a second.
     pub loads: BTreeMap<ShardId, u64>,
     pub gateways: BTreeSet<GatewayId>,
+    /// How many times as much a client costs some of them as it does the rest.
+    pub slowness: BTreeMap<GatewayId, u32>,
     /// The zone that each session stands in.
     pub clients: Vec<ShardId>,
     /// Every delta that was applied.
@@ -50,6 +52,7 @@ impl Stage {
             disks: BTreeMap::new(),
             loads: BTreeMap::new(),
             gateways: BTreeSet::new(),
+            slowness: BTreeMap::new(),
             clients: Vec::new(),
             deltas: Vec::new(),
             responses: Vec::new(),
@@ -167,7 +170,9 @@ impl Stage {
         }
         for (id, crowds) in crowds {
             let (url, clients) = (format!("ws://gateway{id}"), crowds.values().sum());
-            let report = GatewayReport { id, url, clients, mirrors: 0, crowds: crowds.into_iter().collect() };
+            let client_cost = Some(Duration::from_micros(20) * self.slowness.get(&id).copied().unwrap_or(1));
+            let crowds = crowds.into_iter().collect();
+            let report = GatewayReport { id, url, clients, mirrors: 0, client_cost, crowds };
             self.planner.on_gateway_report(self.now, report);
         }
     }

@@ -18,12 +18,14 @@ pub struct Calls {
     unanswered: usize,
     unanswered_bytes: usize,
     allowance: Allowance,
+    /// Those that wait for the connection's next turn.
+    answers: Vec<(u64, Answer)>,
 }
 
 impl Calls {
     pub fn new(limits: &Limits) -> Self {
         let allowance = Allowance::new(limits.calls_a_second, limits.unanswered_calls);
-        Self { last_number: 0, unanswered: 0, unanswered_bytes: 0, allowance }
+        Self { last_number: 0, unanswered: 0, unanswered_bytes: 0, allowance, answers: Vec::new() }
     }
 }
 
@@ -124,7 +126,17 @@ impl Connection {
             Answer::Refused(_) => cx.metrics.refusals += 1,
             Answer::Unknown => {}
         }
-        cx.effects.tell(self.id, ServerMessage::Answer { number, answer });
+        if cx.config.answers_wait {
+            self.calls.answers.push((number, answer));
+        } else {
+            cx.effects.tell(self.id, ServerMessage::Answer { number, answer });
+        }
+    }
+
+    pub fn tell_answers(&mut self, cx: &mut Context) {
+        for (number, answer) in self.calls.answers.drain(..) {
+            cx.effects.tell(self.id, ServerMessage::Answer { number, answer });
+        }
     }
 }
 

@@ -59,6 +59,7 @@ impl Connection {
     /// On `Err` the connection is to be closed.
     pub fn take_turn(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         self.is_urgent = false;
+        self.tell_answers(cx);
         if cx.now >= self.pace.next_upkeep {
             self.upkeep(cx, services)?;
         }
@@ -159,7 +160,7 @@ impl Connection {
         let has_snapshot = frame.sections.iter().any(|section| section.fresh);
         self.pace.pins_history |= has_snapshot;
         if has_snapshot || anchors_travelled {
-            self.note_whether_astray(cx, services);
+            self.note_whether_astray(cx);
         }
         count(cx, &frame, age);
         cx.effects.tell(self.id, ServerMessage::Frame(frame));
@@ -203,7 +204,7 @@ impl Connection {
     }
 
     fn upkeep(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Error> {
-        self.note_whether_astray(cx, services);
+        self.note_whether_astray(cx);
         let (now, feeds) = (cx.now, &mut services.feeds);
         self.pace.next_upkeep = now + UPKEEP_EVERY;
         self.check_idle(now)?;

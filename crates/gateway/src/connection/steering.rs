@@ -2,7 +2,8 @@
 //!
 //! Any gateway can serve any client, so this is about cost alone: without it every gateway would mirror
 //! every zone. A newcomer is sent on at once only if serving it would take new mirrors. Anyone else is
-//! handed over at leisure, straight after a frame, when it has a fresh token and no call in the air.
+//! handed over at leisure, straight after a frame, when it has a fresh token and no call in the air. That goes
+//! for a zone that this gateway shares, too, or a crowd would stay with whichever gateway had it first.
 
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
@@ -35,9 +36,9 @@ impl Steering {
 
 impl Connection {
     /// Where a client in `zone` should be, if not here.
-    fn better_gateway(&self, cx: &Context, zone: ShardId, is_full: bool) -> Option<Farewell> {
+    fn better_gateway(&self, cx: &Context, zone: ShardId) -> Option<Farewell> {
         let (map, me) = (cx.map(), cx.config.id);
-        if !cx.has_regions() || (map.serves(me, zone) && !is_full) {
+        if !cx.has_regions() {
             return None;
         }
         let gateway = map.gateway_for(zone, self.session).filter(|gateway| *gateway != me)?;
@@ -47,16 +48,16 @@ impl Connection {
     /// For a client whose stream needs mirrors that this gateway does not have.
     pub(super) fn bounce(&self, cx: &Context) -> Result<(), Farewell> {
         let zone = self.zone().filter(|_| self.steering.may_bounce);
-        let Some(farewell) = zone.and_then(|zone| self.better_gateway(cx, zone, false)) else {
+        let zone = zone.filter(|zone| !cx.map().serves(cx.config.id, *zone));
+        let Some(farewell) = zone.and_then(|zone| self.better_gateway(cx, zone)) else {
             return Ok(());
         };
         rare!("gateway: a newcomer is sent on");
         Err(farewell)
     }
 
-    pub(super) fn note_whether_astray(&mut self, cx: &Context, services: &Services) {
-        let is_astray =
-            self.zone().and_then(|zone| self.better_gateway(cx, zone, services.is_full)).is_some();
+    pub(super) fn note_whether_astray(&mut self, cx: &Context) {
+        let is_astray = self.zone().and_then(|zone| self.better_gateway(cx, zone)).is_some();
         self.steering.was_sent &= is_astray || self.zone().is_none();
         let patience = |zone| match self.steering.was_sent {
             true => PATIENCE_WITH_THE_SENT,
@@ -80,7 +81,7 @@ impl Connection {
         {
             return Ok(());
         }
-        let farewell = self.zone().and_then(|zone| self.better_gateway(cx, zone, services.is_full));
+        let farewell = self.zone().and_then(|zone| self.better_gateway(cx, zone));
         let Some(farewell) = farewell.filter(|_| services.hand_overs.take(cx.now)) else { return Ok(()) };
         rare!("gateway: a client is handed over");
         Err(farewell)

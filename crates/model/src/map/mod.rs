@@ -199,6 +199,8 @@ pub struct GatewayReport {
     pub url: String,
     pub clients: u32,
     pub mirrors: u32,
+    /// What one client takes of each round of its sweep, if it can tell.
+    pub client_cost: Option<Duration>,
     /// How many of its clients stand in each zone.
     pub crowds: Vec<(ShardId, u32)>,
 }

@@ -108,6 +108,7 @@ impl Driver {
             }
         };
         self.metrics.turns += now - start;
+        self.core.on_worked(now - start);
         Ok(if self.sockets.has_work() { now } else { due.min(self.next_check) })
     }
 

@@ -55,6 +55,9 @@ pub struct Args {
     /// The least time between a client's frames. Raise it where the network runs out of packets before the gateway does of CPU.
     #[arg(long, env = "ZONEDB_SHORTEST_TICK", value_name = "MS")]
     shortest_tick: Option<u64>,
+    /// Send each answer with the client's next frame. It saves a packet a call, and answers come half a tick later.
+    #[arg(long, env = "ZONEDB_ANSWERS_WAIT")]
+    answers_wait: bool,
     /// Whether to send each client to the gateway of its region. Each must be reachable by its --url.
     #[arg(long, env = "ZONEDB_STEER", default_value = "on", value_parser = ["on", "off"])]
     steer: String,
@@ -97,6 +100,7 @@ pub async fn run(args: Args) -> Result<()> {
     config.limits.zones = args.query_zones.unwrap_or(config.limits.zones);
     config.guest_limits.zones =
         args.guest_zones.unwrap_or(config.guest_limits.zones).min(config.limits.zones);
+    config.answers_wait = args.answers_wait;
     config.steers = args.steer == "on";
     let origins = Origins::new(args.allow_origin, address, &url);
     let http = http::Http::new(monitor.routes().merge(crate::site::routes(args.site, &args.access, &url)));
