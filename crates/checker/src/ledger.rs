@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use std::collections::hash_map::Entry;
 use zonedb_model::log::LetterId;
-use zonedb_model::{FastMap, Position, RowId, Seq, ShardId};
+use zonedb_model::{FastMap, Key, Position, RowId, Seq, ShardId};
 
 /// How much there is of something that the game conserves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,8 +59,33 @@ pub struct Balance {
     pub overdue: bool,
 }
 
+/// Callers share this many accounts.
+pub const ACCOUNTS: u64 = 1 << 14;
+
+/// Some callers' calls, in a run that is checked in parts. What was acknowledged must be what ran, in any shard.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
+    /// Acknowledgements less runs, and the same of their digests.
+    pub count: i64,
+    pub digests: u64,
+    /// The acknowledgements that name a shard whose log their own part lacks.
+    pub from_afar: u64,
+    /// One of its calls may have run unacknowledged, so it need not balance.
+    pub is_in_doubt: bool,
+}
+
+impl Account {
+    pub fn add(&mut self, other: Self) {
+        self.count += other.count;
+        self.digests = self.digests.wrapping_add(other.digests);
+        self.from_afar += other.from_afar;
+        self.is_in_doubt |= other.is_in_doubt;
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
+    pub accounts: FastMap<u64, Account>,
     pub open: FastMap<Parcel, Balance>,
     pub audited: Vec<ShardId>,
     /// For two shards: the last envelope from the first that the second had taken at its start and at its end.
@@ -68,6 +93,10 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    pub fn account(&mut self, caller: Key) -> &mut Account {
+        self.accounts.entry(caller.0 % ACCOUNTS).or_default()
+    }
+
     pub fn enter(&mut self, parcel: Parcel, balance: Balance) {
         match self.open.entry(parcel) {
             Entry::Vacant(vacant) => _ = vacant.insert(balance),
@@ -89,6 +118,10 @@ impl Ledger {
             std::mem::swap(&mut self.open, &mut other.open);
         }
         other.open.into_iter().for_each(|(parcel, balance)| self.enter(parcel, balance));
+        other
+            .accounts
+            .into_iter()
+            .for_each(|(key, account)| self.accounts.entry(key).or_default().add(account));
         self.audited.append(&mut other.audited);
         self.taken.extend(other.taken);
     }

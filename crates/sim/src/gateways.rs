@@ -68,6 +68,7 @@ impl Sim {
         gateway.process.start(&mut self.dice);
         let mut config = Config::new(gateway.id, url(index), scenario.founders as u16, SEAL_KEY);
         (config.steers, config.limits.changes_a_frame) = (scenario.steers, scenario.changes_a_frame);
+        config.answers_wait = gateway.id.0.is_multiple_of(4);
         gateway.core = Some(Box::new(Gateway::new(config, gateway.process.steady(self.now))));
         self.poll_soon(Host::Gateway(index));
     }

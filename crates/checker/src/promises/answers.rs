@@ -76,8 +76,10 @@ pub fn c2_one_history(history: &History, call: &CallStory, verdict: &mut Verdict
 /// C3. An acknowledged call is in its shard's log at the end of the run.
 pub fn c3_durable(history: &History, call: &CallStory, verdict: &mut Verdict) {
     for (_, at, _) in call.acknowledgements() {
-        if history.timeline(at.shard).is_none_or(|timeline| at.position <= timeline.base) {
-            verdict.counts.skipped += 1;
+        let timeline = history.timeline(at.shard);
+        if timeline.is_none_or(|timeline| at.position <= timeline.base) {
+            // In a run of parts, the accounts stand in for a log that is elsewhere.
+            verdict.counts.skipped += u64::from(timeline.is_some() || history.setting.audited.is_none());
         } else if call.runs.iter().all(|run| run.at.shard != at.shard) {
             verdict.add(call.breaks(Promise::C3, "was acknowledged, and is not in the log").at(at));
         }

@@ -6,10 +6,12 @@
 //! | `logs` | a shard's transactions and pictures | C2, C3, C4, C6 |
 //! | `post` | what shards sent each other | C7, L1 |
 //! | `answers` | a client's calls | C1, C2, C3, C5, C8 |
+//! | `accounts` | the sums of calls, over the parts of a run | C3 |
 //! | `streams` | the changes in a frame | S1 to S7, C2, C4 |
 //! | `results` | the results after a frame | R1 to R5 |
 //! | `progress` | what was late or never came | L1 to L3 |
 
+mod accounts;
 mod answers;
 mod flaws;
 mod logs;
@@ -43,6 +45,7 @@ impl History {
         let audits = timelines.par_iter().with_max_len(1).map(|timeline| self.audit_shard(timeline));
         let mut verdict = audits.reduce(Verdict::default, Verdict::merge);
         answers::c5_once_in_order(self, &mut verdict);
+        accounts::enter_runs(self, &mut verdict);
         progress::l2_bounded_memory(&self.setting, &mut verdict);
         verdict
     }
@@ -75,6 +78,7 @@ impl History {
             answers::c5_first_answer(&call, &mut verdict);
             answers::c8_refusal(self, &call, &mut verdict);
             progress::call_was_prompt(self, &call, &mut verdict);
+            accounts::enter_call(self, client, &call, &mut verdict);
             verdict.counts.calls += 1;
         }
         if client.detail > Detail::Calls {
@@ -123,5 +127,6 @@ fn check_step(step: &Step, caches: &mut Caches, verdict: &mut Verdict) {
 }
 
 pub fn conclude(verdict: &mut Verdict) {
+    accounts::c3_accounts_balance(verdict);
     post::c7_all_is_accounted_for(verdict);
 }

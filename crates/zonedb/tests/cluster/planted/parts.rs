@@ -47,6 +47,25 @@ fn an_item_lost_between_two_parts_is_missed() {
 }
 
 #[test]
+fn a_call_that_is_missing_from_a_log_in_another_part_is_missed() {
+    let mut forgery = Forgery::new();
+    let is_call = |story: &Story| matches!(story.cause, zonedb_model::log::Cause::Call { .. });
+    let last_call = forgery.log(A).iter().rposition(|(_, story)| is_call(story)).unwrap();
+    forgery.log(A).truncate(last_call);
+    let check = |record: &Record| {
+        let part = |audited: Vec<ShardId>, logs, clients| {
+            let setting = Setting { audited: Some(audited), ..record.setting.clone() };
+            History::new(&setting, logs).check(clients)
+        };
+        let logs_alone = part(GRID.shards().collect(), &record.logs, &[]);
+        logs_alone.merge(part(Vec::new(), &[], &record.clients)).conclude()
+    };
+    let is_unbalanced = |verdict: Verdict| verdict.to_string().contains("did not run as acknowledged");
+    assert!(!is_unbalanced(check(&Forgery::new().pack(Detail::Calls))));
+    assert!(is_unbalanced(check(&forgery.pack(Detail::Calls))));
+}
+
+#[test]
 fn deliveries_name_each_call_whose_change_a_client_was_owed() {
     let mut forgery = Forgery::new();
     let last = Event::Received(Cow::Owned(ServerMessage::Frame(forgery.frame_with(95).clone())));
