@@ -97,14 +97,24 @@ impl Plan {
     }
 
     /// Leaves out of a share the logs that are more than `zones` from all of its own and its bots' first places.
+    /// A small area that its bots watch from afar stays, or none of their frames could be checked.
     pub fn narrow(&self, share: &mut Share, zones: u16) {
         let places = share.members.iter().filter_map(|member| self.grid.shard_at(member.place));
         let own: BTreeSet<_> =
             places.chain(share.audited.iter().copied()).map(|shard| self.grid.zone(shard)).collect();
+        let groups: BTreeSet<_> = share.members.iter().map(|member| member.group).collect();
+        let cities =
+            groups.into_iter().flat_map(|group| self.haunts(group).cities).map(|area| self.rect(area));
+        let watched: BTreeSet<_> =
+            cities.filter(|rect| self.is_small(rect)).flat_map(|rect| self.grid.shards_in(rect)).collect();
         share.recorded.retain(|shard| {
             let (x, y) = self.grid.zone(*shard);
-            own.iter().any(|own| own.0.abs_diff(x).max(own.1.abs_diff(y)) <= zones)
+            watched.contains(shard) || own.iter().any(|own| own.0.abs_diff(x).max(own.1.abs_diff(y)) <= zones)
         });
+    }
+
+    fn is_small(&self, rect: &Rect) -> bool {
+        self.grid.shards_in(*rect).nth(SMALL_AREA_ZONES).is_none()
     }
 
     /// About how many calls each zone gets in all, if the bots stay where they begin.
@@ -210,7 +220,7 @@ impl Haunts {
             Rect { min: Rect::around(rect.min, by).min, max: Rect::around(rect.max, by).max }
         };
         let reach = self.roam.min(self.speed * plan.workload.duration) + self.radius;
-        let small = |rect: &Rect| plan.grid.shards_in(*rect).nth(SMALL_AREA_ZONES).is_none();
+        let small = |rect: &Rect| plan.is_small(rect);
         let way = move |to: Rect| Rect {
             min: Point { x: to.min.x.min(place.x), y: to.min.y.min(place.y) },
             max: Point { x: to.max.x.max(place.x), y: to.max.y.max(place.y) },

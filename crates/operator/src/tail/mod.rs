@@ -100,6 +100,7 @@ struct Follower {
     /// Whether any feed may be waiting to open.
     has_closed: bool,
     ready: Vec<Tailed>,
+    luck: usize,
 }
 
 impl Follower {
@@ -112,7 +113,14 @@ impl Follower {
         let mut net =
             Net::new(Config { me: Peer::Operator(zonedb_net::random()), ..operator.config.clone() });
         net.set_map(&map);
-        Ok(Self { net, map: Some(map), feeds, has_closed: true, ready: Vec::new() })
+        Ok(Self {
+            net,
+            map: Some(map),
+            feeds,
+            has_closed: true,
+            ready: Vec::new(),
+            luck: zonedb_net::random() as usize,
+        })
     }
 
     async fn run(mut self, out: &mpsc::Sender<Result<Vec<Tailed>>>) -> Result<()> {
@@ -157,11 +165,12 @@ impl Follower {
             *pictures.entry(node).or_default() += 1;
         }
         for (&shard, feed) in self.feeds.iter_mut().filter(|(_, feed)| feed.node.is_none() && !feed.resting) {
-            // A follower first, to spare the writer.
+            // A follower first, to spare the writer, and not the same one for all who tail a shard.
             let placement = map.placement(shard);
             let nodes = placement.nodes().cycle().skip_while(|node| *node != placement.writer);
-            let node =
-                nodes.skip(1).nth(feed.opening as usize % placement.nodes().count()).expect("it cycles");
+            let count = placement.nodes().count();
+            let first = 1 + self.luck % (count - 1).max(1);
+            let node = nodes.skip(first).nth(feed.opening as usize % count).expect("it cycles");
             if feed.cursor.at().is_none() {
                 let asked = pictures.entry(node).or_default();
                 if *asked >= PICTURES_AT_ONCE {
