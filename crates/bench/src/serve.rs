@@ -34,7 +34,7 @@ pub async fn serve(args: ServeArgs) -> Result<Grade> {
                     death => deaths.extend(death),
                 }
                 if now() >= zero {
-                    footprint.sample((now() - zero).as_secs_f64(), server.pid());
+                    footprint.sample((now() - zero).as_secs_f64(), server.pid(), server.data().as_deref());
                 }
             }
             tokio::time::sleep(SAMPLE_EVERY).await;
