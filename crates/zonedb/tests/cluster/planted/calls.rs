@@ -18,7 +18,7 @@ impl Forgery {
         self.received(WALKER).rev().find_map(answer).unwrap()
     }
 
-    fn log(&mut self, shard: ShardId) -> &mut Vec<(Txn, Story)> {
+    pub(super) fn log(&mut self, shard: ShardId) -> &mut Vec<(Txn, Story)> {
         &mut self.logs[usize::from(shard.0)]
     }
 
