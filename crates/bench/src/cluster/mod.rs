@@ -140,7 +140,8 @@ impl Cluster {
 
     /// The nodes'.
     pub fn metrics_addresses(&self) -> Vec<SocketAddr> {
-        self.servers[..self.nodes].iter().map(|server| metrics_address(server.address)).collect()
+        let addresses = self.servers[..self.nodes].iter().filter_map(|server| server.address.parse().ok());
+        addresses.map(metrics_address).collect()
     }
 
     pub fn gateway_urls(&self) -> Vec<String> {
