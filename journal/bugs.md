@@ -49,3 +49,4 @@
 | A replacement that had voted under a promotion which only it and the writer had seen could, once wiped, vote in that term again | Reasoning about the restart rule | `a_replacement_that_voted_and_was_wiped_does_not_go_back_to_an_earlier_term` |
 | A follower kept for ever a leader that had handed over and been removed, and did not know it. With one more replica lost, the shard had no writer | The simulator, seed 6400 with `--churn` | `a_follower_gives_up_a_leader_that_was_removed_and_does_not_know_it` |
 | A replacement that needed a dead voter's word never learnt that that voter had been replaced, since it asked nobody twice unless the map said so. Its move never ended | The simulator, seeds 402 and 587, in runs with no override | `a_replacement_that_waits_for_a_dead_voter_goes_on_when_that_is_replaced` |
+| A log that was being written again and filled the disk was never cleared away, so the node waited for room for ever | Reading | `a_new_log_for_which_there_is_no_room_is_cleared_away` |

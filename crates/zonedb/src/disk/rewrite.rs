@@ -15,6 +15,13 @@ use zonedb_node::DiskOp;
 pub const WORKSHOP: &str = "rewritten";
 
 pub fn replace_log(folder: &Path, medium: &Medium, ops: Vec<DiskOp>) -> Result<()> {
+    // A half-written log may be what has filled the disk, and a full disk is never opened again.
+    write_beside(folder, medium, ops).inspect_err(|_| drop(settle(folder)))?;
+    fs::rename(folder.join(FOLDER), place_aside(folder)?.join(FOLDER))?;
+    Ok(settle(folder)?)
+}
+
+fn write_beside(folder: &Path, medium: &Medium, ops: Vec<DiskOp>) -> Result<()> {
     let (mut log, _) = Log::open(&make_folder(folder.join(WORKSHOP))?, medium)?;
     let mut unsynced = 0;
     for op in ops {
@@ -25,10 +32,7 @@ pub fn replace_log(folder: &Path, medium: &Medium, ops: Vec<DiskOp>) -> Result<(
             log.sync()?;
         }
     }
-    log.sync()?;
-    drop(log);
-    fs::rename(folder.join(FOLDER), place_aside(folder)?.join(FOLDER))?;
-    Ok(settle(folder)?)
+    Ok(log.sync()?)
 }
 
 /// Finishes a replacement, or forgets one that was cut short.

@@ -124,8 +124,5 @@ fn pause(bytes: usize) {
 /// So that it is the disk that is read, and not the kernel's copy.
 fn forget_cached(_file: &File) {
     #[cfg(target_os = "linux")]
-    // SAFETY: the descriptor is open, and advice changes no contents.
-    unsafe {
-        libc::posix_fadvise(std::os::fd::AsRawFd::as_raw_fd(_file), 0, 0, libc::POSIX_FADV_DONTNEED);
-    }
+    let _ = nix::fcntl::posix_fadvise(_file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED);
 }

@@ -246,3 +246,12 @@ fn a_crash_while_the_log_is_replaced_leaves_the_old_one_or_the_new() {
         assert_eq!((kept, workshop.exists()), (if old_one_is_aside { 20 } else { 10 }, false));
     }
 }
+
+#[test]
+fn a_new_log_for_which_there_is_no_room_is_cleared_away() {
+    let (folder, medium) = (tempfile::tempdir().unwrap(), Medium::default());
+    drop(Log::open(folder.path(), &medium).unwrap());
+    medium.set_full(true);
+    assert!(rewrite::replace_log(folder.path(), &medium, append(1, 10).ops).is_err());
+    assert_eq!([log::FOLDER, rewrite::WORKSHOP].map(|name| folder.path().join(name).exists()), [true, false]);
+}
