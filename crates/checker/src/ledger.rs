@@ -36,7 +36,7 @@ impl Stock {
 /// One hop of a row or a letter. The digest is of all its content, so one that is altered on the way
 /// does not cancel out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct Consignment {
     pub from: ShardId,
     pub to: ShardId,
     pub content: Content,
@@ -86,7 +86,7 @@ impl Account {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     pub accounts: FastMap<u64, Account>,
-    pub open: FastMap<Parcel, Balance>,
+    pub open: FastMap<Consignment, Balance>,
     pub audited: Vec<ShardId>,
     /// For two shards: the last envelope from the first that the second had taken at its start and at its end.
     pub taken: FastMap<(ShardId, ShardId), (Seq, Seq)>,
@@ -97,8 +97,8 @@ impl Ledger {
         self.accounts.entry(caller.0 % ACCOUNTS).or_default()
     }
 
-    pub fn enter(&mut self, parcel: Parcel, balance: Balance) {
-        match self.open.entry(parcel) {
+    pub fn enter(&mut self, consignment: Consignment, balance: Balance) {
+        match self.open.entry(consignment) {
             Entry::Vacant(vacant) => _ = vacant.insert(balance),
             Entry::Occupied(mut open) => {
                 let before = *open.get();
@@ -117,7 +117,7 @@ impl Ledger {
         if self.open.len() < other.open.len() {
             std::mem::swap(&mut self.open, &mut other.open);
         }
-        other.open.into_iter().for_each(|(parcel, balance)| self.enter(parcel, balance));
+        other.open.into_iter().for_each(|(consignment, balance)| self.enter(consignment, balance));
         other
             .accounts
             .into_iter()

@@ -4,7 +4,7 @@
 use super::logs::Transaction;
 use super::progress;
 use crate::driftmere::Driftmere;
-use crate::ledger::{Balance, Content, Parcel};
+use crate::ledger::{Balance, Consignment, Content};
 use crate::truth::{Held, History, Timeline, digest};
 use crate::{Promise, Verdict};
 use zonedb_model::log::{Cause, Change, Fate, Letter, Receipt};
@@ -31,8 +31,8 @@ pub fn open_books(history: &History, timeline: &Timeline, game: Option<&Driftmer
             verdict.items.created += items;
         }
         if let Some((to, seq)) = version.bound().filter(|_| is_first) {
-            let parcel = of_row(here, to, seq, version.id, &version.cells);
-            verdict.ledger.enter(parcel, Balance { count: 1, at: (here, timeline.base), overdue: true });
+            let consignment = of_row(here, to, seq, version.id, &version.cells);
+            verdict.ledger.enter(consignment, Balance { count: 1, at: (here, timeline.base), overdue: true });
             verdict.gold.under_way += gold;
             verdict.items.under_way += items;
         }
@@ -140,20 +140,21 @@ fn enter_letters(transaction: &Transaction, verdict: &mut Verdict) -> i64 {
     under_way + dead
 }
 
-fn enter(transaction: &Transaction, parcel: Parcel, count: i32, verdict: &mut Verdict) {
+fn enter(transaction: &Transaction, consignment: Consignment, count: i32, verdict: &mut Verdict) {
     let overdue = count < 0
         || progress::due(&transaction.history.setting).is_some_and(|due| transaction.story.time <= due);
-    verdict
-        .ledger
-        .enter(parcel, Balance { count, at: (transaction.timeline.shard, transaction.position), overdue });
+    verdict.ledger.enter(
+        consignment,
+        Balance { count, at: (transaction.timeline.shard, transaction.position), overdue },
+    );
 }
 
-fn of_row(from: ShardId, to: ShardId, seq: Seq, id: RowId, cells: &Cells) -> Parcel {
-    Parcel { from, to, content: Content::Row(id, seq), digest: digest(cells) }
+fn of_row(from: ShardId, to: ShardId, seq: Seq, id: RowId, cells: &Cells) -> Consignment {
+    Consignment { from, to, content: Content::Row(id, seq), digest: digest(cells) }
 }
 
-fn of_letter(from: ShardId, to: ShardId, letter: &Letter) -> Parcel {
-    Parcel { from, to, content: Content::Letter(letter.id), digest: digest(letter) }
+fn of_letter(from: ShardId, to: ShardId, letter: &Letter) -> Consignment {
+    Consignment { from, to, content: Content::Letter(letter.id), digest: digest(letter) }
 }
 
 /// C7 and L1, over all shards. Nothing was taken more often than it was sent, no queue passed a move by,
@@ -162,9 +163,9 @@ pub fn c7_all_is_accounted_for(verdict: &mut Verdict) {
     let ledger = std::mem::take(&mut verdict.ledger);
     let audited: FastSet<_> = ledger.audited.iter().collect();
     let mut open: Vec<_> = ledger.open.iter().collect();
-    open.sort_unstable_by_key(|(parcel, _)| *parcel);
-    for (parcel, balance) in open {
-        let Parcel { from, to, content, .. } = parcel;
+    open.sort_unstable_by_key(|(consignment, _)| *consignment);
+    for (consignment, balance) in open {
+        let Consignment { from, to, content, .. } = consignment;
         let (first, last) = ledger.taken.get(&(*from, *to)).copied().unwrap_or_default();
         let (promise, what) = match content {
             _ if !audited.contains(from) || !audited.contains(to) => continue,
