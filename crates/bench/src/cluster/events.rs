@@ -10,7 +10,7 @@ use crate::plan::{Plan, Purpose};
 use crate::scoreboard::Scoreboard;
 use crate::workload::{Direction, EventKind, Fault, Role, Target, seconds};
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
+use futures_util::future::try_join_all;
 use rand::seq::IndexedRandom;
 use std::cell::RefCell;
 use std::time::Duration;

@@ -256,7 +256,7 @@ impl<'a> Watch<'a> {
     async fn ask_nodes(&self) -> Vec<Option<Answers>> {
         let Servers::Here(cluster) = self.servers else { return Vec::new() };
         let addresses = cluster.borrow().metrics_addresses();
-        futures::future::join_all(addresses.into_iter().map(Answers::ask)).await
+        futures_util::future::join_all(addresses.into_iter().map(Answers::ask)).await
     }
 
     fn look_for_deaths(&mut self) {
