@@ -19,8 +19,8 @@ const LANE: usize = 32;
 /// Even with nothing new, a lane gets a turn this often, for heartbeats and timeouts.
 const IDLE_TICK: Duration = Duration::from_millis(100);
 /// What a round may take for each frame that it sends, and for each connection that it looks at.
-const TICK_A_FRAME: Duration = Duration::from_micros(12);
-const TICK_A_CONNECTION: Duration = Duration::from_micros(3);
+const TICK_A_FRAME: Duration = Duration::from_micros(10);
+const TICK_A_CONNECTION: Duration = Duration::from_micros(2);
 
 /// Places in the sweep.
 pub type Lane = std::ops::Range<usize>;
@@ -170,7 +170,7 @@ impl Clients {
         sweep.last_round = (now - sweep.began.0).min(LONGEST_ROUND);
         let sent = (frames - sweep.began.2).min(1 << 20) as u32;
         let tick = TICK_A_FRAME * sent + TICK_A_CONNECTION * self.by_id.len() as u32;
-        self.strain.look(now, (tick < config.shortest_tick).then_some(sweep.tick), self.by_id.len());
+        self.strain.add_round(now, self.by_id.len());
         sweep.tick = tick.max(self.strain.stretch(config.shortest_tick)).min(config.longest_tick);
         sweep.began = (now, version, frames);
         if now >= sweep.next_sort {

@@ -1,8 +1,8 @@
-//! How hard the gateway is working, and what follows from that while the shortest tick sets its pace.
+//! How hard the gateway is working, and what follows from that.
 //!
-//! The tick's own formula assumes a fast machine. An operator who has raised the shortest tick above it has
-//! slower ones, and they are seldom alike. So a gateway that is nearly always busy stretches that tick, and tells
-//! the directory what a client costs it. Time counts by the clock, with whatever the kernel or a host took away.
+//! Machines are seldom alike, nor is one the same from minute to minute, and the slowest gateway sets the p99. So
+//! each tells the directory what a client costs it. One that is nearly always busy also stretches its shortest tick.
+//! Time counts by the clock, with whatever the kernel or a host took away.
 
 use std::time::Duration;
 use zonedb_model::Moment;
@@ -14,14 +14,17 @@ const STRETCH_MAX: f64 = 1.5;
 /// How much of the distance from `BUSY_ENOUGH` goes into the stretch at each look.
 const GAIN: f64 = 0.3;
 /// The cost of a client is an average over about this many looks,
-const COST_LOOKS: f64 = 32.0;
+const COST_LOOKS: f64 = 16.0;
 /// of those in which there was enough work to tell it by.
 const TELLING_BUSY: f64 = 0.2;
+/// A round with less work than this is short enough, and says more about the gateway's overhead than its clients.
+const TELLING_WORK: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Strain {
     since: Moment,
     worked: Duration,
+    rounds: u32,
     /// As a part of the shortest tick.
     extra: f64,
     client_seconds: Option<f64>,
@@ -32,20 +35,22 @@ impl Strain {
         self.worked += work;
     }
 
-    /// `held_tick` is the tick, if it is the shortest one that sets it.
-    pub fn look(&mut self, now: Moment, held_tick: Option<Duration>, clients: usize) {
+    pub fn add_round(&mut self, now: Moment, clients: usize) {
+        self.rounds += 1;
         if now - self.since < LOOK_EVERY {
             return;
         }
-        let busy = std::mem::take(&mut self.worked).div_duration_f64(now - self.since).min(1.0);
+        let (worked, rounds) = (std::mem::take(&mut self.worked), std::mem::take(&mut self.rounds));
+        let busy = worked.div_duration_f64(now - self.since).min(1.0);
         self.since = now;
         self.extra = (self.extra + GAIN * (busy - BUSY_ENOUGH)).clamp(0.0, STRETCH_MAX - 1.0);
-        let Some(tick) = held_tick else { return self.client_seconds = None };
-        if busy >= TELLING_BUSY && clients > 0 {
-            let cost = busy * tick.as_secs_f64() / clients as f64;
-            self.client_seconds =
-                Some(self.client_seconds.map_or(cost, |old| old + (cost - old) / COST_LOOKS));
+        if busy < TELLING_BUSY || clients == 0 {
+            return;
         }
+        let cost = (worked / rounds).as_secs_f64() / clients as f64;
+        // One stall, or one wave of newcomers, says little.
+        let average = self.client_seconds.map_or(cost, |old| old + (cost.min(2.0 * old) - old) / COST_LOOKS);
+        self.client_seconds = (average * clients as f64 >= TELLING_WORK.as_secs_f64()).then_some(average);
     }
 
     pub fn stretch(&self, shortest_tick: Duration) -> Duration {
@@ -66,10 +71,12 @@ mod tests {
 
     /// Twenty seconds of rounds that each take `round`. Returns the last tick, in milliseconds.
     fn settle(strain: &mut Strain, round: Duration) -> u128 {
-        for _ in 0..80 {
-            let tick = strain.stretch(SHORTEST);
-            strain.add_work(LOOK_EVERY.mul_f64(round.div_duration_f64(tick)));
-            strain.look(strain.since + LOOK_EVERY, Some(tick), 1000);
+        let (mut now, end) = (strain.since, strain.since + Duration::from_secs(20));
+        (strain.rounds, strain.worked) = (0, Duration::ZERO);
+        while now < end {
+            now = now + strain.stretch(SHORTEST).max(round);
+            strain.add_work(round);
+            strain.add_round(now, 1000);
         }
         strain.stretch(SHORTEST).as_millis()
     }
@@ -81,6 +88,7 @@ mod tests {
         assert_eq!(strain.client_cost().map(|cost| (cost.as_nanos() + 500) / 1000), Some(25));
         assert_eq!(settle(&mut strain, Duration::from_millis(45)), 66);
         assert_eq!(settle(&mut strain, Duration::from_millis(200)), 75);
+        assert!(strain.client_cost() > Some(Duration::from_micros(190)), "a late round costs what it takes");
         assert_eq!(settle(&mut strain, Duration::from_millis(25)), 50);
     }
 }

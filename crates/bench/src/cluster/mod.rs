@@ -67,7 +67,11 @@ impl Cluster {
                     ("http", metrics_address(address).to_string()),
                     ("admin-token", admin_token.clone()),
                 ]),
-                None => flags.push(("jwt-secret", jwt_secret.clone())),
+                None => flags.extend([
+                    ("jwt-secret", jwt_secret.clone()),
+                    // A workload's bots may watch as much of the world as they like.
+                    ("query-zones", (16 * plan.grid.zone_count()).max(256).to_string()),
+                ]),
             }
             let flags = flags.into_iter().map(|(flag, value)| format!("--{flag}={value}"));
             let args = [verb.to_owned(), "--testing".to_owned()].into_iter().chain(flags).collect();

@@ -19,7 +19,7 @@ use zonedb_net::{Event, Net};
 use zonedb_protocol::{Error, ErrorCode, Hello};
 
 /// How long the core makes frames before calls and feeds are looked at again.
-const CORE_SHARE: Duration = Duration::from_millis(3);
+const CORE_SHARE: Duration = Duration::from_micros(1200);
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A gateway that is asked to stop does so by then, whatever is unanswered.
 const SHUTDOWN_LIMIT: Duration = Duration::from_secs(10);
