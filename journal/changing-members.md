@@ -22,12 +22,19 @@ other number of voters than the world's, and the planner's rule against moves wi
 
 Each step lasts one commit, so faults at random moments almost never met one: the bugs above took thousands of seeds or more.
 `zonedb-sim --churn` keeps draining and losing nodes, and *ambushes*: when any node writes a membership, it may lose some of what that node is
-sending, and then destroy, wipe, crash or pause one of the nodes named. One ordinary seed in ten runs like this too. Three more things changed:
+sending or make a member lag, and then destroy, wipe, crash or pause one of the nodes named. One ordinary seed in ten runs like this too. Three more things changed:
 
 - Every membership that is written must have a majority without any one machine.
 - Once a destroyed machine has been replaced, another may be lost. Clusters of three machines can lose one, since a fourth joins.
 - In four churning seeds of ten no node restarts, and then the operator's override is never given. Before, it was given after every destruction, and
   could have hidden a group that needed it for no reason.
+
+| `--churn` seeds, each with about 30 memberships and 25 faults | Failed |
+|---|---|
+| 1 to 1,000, with a swap made to count as four plain voters, and the check of memberships off | 22 |
+| 1 to 13,500, as first written | 1 |
+| 20,000 to 44,999, with that mended and runs with no override | 0 |
+| 100,001 to 112,000, with all that follows mended and members that lag | 0 |
 
 **What it found** (seed 6400, one in 13,500). A follower slept through its leader's handover and removal. The old leader followed its heir, who had
 removed it and so told it nothing, and it never had cause to speak. The follower went on turning the heir away as a usurper. We had argued that a

@@ -47,7 +47,12 @@ impl Sim {
 
     fn ambush(&mut self, node: usize, members: &Members) {
         let named: Vec<usize> = members.seats().map(|seat| node_index(seat.node)).collect();
-        if self.dice.chance(0.6) {
+        if self.dice.chance(0.25) {
+            // So that the rest of the move is made without it.
+            let (what, lasts) = (What::Lag(self.dice.pick(&named)), self.dice.span(300, 4_000));
+            trace!(self, "ambush: {what:?} for {lasts:?}");
+            self.strike(Fault { what, lasts });
+        } else if self.dice.chance(0.6) {
             let unaware: Vec<_> =
                 named.iter().copied().filter(|_| self.dice.chance(0.6)).map(Host::Node).collect();
             let cut = links(&[Host::Node(node)], &unaware);

@@ -113,6 +113,8 @@ pub enum What {
     LoseMail(ShardId),
     /// What other replicas of its groups tell this node is lost.
     LoseNotes(usize),
+    /// The node is sent no entries, but still answers inquiries and votes.
+    Lag(usize),
     SetClock(Host, i64),
     Drain(usize),
     Publish,

@@ -8,7 +8,7 @@ use crate::sim::Sim;
 use std::time::Duration;
 use zonedb_model::feed::FeedEvent;
 use zonedb_model::{FastMap, Message, Moment, NodeId, Peer, ShardId};
-use zonedb_node::wire::{Item, sift};
+use zonedb_node::wire::{Item, Note, sift};
 use zonedb_shard::Ack;
 
 #[derive(Default)]
@@ -20,6 +20,7 @@ pub struct Network {
     /// Until when, and from which shard.
     pub mail_lost: (Moment, ShardId),
     pub notes_lost_until: FastMap<Host, Moment>,
+    pub entries_lost_until: FastMap<Host, Moment>,
 }
 
 /// One way.
@@ -46,15 +47,17 @@ impl Network {
     fn meddle(&self, now: Moment, to: Host, at: Moment, message: Message) -> (Moment, Message) {
         let (lost_until, unlucky) = self.mail_lost;
         let loses_notes = self.notes_lost_until.get(&to).is_some_and(|&until| now < until);
+        let lags = self.entries_lost_until.get(&to).is_some_and(|&until| now < until);
         match &message {
             Message::FeedEvent(FeedEvent::Batch { feed, .. }) => {
                 (self.feeds_held_until.get(&feed.shard).map_or(at, |&until| at.max(until)), message)
             }
-            Message::Replication(packet) if now < lost_until || loses_notes => {
+            Message::Replication(packet) if now < lost_until || loses_notes || lags => {
                 let is_lost = |item: &Item| match *item {
                     Item::Envelopes { from, .. } | Item::Ack(Ack { from, .. }) => {
                         now < lost_until && from == unlucky
                     }
+                    Item::Note { note: Note::Append { .. }, .. } if lags => true,
                     Item::Note { .. } => loses_notes,
                     Item::Redirect { .. } => false,
                 };

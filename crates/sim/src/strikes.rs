@@ -61,6 +61,10 @@ impl Sim {
                 let end = self.network.notes_lost_until.entry(Host::Node(node)).or_default();
                 *end = until.max(*end);
             }
+            What::Lag(node) => {
+                let end = self.network.entries_lost_until.entry(Host::Node(node)).or_default();
+                *end = until.max(*end);
+            }
             What::Drain(node) => {
                 self.undrain();
                 self.drain(node_id(node), true);
