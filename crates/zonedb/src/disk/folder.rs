@@ -19,7 +19,7 @@ use std::time::SystemTime;
 use zonedb_model::{HistoryId, NodeId};
 
 /// Rises whenever an older release would misread what this one stores.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const IDENTITY: &str = "identity.toml";
 
 pub struct Folder {
