@@ -5,6 +5,7 @@ use crate::allowance::Allowance;
 use crate::cluster::Cluster;
 use crate::effects::Effects;
 use crate::feeds::Feeds;
+use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::router::Router;
 use crate::stream::Workbench;
@@ -61,6 +62,5 @@ pub struct Services {
     pub router: Router,
     pub workbench: Workbench,
     pub hand_overs: Allowance,
-    /// The sweep has fallen far behind.
-    pub is_overloaded: bool,
+    pub intake: Intake,
 }

@@ -6,6 +6,7 @@ use crate::connection::{ClientId, Connection, Farewell};
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId, Effect};
 use crate::feeds::Feeds;
+use crate::intake::{Intake, Rounds};
 use crate::presences::Presences;
 use crate::router::Router;
 use crate::stream::Workbench;
@@ -26,6 +27,8 @@ const URGENT_A_POLL: usize = 8;
 const OVERLOADED_AFTER: Duration = Duration::from_millis(900);
 /// While it is this late, clients get heartbeats out of turn.
 const LATE_AFTER: Duration = Duration::from_millis(300);
+/// While it is this late, a flood of calls is rationed.
+const RATIONED_AFTER: Duration = Duration::from_millis(150);
 const HAND_OVERS_A_SECOND: u32 = 1000;
 /// A gateway that is stopping waits this long for a client's answers before it sends the client away.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
@@ -95,7 +98,7 @@ impl Gateway {
             router: Router::new(map.world.grid),
             workbench: Workbench::default(),
             hand_overs: Allowance::new(HAND_OVERS_A_SECOND, 64),
-            is_overloaded: false,
+            intake: Intake::default(),
         });
         if schema.is_none() && (had_leases || !has_leases) {
             return;
@@ -228,8 +231,16 @@ impl Gateway {
         let now = cx.now;
         self.next_upkeep = now + UPKEEP_EVERY;
         let lateness = self.clients.round_age(now).saturating_sub(cx.config.longest_tick);
-        services.is_overloaded = lateness > OVERLOADED_AFTER
-            || self.clients.last_round() > OVERLOADED_AFTER && lateness > LATE_AFTER;
+        let last_round = self.clients.last_round();
+        let rounds = if lateness > OVERLOADED_AFTER || last_round > OVERLOADED_AFTER && lateness > LATE_AFTER
+        {
+            Rounds::VeryLate
+        } else if lateness.max(last_round.saturating_sub(cx.config.longest_tick)) > RATIONED_AFTER {
+            Rounds::Late
+        } else {
+            Rounds::OnTime
+        };
+        services.intake.look(now, rounds);
         if lateness > LATE_AFTER {
             // A client that heard nothing would go to another gateway, and make things worse there.
             rare!("gateway: overloaded");

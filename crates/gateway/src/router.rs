@@ -94,6 +94,8 @@ struct Dispatch {
     attempts: u16,
     open: SmallVec<[u16; 4]>,
     pauses: u32,
+    /// It has an entry in the router's `pauses`. A second would be renewed along with the first, for ever.
+    is_paused: bool,
     /// The last attempt, until it is declined or thought lost.
     flying: Option<(ShardId, NodeId, Moment)>,
 }
@@ -158,6 +160,7 @@ impl Router {
             attempts: 0,
             open,
             pauses: 0,
+            is_paused: false,
             flying: None,
         };
         self.dispatches.insert(serial, dispatch);
@@ -274,6 +277,9 @@ impl Router {
 
     fn pause(&mut self, now: Moment, serial: u64) {
         let dispatch = self.dispatch(serial);
+        if std::mem::replace(&mut dispatch.is_paused, true) {
+            return;
+        }
         dispatch.pauses += 1;
         let pause =
             Duration::from_millis(dispatch.pauses.saturating_pow(2).div_ceil(2).into()).min(LONGEST_PAUSE);
@@ -307,6 +313,7 @@ impl Router {
         while let Some(Reverse((_, serial))) =
             self.next_pause().filter(|until| *until <= cx.now).and_then(|_| self.pauses.pop())
         {
+            self.dispatches.get_mut(&serial).into_iter().for_each(|dispatch| dispatch.is_paused = false);
             self.retry(cx, serial);
         }
     }

@@ -62,6 +62,8 @@ pub struct Net {
     strangers: JoinSet<(SocketAddr, Result<Greeted, Failure>)>,
     wakeups: Wakeups,
     to_read: Vec<LinkId>,
+    /// The last turn left some link with more to read.
+    owes_yield: bool,
     to_write: Vec<LinkId>,
     congested: FastSet<Peer>,
     /// What happened outside `receive`.
@@ -89,6 +91,7 @@ impl Net {
             strangers: JoinSet::new(),
             wakeups: Wakeups::default(),
             to_read: Vec::new(),
+            owes_yield: false,
             to_write: Vec::new(),
             congested: FastSet::default(),
             news: Vec::new(),
@@ -161,8 +164,9 @@ impl Net {
     /// Links are looked after only in here: those of an owner that stays away for seconds are broken.
     pub async fn receive(&mut self, events: &mut Vec<Event>) {
         self.flush();
-        if !self.to_read.is_empty() {
-            // A peer that never stops talking must not keep the runtime from noticing the others.
+        // A peer that never stops talking must not keep the runtime from noticing the others. But only one call
+        // yields for it: a busy owner cancels every call that does, and would never hear from anyone again.
+        if std::mem::take(&mut self.owes_yield) {
             tokio::task::yield_now().await;
         }
         let before = events.len();
@@ -207,7 +211,8 @@ impl Net {
         to_read.dedup();
         to_read.retain(|&id| self.read(id, events));
         self.to_read = to_read;
-        if !self.to_read.is_empty() {
+        self.owes_yield = !self.to_read.is_empty();
+        if self.owes_yield {
             cx.waker().wake_by_ref();
         }
         while self.checks.poll_tick(cx).is_ready() {

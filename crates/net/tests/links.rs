@@ -93,6 +93,26 @@ async fn messages_keep_their_order_and_are_answered_on_the_same_connection() {
 }
 
 #[tokio::test]
+async fn an_owner_that_is_too_busy_to_wait_still_hears_a_peer_with_much_to_say() {
+    let (mut one, address) = node(config(ONE)).await;
+    let mut gateway = dialler(config(GATEWAY), &address);
+    gateway.send(ONE, &Message::Ping);
+    hear(1, &mut one, &mut gateway).await;
+    (0..40).for_each(|_| one.send(GATEWAY, &Message::Replication(vec![5; 1 << 20].into())));
+    let (mut events, mut unexpected, deadline) = (Vec::new(), Vec::new(), Instant::now() + PATIENCE);
+    while events.len() < 40 {
+        assert!(Instant::now() < deadline, "it heard only {} messages", events.len());
+        tokio::task::yield_now().await;
+        tokio::select! {
+            biased;
+            () = one.receive(&mut unexpected) => {}
+            () = gateway.receive(&mut events) => {}
+            () = std::future::ready(()) => {}
+        }
+    }
+}
+
+#[tokio::test]
 async fn two_nodes_that_dial_each_other_at_once_lose_and_double_nothing() {
     let ((mut one, address_of_one), (mut two, address_of_two)) =
         (node(config(ONE)).await, node(config(TWO)).await);

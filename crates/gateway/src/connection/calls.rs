@@ -65,7 +65,7 @@ impl Connection {
     }
 
     /// Returns the row that the call is addressed to.
-    fn admit(&mut self, cx: &Context, services: &Services, call: &Call) -> Result<RowId, Error> {
+    fn admit(&mut self, cx: &Context, services: &mut Services, call: &Call) -> Result<RowId, Error> {
         let (limits, calls) = (cx.config.limits_of(self.is_guest), &mut self.calls);
         if calls.unanswered >= limits.unanswered_calls
             || calls.unanswered_bytes >= limits.unanswered_bytes
@@ -73,7 +73,7 @@ impl Connection {
         {
             return Err(Error::new(ErrorCode::Limit, "this connection is sending too many calls"));
         }
-        if services.is_overloaded || services.router.bytes() >= limits.all_unanswered_bytes {
+        if services.router.bytes() >= limits.all_unanswered_bytes || !services.intake.take(cx.now) {
             return Err(Error::new(ErrorCode::Overloaded, "this gateway has too much to do"));
         }
         let unknown =

@@ -26,6 +26,8 @@ pub struct Pace {
     pins_history: bool,
     /// The shard that a frame is waiting for, since when, and how far its mirror was then.
     waiting: Option<(ShardId, Moment, Option<Position>)>,
+    /// The mirrors that it has asked for meanwhile. Those that come first must outlast the wait for the rest.
+    asked: Vec<(ShardId, Sieve)>,
     /// What the client was last told that it is waiting for.
     stalled: Vec<ShardId>,
 }
@@ -38,7 +40,15 @@ impl Pace {
             is_ahead_of_client: false,
             pins_history: false,
             waiting: None,
+            asked: Vec::new(),
             stalled: Vec::new(),
+        }
+    }
+
+    fn note_asked(&mut self, shard: ShardId, sieve: Sieve) {
+        match self.asked.iter_mut().find(|(other, _)| *other == shard) {
+            Some((_, earlier)) => *earlier = *earlier | sieve,
+            None => self.asked.push((shard, sieve)),
         }
     }
 }
@@ -88,7 +98,7 @@ impl Connection {
             services.router.start(cx, self.client, row, Ask::Locate(row));
         }
         let oldest = self.oldest_unsent(&services.feeds);
-        let mut waiting_for = None;
+        let (mut waiting_for, mut has_lacked) = (None, false);
         // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs.
         for with_snapshots in [true, false] {
             if if with_snapshots {
@@ -117,12 +127,16 @@ impl Connection {
                     break;
                 }
                 Err(lack) => {
+                    has_lacked = true;
                     if matches!(lack, Lack::Shards(_) | Lack::Past(..)) {
                         self.bounce(cx)?;
                     }
                     waiting_for = self.mend(cx, services, lack).or(waiting_for);
                 }
             }
+        }
+        if !has_lacked {
+            self.pace.asked.clear();
         }
         let head = |shard| services.feeds.mirror(shard).map(|mirror| mirror.head());
         let waiting = self.pace.waiting.filter(|(shard, _, _)| Some(*shard) == waiting_for);
@@ -185,6 +199,7 @@ impl Connection {
                 for want in self.stream.wants_on_arrival(feeds).into_iter().chain(wants.iter().copied()) {
                     let sieve = if walks && cx.is_near(want.shard) { Sieve::ALL } else { want.sieve };
                     feeds.want(cx, Want { sieve, ..want });
+                    self.pace.note_asked(want.shard, sieve);
                 }
                 return wants.iter().find(|want| !feeds.has(want)).map(|want| want.shard);
             }
@@ -215,6 +230,7 @@ impl Connection {
                 feeds.pin(now, shard, position);
             }
         }
+        self.pace.asked.iter().for_each(|&(shard, sieve)| feeds.keep(now, shard, sieve));
         if !self.is_leaving(now) {
             self.stream
                 .zones_ahead(&grid)

@@ -161,6 +161,7 @@ impl Node {
     pub fn poll(&mut self, now: Moment, wall: Timestamp) -> Moment {
         self.commons.set_time(now);
         self.commons.wall = wall;
+        let ran_out = self.commons.budgets.feed_slice == 0 || self.commons.budgets.feed_bytes == 0;
         self.refill_budgets();
         if now >= self.tick_at {
             self.tick();
@@ -169,6 +170,9 @@ impl Node {
             self.replicas.rouse_all(now);
         }
         self.replicas.ring_alarms(now);
+        if ran_out {
+            self.replicas.shuffle(&mut self.commons);
+        }
 
         let entries = self.commons.metrics.entries;
         self.route_loopback();

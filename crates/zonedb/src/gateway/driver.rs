@@ -11,6 +11,7 @@ use crate::signals::Stop;
 use crate::switches::{Switch, Switches, freeze};
 use anyhow::Result;
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 use zonedb_gateway::{ConnectionId, Effect, Gateway};
 use zonedb_model::feed::FeedEvent;
@@ -20,6 +21,8 @@ use zonedb_protocol::{Error, ErrorCode, Hello};
 
 /// How long the core makes frames before calls and feeds are looked at again.
 const CORE_SHARE: Duration = Duration::from_micros(1200);
+/// When clients' messages take this long of a turn, frames get as long again, or every stream would fall seconds behind.
+const FLOOD: RangeInclusive<Duration> = Duration::from_millis(3)..=Duration::from_millis(20);
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A gateway that is asked to stop does so by then, whatever is unanswered.
 const SHUTDOWN_LIMIT: Duration = Duration::from_secs(10);
@@ -90,16 +93,21 @@ impl Driver {
         let (start, wall) = (self.clock.now(), self.clock.wall());
         events.drain(..).for_each(|event| self.on_event(start, wall, event));
         self.follow_map();
+        let reading = self.clock.now();
         self.sockets.read(start, wall)?;
         if start >= self.next_check {
             self.check_connections(start);
         }
+        let read = self.clock.now();
+        self.take_inputs(read);
+        self.carry_out(read);
         let mut now = self.clock.now();
-        let share_ends = now + CORE_SHARE;
+        let share_ends = match now - reading {
+            took if took < *FLOOD.start() => read + CORE_SHARE,
+            took => now + took.min(*FLOOD.end()),
+        };
         let due = loop {
-            while let Some(input) = self.sockets.next_input() {
-                self.on_input(now, input);
-            }
+            self.take_inputs(now);
             let due = self.core.poll(now);
             self.carry_out(now);
             now = self.clock.now();
@@ -110,6 +118,12 @@ impl Driver {
         self.metrics.turns += now - start;
         self.core.on_worked(now - start);
         Ok(if self.sockets.has_work() { now } else { due.min(self.next_check) })
+    }
+
+    fn take_inputs(&mut self, now: Moment) {
+        while let Some(input) = self.sockets.next_input() {
+            self.on_input(now, input);
+        }
     }
 
     fn on_event(&mut self, now: Moment, wall: Timestamp, event: Event) {

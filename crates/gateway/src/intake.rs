@@ -1,0 +1,110 @@
+//! How many calls a gateway takes, once its clients' frames are late.
+//!
+//! Nodes can commit far more than gateways can show, so they do not hold a flood back. While rounds are late, calls
+//! are therefore rationed to a little more than is usual here. A round that is late for another reason, such as a wave
+//! of resumes, costs no call that way. Only when rounds are very late is every call refused.
+
+use std::time::Duration;
+use zonedb_model::Moment;
+
+/// The usual rate is an average over about this long.
+const USUAL_OVER: Duration = Duration::from_secs(10);
+/// A ration is this many times the usual rate, and no less than so many calls a second. A second's worth may be saved.
+const RATION_TIMES_USUAL: f64 = 1.5;
+const RATION_AT_LEAST: f64 = 5000.0;
+/// It grows by this part a second while rounds are on time, and ends when nothing has been refused for so long.
+const RATION_GROWTH: f64 = 0.5;
+const RATION_OUTLASTS: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rounds {
+    OnTime,
+    Late,
+    VeryLate,
+}
+
+#[derive(Default)]
+pub struct Intake {
+    looked: Moment,
+    /// Since then.
+    taken: u32,
+    usual_a_second: f64,
+    ration: Option<Ration>,
+    is_shut: bool,
+}
+
+struct Ration {
+    a_second: f64,
+    left: f64,
+    last_needed: Moment,
+}
+
+impl Intake {
+    /// Whether one more call may come in.
+    pub fn take(&mut self, now: Moment) -> bool {
+        if let Some(ration) = &mut self.ration {
+            if self.is_shut || ration.left < 1.0 {
+                ration.last_needed = now;
+                return false;
+            }
+            ration.left -= 1.0;
+        }
+        self.taken += 1;
+        true
+    }
+
+    /// Call every few tens of milliseconds.
+    pub fn look(&mut self, now: Moment, rounds: Rounds) {
+        let seconds = (now - std::mem::replace(&mut self.looked, now)).min(USUAL_OVER).as_secs_f64();
+        let taken = f64::from(std::mem::take(&mut self.taken));
+        if self.ration.as_ref().is_none_or(|ration| now - ration.last_needed > RATION_OUTLASTS) {
+            self.usual_a_second += (taken - self.usual_a_second * seconds) / USUAL_OVER.as_secs_f64();
+        }
+        self.is_shut = rounds == Rounds::VeryLate;
+        if rounds == Rounds::OnTime {
+            self.ration.take_if(|ration| now - ration.last_needed > RATION_OUTLASTS);
+            self.ration.iter_mut().for_each(|ration| ration.a_second *= 1.0 + RATION_GROWTH * seconds);
+        } else {
+            let a_second = (self.usual_a_second * RATION_TIMES_USUAL).max(RATION_AT_LEAST);
+            self.ration.get_or_insert(Ration { a_second, left: a_second, last_needed: now }).a_second =
+                a_second;
+        }
+        if let Some(ration) = &mut self.ration {
+            ration.left = (ration.left + ration.a_second * seconds).min(ration.a_second);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the share that was taken.
+    fn offer(intake: &mut Intake, a_second: usize, seconds: usize, rounds: Rounds) -> f64 {
+        let mut taken = 0;
+        for _ in 0..seconds * 20 {
+            let now = intake.looked + Duration::from_millis(50);
+            intake.look(now, rounds);
+            taken += (0..a_second / 20).filter(|_| intake.take(now)).count();
+        }
+        taken as f64 / (a_second * seconds) as f64
+    }
+
+    #[test]
+    fn late_rounds_cost_a_flood_its_calls_and_the_usual_load_none() {
+        let mut intake = Intake::default();
+        assert_eq!(offer(&mut intake, 8000, 30, Rounds::OnTime), 1.0);
+        assert_eq!(offer(&mut intake, 8000, 5, Rounds::Late), 1.0);
+        assert!((0.1..0.25).contains(&offer(&mut intake, 80_000, 10, Rounds::Late)));
+        assert_eq!(offer(&mut intake, 8000, 1, Rounds::VeryLate), 0.0);
+        assert_eq!(offer(&mut intake, 8000, 1, Rounds::Late), 1.0);
+    }
+
+    #[test]
+    fn a_ration_gives_way_to_a_new_load_that_can_be_carried() {
+        let mut intake = Intake::default();
+        assert!(offer(&mut intake, 20_000, 2, Rounds::Late) < 0.5);
+        offer(&mut intake, 20_000, 5, Rounds::OnTime);
+        assert_eq!(offer(&mut intake, 80_000, 1, Rounds::OnTime), 1.0);
+    }
+}
