@@ -50,3 +50,6 @@
 | A follower kept for ever a leader that had handed over and been removed, and did not know it. With one more replica lost, the shard had no writer | The simulator, seed 6400 with `--churn` | `a_follower_gives_up_a_leader_that_was_removed_and_does_not_know_it` |
 | A replacement that needed a dead voter's word never learnt that that voter had been replaced, since it asked nobody twice unless the map said so. Its move never ended | The simulator, seeds 402 and 587, in runs with no override | `a_replacement_that_waits_for_a_dead_voter_goes_on_when_that_is_replaced` |
 | A log that was being written again and filled the disk was never cleared away, so the node waited for room for ever | Reading | `a_new_log_for_which_there_is_no_room_is_cleared_away` |
+| A busy gateway that once had over 1 MiB waiting from a node heard no node again until it was idle, and sent everyone away: `Net::receive` began with a yield, at which the loop always cancelled it | `overload.toml` at full scale broke L1 and S5 | `an_owner_that_is_too_busy_to_wait_still_hears_a_peer_with_much_to_say` |
+| While a node was silent, each late call got one more pause at every upkeep, and all of them were renewed | Reading, for the cause of that collapse | None of its own. `overload.toml` |
+| When pictures took seconds, a waiting stream's other mirrors were dropped and fetched again, and a node gave all its budget for feeds to its lowest shards. Some streams never caught up | `overload.toml`, after the first fix | None of its own. `overload.toml` |

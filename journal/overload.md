@@ -31,6 +31,27 @@ On the same busy machine the next run refused 4.8% of calls, lost no connection 
 At first calls were refused at 400 ms. A wave of resumes makes rounds that long for a second or two, and refusing calls does
 nothing for that: `storm.toml` lost 4.7% of its calls. With the later limit, and the next change, it lost 0.8%.
 
+## The second collapse
+
+`overload.toml` is `world.toml` with eight times the calls for 20 s. At a fifth of its scale it passed. At full scale, on a quiet
+machine (`f9dcac8`), it broke L1 and S5: 25 s after the load had fallen, 150 calls a second were committed, of 58,000. The steps below
+are single runs on a busy machine, with a flood of 15 s, and with the counters of a gateway and a node read every two seconds.
+
+| After | What was seen | Once the load fell |
+|---|---|---|
+| Nothing | A gateway at 99% received no byte from any node for seconds, and thought itself cut off | Never recovered |
+| `Net::receive` yields only once, and a call has one pause | Each gateway took 30 pictures a second, for good. Mirrors of some shards stood still for 10 s | 45% refused, and streams never caught up |
+| A stream keeps the mirrors that it waits with, and a node's budget for feeds goes round | Nodes committed up to 220,000 calls a second, and the p99 to view was 20 s | Recovered in 15 s |
+| Calls are rationed while rounds are late | Mostly 75,000 to 170,000 commits a second, and a p99 to view of 2 to 8 s | Refusals ended within 3 s. The p99 was back in 15 s |
+
+**Refusing only at 900 ms was too late.** A gateway let everything in, fell seconds behind, refused everything, and began again.
+A player with calls always in the air is never handed over, so after teleports every gateway mirrored every zone. Now, while
+rounds are 150 ms late, a gateway takes one and a half times its usual rate. That refuses nothing in a wave of resumes, which
+a lower limit on lateness did.
+
+Frames also get as long in each turn as input took. Alone, that made no difference to recovery that these runs could show.
+I had first guessed that resends swamped the nodes. They were at 30 to 70% for most of the collapse.
+
 ## Sockets that nobody reads
 
 A client that resumes elsewhere can leave its old connection open. The kernel goes on taking its frames for most of a minute, so
