@@ -53,3 +53,4 @@
 | A busy gateway that once had over 1 MiB waiting from a node heard no node again until it was idle, and sent everyone away: `Net::receive` began with a yield, at which the loop always cancelled it | `overload.toml` at full scale broke L1 and S5 | `an_owner_that_is_too_busy_to_wait_still_hears_a_peer_with_much_to_say` |
 | While a node was silent, each late call got one more pause at every upkeep, and all of them were renewed | Reading, for the cause of that collapse | None of its own. `overload.toml` |
 | When pictures took seconds, a waiting stream's other mirrors were dropped and fetched again, and a node gave all its budget for feeds to its lowest shards. Some streams never caught up | `overload.toml`, after the first fix | None of its own. `overload.toml` |
+| A data folder of an older format was opened, and its replicas, which could not be read, would have been erased as damaged: on every node, at an upgrade | Reading | `a_folder_in_use_or_of_another_node_or_format_is_refused` |

@@ -40,7 +40,7 @@ players and 4,540 resumes. `audit/run --short` passed on two cores in 59 s.
 - **Corrupting a JSON token never reached its seal.** All of over 900 got a `goodbye` for being corrupt. Hence the forger, which
   takes a binary token apart.
 - **The first check of C8 timed calls, not attempts,** and failed on two whose JWTs expired while they waited. Its replacement times every attempt.
-  A second reader found that this excused any `goodbye`, and narrowed it.
+  At first it excused any `goodbye`, so hanging up would have passed for a refusal. Now only an expired JWT or a hand-over does.
 - **Waits cannot be judged on a starved machine.** Two full runs failed at a load of 60 to 75 on 16 cores, at low priority. In one (`--seed 3`, `a88ce3f`) a refusal took
   2.01 s and three reconnections 3 to 7 s, while the sentinels' own loop took up to 0.9 s a turn. In the other (`--seed 2`, a little earlier) a gateway
   refused eight calls as `Overloaded` as the crowd arrived. That trial, with the same seed and build on quiet cores, had no refusal and no wait

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use zonedb_model::{HistoryId, NodeId};
 
-/// Rises whenever an older release would misread what this one stores.
+/// Rises whenever two releases would misread what each other stores.
 const FORMAT: u32 = 2;
 const IDENTITY: &str = "identity.toml";
 
@@ -120,6 +120,13 @@ fn read_identity(folder: &Path) -> Result<Option<Identity>> {
     ensure!(
         format <= FORMAT,
         "{} is in format {format}, and this release reads only up to {FORMAT}: upgrade zonedb, or choose \
+         another --data",
+        folder.display()
+    );
+    // Replicas that it could not read would be taken for damaged ones, and erased.
+    ensure!(
+        format == FORMAT,
+        "{} is in format {format}, which this release no longer reads: run the release that wrote it, or choose \
          another --data",
         folder.display()
     );

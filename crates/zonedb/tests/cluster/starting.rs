@@ -24,7 +24,7 @@ fn no_gateways() -> Shape {
 }
 
 #[tokio::test]
-async fn a_folder_in_use_or_of_another_node_or_a_newer_format_is_refused() {
+async fn a_folder_in_use_or_of_another_node_or_format_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let mut first = lone_node(&folder);
     first.set("--id", 7);
@@ -40,6 +40,8 @@ async fn a_folder_in_use_or_of_another_node_or_a_newer_format_is_refused() {
 
     fs::write(first.data.join("identity.toml"), "format = 3\nnodes = 'are named otherwise now'").unwrap();
     assert_refuses(&mut first, "upgrade zonedb").await;
+    fs::write(first.data.join("identity.toml"), "format = 1\nnode = 7").unwrap();
+    assert_refuses(&mut first, "run the release that wrote it").await;
 }
 
 #[tokio::test]
