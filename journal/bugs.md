@@ -54,3 +54,4 @@
 | While a node was silent, each late call got one more pause at every upkeep, and all of them were renewed | Reading, for the cause of that collapse | None of its own. `overload.toml` |
 | When pictures took seconds, a waiting stream's other mirrors were dropped and fetched again, and a node gave all its budget for feeds to its lowest shards. Some streams never caught up | `overload.toml`, after the first fix | None of its own. `overload.toml` |
 | A data folder of an older format was opened, and its replicas, which could not be read, would have been erased as damaged: on every node, at an upgrade | Reading | `a_folder_in_use_or_of_another_node_or_format_is_refused` |
+| The cluster tests could record an arrival before its departure, once logs came to auditors less often, and then saw C7 broken | One run of the tests. Of 60 more, the 6 that failed all had such a record, and none of the 50 with a whole one did | `rows_chase_their_owners_at_random_while_messages_are_lost_and_clients_come_and_go` |

@@ -216,14 +216,22 @@ impl Stage {
             }
         }
         let reached: Frontier = reached.into_iter().collect();
-        let is_whole = |log: &ShardLog| {
-            Some(log.batches.last().map_or(Position(0), |batch| batch.last())) >= reached.get(log.shard)
-        };
-        let whole = async || Some(self.logs.lock().unwrap().clone()).filter(|logs| logs.iter().all(is_whole));
+        let whole = async || Some(self.logs.lock().unwrap().clone()).filter(|logs| are_whole(logs, &reached));
         let mut logs = eventually("the logs to reach all that clients saw", whole).await;
         logs.iter_mut().zip(pictures).for_each(|(log, picture)| log.later.extend(picture));
         Record { setting: Setting { due: Some(due), ..self.setting.clone() }, logs, clients }
     }
+}
+
+/// Whether the logs reach as far as `reached`, and as far as their own transactions need. Each is read by a feed of
+/// its own, so while rows still move, an arrival can be recorded before its departure is.
+fn are_whole(logs: &[ShardLog], reached: &Frontier) -> bool {
+    let has = |(shard, position): (ShardId, Position)| {
+        logs[usize::from(shard.0)].batches.last().map_or(Position(0), |batch| batch.last()) >= position
+    };
+    let txns = logs.iter().flat_map(|log| &log.batches).flat_map(|batch| batch.txns());
+    let needs = txns.flat_map(|txn| txn.unwrap().needs).map(|need| (need.shard, need.now));
+    reached.iter().chain(needs).all(has)
 }
 
 async fn record_logs(mut tail: Tail, logs: Arc<Mutex<Vec<ShardLog>>>) {
