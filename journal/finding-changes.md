@@ -38,9 +38,33 @@ A filter on a column is not indexed at all, so a query for "the wounded in this 
 
 A stream keeps no rows, only the distance and key of its K-th. It counts again only if its centre moved, a row came or went, or
 the K-th itself changed, and it starts that search an eighth beyond the old reach. In `festival.toml` that is 7% of a gateway,
-and the rows that enter and leave 2.4%, against 60% in the kernel. A heap for each client was not tried.
+and the rows that enter and leave 2.4%, against 60% in the kernel.
+
+The textbook way, a heap of the K nearest so far, was built in `b899e63`. Ours counts the rows that are surely inside, and sorts only the ring
+around the old reach. Three alternate runs of each on a busy machine, `festival.toml` at scale 0.4 on 4 gateways, cut to 14 s. The kernel's work
+for a frame is the same either way, so our own code's share says more than the latencies do.
+
+| | Our own code's share of a gateway | Frames a second | The crowd's view p50 |
+|---|---|---|---|
+| **Count, and sort the ring** | 30.5, 30.7, 30.4% | 180,000, 175,000, 187,000 | 27, 35, 25 |
+| A heap | 33.4, 33.7, 33.1% | 177,000, 173,000, 179,000 | 27, 30, 27 |
+
+A small gain. Keeping each client's K rows from frame to frame was not built: a token would have to carry them.
 
 ## Encoding once
 
 An update is encoded when it is mirrored, and copied into each frame. Clients with the same fixed query and the same frontier
 share a whole section. In `raid.toml`, 150 million deliveries a second, all of a gateway's own code is 17% of its time.
+
+Against that, `b899e63` can encode every change for each client. Three alternate runs of each, on the same busy machine:
+
+| | `raid.toml`, scale 0.2, 2 gateways: our own code's share | Raiders' view p99 | `world.toml`, scale 0.3, 4 gateways: our own code's share |
+|---|---|---|---|
+| **Encoded once** | 16, 16, 16% | 54, 55, 52 | 36, 36, 36% |
+| For each client | 34, 32, 34% | 75, 62, 80 | 36, 36, 36% |
+
+So it matters where many see the same change, and **not at all** where some twenty do, which I had not expected.
+
+Frames put together from ready-made chunks for each cell were not built, and that result says why they would not pay in the open country.
+They could not be used as they are in any case. A view is a circle, so the cells on its edge must be filtered row by row, and a shard's changes
+must come in log order, not cell by cell.

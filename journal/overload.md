@@ -6,8 +6,24 @@ A write to a socket is about half of all that a gateway does, whatever it carrie
 gets a frame. Connections take turns in lanes of 32, spread over a tick, and each frame ends at the latest position there
 is. With one tick for all, a change would wait for the tick and then for the work as well.
 
-The tick is 12 µs for each frame of the last round and 3 µs for each connection, from 2 ms up to 50. A fixed 50 ms tick
-was not built: it could not give a quiet world a p99 under 20 ms, and this one gives 6.7 ms (`world.toml` at scale 0.1).
+The tick is 10 µs for each frame of the last round and 2 µs for each connection, from 2 ms up to 50. It was 12 and 3 until the
+fastest gateways were found waiting for it.
+
+Three rivals, by turns, three runs each: `world.toml` at scale 0.3 on 4 gateways, cut to 14 s, on a busy machine. The last two are in `b899e63`.
+
+| | View p50 | View p99 | Ack p50 | Gateways' cores, of 4 |
+|---|---|---|---|---|
+| **The adaptive tick** | 27, 30, 28 | 69, 80, 56 | 12, 13, 13 | 3.96, 3.94, 3.93 |
+| A fixed 50 ms (`--shortest-tick 50`) | 43, 37, 35 | 98, 67, 63 | 14, 11, 10 | 3.58, 3.37, 3.41 |
+| Answers wait for the next frame | 27, 30, 25 | 61, 61, 55 | 26, 29, 25 | 3.91, 3.95, 3.91 |
+| Lanes of 128 | 33, 32, 32 | 81, 68, 76 | 16, 16, 14 | 3.93, 3.94, 3.92 |
+
+At this load the fixed tick costs 9 ms of the median and saves an eighth of the CPU, and its p99 is lost in the noise. What decides is a quiet world:
+it cannot give a p99 under 50 ms there, where the adaptive one gives 7. Holding answers buys 2 to 6% more frames and doubles `ack_ms`, so it is only
+a flag, `--answers-wait`, for networks that are short of packets.
+
+The loop looks at its sockets after 1.2 ms of making frames. With 3 ms, on a quiet machine at full scale, ack p50 was 11.5, 11.6 and 10.9 against
+9.3, 9.2 and 8.8, and view p50 41, 43 and 39 against 40, 39 and 37.
 
 **A wrong guess.** The 12 µs came from 5 µs for a write, measured on a few warm sockets. With thousands of cold ones a write costs
 8 to 20 µs, nearly all of it cache misses in the kernel. So from about half of full load a gateway is never idle, and its real
@@ -65,5 +81,4 @@ overdue gets no frames. Its stream is only a cursor, so nothing is lost if it co
 
 - **Weighing costly clients when regions are cut.** One gateway was always about twice as late as the rest, and I took it for the
   town's, with its nearest-K searches. Counting those clients as 1.7 changed nothing (p99 440 ms, against 366 and 403 without). Profiles
-  of all nine showed the late one doing the same work as the others, only more slowly, in the kernel too. It was not kept.
-- **Holding an answer for the next frame** would save about one write in eight, but would take `ack_ms` past its bound. Not built.
+  of all nine showed the late one doing the same work as the others, only more slowly, in the kernel too. It was not kept. Measuring each gateway did help ([regions](regions.md)).

@@ -42,6 +42,18 @@ any gateway can steer from the map alone, and a change of weights moves no more 
 - **A new gateway was left nearly idle**, since the busy ones always found room nearer by, and so the whole world was cut afresh: 60 hand-overs
   for one newcomer. A gateway with far too little now pulls, as one with too much pushes: 1.4.
 
-## Left out
+## Gateways are not alike
 
-Every client counts the same, though one in a crowd costs more than one in the country. Gateways are taken to be alike.
+At first every client counted the same. But in `world.toml` the p99 was set by one or two gateways whose rounds took 80 ms when the rest took 50,
+and they were other ones in each run: a virtual core is slow while its neighbour on the host is busy. So each gateway now reports what a client
+costs it by the clock, and its zones weigh accordingly.
+
+On a quiet 32-core machine, `world.toml --gateways 9` cut to 28 s, by turns. The second also had a tick shorter by a fifth.
+
+| | View p50 | View p99 | Hand-overs |
+|---|---|---|---|
+| By count, `44a5129` | 46, 41, 43 | 106, 85, 89 | 3,700, 5,800, 4,100 |
+| **By cost** | 41, 43, 39 | 88, 90, 82 | 6,900, 5,100, 5,800 |
+
+The typical run is no better, and three runs cannot show more than that the bad one did not come again. It takes some seconds to act, so it
+does nothing for a stall.
