@@ -6,7 +6,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 | | |
 |---|---|
 | **Shards** | [Transactions](shard-transactions.md), [moves](moves.md), [keys and homes](keys-and-homes.md), [call records](call-records.md), [the game's runtime](game-runtime.md) |
-| **Nodes** | [Every start is suspect](restart-rule.md), [changing members](changing-members.md), [liveness](liveness.md), [batching](node-batching.md), [one log and one sync](log-and-sync.md), [the log in memory](log-in-memory.md), [links](links.md), [starting 2,000 zones](starting-2000-zones.md) |
+| **Nodes** | [Every start is suspect](restart-rule.md), [changing members](changing-members.md), [liveness](liveness.md), [batching](node-batching.md), [who serves feeds](feeds-from-followers.md), [old values](old-values.md), [one log and one sync](log-and-sync.md), [the log in memory](log-in-memory.md), [links](links.md), [starting 2,000 zones](starting-2000-zones.md) |
 | **The directory** | [Placement](placement.md), [regions](regions.md), [a thousand processes](many-processes.md) |
 | **Gateways** | [One way to make a frame](frames.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [waiting for memory](gateway-cache.md), [far zones](far-zones.md), [sockets](client-sockets.md), [budgets](client-budgets.md) |
 | **Clients** | [The wire format](wire-format.md), [two clients alike](typescript-client.md) |
@@ -29,8 +29,10 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 ### Speed
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).
-- Some trade-offs were decided by reasoning, with only one side built: a fixed tick, feeds from followers, old values rebuilt from a
-  checkpoint, and a heap for each nearest K.
+- Some trade-offs were decided by reasoning, with only one side built: a fixed tick, and a heap for each nearest K.
+- Old values rebuilt from a checkpoint were measured in one shard, not in a cluster ([old-values.md](old-values.md)).
+- Short rounds halved the time to an acknowledgement, but cost lightly loaded nodes half as much CPU again, and doubled its p99 in one run of
+  `borders.toml` ([node-batching.md](node-batching.md)).
 - A gateway is half kernel, and the rest is cache misses spread thin ([overload.md](overload.md)). So is a node ([node-batching.md](node-batching.md)).
 
 ### Scale

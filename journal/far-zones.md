@@ -37,9 +37,18 @@ of its five items, and then the neighbours and the tables. A survey stops at the
 A departure says where the row is going, so a stream now asks at once for all that it will read there. At half scale, one run each, the slowest
 view fell from 501 ms to 156.
 
+## Runs of blanks
+
+A sifted feed carried an empty transaction for each position, 30,000 to 45,000 a second a gateway, and the node decoded each batch again for each reader.
+Now a batch is read once for all, and a run of emptied transactions is one number. The gain was not measured apart from [other changes](node-batching.md).
+
+A run has no stamps, and a mirror needs one for each position. We first meant to give a run its last stamp. But a frame that is cut at a stamp
+would then stop before the run, and hold back any zone that needs a position inside it. So each blank gets the *lowest* stamp that it could have had.
+A cut may then take in blanks that are too late, which have no changes and no needs.
+
+What the reader did not ask for, which includes other rows in transit, is sent every 50 ms, at the same moments for all of a node's feeds.
+
 ## What is left
 
-- A sifted feed still carries an empty transaction for each position: about 45,000 a second a gateway, in all. Runs of them
-  should be one number.
 - A gateway takes 20 to 30 pictures a second. A teleport costs a picture of a whole zone, props and all, to show one frame.
   A sieve by area would cure that, but an update does not say where its row is.
