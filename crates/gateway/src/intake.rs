@@ -29,6 +29,8 @@ pub struct Intake {
     /// Since then.
     taken: u32,
     usual_a_second: f64,
+    /// How long that rests on. A gateway that has only begun to get calls must not take a lull for the usual.
+    known_seconds: f64,
     ration: Option<Ration>,
     is_shut: bool,
 }
@@ -53,12 +55,19 @@ impl Intake {
         true
     }
 
+    fn note_usual(&mut self, taken: f64, seconds: f64) {
+        if taken > 0.0 && seconds > 0.0 {
+            self.known_seconds = (self.known_seconds + seconds).min(USUAL_OVER.as_secs_f64());
+            self.usual_a_second += (taken - self.usual_a_second * seconds) / self.known_seconds;
+        }
+    }
+
     /// Call every few tens of milliseconds.
     pub fn look(&mut self, now: Moment, rounds: Rounds) {
         let seconds = (now - std::mem::replace(&mut self.looked, now)).min(USUAL_OVER).as_secs_f64();
         let taken = f64::from(std::mem::take(&mut self.taken));
         if self.ration.as_ref().is_none_or(|ration| now - ration.last_needed > RATION_OUTLASTS) {
-            self.usual_a_second += (taken - self.usual_a_second * seconds) / USUAL_OVER.as_secs_f64();
+            self.note_usual(taken, seconds);
         }
         self.is_shut = rounds == Rounds::VeryLate;
         if rounds == Rounds::OnTime {
@@ -66,7 +75,7 @@ impl Intake {
             self.ration.iter_mut().for_each(|ration| ration.a_second *= 1.0 + RATION_GROWTH * seconds);
         } else {
             let a_second = (self.usual_a_second * RATION_TIMES_USUAL).max(RATION_AT_LEAST);
-            self.ration.get_or_insert(Ration { a_second, left: a_second, last_needed: now }).a_second =
+            self.ration.get_or_insert(Ration { a_second, left: a_second, last_needed: Moment(0) }).a_second =
                 a_second;
         }
         if let Some(ration) = &mut self.ration {
@@ -101,8 +110,16 @@ mod tests {
     }
 
     #[test]
+    fn a_gateway_that_is_late_from_its_first_call_learns_what_is_usual() {
+        let mut intake = Intake::default();
+        offer(&mut intake, 0, 20, Rounds::OnTime);
+        assert_eq!(offer(&mut intake, 10_000, 10, Rounds::Late), 1.0);
+    }
+
+    #[test]
     fn a_ration_gives_way_to_a_new_load_that_can_be_carried() {
         let mut intake = Intake::default();
+        assert_eq!(offer(&mut intake, 100, 20, Rounds::OnTime), 1.0);
         assert!(offer(&mut intake, 20_000, 2, Rounds::Late) < 0.5);
         offer(&mut intake, 20_000, 5, Rounds::OnTime);
         assert_eq!(offer(&mut intake, 80_000, 1, Rounds::OnTime), 1.0);
