@@ -134,7 +134,9 @@ impl Replica {
 
     /// Returns when to go on, if anything is left to send.
     pub(super) fn pump_feeds(&mut self, node: &mut Commons) -> Option<Moment> {
-        if self.feeds.is_empty() || node.now < self.pump_at {
+        // The pause is for those that are level. The rest get a slice a poll, and would never catch up.
+        let pause = Some(self.pump_at).filter(|until| node.now < *until);
+        if self.feeds.iter().all(|feed| pause.is_some() && feed.is_level()) {
             return self.feeds.first().map(|_| self.pump_at);
         }
         let mut feeds = std::mem::take(&mut self.feeds);
@@ -149,11 +151,12 @@ impl Replica {
         let has_auditors = feeds.iter().filter(|feed| feed.detail.stories).count() > 1;
         let pump = |feed: &mut Feed| {
             let held = if has_auditors { feed.hold_if_auditor(node.now, upto) } else { None };
+            let held = held.or(pause.filter(|_| feed.is_level()));
             held.or_else(|| feed.pump_batches(node, log, upto, &mut digests))
         };
         let again = feeds.iter_mut().filter_map(pump).min();
         drop(digests);
-        if feeds.len() > UNPACED_FEEDS && node.effects.len() > effects {
+        if pause.is_none() && feeds.len() > UNPACED_FEEDS && node.effects.len() > effects {
             self.pump_at = node.now + (PAUSE_PER_FEED * feeds.len() as u32).min(PAUSE_MAX);
         }
         self.feeds = feeds;
@@ -191,6 +194,10 @@ impl Cursor {
 }
 
 impl Feed {
+    fn is_level(&self) -> bool {
+        matches!(self.stage, Stage::Batches(Cursor { level: true, .. }))
+    }
+
     fn next_entry(&self) -> Option<u64> {
         match &self.stage {
             Stage::Queued(_) => None,
