@@ -187,6 +187,11 @@ impl Gateway {
         self.clients.strain.add_work(span);
     }
 
+    /// The machine has lately dropped packets of its own, before they left.
+    pub fn on_drops(&mut self) {
+        self.clients.strain.note_drops();
+    }
+
     /// Does a small slice of the work that is due, and says when to call again: `now`, if there is more.
     pub fn poll(&mut self, now: Moment) -> Moment {
         self.cx.now = now;

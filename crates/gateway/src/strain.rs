@@ -1,7 +1,8 @@
 //! How hard the gateway is working, and what follows from that.
 //!
 //! Machines are seldom alike, nor is one the same from minute to minute, and the slowest gateway sets the p99. So
-//! each tells the directory what a client costs it. One that is nearly always busy also stretches its shortest tick.
+//! each tells the directory what a client costs it. One that is nearly always busy also stretches its shortest tick,
+//! and so does one whose machine drops the packets that it sends.
 //! Time counts by the clock, with whatever the kernel or a host took away.
 
 use std::time::Duration;
@@ -13,6 +14,9 @@ const BUSY_ENOUGH: f64 = 0.68;
 const STRETCH_MAX: f64 = 1.5;
 /// How much of the distance from `BUSY_ENOUGH` goes into the stretch at each look.
 const GAIN: f64 = 0.3;
+/// What a look in which packets were dropped adds to the stretch, and what any other takes off.
+const DROPS_ADD: f64 = 0.02;
+const DROPS_FADE: f64 = 0.0004;
 /// The cost of a client is an average over about this many looks,
 const COST_LOOKS: f64 = 16.0;
 /// of those in which there was enough work to tell it by.
@@ -27,12 +31,18 @@ pub struct Strain {
     rounds: u32,
     /// As a part of the shortest tick.
     extra: f64,
+    extra_for_drops: f64,
+    has_dropped: bool,
     client_seconds: Option<f64>,
 }
 
 impl Strain {
     pub fn add_work(&mut self, work: Duration) {
         self.worked += work;
+    }
+
+    pub fn note_drops(&mut self) {
+        self.has_dropped = true;
     }
 
     pub fn add_round(&mut self, now: Moment, clients: usize) {
@@ -44,6 +54,8 @@ impl Strain {
         let busy = worked.div_duration_f64(now - self.since).min(1.0);
         self.since = now;
         self.extra = (self.extra + GAIN * (busy - BUSY_ENOUGH)).clamp(0.0, STRETCH_MAX - 1.0);
+        let change = if std::mem::take(&mut self.has_dropped) { DROPS_ADD } else { -DROPS_FADE };
+        self.extra_for_drops = (self.extra_for_drops + change).clamp(0.0, STRETCH_MAX - 1.0);
         if busy < TELLING_BUSY || clients == 0 {
             return;
         }
@@ -54,12 +66,12 @@ impl Strain {
     }
 
     pub fn stretch(&self, shortest_tick: Duration) -> Duration {
-        shortest_tick.mul_f64(1.0 + self.extra)
+        shortest_tick.mul_f64(1.0 + self.extra.max(self.extra_for_drops))
     }
 
-    /// What one client takes of each round.
+    /// What one client takes of each round. It is the dearer for needing packets that the machine has not got.
     pub fn client_cost(&self) -> Option<Duration> {
-        self.client_seconds.map(Duration::from_secs_f64)
+        self.client_seconds.map(|seconds| Duration::from_secs_f64(seconds * (1.0 + self.extra_for_drops)))
     }
 }
 
@@ -79,6 +91,18 @@ mod tests {
             strain.add_round(now, 1000);
         }
         strain.stretch(SHORTEST).as_millis()
+    }
+
+    #[test]
+    fn dropped_packets_stretch_the_tick_quickly_and_it_comes_back_slowly() {
+        let mut strain = Strain::default();
+        for _ in 0..10 {
+            strain.note_drops();
+            strain.add_round(strain.since + LOOK_EVERY, 1000);
+        }
+        assert!((59..=60).contains(&strain.stretch(SHORTEST).as_millis()));
+        let ticks = [(); 9].map(|()| settle(&mut strain, Duration::from_millis(25)));
+        assert!(ticks[0] > 55 && ticks[8] == 50, "{ticks:?}");
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! - A group is changed only while it has a writer, who alone can carry the change out.
 //! - A node shares groups with few others, since it exchanges heartbeats with each.
 
+mod heat;
 mod replicas;
 mod writers;
 
@@ -42,6 +43,7 @@ impl Placer {
         });
         layout.repair();
         layout.spread_replicas();
+        layout.spread_heat();
         layout.evacuate_writers();
         for group in layout.spread_writers() {
             self.resting_until.insert(group, now + WRITER_RESTS_FOR);

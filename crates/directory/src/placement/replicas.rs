@@ -10,7 +10,7 @@ use zonedb_model::{NodeId, ReplicaId, ShardId, rare};
 /// a second or two later, so with fewer the nodes would mostly be waiting for it.
 const REPAIRS_AT_ONCE: usize = 16;
 /// Draining and spreading are in less of a hurry, and leave room for repairs.
-const MOVES_AT_ONCE: usize = 2;
+pub(super) const MOVES_AT_ONCE: usize = 2;
 /// Each of these looks at every node or every group, on a thread that may have calls to run.
 const SEARCHES_A_ROUND_MAX: usize = 32;
 /// A node gets more peers than this only if there is no other way to repair a group or to fill a node.
@@ -104,13 +104,13 @@ impl Layout<'_> {
         ranked.min().map(|(.., index, old)| (index, old))
     }
 
-    fn may_copy(&self, slot: &Slot, at_once: usize) -> bool {
+    pub(super) fn may_copy(&self, slot: &Slot, at_once: usize) -> bool {
         let writer = slot.activity.and_then(|activity| self.sites.get(&activity.writer));
         writer.is_some_and(|site| site.copying < at_once)
     }
 
     /// Whether `new` may take the place of `old`.
-    fn fits(&self, slot: &Slot, old: NodeId, new: NodeId) -> bool {
+    pub(super) fn fits(&self, slot: &Slot, old: NodeId, new: NodeId) -> bool {
         new != old && !self.shares_machine(new, &slot.placement.replicas, old)
     }
 
@@ -131,7 +131,7 @@ impl Layout<'_> {
             .sum()
     }
 
-    fn replace(&mut self, index: usize, old: NodeId, new: NodeId) {
+    pub(super) fn replace(&mut self, index: usize, old: NodeId, new: NodeId) {
         self.count(index, -1);
         let Slot { placement, activity, .. } = &mut self.slots[index];
         // A node that came back may be all that is left to replace its own replacement. It keeps its replica, which

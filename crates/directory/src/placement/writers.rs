@@ -30,7 +30,7 @@ impl Burden {
 }
 
 impl Slot {
-    fn load(&self) -> f64 {
+    pub(super) fn load(&self) -> f64 {
         self.activity.map_or(0.0, |activity| activity.load)
     }
 }

@@ -214,3 +214,29 @@ fn busy_writers_are_moved_apart_and_then_left_alone() {
         assert!(!stage.run(1).iter().any(|edit| matches!(edit, Edit::Placement(..))), "a writer flapped");
     }
 }
+
+#[test]
+fn a_city_is_spread_beyond_the_few_nodes_that_it_began_on() {
+    let mut stage = Stage::new(50, 40, 64);
+    let grid = stage.map().world.grid;
+    stage.loads.extend(grid.shards().map(|shard| (shard, 340)));
+    stage.loads.extend((10..15).flat_map(|x| (10..14).map(move |y| (grid.shard(x, y), 6300))));
+    let hottest = |stage: &Stage| {
+        let mut heats = BTreeMap::<_, f64>::new();
+        for (shard, load) in &stage.loads {
+            let placement = stage.map().placement(*shard);
+            for (_, node) in &placement.replicas {
+                *heats.entry(*node).or_default() +=
+                    *load as f64 * if *node == placement.writer { 1.0 } else { 0.3 };
+            }
+        }
+        heats.values().fold(0.0, |most, heat| heat.max(most)) * 64.0 / heats.values().sum::<f64>()
+    };
+    for _ in 0..5 {
+        stage.run(5);
+        println!("{:.2} of the mean, with {} peers", hottest(&stage), most_peers(stage.map()));
+    }
+    assert!(hottest(&stage) < 1.35);
+    stage.settle();
+    assert!(hottest(&stage) < 1.35 && most_peers(stage.map()) <= 20);
+}

@@ -3,6 +3,7 @@
 //! A turn takes what nodes have sent, then a bounded share of what clients have sent, and then lets the
 //! core work for a bounded time. So none of the three can starve another, and nothing waits for a task.
 
+use super::drops::Drops;
 use super::metrics::Metrics;
 use super::sign_in::SignIn;
 use super::sockets::{Input, Sockets};
@@ -35,6 +36,7 @@ pub struct Driver {
     sockets: Sockets,
     sign_in: SignIn,
     metrics: Metrics,
+    drops: Drops,
     clock: Clock,
     map_version: u64,
     next_check: Moment,
@@ -57,6 +59,7 @@ impl Driver {
             sign_in,
             metrics,
             clock,
+            drops: Drops::default(),
             map_version: 0,
             next_check: Moment(0),
             exit_by: None,
@@ -206,6 +209,9 @@ impl Driver {
     fn check_connections(&mut self, now: Moment) {
         self.next_check = now + CHECK_EVERY;
         self.sockets.check(now);
+        if self.drops.look() {
+            self.core.on_drops();
+        }
         while let Some(id) = self.sign_in.next_expired(now) {
             self.sockets.dismiss(
                 now,

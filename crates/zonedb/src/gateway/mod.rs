@@ -4,6 +4,7 @@
 //! loop that joins them, the core and the links to nodes. Plain HTTP on the same port goes to `http`.
 
 mod driver;
+mod drops;
 mod http;
 mod metrics;
 mod sign_in;
