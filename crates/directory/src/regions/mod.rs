@@ -24,6 +24,9 @@ const LATE_AFTER: Duration = Duration::from_millis(1300);
 const WORTH_IT: f64 = 0.03;
 /// A fresh cut is more even and more compact, so it may move this many times as many clients as shifting would.
 const CUT_PREMIUM: f64 = 1.25;
+/// Shifting leaves regions ragged, so those made for a crowd this many times smaller are cut afresh. As a world fills,
+/// that comes to a few hand-overs for each client in all.
+const OUTGROWN: f64 = 1.5;
 /// Among hundreds of gateways shifting always leaves one a little uneven. It has failed only beyond this.
 const FAILED: f64 = 1.25;
 /// What a client may count for, on a fast machine or in an empty place, and on a slow one or in a crowd.
@@ -33,6 +36,8 @@ const DEAREST: f64 = 1.4;
 #[derive(Default)]
 pub struct Surveyor {
     uneven_since: Option<Moment>,
+    /// The least mean load since the last cut.
+    least_mean: Option<f64>,
 }
 
 impl Surveyor {
@@ -46,6 +51,8 @@ impl Surveyor {
             return Vec::new();
         }
         let mut territory = Territory::new(map, &serving, &crowds(map, news, open));
+        let least_mean = self.least_mean.get_or_insert(f64::MAX);
+        *least_mean = least_mean.min(territory.mean());
         let is_late = |id: &GatewayId| news.gateway_silence(now, *id) > LATE_AFTER;
         let few_clients = territory.mean() <= SLACK_CLIENTS;
         if map.regions.is_empty() || few_clients && territory.has_idle_gateway() {
@@ -58,7 +65,7 @@ impl Surveyor {
             return Vec::new();
         } else if now - *self.uneven_since.get_or_insert(now) < UNEVEN_FOR || serving.iter().any(is_late) {
             return Vec::new();
-        } else if !even_out(&mut territory) {
+        } else if !even_out(&mut territory, least_mean) {
             self.uneven_since = None;
             return Vec::new();
         }
@@ -96,16 +103,17 @@ fn is_uneven(territory: &Territory, too_busy: f64) -> bool {
 }
 
 /// Returns whether the result is worth its hand-overs.
-fn even_out(territory: &mut Territory) -> bool {
+fn even_out(territory: &mut Territory, least_mean: &mut f64) -> bool {
     let (least, most) = territory.extremes();
     let (mut shifted, mut cut) = (territory.clone(), territory.clone());
     shifted.shift_borders();
     cut.cut();
-    if is_uneven(&shifted, FAILED) && !is_uneven(&cut, TOO_BUSY)
+    if territory.mean() > OUTGROWN * *least_mean
+        || is_uneven(&shifted, FAILED) && !is_uneven(&cut, TOO_BUSY)
         || cut.moved_from(territory) < CUT_PREMIUM * shifted.moved_from(territory)
     {
         rare!("regions cut afresh");
-        *territory = cut;
+        (*least_mean, *territory) = (cut.mean(), cut);
     } else {
         rare!("region borders shifted");
         *territory = shifted;

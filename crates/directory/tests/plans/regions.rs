@@ -165,11 +165,56 @@ fn a_lease_outlasts_a_failover_of_the_directory() {
 fn slow_gateways_among_hundreds_are_given_fewer_clients_and_the_rest_stay_put() {
     let mut stage = peopled(50, 40, 228, 100_000);
     stage.run(6);
-    stage.slowness.extend((1..=228).step_by(10).map(|id| (GatewayId(id), 2)));
+    stage.slowness.extend((1..=228).step_by(10).map(|id| (GatewayId(id), 2.0)));
     let moved = handed_over(&mut stage, 20);
     tell("a tenth are slow", &stage, moved);
     let slow =
         stage.gateway_of_each_client().into_iter().filter(|id| stage.slowness.contains_key(id)).count();
     assert!(slow < 100_000 * 23 / 228 * 83 / 100 && moved < 30.0, "{slow}");
     assert_eq!(handed_over(&mut stage, 5), 0.0);
+}
+
+/// The most clients that stand in the zones which one gateway mirrors, and the mean.
+fn mirrored_clients(stage: &Stage) -> (usize, usize) {
+    let (grid, mut mirrored) = (stage.map().world.grid, BTreeMap::<_, BTreeSet<_>>::new());
+    let mut crowds = vec![0; grid.zone_count()];
+    stage.clients.iter().for_each(|zone| crowds[usize::from(zone.0)] += 1);
+    for (zone, shares) in &stage.map().regions {
+        for share in shares {
+            let around = grid.shards_in(Rect::around(grid.area(*zone).min, grid.zone_mm));
+            mirrored.entry(share.gateway).or_default().extend(around);
+        }
+    }
+    let sum = |zones: &BTreeSet<ShardId>| zones.iter().map(|zone| crowds[usize::from(zone.0)]).sum::<usize>();
+    (mirrored.values().map(sum).max().unwrap(), mirrored.values().map(sum).sum::<usize>() / mirrored.len())
+}
+
+#[test]
+fn regions_stay_compact_when_a_city_turns_out_to_be_dear() {
+    let mut stage = peopled(50, 40, 264, 160_000);
+    let grid = stage.map().world.grid;
+    let city: Vec<_> = (10..15).flat_map(|x| (10..14).map(move |y| grid.shard(x, y))).collect();
+    stage.clients.extend(city.iter().cycle().take(25_000));
+    let everyone = std::mem::take(&mut stage.clients);
+    for step in 0..20 {
+        stage.clients.extend(everyone.iter().skip(step).step_by(20));
+        stage.run(1);
+    }
+    stage.run(5);
+    println!("signed in: {:?}, {:.0} mirrors", mirrored_clients(&stage), mirrors(&stage));
+    let mut moved = 0.0;
+    for second in 0..40 {
+        stage.slowness =
+            stage.gateways.iter().map(|id| (*id, 0.8 + (id.0 * 37 % 11) as f64 * 0.04)).collect();
+        stage
+            .slowness
+            .iter_mut()
+            .for_each(|(id, it)| *it += ((id.0 * 7 + second / 4) * 53 % 13) as f64 * 0.01);
+        for (gateway, zone) in stage.gateway_of_each_client().iter().zip(&stage.clients) {
+            *stage.slowness.get_mut(gateway).unwrap() += if city.contains(zone) { 0.0012 } else { 0.0 };
+        }
+        moved += handed_over(&mut stage, 1);
+    }
+    tell(&format!("a dear city, {:?}", mirrored_clients(&stage)), &stage, moved);
+    assert!(mirrored_clients(&stage).1 < 5500 && moved < 45.0);
 }

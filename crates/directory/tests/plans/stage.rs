@@ -19,7 +19,7 @@ pub struct Stage {
     pub loads: BTreeMap<ShardId, u64>,
     pub gateways: BTreeSet<GatewayId>,
     /// How many times as much a client costs some of them as it does the rest.
-    pub slowness: BTreeMap<GatewayId, u32>,
+    pub slowness: BTreeMap<GatewayId, f64>,
     /// The zone that each session stands in.
     pub clients: Vec<ShardId>,
     /// Every delta that was applied.
@@ -170,7 +170,8 @@ impl Stage {
         }
         for (id, crowds) in crowds {
             let (url, clients) = (format!("ws://gateway{id}"), crowds.values().sum());
-            let client_cost = Some(Duration::from_micros(20) * self.slowness.get(&id).copied().unwrap_or(1));
+            let client_cost =
+                Some(Duration::from_micros(20).mul_f64(self.slowness.get(&id).copied().unwrap_or(1.0)));
             let crowds = crowds.into_iter().collect();
             let report = GatewayReport { id, url, clients, mirrors: 0, client_cost, crowds };
             self.planner.on_gateway_report(self.now, report);
