@@ -18,8 +18,11 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ### Safety and staying up
 - Changes of members have had the most bugs, and the last that lost data was found by reading, not by the simulator ([changing-members.md](changing-members.md)).
   The rule for them is reasoned and tested, not model-checked.
+- New faults change what the simulator's old seeds do, so a bug whose only test is its seed is weakly guarded. Seeds 121 and 728 are such.
+  No seed is busy enough to move a hot shard's replicas, and three of the fixes for overload have no test but `overload.toml`.
 - Dead letters have no bound: they are kept until an operator clears them.
 - Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
+  Calls that always overlap inherit such a birth from each other, and are refused until there is a gap between them.
 - A disk that the node's own log has filled does not free itself.
 - A run's limit of time is looked at only every 10,000 steps, so a game that is written to can still stall a node for seconds ([game-runtime.md](game-runtime.md)).
 - A message or timer for a new handler fails on a node that has yet to hear of the publish.
@@ -29,11 +32,11 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 ### Speed
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).
-- Some trade-offs were decided by reasoning, with only one side built: a fixed tick, and a heap for each nearest K.
+- Frames made from shared chunks a cell were not built, only two designs on either side of them ([finding-changes.md](finding-changes.md)).
 - Old values rebuilt from a checkpoint were measured in one shard, not in a cluster ([old-values.md](old-values.md)).
 - Short rounds halved the time to an acknowledgement, but cost lightly loaded nodes half as much CPU again, and doubled its p99 in one run of
   `borders.toml` ([node-batching.md](node-batching.md)).
-- A gateway is half kernel, and the rest is cache misses spread thin ([overload.md](overload.md)). So is a node ([node-batching.md](node-batching.md)).
+- A gateway is three-fifths kernel, and the rest is cache misses spread thin ([gateway-cache.md](gateway-cache.md)).
 
 ### Scale
 - The whole world has not been run. [docs/scale.md](../docs/scale.md) says how far we got, and what stopped us.
