@@ -8,15 +8,18 @@
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
 use std::time::Duration;
-use zonedb_model::{Moment, ShardId, rare};
+use zonedb_model::{Moment, Point, Rect, ShardId, rare};
 
 /// A player who walks along a region's edge is not handed back and forth. One who has teleported goes at once.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A client that was sent here, and seems to belong elsewhere, may know better: that gateway may be dead.
 const PATIENCE_WITH_THE_SENT: Duration = Duration::from_secs(12);
+const STAND_INS_WITHIN_ZONES: i32 = 3;
+/// The neighbours may have failed too, or two maps may differ. So now and then such a client is served wherever it is.
+const KEPT_ONE_IN: u64 = 32;
 
 pub struct Steering {
-    /// It has had no frame here yet, and was not sent here.
+    /// It has had no frame here yet.
     may_bounce: bool,
     /// It came by a redirect, and has not yet been seen to belong here.
     was_sent: bool,
@@ -26,7 +29,7 @@ pub struct Steering {
 
 impl Steering {
     pub fn new(redirected: bool) -> Self {
-        Self { may_bounce: !redirected, was_sent: redirected, due: None }
+        Self { may_bounce: true, was_sent: redirected, due: None }
     }
 
     pub fn note_frame(&mut self) {
@@ -47,13 +50,38 @@ impl Connection {
 
     /// For a client whose stream needs mirrors that this gateway does not have.
     pub(super) fn bounce(&self, cx: &Context) -> Result<(), Farewell> {
-        let zone = self.zone().filter(|_| self.steering.may_bounce);
-        let zone = zone.filter(|zone| !cx.map().serves(cx.config.id, *zone));
-        let Some(farewell) = zone.and_then(|zone| self.better_gateway(cx, zone)) else {
+        let zone =
+            self.zone().filter(|zone| self.steering.may_bounce && !cx.map().serves(cx.config.id, *zone));
+        let Some((zone, farewell)) = zone.and_then(|zone| Some((zone, self.better_gateway(cx, zone)?)))
+        else {
             return Ok(());
         };
+        if self.steering.was_sent {
+            return self.stand_in(cx, zone).map_or(Ok(()), Err);
+        }
         rare!("gateway: a newcomer is sent on");
         Err(farewell)
+    }
+
+    /// For a client that has come back, because its own gateway failed it: one of that gateway's neighbours, unless
+    /// this is one. If each stayed where it happened to land, every gateway would ask the same few nodes for pictures.
+    fn stand_in(&self, cx: &Context, zone: ShardId) -> Option<Farewell> {
+        let map = cx.map();
+        let (grid, own) = (map.world.grid, map.gateway_for(zone, self.session));
+        let within = |zones: i32| -> Vec<_> {
+            let around =
+                Rect::around(grid.area(zone).min, grid.zone_mm.saturating_mul(zones).min(Point::LIMIT_MM));
+            let shares = grid.shards_in(around).filter_map(|zone| map.regions.get(&zone)).flatten();
+            shares.map(|share| share.gateway).filter(|gateway| Some(*gateway) != own).collect()
+        };
+        let near = (1..=STAND_INS_WITHIN_ZONES).map(within).find(|near| !near.is_empty())?;
+        let draw = (self.session.0 ^ self.number).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        if near.contains(&cx.config.id) || draw.is_multiple_of(KEPT_ONE_IN) {
+            return None;
+        }
+        rare!("gateway: a client whose gateway failed is sent to a neighbour of that");
+        let gateway = near[(draw / KEPT_ONE_IN) as usize % near.len()];
+        Some(Farewell::Redirect(map.gateways.get(&gateway)?.url.clone()))
     }
 
     pub(super) fn note_whether_astray(&mut self, cx: &Context) {

@@ -24,7 +24,7 @@ const HANDOVERS_PER_TICK: usize = 8;
 const APPLIES_PER_POLL: usize = 4000;
 const FEED_BYTES_PER_MICROSECOND: usize = 100;
 const FEED_BYTES_MAX: usize = 512 << 10;
-/// About a fifth of a millisecond's work, which is as long as a picture may keep a commit waiting.
+/// About a fifth of a millisecond's work, which is as long as a picture may keep a quick commit waiting.
 const FEED_BYTES_PER_POLL: usize = 32 << 10;
 
 /// A node is given no writers for this long after its start.
@@ -195,7 +195,8 @@ impl Node {
         let elapsed = self.commons.now - std::mem::replace(&mut self.last_poll, self.commons.now);
         let earned = elapsed.min(TICK).as_micros() as usize * FEED_BYTES_PER_MICROSECOND;
         budgets.feed_bytes = (budgets.feed_bytes + earned).min(FEED_BYTES_MAX);
-        budgets.feed_slice = FEED_BYTES_PER_POLL;
+        // A busy node polls seldom. With the least slice it could not keep up with teleports, let alone a dead gateway.
+        budgets.feed_slice = (earned / 2).clamp(FEED_BYTES_PER_POLL, 8 * FEED_BYTES_PER_POLL);
         budgets.applies = APPLIES_PER_POLL;
     }
 
