@@ -1,6 +1,7 @@
 """What is done to a local cluster. Each fault is a context: it begins on entry, and is undone on exit."""
 
 import asyncio
+import os
 import shutil
 import signal
 from contextlib import asynccontextmanager
@@ -63,6 +64,18 @@ async def restored(node):
     await asyncio.sleep(3)
     async with wiped(node):
         copy.rename(node.data)
+        yield
+
+
+@asynccontextmanager
+async def damaged(node):
+    """Comes back with a bit flipped in the middle of what each of its larger files holds."""
+    async with killed(node):
+        for path in node.data.rglob("*"):
+            if path.is_file() and (middle := len(path.read_bytes().rstrip(b"\0")) // 2) > 2048:
+                with open(path, "r+b") as file:
+                    byte = os.pread(file.fileno(), 1, middle)[0]
+                    os.pwrite(file.fileno(), bytes([byte ^ 1]), middle)
         yield
 
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from .crowd import deaf_crowd
 from .faults import (
     cut_off,
+    damaged,
     killed,
     paused,
     powerless,
@@ -110,6 +111,7 @@ TRIALS = {
     "node mute": Trial(cut_off("out"), Choice.writer, "failover"),
     "node wiped": Trial(wiped, Choice.writer, "failover"),
     "node restored": Trial(restored, Choice.writer, "failover"),
+    "node damaged": Trial(damaged, Choice.writer, "failover"),
     "node replaced": Trial(replaced, Choice.writer, "failover"),
     "node out of disk": Trial(disk_full, Choice.writer, "failover"),
     "node with a slow disk": Trial(partial(switched, "slow_disk 300", "slow_disk 0"), Choice.writer, "failover"),
