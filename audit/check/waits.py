@@ -136,11 +136,11 @@ class Watch:
                 self.check_wait(what, start, excuse["from"], bound_s)
                 return self.check_wait(what, excuse["to"], end, bound_s)
         faults = [fault for fault in self.notes["faults"] if start < fault["to"] and fault["from"] < end]
-        costs = {fault["cost"] for fault in faults}
-        if end - start > (VIEW_S if "resume" in costs else bound_s):
-            promise = "fails over in time" if costs & {"failover", "resume"} else "carries on"
+        most = max(faults, key=lambda fault: min(end, fault["to"]) - max(start, fault["from"]), default=None)
+        cost = most["cost"] if most else "nothing"
+        if end - start > (VIEW_S if cost == "resume" else bound_s):
+            promise = "fails over in time" if cost in ("failover", "resume") else "carries on"
             raise Broken(promise, f"it waited {end - start:.1f} s for {what} from {start:.3f}, during {faults}")
-        cost = next((cost for cost in ("resume", "failover", "outage") if cost in costs), "nothing")
         self.note(f"{what}, in faults of the kind '{cost}'", end - start)
 
     def check_expiry(self):
