@@ -63,4 +63,4 @@ The simulator found that within minutes. The node now keeps its replica.
 
 ## Left out
 
-Replicas are counted, not weighed: a follower of a busy zone counts as much as one of an empty zone. Nodes are taken to be alike.
+Replicas are counted, not weighed, but for those of [the busiest zones](scale.md#the-whole-world). Nodes are taken to be alike.

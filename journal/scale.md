@@ -1,13 +1,13 @@
-# Climbing to 100,000 players
+# Climbing to 400,000 players
 
 The aim was 30,000 players on separate machines, then 100,000, then the whole world, mending what each step showed.
-We got to the second step. The runs, their machines and their figures are in [docs/scale.md](../docs/scale.md), and are numbered as there.
+The runs, their machines and their figures are in [docs/scale.md](../docs/scale.md), and are numbered as there.
 
 ## A gateway cannot see the network's limit
 
 The tick follows the gateway's own costs, so an idle gateway sends a frame every 3 ms. Here the limit was the machine's tunnel, and the
 first runs had medians of a second while every server's histograms looked well ([faults-on-machines.md](faults-on-machines.md)).
-`--shortest-tick` lets the operator say what the gateway cannot measure. Setting it from retransmissions would be better, and was not tried.
+`--shortest-tick` lets the operator say what the gateway cannot measure. It has since learnt to [stretch that](#the-slowest-machine).
 
 | Run | Clients a machine | Tick | Writes to clients a machine | Retransmitted a second, worst machine | `view_ms` p99 |
 |---|---|---|---|---|---|
@@ -38,7 +38,7 @@ The growth from 60 to 73 may be only that far squares overlap less in a larger w
 If the limit is packets a machine, halving the machines should double the room. Run 6's tunnels did drop no packets, and its p99.9 is the best at 100,000.
 But one process and one tunnel filled two cores: the median machine of gateways lost 15% of its time to its host, and bots made calls 22 ms late at p99.
 
-## Left open: commits slow down as the cluster grows
+## Commits slowed down as the cluster grew
 
 | Run | Nodes | Links a node | Calls a node | CPU a node | Sync | Commit |
 |---|---|---|---|---|---|---|
@@ -52,14 +52,65 @@ Those 8 ms are more than the median's whole miss. There are three suspects, and 
   But run 6 had that too, and took 15 ms, and run 5 did not, and took 40 on overfull machines.
 - The tunnels have more peers to serve.
 
-The next run should be `world.toml` as in run 3, on run 7's commit. It is small, and would settle the second.
+That was never settled, but it has gone: a commit takes 12 ms in run 13 and 13 ms in run 16, with 64 nodes. Much had changed, and one thing was the disk.
+Runs 1 to 7 kept their logs on a loop device, and a node's machine had most of a core of the kernel's time that no process accounted for.
 
 ## What did scale
 
 Founding 40 nodes and loading 5.3 million rows took 3.7 s. 100,000 bots were connected and steered within 24 s.
 In run 7 every part had checked its share within 13 s of the last call, and none needed more than 1.3 GB.
 
-Ten minutes of the whole world would be harder on the checker. A part beside the towns would record up to twenty town zones, which is 60 million
-transactions and, by [the checker's figures](checker.md), 30 GB or more. `zonedb-bench part --margin 1` was added to bound that. No run has needed it yet.
-
 Two runs never began, because their parts were started before the set-up had ended or after time 0. They measured nothing.
+
+## Making the bench able to run the whole world
+
+- **Events.** On separate machines nobody applied them. A conductor would need a way to command each machine. Instead each runs `zonedb-bench serve`, and all ask the
+  cluster who has the role at the same moment. Two machines could get different answers, so the report lists every fault that was applied or only expected. In six runs none did.
+- **Memory.** A part in the towns records 46 million calls, which at 1 KB each fits no machine. Checking in windows of time was weighed and not built: cuts, resets and a row's life
+  all reach across windows, and each would have become a place to accept more. Instead the logs go to a file that is mapped afterwards, and only a part's own callers get deeds.
+  The largest part peaked at 26 GB with that file's pages, and was done 92 s after the run.
+- **Teleports.** In ten minutes 45% of the country's bots leave their part's logs, and their calls were skipped. Now acknowledgements and logged calls go into sums, as moves do.
+- **`--margin 1` dropped the festival's log** from most parts, so in runs 8 to 12 most viewers' frames were skipped. A part now keeps what its bots watch from afar.
+
+## The slowest machine
+
+In run 8 gateways with the same clients were at work for 30 to 87% of the time by the clock, though their CPU times differed far less. The tail was the slowest two machines'.
+So a gateway tells the directory what a client costs it, and stretches its shortest tick when it is nearly always busy. In run 12 the busiest machine fell from 90% to 81%, and
+p99 was *worse*, since by then two of the bots' machines were dropping packets. Bots got four cores after that.
+
+Run 8 also had a gateway with 2,600 clients, against a mean of 1,780. A client of a shared zone stayed with any gateway that had a share, so the festival stayed where it had first landed.
+It now follows the weights.
+
+With four cores a machine, the tunnel fills before the gateways do, and they saw nothing. Retransmissions would be the wrong signal, since players' own links lose packets.
+The machine's count of packets dropped on their way out is the right one. Run 15's worst machine dropped 1,000 to 1,900 a second throughout. Run 16's dropped 100, and the longest tick was 114 ms.
+
+Three-core machines have more tunnels for the same cores, and were the plan. But the 250 machines that it needed could not be had.
+
+## The whole world
+
+**The first attempt never began.** A replica with many readers sends to them only every 15 ms. That pause held its pictures too, which get 32 KB at a time. The festival
+has 350 readers, so it gave out 2 MB a second, and most of its crowd had no snapshot by time 0. With 34 gateways it had not shown.
+
+**Run 15 carried its load, and then stalled.** From the gateway's death on, some nodes had ever more feeds: one went from 220 to 1,580. We read it as a loop, from the
+metrics and the code, and did not reproduce it:
+
+1. A client whose gateway fails tries another at random, is sent back to the failed one, and so returns to stay. 1,900 clients land on all 264 gateways.
+2. Each of those wants pictures of the same zones, from the same few nodes.
+3. A node gave 32 KB to pictures at each poll. A busy one polls 300 times a second, which is about what teleports alone ask of it.
+4. A client that waits ten seconds for a mirror is told to try another gateway, which is step 1 again. Gateways that dropped packets added 45,000 timeouts.
+
+Now such a client is sent to a neighbour of the failed gateway, which has most of the mirrors already, and pictures get a share of a node's time however seldom it polls.
+In run 16 the most feeds on any node did not rise at the gateway's death. **Nothing bounds that loop in general:** a node has no way to refuse a picture.
+
+**The towns began on a few nodes.** Each node is founded with one patch of the world, and only writers were moved for load, among a shard's own replicas. Now the replicas of
+a busy shard move too. In the planner's test the hottest node falls from 2.3 times the mean to 1.3 within ten seconds.
+
+| | Transactions a second, busiest node | Mean commit, slowest node | Largest node |
+|---|---|---|---|
+| Run 15 | 24,700 | 36 ms | 2,719 MiB |
+| Run 16 | 15,300 | 20 ms | 1,517 MiB |
+
+**Regions grow ragged.** Shifting borders passes slivers of the towns along chains of gateways, and some came to mirror all twenty town zones. In the planner's test
+a gateway mirrors zones with 6,200 clients in all, where a fresh cut gives about 3,700. Three other rules for which zones cross a border gave 5,950 to 6,230. Coarser slivers made a gathering crowd cause
+seven times the hand-overs. Cutting afresh whenever the crowd has grown by half gives 4,900, and is what we do. It is no cure: run 16's worst gateway
+still applied 139,000 transactions a second, and its 2.6 GB is near the bound.
