@@ -55,6 +55,6 @@
 | When pictures took seconds, a waiting stream's other mirrors were dropped and fetched again, and a node gave all its budget for feeds to its lowest shards. Some streams never caught up | `overload.toml`, after the first fix | None of its own. `overload.toml` |
 | A data folder of an older format was opened, and its replicas, which could not be read, would have been erased as damaged: on every node, at an upgrade | Reading | `a_folder_in_use_or_of_another_node_or_format_is_refused` |
 | The cluster tests could record an arrival before its departure, once logs came to auditors less often, and then saw C7 broken | One run of the tests. Of 60 more, the 6 that failed all had such a record, and none of the 50 with a whole one did | `rows_chase_their_owners_at_random_while_messages_are_lost_and_clients_come_and_go` |
-| A replica with many readers paused its pictures along with its batches, so a zone with 350 readers could not be mirrored | The first attempt at `driftmere.toml` | None of its own |
+| A replica with many readers paused its pictures along with its batches, so a zone with 350 readers could not be mirrored | The first attempt at `driftmere.toml` | `pictures_do_not_wait_for_the_pauses_of_a_replica_with_many_readers` |
 | A failed gateway's clients stayed wherever they landed, every gateway asked the same nodes for pictures, and a busy node gave them too little. Some streams never caught up | `driftmere.toml` broke L1 and S5 | None of its own. The simulator reaches the new steering, and `driftmere.toml` has passed once |
 | A crowd in a shared zone stayed with the gateway that had it first | `province.toml` on separate machines | None of its own |

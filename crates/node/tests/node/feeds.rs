@@ -110,3 +110,19 @@ fn a_replica_that_is_cut_off_says_so_and_one_that_has_restarted_serves_nothing()
     let events = read(&mut rig, follower, Start::After(Position(0)));
     assert!(matches!(events[..], [FeedEvent::Ended { why: Ending::NotHere(None), .. }]));
 }
+
+#[test]
+fn pictures_do_not_wait_for_the_pauses_of_a_replica_with_many_readers() {
+    let mut rig = Rig::new(Shape::default());
+    let [writer, ..] = rig.cast();
+    rig.received.clear();
+    let mut messages = Vec::new();
+    for track in 0..250 {
+        messages
+            .extend(rig.ask(writer, open(FeedId { shard: ZONE, track, opening: 1 }, Start::Picture(None))));
+    }
+    rig.run(ms(30));
+    let is_end = |event: &FeedEvent| matches!(event, FeedEvent::Part { part: Part::End(_), .. });
+    let events = messages.into_iter().chain(rig.received.drain(..)).filter_map(feed_event);
+    assert_eq!(events.filter(is_end).count(), 250);
+}
