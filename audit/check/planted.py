@@ -104,7 +104,7 @@ def a_hidden_column_shown(event):
 
 @plant(IN_STREAMS, "never back")
 def a_frontier_going_back(event):
-    if ops_of(event, *CHANGES):
+    if ops_of(event, *CHANGES) and not event["got"]["left"]:  # After a teleport, every shard may be new.
         event["got"]["frontier"] = dict.fromkeys(event["got"]["frontier"], 0)
         return [event]
 
