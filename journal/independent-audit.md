@@ -15,7 +15,7 @@ from the brief, `docs/` and the game's source alone, in Python, on the JSON prot
 - **Waits are timed on sentinels,** one in each zone, in a process of their own. The players are no use for that: they misbehave on purpose, and
   their storms make their process late. The bounds are the documents', and are seconds. The short run judges none of them.
 - **A fault that is to test a bound outlasts it.** Faults used to last 4 s at most, so a failover that waited for its node would nearly have passed.
-- **The crowd is owed five times the bound on memory,** 2,500 MiB, which the check counts from the log. Its gateway grew by 26 to 52 MiB.
+- **The crowd is owed five times the bound on memory,** 2,500 MiB, which the check counts from the log. Its gateway grew by 21 to 52 MiB.
 
 ## What it found
 
@@ -29,9 +29,29 @@ from the brief, `docs/` and the game's source alone, in Python, on the JSON prot
 
 ## The last runs
 
-At `fc8f815`, in a release build on one busy machine of 32 cores, `audit/run --seed 6` and `--seed 7` found every promise held and
-caught all 22 planted faults. Together they had 42 faults, 189,535 transactions, 275,109 frames, 4.6 million changes, 20,630 crossings of
-players and 4,540 resumes. `audit/run --short` passed on two cores in 59 s.
+All are release builds. **None saw a promise broken.** The one machine has 32 cores, and ran three seeds at once on 16 to 20 of them.
+
+| Commit | Command | Faults | Transactions | Frames | Hand-overs | Resumes | Exit |
+|---|---|--:|--:|--:|--:|--:|---|
+| `605286a` | `audit/run --seed 1`, `2` and `3` | 111 | 1,004,300 | 1,111,001 | 5,092 | 17,117 | 0, 0, 2 |
+| `894be80` | The same | 111 | 981,213 | 1,076,001 | 4,844 | 16,867 | 0, 0, 2 |
+| `894be80` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 11 --duration 430`, then `--check --faults` | 16 | 466,274 | 633,879 | 2,548 | 11,123 | 0 |
+
+Each 2 was one planted fault of 40 that was not reported under the right promise, by a flaw of the audit's that is told below. With that mended,
+the same record exits with 0.
+
+| At `894be80`, in seconds | Bound | One machine | 13 machines |
+|---|--:|--:|--:|
+| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 0.89 | 0.87 |
+| A gateway lost | 5 | 1.87 | 1.67 |
+| Other shards stopped | 3 | 0.87 | 0.80 |
+| No fault, or one that should cost nothing, such as the directory's | 3 | 0.33 | 1.14 |
+| Slowest refusal by a stopped shard | 2 | 1.56 | 1.55 |
+
+The 13 were virtual machines: seven nodes, two more for the directory, three gateways and one for the clients. A node and a gateway each lost their power and
+were cut off. Nodes were cut off one way in each direction, paused, wiped and added. Two were cut off together. The directory lost its power, and then a node
+too. Every server lost its power. A node was drained while another lost its disk, and was then switched off. Last, the clients and one gateway were cut off for a second.
+Power cuts dropped unsynced writes. The 1.14 s was not traced.
 
 ## What went wrong
 
@@ -45,6 +65,8 @@ players and 4,540 resumes. `audit/run --short` passed on two cores in 59 s.
   2.01 s and three reconnections 3 to 7 s, while the sentinels' own loop took up to 0.9 s a turn. In the other (`--seed 2`, a little earlier) a gateway
   refused eight calls as `Overloaded` as the crowd arrived. That trial, with the same seed and build on quiet cores, had no refusal and no wait
   over 60 ms. No bound was changed.
+- **Two planted faults were missed, once each.** A wait was laid to any fault that it touched, so a stall planted while the directory was down was called a slow
+  failover of the fault before. And a frontier set to zero had not gone back, since after a teleport all its shards were new.
 
 ## Not shown
 
