@@ -286,6 +286,7 @@ impl Gateway {
             clients: self.clients.len() as u32,
             mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u32),
             client_cost: self.clients.strain.client_cost(),
+            is_full: self.clients.strain.is_full(),
             crowds: crowds.into_iter().collect(),
         };
         self.cx.effects.send(node, Message::GatewayReport(report));

@@ -11,6 +11,8 @@ use zonedb_model::Moment;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Beyond this, the network's own threads wait for a core, and it begins to drop packets.
 const BUSY_ENOUGH: f64 = 0.68;
+/// Beyond this it is never idle. The rest of its time goes on reading from nodes.
+const FULL: f64 = 0.85;
 const STRETCH_MAX: f64 = 1.5;
 /// How much of the distance from `BUSY_ENOUGH` goes into the stretch at each look.
 const GAIN: f64 = 0.3;
@@ -29,6 +31,7 @@ pub struct Strain {
     since: Moment,
     worked: Duration,
     rounds: u32,
+    busy: f64,
     /// As a part of the shortest tick.
     extra: f64,
     extra_for_drops: f64,
@@ -52,7 +55,7 @@ impl Strain {
         }
         let (worked, rounds) = (std::mem::take(&mut self.worked), std::mem::take(&mut self.rounds));
         let busy = worked.div_duration_f64(now - self.since).min(1.0);
-        self.since = now;
+        (self.since, self.busy) = (now, busy);
         self.extra = (self.extra + GAIN * (busy - BUSY_ENOUGH)).clamp(0.0, STRETCH_MAX - 1.0);
         let change = if std::mem::take(&mut self.has_dropped) { DROPS_ADD } else { -DROPS_FADE };
         self.extra_for_drops = (self.extra_for_drops + change).clamp(0.0, STRETCH_MAX - 1.0);
@@ -63,6 +66,10 @@ impl Strain {
         // One stall, or one wave of newcomers, says little.
         let average = self.client_seconds.map_or(cost, |old| old + (cost.min(2.0 * old) - old) / COST_LOOKS);
         self.client_seconds = (average * clients as f64 >= TELLING_WORK.as_secs_f64()).then_some(average);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.busy > FULL && self.client_seconds.is_some()
     }
 
     pub fn stretch(&self, shortest_tick: Duration) -> Duration {

@@ -12,16 +12,29 @@ use territory::Territory;
 use zonedb_model::map::{Edit, GatewayReport, Map};
 use zonedb_model::{GatewayId, Moment, rare};
 
-/// Regions are mended when a gateway has this much more than the mean, or less than half of it,
-const TOO_BUSY: f64 = 1.10;
+/// How closely the gateways are evened out. All but the first are parts of the mean load.
+struct Care {
+    /// A client counts for its cost to this power.
+    power: f64,
+    too_busy: f64,
+    even_enough: f64,
+    /// A new plan must take this much off the busiest gateway, or add it to the idlest.
+    worth_it: f64,
+}
+
+/// While gateways have time to spare, a little more load costs no latency, and a machine that is nearly full
+/// exaggerates what it would save.
+const LOOSELY: Care = Care { power: 0.5, too_busy: 1.10, even_enough: 0.06, worth_it: 0.03 };
+/// Once most have none, a gateway's load is the length of its round.
+const CLOSELY: Care = Care { power: 1.0, too_busy: 1.06, even_enough: 0.035, worth_it: 0.02 };
+
+/// Regions are mended when a gateway is too busy, or has less than half the mean,
 /// by more than this many clients: a handful are not worth moving,
 const SLACK_CLIENTS: f64 = 32.0;
 /// for this long. While clients are handed over, two gateways may both count them.
 const UNEVEN_FOR: Duration = Duration::from_millis(1400);
 /// Nothing is evened out while a report is this late. If that gateway is dead, others count its clients too.
 const LATE_AFTER: Duration = Duration::from_millis(1300);
-/// A new plan must take this part of the mean off the busiest gateway, or add it to the idlest.
-const WORTH_IT: f64 = 0.03;
 /// A fresh cut is more even and more compact, so it may move this many times as many clients as shifting would.
 const CUT_PREMIUM: f64 = 1.25;
 /// Shifting leaves regions ragged, so those made for a crowd this many times smaller are cut afresh. As a world fills,
@@ -50,9 +63,13 @@ impl Surveyor {
         if serving.is_empty() || map.gateways.keys().copied().any(awaited) {
             return Vec::new();
         }
-        let mut territory = Territory::new(map, &serving, &crowds(map, news, open));
+        let are_full =
+            2 * news.gateways().filter(open).filter(|report| report.is_full).count() > serving.len();
+        let care = if are_full { &CLOSELY } else { &LOOSELY };
+        let mut territory = Territory::new(map, &serving, &crowds(map, news, open, care));
         let least_mean = self.least_mean.get_or_insert(f64::MAX);
-        *least_mean = least_mean.min(territory.mean());
+        // Gateways that are full cannot afford to hand everyone over for the sake of tidiness.
+        *least_mean = if are_full { territory.mean() } else { least_mean.min(territory.mean()) };
         let is_late = |id: &GatewayId| news.gateway_silence(now, *id) > LATE_AFTER;
         let few_clients = territory.mean() <= SLACK_CLIENTS;
         if map.regions.is_empty() || few_clients && territory.has_idle_gateway() {
@@ -60,12 +77,12 @@ impl Surveyor {
         } else if territory.has_orphans() {
             rare!("a gone gateway's zones spread");
             territory.adopt_orphans();
-        } else if !is_uneven(&territory, TOO_BUSY) {
+        } else if !is_uneven(&territory, care.too_busy) {
             self.uneven_since = None;
             return Vec::new();
         } else if now - *self.uneven_since.get_or_insert(now) < UNEVEN_FOR || serving.iter().any(is_late) {
             return Vec::new();
-        } else if !even_out(&mut territory, least_mean) {
+        } else if !even_out(&mut territory, least_mean, care) {
             self.uneven_since = None;
             return Vec::new();
         }
@@ -75,15 +92,14 @@ impl Surveyor {
 }
 
 /// The clients in each zone, by what they cost. Those of a gateway that has just gone are on their way to the others.
-fn crowds(map: &Map, news: &News, open: impl Fn(&&GatewayReport) -> bool) -> Vec<f64> {
+fn crowds(map: &Map, news: &News, open: impl Fn(&&GatewayReport) -> bool, care: &Care) -> Vec<f64> {
     let mut costs: Vec<_> = news.gateways().filter_map(|report| report.client_cost).collect();
     costs.sort_unstable();
     let usual = costs.get(costs.len() / 2).filter(|cost| !cost.is_zero());
     let mut counts = vec![(0.0, 0.0); map.world.grid.zone_count()];
     for report in news.gateways() {
-        // A machine that is nearly full exaggerates what it would save.
         let dearness =
-            report.client_cost.zip(usual).map(|(cost, usual)| cost.div_duration_f64(*usual).sqrt());
+            report.client_cost.zip(usual).map(|(cost, usual)| cost.div_duration_f64(*usual).powf(care.power));
         let (is_open, weight) = (open(&report), dearness.unwrap_or(1.0).clamp(CHEAPEST, DEAREST));
         for (zone, clients) in &report.crowds {
             let load = weight * f64::from(*clients);
@@ -103,13 +119,13 @@ fn is_uneven(territory: &Territory, too_busy: f64) -> bool {
 }
 
 /// Returns whether the result is worth its hand-overs.
-fn even_out(territory: &mut Territory, least_mean: &mut f64) -> bool {
+fn even_out(territory: &mut Territory, least_mean: &mut f64, care: &Care) -> bool {
     let (least, most) = territory.extremes();
     let (mut shifted, mut cut) = (territory.clone(), territory.clone());
-    shifted.shift_borders();
+    shifted.shift_borders(care.even_enough);
     cut.cut();
     if territory.mean() > OUTGROWN * *least_mean
-        || is_uneven(&shifted, FAILED) && !is_uneven(&cut, TOO_BUSY)
+        || is_uneven(&shifted, FAILED) && !is_uneven(&cut, care.too_busy)
         || cut.moved_from(territory) < CUT_PREMIUM * shifted.moved_from(territory)
     {
         rare!("regions cut afresh");
@@ -119,6 +135,6 @@ fn even_out(territory: &mut Territory, least_mean: &mut f64) -> bool {
         *territory = shifted;
     }
     let (new_least, new_most) = territory.extremes();
-    let gain = WORTH_IT * territory.mean();
+    let gain = care.worth_it * territory.mean();
     new_most < most - gain || new_least > least + gain && new_most < most + gain
 }

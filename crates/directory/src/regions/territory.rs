@@ -11,8 +11,6 @@ const EMPTY_ZONE_LOAD: f64 = 0.01;
 const CROWDED: f64 = 0.1;
 /// No gateway is given a sliver of a zone, smaller than this part of the mean load, to mirror it for.
 const SLIVER: f64 = 0.03;
-/// Borders stop shifting when no gateway is this part of the mean above it, or three times that below.
-const EVEN_ENOUGH: f64 = 0.06;
 /// What a zone's weights add up to.
 const WHOLE: f64 = 1000.0;
 
@@ -115,8 +113,9 @@ impl Territory {
     }
 
     /// Passes load, border by border, from gateways that have too much and to those that have far too little.
-    pub fn shift_borders(&mut self) {
-        let band = EVEN_ENOUGH * self.mean;
+    /// It stops when none is `even_enough` of the mean above it, or three times that below.
+    pub fn shift_borders(&mut self, even_enough: f64) {
+        let band = even_enough * self.mean;
         let mut stuck = BTreeSet::new();
         for _ in 0..2 * self.regions.len() {
             let loads = self.loads();

@@ -87,6 +87,21 @@ fn regions_are_even_within_three_seconds_and_then_stay() {
 }
 
 #[test]
+fn full_gateways_are_evened_out_until_their_rounds_are_alike_and_then_left_alone() {
+    let mut stage = peopled(15, 10, 9, 27_500);
+    stage.clients.extend([ShardId(82); 2500]);
+    stage.run(6);
+    let town = stage.map().regions[&ShardId(82)].iter().max_by_key(|share| share.weight).unwrap().gateway;
+    stage.slowness.insert(town, 1.2);
+    stage.are_full = true;
+    let moved = handed_over(&mut stage, 10);
+    let clients = stage.gateway_of_each_client().iter().filter(|id| **id == town).count() as f64;
+    let mean = (30_000.0 + 0.2 * clients) / 9.0;
+    assert!(1.2 * clients < 1.07 * mean && moved < 1.0, "{clients}, {moved}");
+    assert_eq!(stage.run(20), []);
+}
+
+#[test]
 fn a_crowd_is_shared_by_as_many_gateways_as_it_needs() {
     let mut stage = peopled(2, 2, 6, 0);
     stage.clients.extend([ShardId(3); 30_000]);

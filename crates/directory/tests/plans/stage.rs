@@ -20,6 +20,7 @@ pub struct Stage {
     pub gateways: BTreeSet<GatewayId>,
     /// How many times as much a client costs some of them as it does the rest.
     pub slowness: BTreeMap<GatewayId, f64>,
+    pub are_full: bool,
     /// The zone that each session stands in.
     pub clients: Vec<ShardId>,
     /// Every delta that was applied.
@@ -52,6 +53,7 @@ impl Stage {
             disks: BTreeMap::new(),
             loads: BTreeMap::new(),
             gateways: BTreeSet::new(),
+            are_full: false,
             slowness: BTreeMap::new(),
             clients: Vec::new(),
             deltas: Vec::new(),
@@ -173,7 +175,8 @@ impl Stage {
             let client_cost =
                 Some(Duration::from_micros(20).mul_f64(self.slowness.get(&id).copied().unwrap_or(1.0)));
             let crowds = crowds.into_iter().collect();
-            let report = GatewayReport { id, url, clients, mirrors: 0, client_cost, crowds };
+            let report =
+                GatewayReport { id, url, clients, mirrors: 0, client_cost, is_full: self.are_full, crowds };
             self.planner.on_gateway_report(self.now, report);
         }
     }

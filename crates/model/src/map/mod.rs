@@ -201,6 +201,8 @@ pub struct GatewayReport {
     pub mirrors: u32,
     /// What one client takes of each round of its sweep, if it can tell.
     pub client_cost: Option<Duration>,
+    /// Its rounds follow each other without a pause.
+    pub is_full: bool,
     /// How many of its clients stand in each zone.
     pub crowds: Vec<(ShardId, u32)>,
 }

@@ -84,6 +84,7 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
         Message::FeedRequest(FeedRequest::Close(feed(1))),
         Message::MapWanted { have: round % 4 },
         Message::GatewayReport(GatewayReport {
+            is_full: true,
             client_cost: None,
             id: GatewayId(round),
             url,
