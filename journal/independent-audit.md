@@ -36,9 +36,11 @@ All are release builds. **None saw a promise broken.** The one machine has 32 co
 | `605286a` | `audit/run --seed 1`, `2` and `3` | 111 | 1,004,300 | 1,111,001 | 5,092 | 17,117 | 0, 0, 2 |
 | `894be80` | The same | 111 | 981,213 | 1,076,001 | 4,844 | 16,867 | 0, 0, 2 |
 | `894be80` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 11 --duration 430`, then `--check --faults` | 16 | 466,274 | 633,879 | 2,548 | 11,123 | 0 |
+| `9b430d5` | `audit/run --seed 1`, `2` and `3` | 111 | 1,003,340 | 1,144,396 | 5,063 | 17,301 | 0, 0, 0 |
 
 Each 2 was one planted fault of 40 that was not reported under the right promise, by a flaw of the audit's that is told below. With that mended,
-the same record exits with 0.
+the same record exits with 0. `9b430d5` changes how full gateways share their regions, which so light a load is unlikely to reach. It was not run on
+separate machines. At `dd9ef88`, `audit/run --short` passed on two cores in 64 s, in a debug build.
 
 | At `894be80`, in seconds | Bound | One machine | 13 machines |
 |---|--:|--:|--:|
