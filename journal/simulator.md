@@ -24,6 +24,10 @@ build with `CARGO_PROFILE_RELEASE_PANIC=unwind`, so that a panic would not have 
 
 That is 0.136 core-seconds a seed. The rarest path, an overloaded gateway, was reached by 51 seeds.
 
+It was repeated after joint consensus, rounds and the gateway's second feed: `zonedb-sim --seeds 100000` at 894be80 and at 9b430d5. None failed,
+and all 89 rare paths were reached. A seed averaged 1,490 calls, 395 moves and 19 faults. The two runs' summaries are alike, so no seed
+seems to reach what differs between them, the close evening out of full gateways.
+
 **It was the third attempt.** The first had 7 failures in about 55,000 seeds, and the second 1 in about 17,000. They were three bugs in the
 system and one in the checker, each mended before the next attempt. So up to about seed 66,000 the code had been fitted to these very seeds. The
 rest, and 15,000 more from 1,000,001, were new to it and passed. Bugs that show once in 50,000 seeds may well remain, most likely where members change
