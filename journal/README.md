@@ -32,6 +32,9 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 ### Speed
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).
+- `world.toml` has not passed three times running: four of its last six runs did.
+- In a flood of calls over 1% of changes are not seen until it ends, and recovery takes 15 s, so `overload.toml` exits 1 ([overload.md](overload.md)).
+  Three of the fixes that it led to have no test but that workload, and the simulator does not overload a gateway.
 - Frames made from shared chunks a cell were not built, only two designs on either side of them ([finding-changes.md](finding-changes.md)).
 - Old values rebuilt from a checkpoint were measured in one shard, not in a cluster ([old-values.md](old-values.md)).
 - Short rounds halved the time to an acknowledgement, but cost lightly loaded nodes half as much CPU again, and doubled its p99 in one run of

@@ -68,6 +68,10 @@ a lower limit on lateness did.
 Frames also get as long in each turn as input took. Alone, that made no difference to recovery that these runs could show.
 I had first guessed that resends swamped the nodes. They were at 30 to 70% for most of the collapse.
 
+**What is left.** On a quiet machine (`605286a`) no promise is broken, but over 1% of changes wait until the flood has ended, and
+latency is back only 15 s later. Our guess, not tested: a feed that has fallen behind competes with pictures for the node's budget,
+and gets nothing while its link is congested. It should go first.
+
 ## Sockets that nobody reads
 
 A client that resumes elsewhere can leave its old connection open. The kernel goes on taking its frames for most of a minute, so

@@ -51,11 +51,76 @@ def slices(report, step):
              + sizes(report, span))
 
 
+def read(series):
+    with open(DOCS / "performance.csv") as file:
+        return [row for row in csv.DictReader(file) if row["series"] == series]
+
+
+def column(rows, name):
+    return [float(row[name]) for row in rows]
+
+
+def bound(axes, ms):
+    axes.axhline(ms, color="crimson", linestyle="--", linewidth=1, label=f"bound of the p99, {ms} ms")
+
+
+def draw_runs(figure):
+    axes, rows = figure.subplots(), read("world")
+    for commit in dict.fromkeys(row["commit"] for row in rows):
+        runs = [(number, float(row["view_p99"])) for number, row in enumerate(rows, 1) if row["commit"] == commit]
+        axes.bar_label(axes.bar(*zip(*runs), label=commit), fmt="%.0f")
+    bound(axes, 100)
+    axes.set(xlabel="run, in order", xticks=range(1, len(rows) + 1), ylabel="p99 from call to view, ms")
+
+
+def draw_load(figure):
+    axes, rows = figure.subplots(), read("load")
+    rows += [row for row in read("world") if row["commit"] == rows[0]["commit"]][:3]
+    rows.sort(key=lambda row: float(row["scale"]))
+    players = [scale * 2500 for scale in column(rows, "scale")]
+    for name in ["view_p99", "view_p50", "ack_p99"]:
+        axes.plot(players, column(rows, name), "o-", markersize=4, label=name.replace("_", " "))
+    bound(axes, 100)
+    axes.set(xlabel="players a server core (2,500 at scale 1)", ylabel="ms", xlim=0, ylim=0)
+
+
+def draw_over_time(figure, series, panels):
+    rows = read(series)
+    for axes, (unit, scale, names) in zip(figure.subplots(1, len(panels)), panels):
+        for name in names:
+            axes.plot(column(rows, "second"), column(rows, name), label=name.replace("_mib", "").replace("_", " "))
+        axes.set(xlabel="seconds", title=unit, yscale=scale, ylim=0 if scale == "linear" else None)
+
+
+def draw():
+    import matplotlib
+    from matplotlib.figure import Figure
+
+    matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "", "font.size": 9})
+    latency = ["view_p99", "view_p50", "ack_p99"]
+    size = ("MiB, of the largest", "linear", ["node_mib", "gateway_mib", "disk_mib"])
+    flood = [("a second", "linear", ["calls", "commits"]), ("ms, in the worst second", "log", latency), size]
+    plots = {
+        "world-runs": draw_runs,
+        "load": draw_load,
+        "overload": lambda figure: draw_over_time(figure, "flood", flood),
+        "ten-minutes": lambda figure: draw_over_time(figure, "minutes", [("ms, in the worst second", "linear", latency), size]),
+    }
+    for name, plot in plots.items():
+        figure = Figure(figsize=(9, 3), layout="constrained")
+        plot(figure)
+        for axes in figure.axes:
+            axes.legend()
+        figure.savefig(DOCS / f"{name}.svg", metadata={"Date": None, "Creator": None})
+
+
 if __name__ == "__main__":
     match sys.argv[1:]:
         case ["line", path]:
             line(json.loads(Path(path).read_text()))
         case ["slices", path, step]:
             slices(json.loads(Path(path).read_text()), int(step))
+        case ["draw"]:
+            draw()
         case _:
             sys.exit(__doc__)
