@@ -32,7 +32,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 ### Speed
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).
-- `world.toml` has not passed three times running: four of its last six runs did.
+- `world.toml` has not passed three times running: four of its last nine runs did.
 - In a flood of calls over 1% of changes are not seen until it ends, and recovery takes 15 s, so `overload.toml` exits 1 ([overload.md](overload.md)).
   Three of the fixes that it led to have no test but that workload, and the simulator does not overload a gateway.
 - Frames made from shared chunks a cell were not built, only two designs on either side of them ([finding-changes.md](finding-changes.md)).
