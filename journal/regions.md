@@ -57,3 +57,8 @@ On a quiet 32-core machine, `world.toml --gateways 9` cut to 28 s, by turns. The
 
 The typical run is no better, and three runs cannot show more than that the bad one did not come again. It takes some seconds to act, so it
 does nothing for a stall.
+
+That counted a cost by its square root, and let a gateway be a tenth too busy. The town's clients are nearly all on one gateway, and then
+missed their p99 three times running, with 105, 106 and 114. Since `9b430d5`, gateways that are never idle count costs in full and are held within 6%.
+On a busy machine, one run each, their mean waits for a frame went from between 38 and 60 ms to between 40 and 50. On a quiet one the town had 101, 80 and 89,
+but not by turns with the old code, so **the gain is not shown**.
