@@ -25,7 +25,6 @@ on a machine that was busy with other work, and say so. The ones to quote are in
   Calls that always overlap inherit such a birth from each other, and are refused until there is a gap between them.
 - A disk that the node's own log has filled does not free itself.
 - A run's limit of time is looked at only every 10,000 steps, so a game that is written to can still stall a node for seconds ([game-runtime.md](game-runtime.md)).
-- A message or timer for a new handler fails on a node that has yet to hear of the publish.
 - Clients' budgets are in zones, rows and calls, not CPU. Many guests, or reconnects, add up ([client-budgets.md](client-budgets.md)).
 - A large snapshot is encoded in one go, and holds up the gateway's other clients meanwhile.
 - The independent audit does not reach the binary encoding's rows, hooks, dead letters, guests or wrong clocks: see [its README](../audit/README.md).

@@ -58,3 +58,4 @@
 | A replica with many readers paused its pictures along with its batches, so a zone with 350 readers could not be mirrored | The first attempt at `driftmere.toml` | `pictures_do_not_wait_for_the_pauses_of_a_replica_with_many_readers` |
 | A failed gateway's clients stayed wherever they landed, every gateway asked the same nodes for pictures, and a busy node gave them too little. Some streams never caught up | `driftmere.toml` broke L1 and S5 | None of its own. The simulator reaches the new steering, and `driftmere.toml` has passed once |
 | A crowd in a shared zone stayed with the gateway that had it first | `province.toml` on separate machines | None of its own |
+| A letter for a new handler was sent back, and a timer for one was lost, on a node that had yet to hear of the publish | Reading | `a_letter_waits_for_the_game_that_sent_it`, and two more in `publishing.rs` |

@@ -75,3 +75,15 @@ Arguments are stored by place. After a publish that removed a handler, its messa
 line in the log. One that swapped two parameters of a type had them misread in silence. Asking every shard what it has under way would
 race with the old code, which is still sending. So `zonedb publish` compares the two programs' declarations, as it does tables, and the operator
 must name a handler to break it. Handlers stay out of the schema, which clients get.
+
+**The other direction** lost effects. Nodes hear of a publish one by one, so a letter for a *new* handler could reach an old game, which sent it back,
+and a timer could fire under one after a move or a failover, and was dropped. The options, reasoned and not timed:
+
+- A version in each letter and timer. It is exact, but changes what every log and checkpoint holds.
+- A writer does nothing under a game older than its shard has seen. That stops calls for as long as the directory is down, against L3.
+- **One version for each shard,** the latest that it has run or been sent anything by. It is a note in the log, once a publish, and rides with each
+  parcel of envelopes. A writer with an older game leaves its timers, its local letters and letters from later games alone. Calls go on, and rows arrive.
+
+The wait is short, since every packet says which map its sender has, and the receiver asks for it: the directory is not needed. A letter that was
+left is sent again after 250 ms, and holds up the rows behind it in its queue. A node that cannot *load* the new game waits for ever, and says so
+in its log. `crates/node/tests/node/publishing.rs` has the three ways to meet an old game.

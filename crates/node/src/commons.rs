@@ -26,7 +26,7 @@ pub struct Loaded {
 
 impl Loaded {
     pub fn context(&mut self, wall: Timestamp) -> Context<'_> {
-        Context { wall, schema: &self.game.schema, logic: &mut *self.logic }
+        Context { wall, game_version: self.version, schema: &self.game.schema, logic: &mut *self.logic }
     }
 }
 

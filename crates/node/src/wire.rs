@@ -90,6 +90,8 @@ pub enum Item {
     Envelopes {
         from: ShardId,
         to: ShardId,
+        /// None of their letters or timers was made by a later game.
+        game_version: u64,
         envelopes: Vec<Envelope>,
     },
     Ack(Ack),

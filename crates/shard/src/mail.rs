@@ -44,6 +44,10 @@ impl Envelope {
         self.bytes as usize
     }
 
+    pub(crate) fn is_letter(&self) -> bool {
+        matches!(*self.content, Content::Letter(_))
+    }
+
     /// The latest position at which any row that it carries left `shard`.
     pub(crate) fn last_left(&self, shard: ShardId) -> Position {
         let Content::Bundle { rows, .. } = &*self.content else { return Position(0) };
@@ -86,7 +90,7 @@ pub enum Reception {
     Taken,
     /// It was taken before. Answer with `Shard::ack`.
     Repeat,
-    /// Something that came before it is missing here, so it was dropped.
+    /// Something that came before it is missing here, an envelope or a game, so it was dropped.
     Gap,
 }
 

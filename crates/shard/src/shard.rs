@@ -5,7 +5,7 @@ use crate::calls::Calls;
 use crate::image::Rows;
 use crate::index::Indexes;
 use crate::leases::LeaseWatch;
-use crate::state::State;
+use crate::state::{Note, State};
 use crate::tail::Tail;
 use crate::transaction::Transaction;
 use crate::{Ack, Envelope, Image, Limits, Reception, chores, deliveries};
@@ -24,9 +24,10 @@ use zonedb_model::{GatewayId, Grid, Position, RowId, Seq, ShardId, Timestamp, pr
 /// More rows than this would push each other out of the cache.
 const EXPECTED_MAX: usize = 256;
 
-/// What a writer is lent for each input. `schema` and `logic` must be of one published game.
+/// What a writer is lent for each input. `game_version`, `schema` and `logic` must be of one published game.
 pub struct Context<'a> {
     pub wall: Timestamp,
+    pub game_version: u64,
     pub schema: &'a Schema,
     pub logic: &'a mut dyn Logic,
 }
@@ -73,13 +74,21 @@ impl Shard {
     }
 
     /// A follower, from `Image::encode`. The caller checks the checksum.
-    pub fn restore(id: ShardId, grid: Grid, checkpoint: &[u8]) -> Result<Self, Malformed> {
-        let state: State = codec::decode(checkpoint)?;
+    pub fn restore(id: ShardId, grid: Grid, mut checkpoint: &[u8]) -> Result<Self, Malformed> {
+        let mut state: State = codec::take(&mut checkpoint)?;
+        if !checkpoint.is_empty() {
+            state.books.game_version = codec::decode(checkpoint)?;
+        }
         if state.id == id && state.grid == grid { Ok(Self { state, writer: None }) } else { Err(Malformed) }
     }
 
     pub fn dead_letter_count(&self) -> usize {
         self.state.books.dead_letters.len()
+    }
+
+    /// Its letters and timers must meet this game or a later one, since an earlier may lack their handlers.
+    pub fn game_version(&self) -> u64 {
+        self.state.books.game_version
     }
 
     pub fn id(&self) -> ShardId {
@@ -166,11 +175,13 @@ impl Shard {
     }
 
     pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {
+        self.meet_game(context.game_version);
         let (state, writer) = self.writing();
         Transaction::new(state, writer, context.wall).serve(context, request)
     }
 
-    pub fn receive(&mut self, context: &mut Context, envelope: &Envelope) -> Reception {
+    /// `game_version` is that of the envelope's shard.
+    pub fn receive(&mut self, context: &mut Context, envelope: &Envelope, game_version: u64) -> Reception {
         let (state, writer) = self.writing();
         if envelope.last_left(state.id) > writer.tail.committed() {
             // Its rows left this shard under a later writer. This one has been deposed, and may still hold them.
@@ -186,6 +197,13 @@ impl Shard {
             rare!("shard: envelope repeated");
             return Reception::Repeat;
         }
+        if envelope.is_letter() && game_version > context.game_version {
+            rare!("shard: letter from a later game");
+            return Reception::Gap;
+        }
+        // A row need not wait, but the timers that it brings must.
+        self.meet_game(context.game_version.max(game_version));
+        let (state, writer) = self.writing();
         Transaction::new(state, writer, context.wall).open(context, envelope);
         Reception::Taken
     }
@@ -198,10 +216,17 @@ impl Shard {
         }
     }
 
-    /// Runs a bounded number of due timers, local messages and lease expiries.
-    pub fn tick(&mut self, context: &mut Context, on_map: &dyn Fn(GatewayId) -> bool) {
+    /// Runs a bounded number of due timers, local messages and lease expiries. Returns false if they must
+    /// wait for a later game.
+    pub fn tick(&mut self, context: &mut Context, on_map: &dyn Fn(GatewayId) -> bool) -> bool {
+        if self.game_version() > context.game_version {
+            rare!("shard: chores wait for a later game");
+            return false;
+        }
+        self.meet_game(context.game_version);
         let (state, writer) = self.writing();
         chores::tick(state, writer, context, on_map);
+        true
     }
 
     /// When `tick` next has work, by the wall clock. It may be in the past, and any input may change it. Cheap.
@@ -245,6 +270,14 @@ impl Shard {
     /// The acknowledgement for `source`, unless it has yet to commit, in which case `commit` yields it.
     pub fn ack(&self, source: ShardId) -> Option<Ack> {
         self.state.inbox.get(&source).copied().filter(|ack| ack.position <= self.committed())
+    }
+
+    /// The note commits with the next transaction, which is the first that can need it.
+    fn meet_game(&mut self, version: u64) {
+        if version > self.game_version() {
+            let (state, writer) = self.writing();
+            writer.tail.note(state, Note::GameVersion(version));
+        }
     }
 
     fn writing(&mut self) -> (&mut State, &mut Writer) {

@@ -50,6 +50,9 @@ pub struct Books {
     pub minted: u64,
     pub loads: VecDeque<Loaded>,
     pub dead_letters: VecDeque<Arc<DeadLetter>>,
+    /// No letter or timer here was made by a later game. It came after the rest, so a checkpoint has it at its end.
+    #[serde(skip)]
+    pub game_version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,6 +83,7 @@ pub enum Note {
     Dead(Arc<DeadLetter>),
     /// The oldest dead letter.
     DeadCleared,
+    GameVersion(u64),
 }
 
 /// How to take back one step. They are applied last first.
@@ -256,6 +260,7 @@ impl Books {
             Note::Leases(row, leases) => Undo::Note(Note::Leases(row, put(&mut self.leases, row, leases))),
             Note::Forgotten(born) => Undo::Note(Note::Forgotten(replace(&mut self.forgotten, born))),
             Note::Minted(count) => Undo::Note(Note::Minted(replace(&mut self.minted, count))),
+            Note::GameVersion(new) => Undo::Note(Note::GameVersion(replace(&mut self.game_version, new))),
             Note::Posted(envelope) => {
                 let to = envelope.to;
                 self.outbox.entry(to).or_default().push(envelope);

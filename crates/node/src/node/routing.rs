@@ -137,8 +137,8 @@ impl Node {
             Item::Note { group, from, to, note } if from != to && from.0 != raft::INVALID_ID => {
                 self.on_note(group, Seat { replica: from, node: sender }, to, note);
             }
-            Item::Envelopes { from, to, envelopes } if exist(from, to) => {
-                self.on_envelopes(sender, from, to, &envelopes)
+            Item::Envelopes { from, to, game_version, envelopes } if exist(from, to) => {
+                self.on_envelopes(sender, from, to, game_version, &envelopes)
             }
             Item::Ack(ack) if exist(ack.from, ack.to) => {
                 self.commons.writers.insert(ack.from.into(), sender);
@@ -169,13 +169,21 @@ impl Node {
         }
     }
 
-    fn on_envelopes(&mut self, sender: NodeId, from: ShardId, to: ShardId, envelopes: &[Envelope]) {
+    fn on_envelopes(
+        &mut self,
+        sender: NodeId,
+        from: ShardId,
+        to: ShardId,
+        game_version: u64,
+        envelopes: &[Envelope],
+    ) {
         if envelopes.iter().any(|envelope| (envelope.from, envelope.to) != (from, to)) {
             return;
         }
         self.commons.writers.insert(from.into(), sender);
         let replica: Option<&mut Replica> = self.replicas.touch(to.into());
-        let writer = match replica.map(|replica| replica.on_envelopes(&mut self.commons, envelopes)) {
+        let taken = replica.map(|replica| replica.on_envelopes(&mut self.commons, game_version, envelopes));
+        let writer = match taken {
             Some(Err(Decline::NotWriter(writer))) => writer,
             None => self.hint(to.into()),
             Some(_) => return,

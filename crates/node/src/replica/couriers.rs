@@ -46,7 +46,10 @@ impl Replica {
             envelopes.push(envelope.clone());
         }
         if !envelopes.is_empty() {
-            node.post(courier.via, Item::Envelopes { from: shard.id(), to, envelopes });
+            node.post(
+                courier.via,
+                Item::Envelopes { from: shard.id(), to, game_version: shard.game_version(), envelopes },
+            );
         } else if courier.window.is_empty() {
             writer.couriers.remove(&to);
         }
@@ -96,13 +99,18 @@ impl Replica {
         }
     }
 
-    pub fn on_envelopes(&mut self, node: &mut Commons, envelopes: &[Envelope]) -> Result<(), Decline> {
+    pub fn on_envelopes(
+        &mut self,
+        node: &mut Commons,
+        game_version: u64,
+        envelopes: &[Envelope],
+    ) -> Result<(), Decline> {
         self.admit(node)?;
         let mut context = node.game.as_mut().expect("it was admitted").context(node.wall);
         let shard = self.machine.shard();
         let mut repeated = None;
         for envelope in envelopes {
-            match shard.receive(&mut context, envelope) {
+            match shard.receive(&mut context, envelope, game_version) {
                 Reception::Taken => {}
                 Reception::Repeat => repeated = Some(envelope.from),
                 Reception::Gap => break,

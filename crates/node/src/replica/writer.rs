@@ -119,7 +119,9 @@ impl Replica {
             self.admit(node).ok()?;
             let gateways = &node.atlas.map()?.gateways;
             let mut context = node.game.as_mut()?.context(node.wall);
-            self.machine.shard().tick(&mut context, &|gateway| gateways.contains_key(&gateway));
+            if !self.machine.shard().tick(&mut context, &|gateway| gateways.contains_key(&gateway)) {
+                return None;
+            }
         }
         Some(node.now + (self.machine.shard().next_deadline()? - node.wall))
     }

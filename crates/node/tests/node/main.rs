@@ -4,6 +4,7 @@ mod decoding;
 mod failover;
 mod feeds;
 mod promotions;
+mod publishing;
 mod repair;
 mod restarts;
 mod rig;

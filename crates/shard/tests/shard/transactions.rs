@@ -1,10 +1,11 @@
 //! What one transaction may do, and what the log says of it.
 
 use crate::game::{ITEM, MARKS, PLAYER, player};
-use crate::world::{SHARDS, World, key_at, middle, point};
+use crate::world::{GRID, SHARDS, World, key_at, middle, point};
 use zonedb_model::log::Change;
 use zonedb_model::request::{Answer, Ask, Load, NewRow, Outcome};
 use zonedb_model::{Cells, Key, ShardId, Value};
+use zonedb_shard::Shard;
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -57,4 +58,15 @@ fn a_load_is_taken_whole_and_once() {
     }
     world.settle();
     assert_eq!(world.rows().iter().map(|(shard, ..)| *shard).collect::<Vec<_>>(), [B, B]);
+}
+
+#[test]
+fn a_checkpoint_keeps_the_games_version_and_one_from_before_that_was_kept_is_read() {
+    let mut world = World::default();
+    world.game_version = 7;
+    world.join(A, A);
+    let checkpoint = world.zone(A).follower.image().encode();
+    let version_in = |bytes| Shard::restore(A, GRID, bytes).map(|shard| shard.game_version());
+    assert_eq!(version_in(&checkpoint), Ok(7));
+    assert_eq!(version_in(&checkpoint[..checkpoint.len() - 1]), Ok(0));
 }

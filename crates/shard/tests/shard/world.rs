@@ -37,6 +37,8 @@ pub struct World {
     pub zones: Vec<Zone>,
     pub wall: Timestamp,
     pub gateways: Vec<GatewayId>,
+    /// That of whichever writer is given an input next.
+    pub game_version: u64,
     schema: Schema,
     limits: Limits,
     calls: u64,
@@ -50,7 +52,15 @@ impl World {
             Zone { writer, follower: Shard::new(id, GRID), log: vec![] }
         });
         let wall = Timestamp(1 << 50);
-        Self { zones: zones.into(), wall, gateways: vec![], schema: game::schema(), limits, calls: 0 }
+        Self {
+            zones: zones.into(),
+            wall,
+            gateways: vec![],
+            game_version: 1,
+            schema: game::schema(),
+            limits,
+            calls: 0,
+        }
     }
 
     pub fn zone(&mut self, shard: ShardId) -> &mut Zone {
@@ -58,12 +68,22 @@ impl World {
     }
 
     fn lend(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard, &mut Context)) {
-        let mut context = Context { wall: self.wall, schema: &self.schema, logic: &mut Game };
+        let mut context = Context {
+            wall: self.wall,
+            game_version: self.game_version,
+            schema: &self.schema,
+            logic: &mut Game,
+        };
         input(&mut self.zones[usize::from(shard.0)].writer, &mut context);
     }
 
     pub fn request(&mut self, request: &Request) -> Held {
-        let mut context = Context { wall: self.wall, schema: &self.schema, logic: &mut Game };
+        let mut context = Context {
+            wall: self.wall,
+            game_version: self.game_version,
+            schema: &self.schema,
+            logic: &mut Game,
+        };
         self.zones[usize::from(request.shard.0)].writer.request(&mut context, request)
     }
 
@@ -154,8 +174,9 @@ impl World {
     }
 
     pub fn carry(&mut self, from: ShardId, to: ShardId) {
+        let version = self.zone(from).writer.game_version();
         for envelope in self.zone(from).writer.envelopes(to, Seq(0)).cloned().collect::<Vec<_>>() {
-            self.lend(to, |writer, context| _ = writer.receive(context, &envelope));
+            self.lend(to, |writer, context| _ = writer.receive(context, &envelope, version));
         }
     }
 

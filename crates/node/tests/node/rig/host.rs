@@ -15,6 +15,10 @@ pub struct Host {
     pub paused: bool,
     pub deaf: bool,
     pub mute: bool,
+    /// Maps do not reach it, unless it keeps the directory.
+    pub gets_no_maps: bool,
+    /// What its games have logged.
+    pub lines: Vec<String>,
     pub inbox: Vec<(Peer, Message)>,
     writes: VecDeque<(Moment, Write)>,
     /// `None` drops the group's checkpoint.
@@ -38,6 +42,8 @@ impl Host {
             paused: false,
             deaf: false,
             mute: false,
+            gets_no_maps: false,
+            lines: Vec::new(),
             inbox: Vec::new(),
             writes: VecDeque::new(),
             checkpoints: VecDeque::new(),
@@ -74,6 +80,7 @@ impl Host {
         if self.paused || self.node.is_none() {
             return Vec::new();
         }
+        self.inbox.retain(|(_, message)| !(self.gets_no_maps && matches!(message, Message::Map(_))));
         let input = self.finish_disk_work(now) | !self.inbox.is_empty();
         let node = self.node.as_mut().unwrap();
         self.inbox.drain(..).for_each(|(from, message)| node.on_message(now, from, message));
@@ -90,7 +97,7 @@ impl Host {
                     self.checkpoints.push_back((done + self.sync_time, job.group, Some(job)))
                 }
                 Effect::DropCheckpoint(group) => self.checkpoints.push_back((done, group, None)),
-                Effect::Log(..) => {}
+                Effect::Log(_, line) => self.lines.push(line),
             }
         }
         sent

@@ -1,0 +1,147 @@
+//! Letters and timers for a new handler, on a node that has yet to hear of the publish. The directory is down throughout.
+
+use crate::rig::{Rig, Shape, ms};
+use std::sync::Arc;
+use zonedb_model::map::Map;
+use zonedb_model::operator::{DirectoryOrder, Order, Role};
+use zonedb_model::request::{Answer, Ask, Call, Outcome, Reply, Request};
+use zonedb_model::*;
+use zonedb_script::{DRIFTMERE, Sources};
+
+const NEWS: &str = r#"
+    export const greet = handler({}, (ctx) => ctx.log("greeted"));
+    export const write = call(player, { to: t.key() }, (ctx, { to }) => ctx.send(player, to, greet, {}));
+    export const plan = call(player, { to: t.point() }, (ctx, { to }) => {
+      ctx.setTimer(player, ctx.caller, greet, 1000, {});
+      ctx.update(player, ctx.caller, { at: to });
+    });"#;
+
+struct Story {
+    rig: Rig,
+    map: Map,
+    /// Two shards that have no replica on a node of the directory, nor their writers on one node.
+    shards: [ShardId; 2],
+    calls: u64,
+}
+
+impl Story {
+    /// Every node has the new game but the one that `laggard` picks.
+    fn new(laggard: fn(&Self) -> usize) -> (Self, usize) {
+        let mut rig = Rig::new(Shape { nodes: 12, columns: 12, ..Shape::default() });
+        rig.players.active = false;
+        rig.until("all are answered", ms(5000), |rig| rig.players.are_answered());
+        let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+        let placement = |shard: ShardId| map.placement_of(shard.into()).unwrap();
+        let is_apart = |node| map.directory.nodes().all(|keeper| keeper != node);
+        let mut apart = map.world.grid.shards().filter(|shard| placement(*shard).nodes().all(is_apart));
+        let first = apart.next().unwrap();
+        let second = apart.find(|shard| placement(*shard).writer != placement(first).writer).unwrap();
+        let mut story = Self { rig, map, shards: [first, second], calls: 0 };
+        for shard in story.shards {
+            story.call(story.writer(shard), shard, "join", story.middle(shard));
+        }
+        let laggard = laggard(&story);
+        story.publish_to_all_but(laggard);
+        (story, laggard)
+    }
+
+    fn publish_to_all_but(&mut self, laggard: usize) {
+        let sources = Sources::single(&format!("{DRIFTMERE}{NEWS}"));
+        let game = Arc::new(zonedb_script::compile(&sources, Some(&self.map.game.schema)).unwrap());
+        let (rig, directory) = (&mut self.rig, &self.map.directory);
+        rig.hosts[laggard].gets_no_maps = true;
+        let publish = DirectoryOrder::Publish { game, replacing: 1 };
+        rig.order(directory.writer.0 as usize, Order::Directory(publish));
+        rig.until("the others have the game", ms(5000), |rig| {
+            let versions =
+                rig.hosts.iter().map(|host| host.node.as_ref().unwrap().map().unwrap().game_version);
+            versions.enumerate().all(|(node, version)| version == if node == laggard { 1 } else { 2 })
+        });
+        directory.nodes().for_each(|keeper| rig.hosts[keeper.0 as usize].crash());
+    }
+
+    fn writer(&self, shard: ShardId) -> usize {
+        self.map.placement_of(shard.into()).unwrap().writer.0 as usize
+    }
+
+    fn followers(&self, shard: ShardId) -> [usize; 2] {
+        let nodes = self.map.placement_of(shard.into()).unwrap().nodes().map(|node| node.0 as usize);
+        Vec::from_iter(nodes.filter(|node| *node != self.writer(shard))).try_into().unwrap()
+    }
+
+    fn player(&self, home: ShardId) -> Key {
+        (100..).map(Key).find(|key| self.map.world.grid.home(*key) == home).unwrap()
+    }
+
+    fn middle(&self, shard: ShardId) -> Value {
+        Value::Point(Point { x: i32::from(shard.0) * 64_000 + 32_000, y: 32_000 })
+    }
+
+    /// As the shard's player. It must commit.
+    #[track_caller]
+    fn call(&mut self, node: usize, shard: ShardId, name: &str, argument: Value) {
+        self.calls += 1;
+        let call = Call {
+            id: CallId { caller: self.player(shard), session: SessionId(1), number: self.calls },
+            row: RowId::new(TableId(0), self.player(shard)),
+            name: name.into(),
+            args: Cells::numbered([argument]),
+            after: None,
+            settled_below: 0,
+            born: Timestamp(1_800_000_000_000_000 + self.rig.now.0),
+        };
+        self.rig.received.clear();
+        self.rig
+            .ask(node, Message::Request(Request { ticket: 0, shard, awaiting: None, ask: Ask::Call(call) }));
+        self.rig.until("an answer", ms(1000), |rig| !rig.received.is_empty());
+        let Some(Message::Reply(Reply { result, .. })) = self.rig.received.pop() else { panic!("no reply") };
+        assert!(matches!(result, Ok(Answer::Done { outcome: Outcome::Committed(_), .. })), "{result:?}");
+    }
+
+    /// Nothing runs or fails until the laggard can get the game from a peer. Then the handler runs there, once.
+    #[track_caller]
+    fn finish(mut self, laggard: usize, shard: ShardId) {
+        let lines = |rig: &Rig| Vec::from_iter(rig.hosts.iter().flat_map(|host| host.lines.clone()));
+        self.rig.run(ms(3000));
+        assert_eq!(lines(&self.rig), [""; 0]);
+        self.call(laggard, shard, "move", self.middle(shard));
+        self.rig.hosts[laggard].gets_no_maps = false;
+        self.rig.run(ms(1000));
+        assert_eq!(lines(&self.rig), ["greeted"]);
+        assert_eq!(self.rig.hosts[laggard].lines.len(), 1);
+    }
+}
+
+#[test]
+fn a_letter_waits_for_the_game_that_sent_it() {
+    let (mut story, laggard) = Story::new(|story| story.writer(story.shards[1]));
+    let [from, to] = story.shards;
+    story.call(story.writer(from), from, "write", Value::Int(story.player(to).0 as i64));
+    story.finish(laggard, to);
+}
+
+#[test]
+fn a_timer_that_has_moved_waits_for_the_game_that_set_it_and_its_row_does_not() {
+    let (mut story, laggard) = Story::new(|story| story.writer(story.shards[1]));
+    let [from, to] = story.shards;
+    let before = story.rig.auditor.end(to);
+    story.call(story.writer(from), from, "plan", story.middle(to));
+    story.rig.until("the row arrives", ms(500), |rig| rig.auditor.end(to) > before);
+    story.finish(laggard, to);
+}
+
+#[test]
+fn a_timer_waits_after_a_failover_to_a_node_with_an_older_game() {
+    let (mut story, laggard) = Story::new(|story| story.followers(story.shards[0])[0]);
+    let shard = story.shards[0];
+    let (writer, [_, other]) = (story.writer(shard), story.followers(shard));
+    // With the other follower behind, only the laggard can be elected.
+    story.rig.hosts[other].deaf = true;
+    story.call(writer, shard, "plan", story.middle(shard));
+    story.rig.hosts[writer].crash();
+    story.rig.hosts[other].deaf = false;
+    story.rig.until("the laggard writes", ms(3000), |rig| {
+        rig.replica(laggard, shard).unwrap().role == Role::Writer
+    });
+    story.finish(laggard, shard);
+}
