@@ -8,7 +8,7 @@ mod series;
 mod views;
 
 pub use latencies::Latencies;
-pub use series::{Figure, all_series};
+pub use series::{Figure, SLICE, all_series};
 
 use crate::bots::diary::{Diary, Tally};
 use crate::cluster::Injury;

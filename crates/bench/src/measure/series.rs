@@ -8,20 +8,34 @@ use crate::workload::{CallClass, Expect, Metric};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::Duration;
 use zonedb_model::{FastSet, Moment, ShardId};
+
+/// A class has too few samples in one second for a p99.
+pub const SLICE: Duration = Duration::from_secs(5);
 
 /// What is known of one series, in a form that adds up over bots and parts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Figure {
     pub latencies: Latencies,
+    /// For the classes of `view_ms`: the same again, by the `SLICE` in which a call was scheduled.
+    pub slices: Vec<Latencies>,
     /// A total, and what it is divided by if it is a fraction or a mean.
     pub sum: f64,
     pub over: f64,
 }
 
 impl Figure {
+    pub fn slice(&mut self, index: usize) -> &mut Latencies {
+        if self.slices.len() <= index {
+            self.slices.resize_with(index + 1, Latencies::coarse);
+        }
+        &mut self.slices[index]
+    }
+
     pub fn absorb(&mut self, other: &Self) {
         self.latencies.absorb(&other.latencies);
+        other.slices.iter().enumerate().for_each(|(index, slice)| self.slice(index).absorb(slice));
         self.sum += other.sum;
         self.over += other.over;
     }

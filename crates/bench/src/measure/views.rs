@@ -1,7 +1,7 @@
 //! `view_ms`. The checker says from the logs which changes each observer was owed, and with which frame
 //! each came, if it ever did. So a change that was never delivered is a sample too.
 
-use super::series::Selector;
+use super::series::{SLICE, Selector};
 use super::{Sums, Survey};
 use crate::workload::Metric;
 use rayon::prelude::*;
@@ -72,6 +72,7 @@ impl Survey<'_> {
                 if first {
                     self.second(sums, scheduled).view.record(latency, weight);
                 }
+                let slice = ((scheduled - self.recording.zero).as_secs() / SLICE.as_secs()) as usize;
                 let mut left = series & of_group & !hurt;
                 while let bit = left.trailing_zeros()
                     && left != 0
@@ -79,7 +80,11 @@ impl Survey<'_> {
                     left &= left - 1;
                     let (place, selector) = batch[bit as usize];
                     if selector.spares_gateways(diary, scheduled, end) {
-                        sums.figures[place].latencies.record(latency, weight);
+                        let figure = &mut sums.figures[place];
+                        figure.latencies.record(latency, weight);
+                        if place >= self.plan.workload.expects.len() {
+                            figure.slice(slice).record(latency, weight);
+                        }
                     }
                 }
             }

@@ -5,13 +5,14 @@ use crate::part::Trade;
 
 const WIDTH: f64 = 900.0;
 const HEIGHT: f64 = 220.0;
-const COLOURS: [&str; 4] = ["#2563eb", "#ea580c", "#9ca3af", "#16a34a"];
+const COLOURS: [&str; 8] =
+    ["#2563eb", "#ea580c", "#9ca3af", "#16a34a", "#9333ea", "#0891b2", "#ca8a04", "#db2777"];
 const STYLE: &str = "body{font:15px system-ui,sans-serif;max-width:1000px;margin:2em auto;padding:0 1em;color:#1f2937}\
     pre{font-size:12px;overflow-x:auto}h2{font-size:16px;margin-bottom:0}span{margin-left:1.2em;font-weight:400}\
     svg text{font-size:11px;fill:#6b7280}polyline{fill:none;stroke-width:1.5}line{stroke:#e5e7eb}";
 
 /// A name, and a value for each second.
-type Curve = (&'static str, Vec<Option<f64>>);
+type Curve<'a> = (&'a str, Vec<Option<f64>>);
 
 #[derive(Clone, Copy)]
 enum Scale {
@@ -76,6 +77,8 @@ impl Report {
         let [disk, ..] = highest(|one| &one.disk_mib_by_second).map(|curve| [curve]);
         let plots = [
             self.plot("From call to view, ms", Scale::Latency, &view),
+            self.plot("Its p99 by call", Scale::Latency, &self.class_curves("view_ms call=")),
+            self.plot("Its p99 by who sees it", Scale::Latency, &self.class_curves("view_ms group=")),
             self.plot("From call to answer, ms", Scale::Latency, &ack),
             self.plot("A second", Scale::fitting(&load), &load),
             self.plot("Cores used by the busiest", Scale::fitting(&cpu), &cpu),
@@ -89,6 +92,14 @@ impl Report {
              <h1>{name}</h1><p>{summary}</p>\n{}\n<pre>{text}</pre>\n",
             plots.join("\n")
         )
+    }
+
+    fn class_curves(&self, prefix: &str) -> Vec<Curve<'_>> {
+        let curves = self.classes.iter().filter_map(|class| {
+            let at = |second: usize| class.p99.get(second / class.slice_seconds as usize)?.0;
+            Some((class.what.strip_prefix(prefix)?, (0..self.timeline.len()).map(at).collect()))
+        });
+        curves.collect()
     }
 
     fn plot(&self, title: &str, scale: Scale, curves: &[Curve]) -> String {
@@ -114,13 +125,13 @@ impl Report {
             ));
         }
         let mut legend = String::new();
-        for ((name, values), colour) in curves.iter().zip(COLOURS) {
+        for ((name, values), colour) in curves.iter().zip(COLOURS.iter().cycle()) {
             let point = |(second, value): (usize, &Option<f64>)| {
                 Some(format!("{:.1},{:.1}", x(second as f64 + 0.5), scale.y((*value)?)))
             };
             let points: Vec<_> = values.iter().enumerate().filter_map(point).collect();
             shapes.push(format!("<polyline stroke='{colour}' points='{}'/>", points.join(" ")));
-            legend += &format!("<span style='color:{colour}'>{name}</span>");
+            legend += &format!("<span style='color:{colour}'>{}</span>", escape(name));
         }
         format!(
             "<h2>{title}{legend}</h2><svg viewBox='-60 -12 {} {}'>{}</svg>",

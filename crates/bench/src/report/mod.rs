@@ -6,7 +6,7 @@ mod text;
 
 use crate::bots::diary::{SLOT_US, Traffic};
 use crate::cli::Outputs;
-use crate::measure::{FaultMark, Figure, Latencies, Outcome, Second, all_series};
+use crate::measure::{FaultMark, Figure, Latencies, Outcome, SLICE, Second, all_series};
 use crate::part::{Footprint, Trade};
 use crate::plan::Plan;
 use crate::workload::{Expect, Metric, Options};
@@ -61,6 +61,8 @@ pub struct Report {
     incidents: BTreeMap<String, u64>,
     faults: Vec<FaultMark>,
     timeline: Vec<Instant>,
+    /// `view_ms` over time, for each call and each group of observers.
+    classes: Vec<Course>,
 }
 
 /// In JSON it is a number, `"inf"`, or null if there were no samples.
@@ -158,6 +160,24 @@ struct Instant {
     ack: Spread,
 }
 
+/// One class's latency, by the slice of time in which its calls were scheduled. The warm-up's slices are empty.
+#[derive(Serialize)]
+struct Course {
+    what: String,
+    slice_seconds: u64,
+    p50: Vec<Amount>,
+    p99: Vec<Amount>,
+}
+
+impl Course {
+    fn of(series: &Expect, figure: &Figure) -> Option<Self> {
+        let [p50, p99] =
+            [0.5, 0.99].map(|at| figure.slices.iter().map(|slice| Amount(slice.quantile(at))).collect());
+        let course = Self { what: series.selection(), slice_seconds: SLICE.as_secs(), p50, p99 };
+        (!figure.slices.is_empty()).then_some(course)
+    }
+}
+
 impl Report {
     /// `memory_mib` stands in for servers that were not watched.
     pub fn new(outcome: Outcome, pinned: Option<bool>, memory_mib: Option<f64>) -> Result<Self> {
@@ -230,6 +250,7 @@ impl Report {
             changes_untimed: outcome.sums.untimed,
             checked: verdict.counts,
             timeline: outcome.sums.timeline.iter().map(Instant::of).collect(),
+            classes: usual.iter().filter_map(|((series, figure), _)| Course::of(series, figure)).collect(),
             incidents: outcome.tally.incidents,
             faults: outcome.faults,
         })

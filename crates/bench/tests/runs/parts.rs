@@ -69,6 +69,21 @@ fn parts_each_check_their_own_stretch_and_merge_into_one_report() {
         report["changes_untimed"].as_u64().unwrap() > 0 && report["checked"]["changes"].as_u64().unwrap() > 0
     );
     assert_eq!(report["faults"].as_array().unwrap().len(), 1);
+
+    // A class's p99 over the whole run lies among those of its slices, which are rounded up by a percent at most.
+    let of_moves = |list: &str| {
+        report[list]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|one| one["what"] == "view_ms call=move")
+            .unwrap()
+            .clone()
+    };
+    let whole = of_moves("latencies")["p99"].as_f64().unwrap();
+    let slices: Vec<_> =
+        of_moves("classes")["p99"].as_array().unwrap().iter().flat_map(|at| at.as_f64()).collect();
+    assert!(slices.iter().any(|p99| *p99 >= 0.99 * whole) && slices.iter().any(|p99| *p99 <= 1.02 * whole));
 }
 
 #[test]
