@@ -20,7 +20,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
   The rule for them is reasoned and tested, not model-checked.
 - New faults change what the simulator's old seeds do, so a bug whose only test is its seed is weakly guarded. Seeds 121 and 728 are such.
   No seed is busy enough to move a hot shard's replicas, and three of the fixes for overload have no test but `overload.toml`.
-- Dead letters have no bound: they are kept until an operator clears them.
+- Dead letters have no bound, by choice: they are kept until an operator clears them. `zonedb status` and a metric warn of them ([moves.md](moves.md#dead-letters-have-no-bound)).
 - Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
   Calls that always overlap inherit such a birth from each other, and are refused until there is a gap between them.
 - A disk that the node's own log has filled does not free itself.

@@ -27,3 +27,10 @@ times the limit sending fails there too, and the letter that was being handled g
 **Dead letters are never dropped unseen.** They may carry gold, so they are data, as rows are, and not a queue. An operator reads them a
 page at a time, and asking for the next page can clear the last, so a lost answer loses nothing. A game that sends
 messages to rows that may be gone should give the handler a `returned` part, even an empty one.
+
+## Dead letters have no bound
+
+Every other queue has one. We looked for one here, by reasoning alone, and each cost a promise. Dropping a letter loses whatever it carries (C7).
+Leaving it in its queue holds up the rows behind it (L1). Refusing the calls of a shard that has many turns one game's mistake into an outage, and
+timers would go on making them. So they are kept, and the operator is told three ways: a line in the game's log for each, `zonedb_dead_letters`,
+and a warning in `zonedb status` that names the worst shard. `status --check` still passes, since a rolling restart waits on it.

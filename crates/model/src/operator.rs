@@ -95,6 +95,8 @@ pub struct ReplicaReport {
     pub position: Position,
     /// From a writer only, once no change of members is under way or uncommitted: the voters. Otherwise empty.
     pub voters: Vec<ReplicaId>,
+    /// From a shard's writer only.
+    pub dead_letters: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

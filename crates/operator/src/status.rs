@@ -60,6 +60,11 @@ impl Status {
         self.replicas(shard).iter().map(|(_, replica)| replica.position).max()
     }
 
+    /// 0 while it has no writer.
+    pub fn dead_letter_count(&self, shard: ShardId) -> u64 {
+        self.writing(shard.into()).map_or(0, |(_, replica)| replica.dead_letters)
+    }
+
     /// How many transactions its slowest replica is behind.
     pub fn lag(&self, shard: ShardId) -> u64 {
         let slowest = self.replicas(shard).iter().map(|(_, replica)| replica.position).min();

@@ -146,7 +146,14 @@ impl Stage {
             let voters = placement.replicas.iter().map(|(replica, _)| *replica).filter(|_| arrived).collect();
             let position = if let Group::Shard(shard) = group { self.positions.get(&shard) } else { None };
             let position = Position(position.copied().unwrap_or(0));
-            let report = ReplicaReport { group, role: Role::Writer, term: self.now.0, position, voters };
+            let report = ReplicaReport {
+                group,
+                role: Role::Writer,
+                term: self.now.0,
+                position,
+                voters,
+                dead_letters: 0,
+            };
             reports.get_mut(&writer).unwrap().replicas.push(report);
         }
         reports.into_values().for_each(|report| self.planner.on_node_report(self.now, report));

@@ -237,7 +237,8 @@ impl Replica {
         let steady = log.proposed_members().is_empty() && log.members().is_steady();
         let voters = log.members().voters.iter().filter(|_| role == Role::Writer && steady);
         let voters = voters.map(|seat| seat.replica).collect();
-        ReplicaReport { group: self.group.into(), role, term: self.raft.term, position, voters }
+        let dead_letters = self.dead_letter_count() as u64;
+        ReplicaReport { group: self.group.into(), role, term: self.raft.term, position, voters, dead_letters }
     }
 
     pub fn feed_count(&self) -> usize {

@@ -82,6 +82,7 @@ struct Zone {
     load: u32,
     /// In transactions, of the slowest replica.
     lag: u64,
+    dead_letters: u64,
     #[serde(flatten)]
     quorum: Quorum,
 }
@@ -101,7 +102,8 @@ impl Summary {
         let zone = |shard| {
             let ((x, y), load) = (grid.zone(shard), loads.get(&shard).copied().unwrap_or(0));
             let (position, lag) = (status.position(shard), status.lag(shard));
-            Zone { shard, x, y, position, load, lag, quorum: quorum(status, shard.into()) }
+            let dead_letters = status.dead_letter_count(shard);
+            Zone { shard, x, y, position, load, lag, dead_letters, quorum: quorum(status, shard.into()) }
         };
         let zones: Vec<_> = grid.shards().map(zone).collect();
         let mut nodes: Vec<_> = map.nodes.keys().map(|id| node(status, *id, &zones)).collect();
@@ -151,8 +153,20 @@ impl Summary {
             "zone shard writer position txn/s lag",
             hottest.into_iter().take(LISTED_MAX).map(zone),
         ));
+        parts.extend(self.dead_letters());
         parts.push(self.troubles());
         parts.join("\n\n")
+    }
+
+    fn dead_letters(&self) -> Option<String> {
+        let worst =
+            self.zones.iter().filter(|zone| zone.dead_letters > 0).max_by_key(|zone| zone.dead_letters)?;
+        let total: u64 = self.zones.iter().map(|zone| zone.dead_letters).sum();
+        Some(format!(
+            "DEAD LETTERS: {total}, of which {} in shard {}. They take memory and disk until they are cleared: \
+             see `zonedb dead-letters`.",
+            worst.dead_letters, worst.shard
+        ))
     }
 
     fn troubles(&self) -> String {

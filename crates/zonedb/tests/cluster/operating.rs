@@ -223,12 +223,16 @@ async fn dead_letters_are_counted_printed_and_cleared() {
         (count == 300.0).then_some(())
     };
     eventually("the letters to die", all_dead).await;
+    let warns =
+        async || succeeds(&cluster, &["status"]).await.contains("DEAD LETTERS: 300, of which 300 in shard 0");
+    eventually("a warning", async || warns().await.then_some(())).await;
 
     let listed = succeeds(&cluster, &["dead-letters"]).await;
     let number = |line| serde_json::from_str::<Json>(line).unwrap()["message"]["args"]["0"].as_u64().unwrap();
     assert!(listed.lines().map(number).eq(0..300));
     fails(&cluster, &["dead-letters", "4"], "shards 0 to 3").await;
     assert_eq!(succeeds(&cluster, &["dead-letters", "--clear"]).await, listed);
+    assert!(!succeeds(&cluster, &["status"]).await.contains("DEAD LETTERS"));
     let writer = cluster.writer(ShardId(0)).await;
     cluster.nodes[writer].kill();
     assert_eq!(succeeds(&cluster, &["dead-letters"]).await, "");
