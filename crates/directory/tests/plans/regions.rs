@@ -231,5 +231,7 @@ fn regions_stay_compact_when_a_city_turns_out_to_be_dear() {
         moved += handed_over(&mut stage, 1);
     }
     tell(&format!("a dear city, {:?}", mirrored_clients(&stage)), &stage, moved);
-    assert!(mirrored_clients(&stage).1 < 5500 && moved < 45.0);
+    let (most, mean) = mirrored_clients(&stage);
+    assert!(most < 22_000, "a gateway mirrors nearly all of the city's 25,000");
+    assert!(mean < 4000 && moved < 45.0);
 }

@@ -1,7 +1,9 @@
 //! A working copy of the regions, and the ways to redraw them. Loads are in clients.
 
+mod borders;
+
 use crate::curve;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use zonedb_model::map::{Edit, Map, Share};
 use zonedb_model::{GatewayId, Grid, ShardId};
 
@@ -112,80 +114,6 @@ impl Territory {
         }
     }
 
-    /// Passes load, border by border, from gateways that have too much and to those that have far too little.
-    /// It stops when none is `even_enough` of the mean above it, or three times that below.
-    pub fn shift_borders(&mut self, even_enough: f64) {
-        let band = even_enough * self.mean;
-        let mut stuck = BTreeSet::new();
-        for _ in 0..2 * self.regions.len() {
-            let loads = self.loads();
-            let excess = |id: &GatewayId| loads[id] - self.mean;
-            let uneven =
-                loads.keys().filter(|id| !stuck.contains(*id) && !(-3.0 * band..=band).contains(&excess(id)));
-            let Some(&worst) = uneven.max_by(|a, b| excess(a).abs().total_cmp(&excess(b).abs())) else {
-                return;
-            };
-            // Its partner may be left on the other side of the mean, or there might never be room for a whole zone.
-            let room = |id: &GatewayId| band - excess(&worst).signum() * excess(id);
-            let mut path = self.path(worst, |id| room(id) - 0.8 * band);
-            let amount = room(&path[path.len() - 1]).min(excess(&worst).abs() - band / 2.0);
-            if excess(&worst) < 0.0 {
-                path.reverse();
-            }
-            for hop in path.windows(2) {
-                let mut giver = std::mem::take(self.regions.get_mut(&hop[0]).expect("it is on the path"));
-                // Whole zones rarely add up to the amount, so each passes on just what it was given.
-                let surplus = if hop[0] == path[0] { amount } else { self.load(&giver) - loads[&hop[0]] };
-                self.give(&mut giver, hop[1], surplus);
-                self.regions.insert(hop[0], giver);
-            }
-            if self.load(&self.regions[&worst]) == loads[&worst] {
-                stuck.insert(worst);
-            }
-        }
-    }
-
-    /// The shortest chain of neighbours that ends at a gateway whose `merit` is above 0, or just `from`.
-    fn path(&self, from: GatewayId, merit: impl Fn(&GatewayId) -> f64) -> Vec<GatewayId> {
-        let servers = self.servers();
-        let mut seen = BTreeSet::from([from]);
-        let mut paths = VecDeque::from([vec![from]]);
-        while let Some(path) = paths.pop_front() {
-            let last = path[path.len() - 1];
-            if merit(&last) > 0.0 {
-                return path;
-            }
-            // A gateway without a region may start one anywhere.
-            let region = &self.regions[&last];
-            let mut next = if region.is_empty() {
-                self.regions.keys().copied().collect()
-            } else {
-                self.neighbours(region, &servers)
-            };
-            next.sort_by(|a, b| merit(b).total_cmp(&merit(a)));
-            paths
-                .extend(next.into_iter().filter(|id| seen.insert(*id)).map(|id| [&path[..], &[id]].concat()));
-        }
-        vec![from]
-    }
-
-    /// Moves about `amount` of load to `heir`, from the side of `giver` that is nearest to it.
-    fn give(&mut self, giver: &mut Region, heir: GatewayId, amount: f64) {
-        let Some(first) = giver.keys().next().map(|zone| self.point(*zone)) else { return };
-        let region = &self.regions[&heir];
-        let (towards, away) = (self.centre(region).unwrap_or(first), self.centre(giver).unwrap_or(first));
-        let remoteness = |zone: &ShardId| {
-            let (x, y) = self.point(*zone);
-            let distance = |(to_x, to_y): (f64, f64)| ((x - to_x).powi(2) + (y - to_y).powi(2)).sqrt();
-            if region.contains_key(zone) { f64::MIN } else { distance(towards) - 0.5 * distance(away) }
-        };
-        let mut order: Vec<_> = giver.keys().copied().collect();
-        order.sort_by(|a, b| remoteness(a).total_cmp(&remoteness(b)));
-        for (zone, part) in self.take(giver, order.into_iter(), amount) {
-            *self.regions.entry(heir).or_default().entry(zone).or_default() += part;
-        }
-    }
-
     /// Takes zones out of `from`, in the order given, until they make about `wanted`. Only a crowded one is split.
     fn take(&self, from: &mut Region, order: impl Iterator<Item = ShardId>, mut wanted: f64) -> Region {
         let mut taken = Region::new();
@@ -239,16 +167,6 @@ impl Territory {
 
     fn loads(&self) -> BTreeMap<GatewayId, f64> {
         self.regions.iter().map(|(id, region)| (*id, self.load(region))).collect()
-    }
-
-    fn point(&self, zone: ShardId) -> (f64, f64) {
-        let (x, y) = self.grid.zone(zone);
-        (x.into(), y.into())
-    }
-
-    fn centre(&self, region: &Region) -> Option<(f64, f64)> {
-        let (x, y) = region.keys().map(|zone| self.point(*zone)).reduce(|a, b| (a.0 + b.0, a.1 + b.1))?;
-        Some((x / region.len() as f64, y / region.len() as f64))
     }
 
     /// The zones that are served otherwise than on `map`.
