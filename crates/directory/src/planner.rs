@@ -21,11 +21,13 @@ const ORDERS_MAX: usize = 2048;
 pub struct Settings {
     /// How long a node may stay away before its replicas are rebuilt elsewhere.
     pub repair_after: Duration,
+    /// Only a shard with this many transactions a second is copied elsewhere for its load. A quieter one gains too little.
+    pub hot_load: f64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { repair_after: Duration::from_secs(30) }
+        Self { repair_after: Duration::from_secs(30), hot_load: 2000.0 }
     }
 }
 
@@ -101,7 +103,7 @@ impl Planner {
             self.next_round = now + ROUND_EVERY;
             edits.extend(self.leases(now, map));
             edits.extend(self.surveyor.plan(now, map, &self.news));
-            edits.extend(self.placer.plan(now, map, &self.news, self.settings.repair_after));
+            edits.extend(self.placer.plan(now, map, &self.news, &self.settings));
         }
         if !edits.is_empty() {
             let delta = Delta { history: map.world.history, version: map.version + 1, edits };

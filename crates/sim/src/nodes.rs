@@ -8,6 +8,7 @@ use crate::network::node_id;
 use crate::scenario::Scenario;
 use crate::sim::{Process, Sim, trace};
 use std::time::Duration;
+use zonedb_directory::Settings;
 use zonedb_model::map::{Holds, Map, Member};
 use zonedb_model::{Message, Moment, Peer};
 use zonedb_node::{Config, Effect, Node};
@@ -45,7 +46,10 @@ impl Sim {
             holds,
             seeds: self.scenario.founders as u16,
             random_seed: self.dice.bits(),
-            planning: zonedb_directory::Settings { repair_after: self.scenario.repair_after },
+            planning: Settings {
+                repair_after: self.scenario.repair_after,
+                hot_load: Settings::default().hot_load / f64::from(self.scenario.crowd_factor),
+            },
             limits: self.scenario.limits,
         };
         node.process.start(&mut self.dice);

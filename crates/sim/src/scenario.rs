@@ -35,7 +35,7 @@ pub struct Scenario {
     pub clock_error: Duration,
 
     pub clients: usize,
-    /// In the gateways' reports each client counts as this many, so that regions are worth redrawing.
+    /// To the planner each client counts as this many, so that regions are worth redrawing and busy shards worth moving.
     pub crowd_factor: u32,
     /// The mean time between one client's deeds.
     pub deed_gap: Duration,

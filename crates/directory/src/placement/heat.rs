@@ -7,16 +7,14 @@ use super::replicas::MOVES_AT_ONCE;
 use super::{Layout, Slot};
 use crate::news::Health;
 use std::collections::BTreeMap;
-use zonedb_model::NodeId;
 use zonedb_model::map::Group;
+use zonedb_model::{NodeId, rare};
 
 /// A follower runs no calls and feeds no gateways.
 const FOLLOWING: f64 = 0.3;
-/// A node is relieved if it is this much hotter than the mean,
+/// A node is relieved if it is this much hotter than the mean.
 const TOO_HOT: f64 = 1.2;
-/// of a shard with at least this many transactions a second. Copying a quieter one gains too little.
-const HOT_LOAD: f64 = 2000.0;
-/// The node that takes it must stay cooler than the giver was, by this part of the mean.
+/// The node that takes its shard must stay cooler than the giver was, by this part of the mean.
 const MARGIN: f64 = 0.2;
 
 impl Slot {
@@ -26,12 +24,13 @@ impl Slot {
 }
 
 impl Layout<'_> {
-    pub fn spread_heat(&mut self) {
-        let mut hot: Vec<_> = (0..self.slots.len()).filter(|it| self.slots[*it].load() >= HOT_LOAD).collect();
+    pub fn spread_heat(&mut self, hot_load: f64) {
+        let mut hot: Vec<_> = (0..self.slots.len()).filter(|it| self.slots[*it].load() >= hot_load).collect();
         hot.sort_by(|a, b| self.slots[*b].load().total_cmp(&self.slots[*a].load()));
         let mut heats = if hot.is_empty() { return } else { self.heats() };
         for index in hot {
             if let Some((old, new)) = self.relief(&self.slots[index], &heats) {
+                rare!("a busy shard's replica moved to a cooler node");
                 self.replace(index, old, new);
                 heats = self.heats();
             }

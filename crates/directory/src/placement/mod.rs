@@ -9,6 +9,7 @@ mod heat;
 mod replicas;
 mod writers;
 
+use crate::Settings;
 use crate::news::{Health, News};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,9 +25,9 @@ pub struct Placer {
 }
 
 impl Placer {
-    pub fn plan(&mut self, now: Moment, map: &Map, news: &News, repair_after: Duration) -> Vec<Edit> {
+    pub fn plan(&mut self, now: Moment, map: &Map, news: &News, settings: &Settings) -> Vec<Edit> {
         self.resting_until.retain(|_, until| *until > now);
-        let health = |node| news.health(now, node, repair_after);
+        let health = |node| news.health(now, node, settings.repair_after);
         let mut layout = Layout::new(map, health, |group, placement| {
             let news = news.group(now, group)?;
             let arrived = |(replica, _): &(ReplicaId, NodeId)| news.voters.contains(replica);
@@ -43,7 +44,7 @@ impl Placer {
         });
         layout.repair();
         layout.spread_replicas();
-        layout.spread_heat();
+        layout.spread_heat(settings.hot_load);
         layout.evacuate_writers();
         for group in layout.spread_writers() {
             self.resting_until.insert(group, now + WRITER_RESTS_FOR);

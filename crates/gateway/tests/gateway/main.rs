@@ -3,3 +3,4 @@
 mod presence;
 mod refusals;
 mod rig;
+mod steering;

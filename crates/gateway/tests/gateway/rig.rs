@@ -1,9 +1,9 @@
-//! A gateway in a world of one shard on one node, a millisecond at a time.
+//! A gateway whose world is all on one node, a millisecond at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
-use zonedb_model::map::{Map, MapUpdate, Placement, World};
+use zonedb_model::map::{GatewayEntry, Map, MapUpdate, Placement, Share, World};
 use zonedb_model::request::{Answer, Ask, Decline, Reply};
 use zonedb_model::schema::{Game, Schema};
 use zonedb_model::*;
@@ -19,14 +19,35 @@ pub struct Rig {
     pub latency: Duration,
     replies: VecDeque<(Moment, Reply)>,
     map_version: u64,
+    /// The world is a row of zones. Each has its gateway, if any.
+    servers: Vec<Option<GatewayId>>,
+    /// Whether players say that they came by a redirect.
+    pub are_redirected: bool,
 }
 
 impl Rig {
     pub fn new(schema: Schema, configure: impl FnOnce(&mut Config)) -> Self {
+        Self::among(vec![None], schema, configure)
+    }
+
+    /// A gateway's URL is its number.
+    pub fn among(
+        servers: Vec<Option<GatewayId>>,
+        schema: Schema,
+        configure: impl FnOnce(&mut Config),
+    ) -> Self {
         let mut config = Config::new(GatewayId(1), String::new(), 1, [0; 16]);
         configure(&mut config);
         let (gateway, latency) = (Gateway::new(config, Moment(0)), Duration::ZERO);
-        let mut rig = Self { gateway, now: Moment(0), latency, replies: VecDeque::new(), map_version: 0 };
+        let mut rig = Self {
+            gateway,
+            now: Moment(0),
+            latency,
+            replies: VecDeque::new(),
+            map_version: 0,
+            servers,
+            are_redirected: false,
+        };
         rig.publish(schema);
         rig
     }
@@ -34,18 +55,19 @@ impl Rig {
     /// The game's versions count from 1.
     pub fn publish(&mut self, schema: Schema) {
         self.map_version += 1;
-        let grid = Grid { columns: 1, rows: 1, zone_mm: 512_000 };
+        let grid = Grid { columns: self.servers.len() as u16, rows: 1, zone_mm: 512_000 };
         let replica = ReplicaId(1);
         let placement =
             Placement { replicas: vec![(replica, NODE)], leaving: vec![], writer: NODE, newest: replica };
+        let served = || grid.shards().zip(&self.servers).filter_map(|(zone, id)| Some((zone, (*id)?)));
         let map = Map {
             version: self.map_version,
             world: World { history: HISTORY, grid, replicas: 1, retention: Duration::from_secs(60) },
             nodes: BTreeMap::new(),
-            gateways: BTreeMap::new(),
+            gateways: served().map(|(_, id)| (id, GatewayEntry { url: id.0.to_string() })).collect(),
             directory: placement.clone(),
-            placements: vec![placement],
-            regions: BTreeMap::new(),
+            placements: vec![placement; grid.zone_count()],
+            regions: served().map(|(zone, gateway)| (zone, vec![Share { gateway, weight: 1 }])).collect(),
             game_version: self.map_version,
             game: Game { schema, ..Game::default() }.into(),
         };
@@ -59,7 +81,7 @@ impl Rig {
             credential: String::new(),
             session: SessionId(player),
             connection: 1,
-            redirected: false,
+            redirected: self.are_redirected,
             known: game_version.map(|game_version| Known { history: HISTORY, game_version }),
             floors: Frontier::default(),
             answered: Frontier::default(),

@@ -113,7 +113,7 @@ fn config(args: &Args, id: NodeId, address: String) -> Config {
             Hosts::Shards => Holds::Shards,
             Hosts::Directory => Holds::Directory,
         },
-        planning: zonedb_directory::Settings { repair_after: args.repair_after },
+        planning: zonedb_directory::Settings { repair_after: args.repair_after, ..Default::default() },
         limits: Limits::default(),
         seeds: args.access.join.len() as u16,
         random_seed: zonedb_net::random(),

@@ -122,7 +122,10 @@ impl Rig {
             holds: Holds::Both,
             seeds: 3,
             random_seed: self.random.random::<u32>().into(),
-            planning: zonedb_directory::Settings { repair_after: self.shape.repair_after },
+            planning: zonedb_directory::Settings {
+                repair_after: self.shape.repair_after,
+                ..Default::default()
+            },
             limits: Limits { checkpoint_bytes: 256, piece_bytes: 100, ..Limits::default() },
         });
         host.start(self.now);

@@ -1,0 +1,66 @@
+//! Where a gateway sends players who stand in another's region.
+
+use crate::rig::Rig;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_model::query::{Operand, QueryDef, Scope, Select, Source};
+use zonedb_model::request::{Answer, Outcome};
+use zonedb_model::schema::{Schema, Table};
+use zonedb_model::{Cells, ColumnSet, GatewayId, Position, ShardId, TableId, Value};
+use zonedb_protocol::{ClientMessage, ServerMessage, Subscription, SubscriptionId};
+
+const PLAYERS: usize = 640;
+
+/// Its one query follows the player's own row.
+fn schema() -> Schema {
+    let (id, name) = (TableId(0), "me".to_owned());
+    let table = Table { id, name: name.clone(), key_name: "id".into(), columns: vec![], indexes: vec![] };
+    let sources = vec![Source { table: id, columns: ColumnSet::NONE }];
+    let select = Select { sources, only: None, scope: Scope::Keys(Operand::Caller), filters: vec![] };
+    let query = QueryDef { name, params: vec![], selects: vec![select] };
+    Schema { tables: vec![table], queries: vec![query], ..Schema::default() }
+}
+
+/// Twenty gateways serve two zones each, in a row, and the players of `zone` all come to the first.
+/// Returns how many are sent to each of the others.
+fn sent_on(zone: u16, are_redirected: bool) -> BTreeMap<u64, usize> {
+    let mut rig = Rig::among((0..40).map(|zone| Some(GatewayId(1 + zone / 2))).collect(), schema(), |_| {});
+    rig.are_redirected = are_redirected;
+    for player in 1..=PLAYERS {
+        let id = rig.connect(player as u64, None);
+        let subscription = Subscription { id: SubscriptionId(1), query: "me".into(), args: Cells::default() };
+        rig.gateway.on_client(rig.now, id, ClientMessage::Subscribe(subscription));
+    }
+    let outcome = || Outcome::Committed(Value::Bool(true));
+    let found = || Answer::Done { shard: ShardId(zone), position: Position(1), outcome: outcome() };
+    let mut counts = BTreeMap::new();
+    for message in rig.pass(Duration::from_millis(200), |_| Ok(found())) {
+        if let ServerMessage::Redirect { url } = message {
+            *counts.entry(url.parse().unwrap()).or_default() += 1;
+        }
+    }
+    counts
+}
+
+#[test]
+fn newcomers_are_sent_to_the_gateway_of_their_zone() {
+    assert_eq!(sent_on(20, false), [(11, PLAYERS)].into());
+    assert_eq!(sent_on(1, false), [].into());
+}
+
+/// If they stayed, every gateway that they happened on would want pictures of the same zones.
+#[test]
+fn those_whom_their_own_gateway_has_failed_go_to_its_nearest_neighbour_but_for_a_few() {
+    for (zone, neighbour) in [(20, 10), (21, 12)] {
+        let sent = sent_on(zone, true);
+        assert_eq!(Vec::from_iter(sent.keys().copied()), [neighbour]);
+        // Those few are how anyone is served when the neighbour has failed too.
+        assert!((PLAYERS * 9 / 10..PLAYERS).contains(&sent[&neighbour]), "{sent:?}");
+    }
+}
+
+#[test]
+fn the_neighbour_keeps_them() {
+    assert_eq!(sent_on(2, false), [(2, PLAYERS)].into());
+    assert_eq!(sent_on(2, true), [].into());
+}
