@@ -101,4 +101,6 @@ pub enum Ending {
     Leaderless,
     /// The position asked for has been trimmed from the log.
     Trimmed,
+    /// The node has too many pictures to send. Another replica may have fewer. Auditors are never told this.
+    Busy,
 }

@@ -36,6 +36,8 @@ pub struct Limits {
     pub checkpoint_bytes: usize,
     /// The size of a snapshot's pieces and a picture's parts.
     pub piece_bytes: usize,
+    /// A node with this many pictures waiting to be begun refuses gateways more.
+    pub pictures_waiting: usize,
     /// What one shard may have on its way to another, unacknowledged.
     pub courier_bytes: usize,
 }
@@ -49,6 +51,7 @@ impl Default for Limits {
             unsynced_bytes: 256 << 20,
             checkpoint_bytes: 16 << 10,
             piece_bytes: 128 << 10,
+            pictures_waiting: 256,
             courier_bytes: 512 << 10,
         }
     }
@@ -77,11 +80,14 @@ pub struct Metrics {
     /// Replicas that have not yet heard every other voter, or caught up.
     pub recovering: u64,
     pub feeds: u64,
+    /// Feeds that are not level: they wait for a picture, or are being sent one, or are behind.
+    pub backfills: u64,
     pub dead_letters: u64,
     pub log_bytes: u64,
     pub requests: u64,
     pub declined: u64,
     pub overloaded: u64,
+    pub pictures_refused: u64,
     /// Replies that waited for a commit, and for how long in all since their requests were taken.
     pub answers: u64,
     pub answer_time: Duration,

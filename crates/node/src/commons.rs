@@ -1,6 +1,7 @@
 //! All that a node's replicas have in common: the time, the map, the game, the way out and the budgets.
 
 use crate::api::{Config, Effect, Metrics};
+use crate::backfill::Backfills;
 use crate::disk::GroupId;
 use crate::log::Allowance;
 use crate::peers::Peers;
@@ -15,8 +16,6 @@ use zonedb_model::map::{Atlas, Edit, Map, MapUpdate, Placement};
 use zonedb_model::schema::Game;
 use zonedb_model::{FastMap, FastSet, Message, Moment, NodeId, Peer, ReplicaId, ShardId, Timestamp};
 use zonedb_shard::Context;
-
-const BACKFILL_WAIT: Duration = Duration::from_millis(2);
 
 pub struct Loaded {
     pub version: u64,
@@ -70,7 +69,7 @@ pub struct Commons {
     /// The shards that this node has begun to write since the last poll.
     pub began_writing: Vec<ShardId>,
     pub budgets: Budgets,
-    pub congested: FastSet<Peer>,
+    pub backfills: Backfills,
     /// Writers keep their batches open until then.
     pub seal_at: Moment,
     /// The node says that it is busy until then.
@@ -99,7 +98,7 @@ impl Commons {
             writers: FastMap::default(),
             began_writing: Vec::new(),
             budgets: Budgets::default(),
-            congested: FastSet::default(),
+            backfills: Backfills::default(),
             seal_at: now,
             busy_until: now,
             checkpointing: FastSet::default(),
@@ -162,17 +161,6 @@ impl Commons {
             let next = after.chain(nodes).find(|node| self.peers.is_up(*node));
             self.writers.insert(group, next.unwrap_or(tried));
         }
-    }
-
-    /// Whether `reader` may be sent more of a picture, or of what it has missed.
-    pub fn may_backfill(&self, reader: Peer) -> bool {
-        self.budgets.feed_slice > 0 && self.backfill_at(reader) == self.now
-    }
-
-    /// When to try again, if it may not.
-    pub fn backfill_at(&self, reader: Peer) -> Moment {
-        let must_wait = self.budgets.feed_bytes == 0 || self.congested.contains(&reader);
-        if must_wait { self.now + BACKFILL_WAIT } else { self.now }
     }
 
     pub fn send(&mut self, to: Peer, message: Message) {

@@ -8,6 +8,7 @@
 //! and `feeds.rs`. To follow a failure: `peers.rs`, and then `elections.rs`, `restart.rs` and `snapshots.rs`.
 
 mod api;
+mod backfill;
 mod commons;
 mod disk;
 mod log;

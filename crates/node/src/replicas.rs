@@ -3,7 +3,6 @@
 use crate::commons::Commons;
 use crate::disk::GroupId;
 use crate::replica::Replica;
-use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
 use zonedb_model::{FastMap, Moment};
 
@@ -100,11 +99,6 @@ impl Replicas {
             self.hosted.get_mut(&group).expect("an alarm is removed with its replica").alarm = None;
             self.touch(group);
         }
-    }
-
-    /// Those that are advanced first get the poll's budgets. When these run out, that must not always be the same ones.
-    pub fn shuffle(&mut self, node: &mut Commons) {
-        self.touched.shuffle(&mut node.random);
     }
 
     pub fn advance(&mut self, node: &mut Commons) {

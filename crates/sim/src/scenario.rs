@@ -208,7 +208,7 @@ fn lean<T>(dice: &mut Dice, options: impl Iterator<Item = (T, u32)>) -> Vec<(T, 
 /// Mostly so low that nodes checkpoint and trim all the time, and send snapshots and pictures in many pieces.
 fn limits(dice: &mut Dice) -> Limits {
     let usual = Limits::default();
-    Limits {
+    let limits = Limits {
         shard: if dice.chance(0.3) { tight_limits(dice) } else { usual.shard },
         uncommitted_bytes: dice.pick(&[4_000, usual.uncommitted_bytes, usual.uncommitted_bytes]),
         unsynced_bytes: dice.pick(&[20_000, usual.unsynced_bytes, usual.unsynced_bytes]),
@@ -216,6 +216,11 @@ fn limits(dice: &mut Dice) -> Limits {
         piece_bytes: dice.pick(&[300, 3_000, usual.piece_bytes]),
         courier_bytes: dice.pick(&[1_000, usual.courier_bytes]),
         ..usual
+    };
+    // Nothing is drawn for this, so that old seeds keep their faults.
+    Limits {
+        pictures_waiting: if limits.piece_bytes == 3_000 { 1 } else { usual.pictures_waiting },
+        ..limits
     }
 }
 

@@ -11,6 +11,7 @@ use zonedb_model::log::Batch;
 use zonedb_model::{Message, Moment, NodeId, Position, ShardId, Sieve, rare};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
+const RETRY_AFTER_MAX: Duration = Duration::from_millis(400);
 /// A feed whose node answers pings, and has not spoken of it for this long, is opened again.
 const FORGOTTEN_AFTER: Duration = Duration::from_millis(1500);
 /// A shard counts as stalled for this long after its feed last failed, unless a batch comes.
@@ -29,6 +30,8 @@ pub struct Reading {
     state: State,
     /// When the feed began to fail, and when it last did.
     trouble: Option<(Moment, Moment)>,
+    /// How often its picture has been refused.
+    refusals: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,7 +50,8 @@ impl Reading {
     /// Asks `node` for a picture. The feed's `opening` is ignored.
     pub fn start(cx: &mut Context, id: FeedId, node: NodeId, sieve: Sieve, since: Option<Since>) -> Self {
         let (picture, state) = (None, State::LeftBehind);
-        let mut reading = Self { mirror: None, id, node, sieve, since, picture, state, trouble: None };
+        let mut reading =
+            Self { mirror: None, id, node, sieve, since, picture, state, trouble: None, refusals: 0 };
         reading.open(cx);
         reading
     }
@@ -129,6 +133,7 @@ impl Reading {
         match why {
             Ending::NotHere(writer) => self.fail(cx, writer),
             Ending::Leaderless => self.fail(cx, None),
+            Ending::Busy => self.try_elsewhere(cx),
             Ending::Trimmed => {
                 rare!("gateway: a mirror is behind a replica's log");
                 self.state = State::LeftBehind;
@@ -171,6 +176,20 @@ impl Reading {
         }
         self.close(cx);
         (self.node, self.state) = (next, State::Paused { until: now + RETRY_AFTER });
+    }
+
+    /// Its picture was refused. That says nothing against the shard or its writer. Each other replica is asked at
+    /// once, and after that ever more slowly.
+    fn try_elsewhere(&mut self, cx: &mut Context) {
+        rare!("gateway: a picture is asked for elsewhere");
+        self.refusals += 1;
+        self.node = cx.cluster.replica_after(self.shard(), self.node);
+        match self.refusals / u32::from(cx.map().world.replicas) {
+            0 => self.reopen(cx),
+            tours => {
+                self.state = State::Paused { until: cx.now + (RETRY_AFTER * tours).min(RETRY_AFTER_MAX) }
+            }
+        }
     }
 
     pub fn reopen_at(&mut self, cx: &mut Context, node: NodeId) {

@@ -26,6 +26,8 @@ const FEED_BYTES_PER_MICROSECOND: usize = 100;
 const FEED_BYTES_MAX: usize = 512 << 10;
 /// About a fifth of a millisecond's work, which is as long as a picture may keep a quick commit waiting.
 const FEED_BYTES_PER_POLL: usize = 32 << 10;
+/// For the budget to fill, or a congested reader to read.
+const BACKFILL_WAIT: Duration = Duration::from_millis(2);
 
 /// A node is given no writers for this long after its start.
 const WARM_UP: Duration = Duration::from_millis(500);
@@ -108,7 +110,7 @@ impl Node {
 
     /// Names the peers that are not keeping up with what they are sent. Their pictures and backlogs wait.
     pub fn set_congested(&mut self, peers: &FastSet<Peer>) {
-        self.commons.congested.clone_from(peers);
+        self.commons.backfills.congested.clone_from(peers);
     }
 
     /// This write and all before it are durable.
@@ -161,7 +163,6 @@ impl Node {
     pub fn poll(&mut self, now: Moment, wall: Timestamp) -> Moment {
         self.commons.set_time(now);
         self.commons.wall = wall;
-        let ran_out = self.commons.budgets.feed_slice == 0 || self.commons.budgets.feed_bytes == 0;
         self.refill_budgets();
         if now >= self.tick_at {
             self.tick();
@@ -170,9 +171,6 @@ impl Node {
             self.replicas.rouse_all(now);
         }
         self.replicas.ring_alarms(now);
-        if ran_out {
-            self.replicas.shuffle(&mut self.commons);
-        }
 
         let entries = self.commons.metrics.entries;
         self.route_loopback();
@@ -180,14 +178,33 @@ impl Node {
         // A commit in one shard may have posted envelopes to another on this node.
         self.route_loopback();
         self.follow_map();
+        let backfill_at = self.backfill();
         self.replicas.advance(&mut self.commons);
         if self.commons.metrics.entries > entries {
             self.commons.seal_at = now + self.round;
         }
 
         self.flush();
-        let due = self.replicas.next_alarm().map_or(self.tick_at, |alarm| alarm.min(self.tick_at));
+        let due =
+            [self.replicas.next_alarm(), backfill_at].into_iter().flatten().fold(self.tick_at, Moment::min);
         if self.commons.loopback.is_empty() { due.max(now) } else { now }
+    }
+
+    /// Spends this poll's slice on the feeds that are not level. Returns when to go on.
+    fn backfill(&mut self) -> Option<Moment> {
+        let node = &mut self.commons;
+        while node.budgets.feed_slice > 0
+            && node.budgets.feed_bytes > 0
+            && let Some(job) = node.backfills.take_next()
+        {
+            // A feed that becomes level is its replica's to look after, so that is advanced.
+            if let Some(need) = self.replicas.touch(job.group).and_then(|replica| replica.backfill(node, job))
+            {
+                node.backfills.put_back(job, need);
+            }
+        }
+        let is_only_yielding = node.budgets.feed_slice == 0 && node.budgets.feed_bytes > 0;
+        (node.backfills.len() > 0).then(|| if is_only_yielding { node.now } else { node.now + BACKFILL_WAIT })
     }
 
     fn refill_budgets(&mut self) {
@@ -196,7 +213,7 @@ impl Node {
         let earned = elapsed.min(TICK).as_micros() as usize * FEED_BYTES_PER_MICROSECOND;
         budgets.feed_bytes = (budgets.feed_bytes + earned).min(FEED_BYTES_MAX);
         // A busy node polls seldom. With the least slice it could not keep up with teleports, let alone a dead gateway.
-        budgets.feed_slice = (earned / 2).clamp(FEED_BYTES_PER_POLL, 8 * FEED_BYTES_PER_POLL);
+        budgets.feed_slice = (earned / 2).max(FEED_BYTES_PER_POLL);
         budgets.applies = APPLIES_PER_POLL;
     }
 
@@ -279,6 +296,7 @@ impl Node {
 
     pub fn metrics(&self) -> Metrics {
         let mut metrics = self.commons.metrics.clone();
+        metrics.backfills = self.commons.backfills.len() as u64;
         for replica in self.replicas.iter() {
             metrics.replicas += 1;
             metrics.writers += u64::from(replica.role() == Role::Writer);

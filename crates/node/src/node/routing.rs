@@ -90,7 +90,7 @@ impl Node {
             }
             FeedRequest::Close(feed) => {
                 if let Some(replica) = group(feed).and_then(|group| self.replicas.get_mut(group)) {
-                    replica.close_feed(reader, feed);
+                    replica.close_feed(&mut self.commons, reader, feed);
                 }
             }
             FeedRequest::Renew(feeds) => {

@@ -1,9 +1,11 @@
 //! Serves a shard's committed transactions to gateways and auditors.
 //!
 //! A feed is a cursor into the log, so it costs no memory however far behind it is. One that is level is sent each
-//! batch as it is applied. Pictures and backlogs draw on the node's budget, so they never stall a writer.
+//! batch as it is applied. Pictures and backlogs draw on the node's budget, so they never stall a writer, and are sent
+//! a piece at a time in the order that `backfill.rs` gives.
 
 use super::{Replica, on_grid};
+use crate::backfill::{Job, Need};
 use crate::commons::Commons;
 use crate::log::Log;
 use crate::parcel::{Detail, Digests, Parcel};
@@ -47,7 +49,7 @@ struct Cursor {
     /// The next entry to read.
     next: u64,
     sent: Position,
-    /// It had read all that was applied when it was last pumped.
+    /// It has once read all that was applied, and has been sent each batch as it came since.
     level: bool,
     /// What it has read and not sent, and until when that may wait.
     parcel: Parcel,
@@ -75,7 +77,18 @@ impl Replica {
                 Stage::Batches(Cursor::new(next, sent))
             }
         };
-        self.feeds.push(Feed { reader, id, detail, renewed: node.now, stage });
+        let feed = Feed { reader, id, detail, renewed: node.now, stage };
+        let need = feed.need().expect("a new feed is not level");
+        if !node.backfills.enter(node.now, self.job(reader, id), need, node.config.limits.pictures_waiting) {
+            rare!("node: a picture is refused");
+            node.metrics.pictures_refused += 1;
+            return end(node, reader, id, Ending::Busy);
+        }
+        self.feeds.push(feed);
+    }
+
+    fn job(&self, reader: Peer, id: FeedId) -> Job {
+        Job { group: self.group, reader, track: id.track }
     }
 
     /// A follower on an unwell node would lag, so it leaves its readers to the writer.
@@ -84,8 +97,11 @@ impl Replica {
         self.caught_up && !(node.health() >= Health::Unwell && has_better)
     }
 
-    pub fn close_feed(&mut self, reader: Peer, id: FeedId) {
-        self.feeds.retain(|feed| (feed.reader, feed.id) != (reader, id));
+    pub fn close_feed(&mut self, node: &mut Commons, reader: Peer, id: FeedId) {
+        if let Some(index) = self.feeds.iter().position(|feed| (feed.reader, feed.id) == (reader, id)) {
+            self.feeds.remove(index);
+            node.backfills.leave(self.job(reader, id));
+        }
     }
 
     /// `None` for a feed that it does not know. Otherwise the last position sent, if its picture is done.
@@ -125,65 +141,69 @@ impl Replica {
     /// A reader that renews its feed and does not read it must not hold the log for ever.
     pub(super) fn end_feeds_before(&mut self, node: &mut Commons, oldest: u64) {
         let is_stuck = |feed: &mut Feed| {
-            node.congested.contains(&feed.reader) && feed.next_entry().is_some_and(|next| next < oldest)
+            node.backfills.congested.contains(&feed.reader)
+                && feed.next_entry().is_some_and(|next| next < oldest)
         };
         for feed in self.feeds.extract_if(.., is_stuck).collect::<Vec<_>>() {
             end(node, feed.reader, feed.id, Ending::Trimmed);
         }
     }
 
-    /// Returns when to go on, if anything is left to send.
+    /// Sends to the feeds that are level. Returns when to go on, if anything is left to send.
     pub(super) fn pump_feeds(&mut self, node: &mut Commons) -> Option<Moment> {
-        // The pause is for those that are level. The rest get a slice a poll, and would never catch up.
-        let pause = Some(self.pump_at).filter(|until| node.now < *until);
-        if self.feeds.iter().all(|feed| pause.is_some() && feed.is_level()) {
+        if node.now < self.pump_at {
             return self.feeds.first().map(|_| self.pump_at);
         }
         let mut feeds = std::mem::take(&mut self.feeds);
-        let upto = if Bug::FeedUncommitted.is_planted() { self.log().end().index } else { self.applied };
+        let (log, upto, mut digests) = (self.log(), self.last_to_feed(), Digests::default());
         let effects = node.effects.len();
-        for feed in &mut feeds {
-            while !matches!(feed.stage, Stage::Batches(_)) && node.may_backfill(feed.reader) {
-                self.pump_picture(node, feed);
-            }
-        }
-        let (log, mut digests) = (self.log(), Digests::default());
         let has_auditors = feeds.iter().filter(|feed| feed.detail.stories).count() > 1;
         let pump = |feed: &mut Feed| {
             let held = if has_auditors { feed.hold_if_auditor(node.now, upto) } else { None };
-            let held = held.or(pause.filter(|_| feed.is_level()));
-            held.or_else(|| feed.pump_batches(node, log, upto, &mut digests))
+            held.or_else(|| {
+                feed.send_batches(node, log, upto, usize::MAX, &mut digests);
+                feed.due()
+            })
         };
-        let again = feeds.iter_mut().filter_map(pump).min();
+        let again = feeds.iter_mut().filter(|feed| feed.need().is_none()).filter_map(pump).min();
         drop(digests);
-        if pause.is_none() && feeds.len() > UNPACED_FEEDS && node.effects.len() > effects {
+        if feeds.len() > UNPACED_FEEDS && node.effects.len() > effects {
             self.pump_at = node.now + (PAUSE_PER_FEED * feeds.len() as u32).min(PAUSE_MAX);
         }
         self.feeds = feeds;
         again
     }
 
-    fn pump_picture(&mut self, node: &mut Commons, feed: &mut Feed) {
+    /// Sends one piece to a feed that is not level, and returns what it needs after that.
+    pub fn backfill(&mut self, node: &mut Commons, job: Job) -> Option<Need> {
+        let (log, upto) = (self.raft.store(), self.last_to_feed());
+        let feed =
+            self.feeds.iter_mut().find(|feed| (feed.reader, feed.id.track) == (job.reader, job.track))?;
         let work = match &mut feed.stage {
             Stage::Queued(since) => {
-                let (shard, log) = (self.machine.shard(), self.raft.store());
-                let picture = Picture::take(node, shard, log, self.applied, *since, feed.detail);
+                let picture =
+                    Picture::take(node, self.machine.shard(), log, self.applied, *since, feed.detail);
                 let work = picture.work_to_take();
                 feed.stage = Stage::Picture(Box::new(picture));
                 work
             }
             Stage::Picture(picture) => {
                 let (index, part, work) =
-                    picture.next_part(self.log(), node.config.limits.piece_bytes.min(PART_BYTES));
+                    picture.next_part(log, node.config.limits.piece_bytes.min(PART_BYTES));
                 if let Part::End(outline) = &part {
                     feed.stage = Stage::Batches(Cursor::new(picture.next_entry(), outline.position));
                 }
                 node.send(feed.reader, Message::FeedEvent(FeedEvent::Part { feed: feed.id, index, part }));
                 work
             }
-            Stage::Batches(_) => 0,
+            Stage::Batches(_) => feed.send_batches(node, log, upto, PART_BYTES, &mut Digests::default()),
         };
         node.budgets.spend_on_feeds(work);
+        feed.need()
+    }
+
+    fn last_to_feed(&self) -> u64 {
+        if Bug::FeedUncommitted.is_planted() { self.log().end().index } else { self.applied }
     }
 }
 
@@ -194,8 +214,18 @@ impl Cursor {
 }
 
 impl Feed {
-    fn is_level(&self) -> bool {
-        matches!(self.stage, Stage::Batches(Cursor { level: true, .. }))
+    /// `None` once it is level.
+    fn need(&self) -> Option<Need> {
+        match self.stage {
+            Stage::Batches(Cursor { level: true, .. }) => None,
+            _ if self.detail.stories => Some(Need::Audit),
+            Stage::Batches(_) => Some(Need::Backlog),
+            Stage::Queued(_) | Stage::Picture(_) => Some(Need::Picture),
+        }
+    }
+
+    fn due(&self) -> Option<Moment> {
+        if let Stage::Batches(cursor) = &self.stage { cursor.due } else { None }
     }
 
     fn next_entry(&self) -> Option<u64> {
@@ -209,27 +239,28 @@ impl Feed {
     /// Returns until when it is held.
     fn hold_if_auditor(&mut self, now: Moment, applied: u64) -> Option<Moment> {
         let Stage::Batches(cursor) = &mut self.stage else { return None };
-        if !self.detail.stories || !cursor.level || cursor.next > applied {
+        if !self.detail.stories || cursor.next > applied {
             return None;
         }
         Some(*cursor.due.get_or_insert(on_grid(now + AUDITORS_EVERY, AUDITORS_EVERY)))
             .filter(|due| *due > now)
     }
 
-    /// Returns when to go on, if it has not been sent all that is applied.
-    fn pump_batches<'log>(
+    /// Stops early once it has done `most` work. Returns how much it did.
+    fn send_batches<'log>(
         &mut self,
         node: &mut Commons,
         log: &'log Log,
         applied: u64,
+        most: usize,
         digests: &mut Digests<'log>,
-    ) -> Option<Moment> {
-        let Stage::Batches(cursor) = &mut self.stage else { return Some(node.backfill_at(self.reader)) };
+    ) -> usize {
+        let Stage::Batches(cursor) = &mut self.stage else { return 0 };
+        let mut work = 0;
         loop {
-            let more = cursor.next <= applied && (cursor.level || node.may_backfill(self.reader));
+            let more = cursor.next <= applied && work < most;
             if let Some(slot) = log.slot(cursor.next).filter(|slot| more && slot.position > cursor.sent) {
-                let work = cursor.parcel.add(slot, self.detail, digests);
-                node.budgets.spend_on_feeds(if cursor.level { 0 } else { work });
+                work += cursor.parcel.add(slot, self.detail, digests);
             }
             cursor.next += u64::from(more);
             let is_due = cursor.parcel.has_news() || cursor.due.is_some_and(|due| due <= node.now);
@@ -246,7 +277,7 @@ impl Feed {
         let due = cursor.due.unwrap_or(on_grid(node.now + NO_NEWS_EVERY, NO_NEWS_EVERY));
         cursor.due = (!cursor.parcel.is_empty()).then_some(due);
         cursor.level = cursor.next > applied;
-        if cursor.level { cursor.due } else { Some(node.backfill_at(self.reader)) }
+        work
     }
 }
 

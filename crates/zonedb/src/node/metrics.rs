@@ -10,6 +10,7 @@ pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: 
         ("writers", "Replicas that are their group's writer", core.writers),
         ("recovering_replicas", "Replicas that have restarted and not yet caught up", core.recovering),
         ("feeds", "Open feeds", core.feeds),
+        ("backfills", "Feeds that are behind, or have yet to get their picture", core.backfills),
         (
             "dead_letters",
             "Messages that nobody would take, in the shards that this node writes",
@@ -23,6 +24,7 @@ pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: 
         ("requests_total", "Calls and other requests", core.requests),
         ("declined_total", "Requests that were declined, for any reason", core.declined),
         ("overloaded_total", "Requests that were declined for a full queue", core.overloaded),
+        ("pictures_refused_total", "Pictures that were refused for a full queue", core.pictures_refused),
         ("answers_total", "Replies that waited for a commit", core.answers),
         (
             "answer_microseconds_total",
