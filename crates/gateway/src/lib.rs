@@ -25,6 +25,8 @@ mod presences;
 mod router;
 mod strain;
 mod stream;
+#[cfg(test)]
+mod testing;
 
 pub use config::{Config, Limits};
 pub use effects::{Admitted, ConnectionId, Effect};

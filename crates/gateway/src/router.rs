@@ -7,6 +7,9 @@
 //! one that is waiting, and each names the one before it so that the shard keeps the order too.
 //! Only the head of a line tries again by itself, since whatever stopped it would stop the rest.
 
+#[cfg(test)]
+mod tests;
+
 use crate::connection::ClientId;
 use crate::context::Context;
 use smallvec::SmallVec;

@@ -1,12 +1,10 @@
 //! One shard's supply, against a node that the test plays.
 
 use super::*;
-use crate::Config;
 use crate::effects::Effect;
-use zonedb_model::feed::{Outline, Part, Start};
+use zonedb_model::feed::{Ending, Outline, Part, Start};
 use zonedb_model::log::{Batch, Txn};
-use zonedb_model::map::{Map, MapUpdate, Placement};
-use zonedb_model::{GatewayId, Grid, HistoryId, ReplicaId, Stamp, TableId, codec};
+use zonedb_model::{Peer, Stamp, TableId, codec};
 
 const ZONE: ShardId = ShardId(0);
 const NODE: NodeId = NodeId(1);
@@ -16,25 +14,9 @@ struct Rig(Context, Feeds);
 impl Rig {
     /// With a mirror of one table, at position 10.
     fn new() -> (Self, FeedId) {
-        let grid = Grid { columns: 1, rows: 1, zone_mm: 512_000 };
-        let world = World { history: HistoryId(1), grid, replicas: 1, retention: Duration::from_secs(60) };
-        let replica = ReplicaId(1);
-        let placement =
-            Placement { replicas: vec![(replica, NODE)], leaving: vec![], writer: NODE, newest: replica };
-        let map = Map {
-            version: 1,
-            world: world.clone(),
-            nodes: BTreeMap::new(),
-            gateways: BTreeMap::new(),
-            directory: placement.clone(),
-            placements: vec![placement],
-            regions: BTreeMap::new(),
-            game_version: 0,
-            game: Default::default(),
-        };
-        let mut cx = Context::new(Config::new(GatewayId(1), String::new(), 1, [0; 16]), Moment(0));
-        assert!(cx.cluster.on_map(MapUpdate::Whole(map.into())));
-        let mut rig = Self(cx, Feeds::new(world));
+        let cx = crate::testing::context();
+        let feeds = Feeds::new(cx.map().world.clone());
+        let mut rig = Self(cx, feeds);
         rig.1.want(&mut rig.0, Want { shard: ZONE, since: None, sieve: Sieve::of([TableId(0)]) });
         let feed = rig.picture_asked();
         rig.send_picture(feed, 10);
@@ -42,14 +24,17 @@ impl Rig {
     }
 
     fn picture_asked(&mut self) -> FeedId {
-        let asked = self.0.effects.0.drain(..).find_map(|effect| match effect {
+        self.picture_asked_of().expect("a picture was asked for").1
+    }
+
+    fn picture_asked_of(&mut self) -> Option<(NodeId, FeedId)> {
+        self.0.effects.0.drain(..).find_map(|effect| match effect {
             Effect::Send(
-                _,
+                Peer::Node(node),
                 Message::FeedRequest(FeedRequest::Open { feed, start: Start::Picture(_), .. }),
-            ) => Some(feed),
+            ) => Some((node, feed)),
             _ => None,
-        });
-        asked.expect("a picture was asked for")
+        })
     }
 
     fn send_picture(&mut self, feed: FeedId, at: u64) {
@@ -98,4 +83,23 @@ fn a_mirror_moves_on_while_it_fetches_the_past() {
     assert_eq!(rig.span(), (10, 11));
     rig.send_txn(new, 11);
     assert_eq!(rig.span(), (9, 11));
+}
+
+#[test]
+fn a_refused_picture_is_asked_of_each_replica_and_then_ever_more_slowly() {
+    let (mut rig, _) = Rig::new();
+    let mut asked = Vec::new();
+    for millisecond in 0..5000 {
+        rig.0.now = Moment(millisecond * 1000);
+        // Clients that wait say so again and again.
+        rig.1.want(&mut rig.0, Want { shard: ZONE, since: None, sieve: Sieve::ALL });
+        rig.1.supply(ZONE).unwrap().readings().last().unwrap().tend(&mut rig.0);
+        while let Some((node, feed)) = rig.picture_asked_of() {
+            asked.push((millisecond, node.0));
+            rig.1.on_event(&mut rig.0, node, FeedEvent::Ended { feed, why: Ending::Busy });
+        }
+    }
+    assert_eq!(asked[..7], [(0, 1), (0, 2), (0, 3), (50, 1), (100, 2), (150, 3), (250, 1)]);
+    assert!((20..30).contains(&asked.len()), "{asked:?}");
+    assert_eq!(rig.0.cluster.writer(ZONE), NODE, "calls still go to the writer");
 }

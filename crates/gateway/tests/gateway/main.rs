@@ -4,3 +4,4 @@ mod presence;
 mod refusals;
 mod rig;
 mod steering;
+mod waiting;

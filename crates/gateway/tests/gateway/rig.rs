@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
+use zonedb_model::feed::{FeedEvent, FeedRequest};
 use zonedb_model::map::{GatewayEntry, Map, MapUpdate, Placement, Share, World};
 use zonedb_model::request::{Answer, Ask, Decline, Reply};
 use zonedb_model::schema::{Game, Schema};
@@ -18,6 +19,8 @@ pub struct Rig {
     /// How long the node takes to reply.
     pub latency: Duration,
     replies: VecDeque<(Moment, Reply)>,
+    /// But for renewals, which the rig answers.
+    pub feed_requests: Vec<FeedRequest>,
     map_version: u64,
     /// The world is a row of zones. Each has its gateway, if any.
     servers: Vec<Option<GatewayId>>,
@@ -44,6 +47,7 @@ impl Rig {
             now: Moment(0),
             latency,
             replies: VecDeque::new(),
+            feed_requests: Vec::new(),
             map_version: 0,
             servers,
             are_redirected: false,
@@ -99,12 +103,17 @@ impl Rig {
     ) -> Vec<ServerMessage> {
         let (end, mut told) = (self.now + span, Vec::new());
         while self.now < end {
-            for effect in self.gateway.effects() {
+            for effect in self.gateway.effects().collect::<Vec<_>>() {
                 match effect {
                     Effect::Send(_, Message::Request(request)) => {
                         let reply = Reply { ticket: request.ticket, result: serve(&request.ask) };
                         self.replies.push_back((self.now + self.latency, reply));
                     }
+                    Effect::Send(_, Message::FeedRequest(FeedRequest::Renew(feeds))) => {
+                        let sent = feeds.into_iter().map(|feed| (feed, None)).collect();
+                        self.hear(Message::FeedEvent(FeedEvent::Sent(sent)));
+                    }
+                    Effect::Send(_, Message::FeedRequest(request)) => self.feed_requests.push(request),
                     Effect::Tell(_, message) => told.push(message),
                     _ => {}
                 }
@@ -119,7 +128,7 @@ impl Rig {
         told
     }
 
-    fn hear(&mut self, message: Message) {
+    pub fn hear(&mut self, message: Message) {
         self.gateway.on_message(self.now, Peer::Node(NODE), message);
     }
 }

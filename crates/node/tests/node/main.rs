@@ -1,5 +1,6 @@
 //! Stories about real node cores on a virtual network, disk and clock.
 
+mod backfills;
 mod decoding;
 mod failover;
 mod feeds;

@@ -1,0 +1,44 @@
+//! A stream that has to wait for its mirrors.
+
+use crate::rig::Rig;
+use std::time::Duration;
+use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part, Start};
+use zonedb_model::log::{Batch, Txn};
+use zonedb_model::request::Decline;
+use zonedb_model::{Cells, Message, Point, Position, ShardId, Stamp, Value, codec};
+use zonedb_protocol::{ClientMessage, ServerMessage, Subscription, SubscriptionId};
+
+/// Returns the pictures that were asked for meanwhile, and whether the client got its snapshot.
+fn pass(rig: &mut Rig, seconds: u64) -> (Vec<FeedId>, bool) {
+    let told = rig.pass(Duration::from_secs(seconds), |_| Err(Decline::Overloaded));
+    let picture = |request| match request {
+        FeedRequest::Open { feed, start: Start::Picture(_), .. } => Some(feed),
+        _ => None,
+    };
+    let is_snapshot =
+        |message: &_| matches!(message, ServerMessage::Frame(frame) if !frame.sections.is_empty());
+    (rig.feed_requests.drain(..).filter_map(picture).collect(), told.iter().any(is_snapshot))
+}
+
+/// When they were dropped as idle, a gateway with late feeds fetched the same pictures again and again.
+#[test]
+fn the_mirrors_that_have_come_outlast_the_wait_for_one_that_is_behind() {
+    let mut rig = Rig::among(vec![None; 2], zonedb_script::driftmere().schema, |_| {});
+    let client = rig.connect(1, None);
+    let args = Cells::numbered([Point { x: 0, y: 0 }, Point { x: 600_000, y: 1000 }].map(Value::Point));
+    let both_zones = Subscription { id: SubscriptionId(1), query: "city".into(), args };
+    rig.gateway.on_client(rig.now, client, ClientMessage::Subscribe(both_zones));
+    let [ahead, behind] = pass(&mut rig, 1).0.try_into().expect("it asks for both");
+
+    let needs = |shard: ShardId| [(shard, Position(1))].into_iter().collect();
+    let outline = Outline { position: Position(1), needs: needs(behind.shard), ..Outline::default() };
+    for (feed, outline) in [(ahead, outline), (behind, Outline::default())] {
+        rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index: 0, part: Part::End(outline) }));
+    }
+    assert_eq!(pass(&mut rig, 40), (vec![], false));
+
+    let txns = codec::encode(&Txn { stamp: Stamp(1), ..Txn::default() }).into();
+    let batch = Batch { first: Position(1), count: 1, stamp: Stamp(1), txns, ..Batch::default() };
+    rig.hear(Message::FeedEvent(FeedEvent::Batch { feed: behind, batch }));
+    assert_eq!(pass(&mut rig, 1), (vec![], true));
+}
