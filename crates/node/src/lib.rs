@@ -11,6 +11,7 @@ mod api;
 mod backfill;
 mod commons;
 mod disk;
+pub mod hearing;
 mod log;
 mod machine;
 pub mod members;
@@ -26,4 +27,5 @@ mod writes;
 
 pub use api::{Config, Effect, Limits, Metrics};
 pub use disk::{CheckpointJob, DiskOp, GroupId, Recovered, RecoveredGroup, Write, WriteId};
+pub use log::EntryId;
 pub use node::Node;

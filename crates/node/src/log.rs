@@ -16,7 +16,7 @@ use zonedb_model::codec::Malformed;
 use zonedb_model::{Moment, Position, Stamp};
 
 /// Of two logs, the one that ends at the greater is the more up to date.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EntryId {
     pub term: u64,
     pub index: u64,

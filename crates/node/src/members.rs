@@ -10,9 +10,9 @@
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use zonedb_model::codec::Malformed;
-use zonedb_model::{NodeId, ReplicaId};
+use zonedb_model::{NodeId, ReplicaId, rare};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seat {
     pub replica: ReplicaId,
     pub node: NodeId,
@@ -24,14 +24,14 @@ impl From<&(ReplicaId, NodeId)> for Seat {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Swap {
     pub old: Seat,
     pub new: Seat,
 }
 
 /// The default, at index 0, stands for knowing none.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Members {
     /// Where it is in the log.
     pub index: u64,
@@ -41,6 +41,15 @@ pub struct Members {
     /// The learner that the next membership may promote. No other can be, so a majority knows of it beforehand.
     pub nominee: Option<Seat>,
     pub swap: Option<Swap>,
+}
+
+/// What a writer believes of its group's replicas.
+pub struct Beliefs<'a> {
+    /// Entries are flowing to it, however far behind it is.
+    pub is_following: &'a dyn Fn(Seat) -> bool,
+    /// It is nearly level, and has the membership in force.
+    pub is_ready: &'a dyn Fn(Seat) -> bool,
+    pub share_a_machine: &'a dyn Fn(Seat, Seat) -> bool,
 }
 
 impl Members {
@@ -106,5 +115,42 @@ impl Members {
         let mut members = self.without(swap.new);
         members.voters.push(swap.new);
         Self { swap: Some(swap), ..members }
+    }
+
+    /// The next step towards `wanted`, if there is one to take now. The caller sets its index.
+    pub fn next(&self, wanted: &[Seat], beliefs: &Beliefs) -> Option<Self> {
+        let Beliefs { is_following, is_ready, share_a_machine } = *beliefs;
+        if let Some(Swap { old, new }) = self.swap {
+            // It is called off if the map has thought again, or if the newcomer has failed and the other has not.
+            let worth = |seat: Seat| (is_following(seat), wanted.contains(&seat));
+            if worth(new) < worth(old) {
+                rare!("node: a swap was called off");
+                return Some(self.without(new));
+            }
+            return Some(self.without(old));
+        }
+        if let Some(unwanted) = self.learners.iter().find(|seat| !wanted.contains(seat)) {
+            return Some(self.without(*unwanted));
+        }
+        if let Some(missing) = wanted.iter().find(|seat| self.seats().all(|member| member != **seat)) {
+            return Some(self.with_learner(*missing));
+        }
+        match self.nominee {
+            // If it has restarted it waits for every voter, and a dead one too, for as long as it is the nominee.
+            Some(nominee) if !is_following(nominee) => {
+                rare!("node: a nomination was withdrawn");
+                Some(self.with_nominee(None))
+            }
+            Some(new) if is_ready(new) => {
+                // It replaces a voter on its own machine if there is one, so that no majority counts a machine twice.
+                let leaving = self.voters.iter().copied().filter(|seat| !wanted.contains(seat));
+                let old = leaving.min_by_key(|old| (!share_a_machine(*old, new), is_following(*old)))?;
+                Some(self.with_swap(Swap { old, new }))
+            }
+            Some(_) => None,
+            None => {
+                self.learners.iter().copied().find(|it| is_ready(*it)).map(|it| self.with_nominee(Some(it)))
+            }
+        }
     }
 }

@@ -177,7 +177,7 @@ pub enum Note {
 }
 
 /// What a replica tells one that has restarted. The default is "nothing".
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Testimony {
     pub term: u64,
     /// Unsynced entries included.

@@ -3,7 +3,7 @@
 
 use super::Replica;
 use crate::commons::Commons;
-use crate::members::{Members, Seat, Swap};
+use crate::members::{Beliefs, Members, Seat};
 use crate::record::Payload;
 use crate::wire::Health;
 use std::time::Duration;
@@ -106,43 +106,14 @@ impl Replica {
 
     fn next_members(&self, node: &Commons, wanted: &[Seat]) -> Option<Members> {
         let members = self.log().members();
-        if let Some(Swap { old, new }) = members.swap {
-            // It is called off if the map has thought again, or if the newcomer has failed and the other has not.
-            let worth = |seat: Seat| (self.is_following(node, seat), wanted.contains(&seat));
-            if worth(new) < worth(old) {
-                rare!("node: a swap was called off");
-                return Some(members.without(new));
-            }
-            return Some(members.without(old));
-        }
-        if let Some(unwanted) = members.learners.iter().find(|seat| !wanted.contains(seat)) {
-            return Some(members.without(*unwanted));
-        }
-        if let Some(missing) = wanted.iter().find(|seat| members.seats().all(|member| member != **seat)) {
-            return Some(members.with_learner(*missing));
-        }
-        let is_ready = |seat: &Seat| {
-            let progress = self.raft.prs().get(seat.replica.0);
-            self.is_fit(node, *seat) && progress.is_some_and(|it| it.matched >= members.index)
-        };
-        match members.nominee {
-            // If it has restarted it waits for every voter, and a dead one too, for as long as it is the nominee.
-            Some(nominee) if !self.is_following(node, nominee) => {
-                rare!("node: a nomination was withdrawn");
-                Some(members.with_nominee(None))
-            }
-            Some(new) if is_ready(&new) => {
-                Some(members.with_swap(Swap { old: self.predecessor(node, new, wanted)?, new }))
-            }
-            Some(_) => None,
-            None => members.learners.iter().copied().find(is_ready).map(|it| members.with_nominee(Some(it))),
-        }
-    }
-
-    /// Whom `new` replaces: a voter on its own machine if there is one, so that no majority counts a machine twice.
-    fn predecessor(&self, node: &Commons, new: Seat, wanted: &[Seat]) -> Option<Seat> {
+        let has_members =
+            |seat: Seat| self.raft.prs().get(seat.replica.0).is_some_and(|it| it.matched >= members.index);
         let machine = |seat: Seat| node.map().nodes.get(&seat.node).map(|member| &member.machine);
-        let leaving = self.log().members().voters.iter().copied().filter(|seat| !wanted.contains(seat));
-        leaving.min_by_key(|old| (machine(*old) != machine(new), self.is_following(node, *old)))
+        let beliefs = Beliefs {
+            is_following: &|seat| self.is_following(node, seat),
+            is_ready: &|seat| self.is_fit(node, seat) && has_members(seat),
+            share_a_machine: &|one, other| machine(one) == machine(other),
+        };
+        members.next(wanted, &beliefs)
     }
 }

@@ -13,10 +13,12 @@
 //! own can still count.
 //!
 //! A group is founded by the same rule: its founders find that none of them has anything.
+//!
+//! Whether it has heard enough is decided in `hearing.rs`.
 
 use super::{RETRY_AFTER, Replica};
 use crate::commons::Commons;
-use crate::disk::GroupId;
+use crate::hearing::{Hearing, Outlook};
 use crate::log::EntryId;
 use crate::members::{Members, Seat};
 use crate::record::{self, Payload};
@@ -24,8 +26,7 @@ use crate::wire::{Note, Testimony};
 use raft::eraftpb::Entry;
 use rand::Rng;
 use std::time::Duration;
-use zonedb_model::planted::Bug;
-use zonedb_model::{Moment, NodeId, ReplicaId, rare};
+use zonedb_model::{Moment, NodeId, rare};
 
 /// A vote for no replica, which uses up a term's.
 const NOBODY: u64 = u64::MAX;
@@ -43,9 +44,7 @@ pub struct Standing {
 
 struct Inquiry {
     nonce: u64,
-    heard: Vec<Seat>,
-    /// The highest of all that was heard.
-    sum: Testimony,
+    hearing: Hearing,
     ask_at: Moment,
     asked_all: Moment,
 }
@@ -68,45 +67,10 @@ impl Inquiry {
     fn new(node: &mut Commons) -> Self {
         Self {
             nonce: node.random.random(),
-            heard: Vec::new(),
-            sum: Testimony::default(),
+            hearing: Hearing::default(),
             ask_at: node.now,
             asked_all: node.now,
         }
-    }
-
-    fn add(&mut self, witness: Seat, testimony: Testimony) {
-        if !self.heard.contains(&witness) {
-            self.heard.push(witness);
-        }
-        let sum = &mut self.sum;
-        (sum.term, sum.end) = (sum.term.max(testimony.term), sum.end.max(testimony.end));
-        if testimony.settled.index > sum.settled.index {
-            sum.settled = testimony.settled;
-        }
-        for members in testimony.proposed {
-            if !sum.proposed.contains(&members) {
-                sum.proposed.push(members);
-            }
-        }
-        sum.proposed.retain(|members| members.index > sum.settled.index);
-    }
-
-    /// Whether the map knows of a later membership than anyone has named.
-    fn is_outdated(&self, node: &Commons, group: GroupId) -> bool {
-        self.sum.settled.voters.iter().any(|seat| node.is_retired(group, seat.replica))
-    }
-
-    fn memberships(&self) -> impl Iterator<Item = &Members> {
-        std::iter::once(&self.sum.settled).chain(&self.sum.proposed).filter(|members| members.index > 0)
-    }
-
-    fn voters(&self) -> impl Iterator<Item = Seat> {
-        self.memberships().flat_map(|members| &members.voters).copied()
-    }
-
-    fn names_as_nominee(&self, replica: ReplicaId) -> bool {
-        self.memberships().any(|members| members.nominee.is_some_and(|seat| seat.replica == replica))
     }
 }
 
@@ -132,7 +96,7 @@ impl Replica {
 
     pub(super) fn on_testimony(&mut self, node: &mut Commons, from: Seat, nonce: u64, testimony: Testimony) {
         if let Some(inquiry) = self.standing.inquiry.as_mut().filter(|inquiry| inquiry.nonce == nonce) {
-            inquiry.add(from, testimony);
+            inquiry.hearing.add(from, testimony);
             self.try_to_conclude(node);
         }
     }
@@ -161,16 +125,17 @@ impl Replica {
         let placement = node.placement(self.group);
         let mut witnesses: Vec<Seat> =
             placement.replicas.iter().chain(&placement.leaving).map(Seat::from).collect();
-        witnesses.extend(inquiry.voters());
+        witnesses.extend(inquiry.hearing.voters());
         witnesses.sort_by_key(|seat| seat.replica);
         witnesses.dedup();
         // Those who have answered may know more later: that the group is founded, that whoever is silent has been
         // replaced, or that this replica is no longer the nominee.
-        let asks_again = inquiry.sum.settled.index == 0 || node.now - inquiry.asked_all >= INQUIRE_AGAIN;
+        let asks_again =
+            inquiry.hearing.sum().settled.index == 0 || node.now - inquiry.asked_all >= INQUIRE_AGAIN;
         if asks_again {
             inquiry.asked_all = node.now;
         }
-        witnesses.retain(|seat| seat.replica != self.id && (asks_again || !inquiry.heard.contains(seat)));
+        witnesses.retain(|seat| seat.replica != self.id && (asks_again || !inquiry.hearing.has_heard(*seat)));
         let nonce = inquiry.nonce;
         for witness in witnesses {
             node.peers.share_with(witness.node);
@@ -184,31 +149,18 @@ impl Replica {
         let (me, own) = (self.seat(node), self.testimony());
         let founders = self.founders(node);
         let Some(inquiry) = &mut self.standing.inquiry else { return };
-        inquiry.add(me, own);
-        // A replica that has left will never answer. Only a proposal that was lost or superseded can still name it.
-        let excused = |seat: Seat| {
-            inquiry.heard.contains(&seat)
-                || self.standing.waived.contains(&seat.node)
-                || node.is_retired(self.group, seat.replica)
+        inquiry.hearing.add(me, own);
+        let outlook = Outlook {
+            me,
+            founders: founders.as_ref(),
+            is_retired: &|seat| node.is_retired(self.group, seat.replica),
+            is_waived: &|seat| self.standing.waived.contains(&seat.node),
+            is_beside: &|seat| is_beside(node, seat),
         };
-        let unfounded = inquiry.memberships().next().is_none();
-        let enough = if unfounded {
-            founders.as_ref().is_some_and(|founders| founders.seats().all(excused))
-        } else if Bug::TrustRestartedDisk.is_planted() {
-            true
-        } else if inquiry.is_outdated(node, self.group) {
-            false
-        } else if inquiry.voters().any(|seat| seat == me) || inquiry.names_as_nominee(self.id) {
-            inquiry.voters().all(excused)
-        } else {
-            // Had anyone been free to promote it, one of any majority would know. But a witness on its own machine
-            // may have forgotten when it did.
-            let is_reliable = |seat: Seat| excused(seat) && !is_beside(node, seat);
-            inquiry.voters().all(excused) || inquiry.memberships().all(|it| it.has_majority(is_reliable))
-        };
-        if enough {
-            let sum = self.standing.inquiry.take().expect("it was there just now").sum;
-            self.conclude(node, &sum, founders.filter(|_| sum.settled.index <= 1));
+        if inquiry.hearing.is_enough(&outlook) {
+            let hearing = self.standing.inquiry.take().expect("it was there just now").hearing;
+            let sum = hearing.sum();
+            self.conclude(node, sum, founders.filter(|_| sum.settled.index <= 1));
         }
     }
 
@@ -251,9 +203,9 @@ impl Replica {
     pub fn stop_waiting_for(&mut self, node: &mut Commons, nodes: &[NodeId]) -> bool {
         let Some(inquiry) = &self.standing.inquiry else { return false };
         let placed = node.placement(self.group).replicas.iter().map(Seat::from);
-        let awaited = |seat: &Seat| nodes.contains(&seat.node) && !inquiry.heard.contains(seat);
+        let awaited = |seat: &Seat| nodes.contains(&seat.node) && !inquiry.hearing.has_heard(*seat);
         let waived: Vec<NodeId> =
-            inquiry.voters().chain(placed).filter(awaited).map(|seat| seat.node).collect();
+            inquiry.hearing.voters().chain(placed).filter(awaited).map(|seat| seat.node).collect();
         if waived.is_empty() {
             return false;
         }

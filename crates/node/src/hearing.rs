@@ -1,0 +1,85 @@
+//! What a starting replica has heard from the others, and whether that is enough. `replica/restart.rs` has the reasons.
+//!
+//! It stands apart from the replica so that `tests/membership` can model-check this very code.
+
+use crate::members::{Members, Seat};
+use crate::wire::Testimony;
+use std::collections::BTreeSet;
+use zonedb_model::planted::Bug;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Hearing {
+    heard: BTreeSet<Seat>,
+    /// The highest of all that was heard.
+    sum: Testimony,
+}
+
+/// What the listener knows besides, from its map and its operator.
+pub struct Outlook<'a> {
+    pub me: Seat,
+    /// The first membership, if the listener may found it.
+    pub founders: Option<&'a Members>,
+    /// It has left the group for good.
+    pub is_retired: &'a dyn Fn(Seat) -> bool,
+    /// An operator has said not to wait for it.
+    pub is_waived: &'a dyn Fn(Seat) -> bool,
+    /// It is on the listener's machine.
+    pub is_beside: &'a dyn Fn(Seat) -> bool,
+}
+
+impl Hearing {
+    pub fn add(&mut self, witness: Seat, testimony: Testimony) {
+        self.heard.insert(witness);
+        let sum = &mut self.sum;
+        (sum.term, sum.end) = (sum.term.max(testimony.term), sum.end.max(testimony.end));
+        if testimony.settled.index > sum.settled.index {
+            sum.settled = testimony.settled;
+        }
+        for members in testimony.proposed {
+            if !sum.proposed.contains(&members) {
+                sum.proposed.push(members);
+            }
+        }
+        sum.proposed.retain(|members| members.index > sum.settled.index);
+    }
+
+    pub fn has_heard(&self, witness: Seat) -> bool {
+        self.heard.contains(&witness)
+    }
+
+    pub fn sum(&self) -> &Testimony {
+        &self.sum
+    }
+
+    /// Those of every membership that may be in force.
+    pub fn voters(&self) -> impl Iterator<Item = Seat> {
+        self.memberships().flat_map(|members| &members.voters).copied()
+    }
+
+    /// The listener's own testimony must have been added.
+    pub fn is_enough(&self, outlook: &Outlook) -> bool {
+        let Outlook { me, founders, is_retired, is_waived, is_beside } = *outlook;
+        // A replica that has left will never answer. Only a proposal that was lost or superseded can still name it.
+        let excused = |seat: Seat| self.has_heard(seat) || is_waived(seat) || is_retired(seat);
+        let is_nominee = |members: &Members| members.nominee.is_some_and(|seat| seat.replica == me.replica);
+        if self.memberships().next().is_none() {
+            founders.is_some_and(|founders| founders.seats().all(excused))
+        } else if Bug::TrustRestartedDisk.is_planted() {
+            true
+        } else if self.sum.settled.voters.iter().copied().any(is_retired) {
+            // The map knows of a later membership than anyone has named.
+            false
+        } else if self.voters().any(|seat| seat == me) || self.memberships().any(is_nominee) {
+            self.voters().all(excused)
+        } else {
+            // Had anyone been free to promote it, one of any majority would know. But a witness on its own machine
+            // may have forgotten when it did.
+            let is_reliable = |seat: Seat| excused(seat) && !is_beside(seat);
+            self.voters().all(excused) || self.memberships().all(|it| it.has_majority(is_reliable))
+        }
+    }
+
+    fn memberships(&self) -> impl Iterator<Item = &Members> {
+        std::iter::once(&self.sum.settled).chain(&self.sum.proposed).filter(|members| members.index > 0)
+    }
+}
