@@ -31,7 +31,11 @@ impl Hearing {
     pub fn add(&mut self, witness: Seat, testimony: Testimony) {
         self.heard.insert(witness);
         let sum = &mut self.sum;
-        (sum.term, sum.end) = (sum.term.max(testimony.term), sum.end.max(testimony.end));
+        sum.term = sum.term.max(testimony.term);
+        // What only a learner has was never committed, and nobody who may stand could reach such a floor.
+        if !testimony.proposed.last().unwrap_or(&testimony.settled).learners.contains(&witness) {
+            sum.end = sum.end.max(testimony.end);
+        }
         if testimony.settled.index > sum.settled.index {
             sum.settled = testimony.settled;
         }
@@ -51,9 +55,9 @@ impl Hearing {
         &self.sum
     }
 
-    /// Those of every membership that may be in force.
+    /// Those of every membership that may be in force. A nominee is one, since nobody else need know of its promotion.
     pub fn voters(&self) -> impl Iterator<Item = Seat> {
-        self.memberships().flat_map(|members| &members.voters).copied()
+        self.memberships().flat_map(|members| members.voters.iter().chain(&members.nominee)).copied()
     }
 
     /// The listener's own testimony must have been added.
@@ -61,7 +65,6 @@ impl Hearing {
         let Outlook { me, founders, is_retired, is_waived, is_beside } = *outlook;
         // A replica that has left will never answer. Only a proposal that was lost or superseded can still name it.
         let excused = |seat: Seat| self.has_heard(seat) || is_waived(seat) || is_retired(seat);
-        let is_nominee = |members: &Members| members.nominee.is_some_and(|seat| seat.replica == me.replica);
         if self.memberships().next().is_none() {
             founders.is_some_and(|founders| founders.seats().all(excused))
         } else if Bug::TrustRestartedDisk.is_planted() {
@@ -69,7 +72,7 @@ impl Hearing {
         } else if self.sum.settled.voters.iter().copied().any(is_retired) {
             // The map knows of a later membership than anyone has named.
             false
-        } else if self.voters().any(|seat| seat == me) || self.memberships().any(is_nominee) {
+        } else if self.voters().any(|seat| seat == me) {
             self.voters().all(excused)
         } else {
             // Had anyone been free to promote it, one of any majority would know. But a witness on its own machine

@@ -144,10 +144,12 @@ pub enum Note {
         trial: bool,
         end: EntryId,
     },
+    /// It counts only for a candidate whose log reaches `least`.
     Ballot {
         term: u64,
         trial: bool,
         granted: bool,
+        least: EntryId,
     },
     /// The writer has stopped, and the receiver has its whole log.
     TakeOver {

@@ -177,8 +177,12 @@ impl Replica {
             MessageType::MsgSnapshot => Note::Offer { term, base: self.log().base().id },
             MessageType::MsgRequestPreVote => Note::Canvass { term, trial: true, end: id },
             MessageType::MsgRequestVote => Note::Canvass { term, trial: false, end: id },
-            MessageType::MsgRequestPreVoteResponse => Note::Ballot { term, trial: true, granted: !reject },
-            MessageType::MsgRequestVoteResponse => Note::Ballot { term, trial: false, granted: !reject },
+            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => Note::Ballot {
+                term,
+                trial: message.msg_type == MessageType::MsgRequestPreVoteResponse,
+                granted: !reject,
+                least: self.log().end().max(self.standing.floor().unwrap_or_default()),
+            },
             _ => return None,
         })
     }

@@ -113,7 +113,9 @@ impl Replica {
             Note::Nudge { term, end } => self.on_nudge(node, from, term, end),
             Note::NotLeading { term } => self.on_not_leading(node, from, term),
             Note::Canvass { term, trial, end } => self.on_canvass(node, from, term, trial, end),
-            Note::Ballot { term, trial, granted } => self.on_ballot(node, from, term, trial, granted),
+            // It answers a canvass that this replica sent before its disk went back, and has forgotten.
+            Note::Ballot { granted: true, least, .. } if least > self.log().end() => {}
+            Note::Ballot { term, trial, granted, .. } => self.on_ballot(node, from, term, trial, granted),
             Note::TakeOver { term } => self.on_take_over(node, term),
             Note::Offer { term, base } => self.on_offer(node, from, term, base),
             Note::Fetch { index, offset, applied } => self.on_fetch(node, from, index, offset, applied),

@@ -5,8 +5,8 @@
 //! below it, nor vote for a candidate below it.
 //!
 //! Who the voters are is on the suspect disk too. So it goes by the newest committed membership that anyone names,
-//! *and* every later one that anyone has proposed, since any of those may be the one in force. A replica that
-//! has left its group does not answer, and the map names those who followed it.
+//! *and* every later one that anyone has proposed, since any of those may be the one in force. Their nominees
+//! count as voters. A replica that has left its group does not answer, and the map names those who followed it.
 //!
 //! A replacement must not wait for the dead voter that it replaces, and cannot tell that it is new. It goes on when
 //! a majority has answered from other machines, and none names it as a voter or a nominee, since then no vote of its
@@ -56,6 +56,10 @@ impl Standing {
 
     pub fn is_trusted(&self) -> bool {
         self.floor.is_some()
+    }
+
+    pub fn floor(&self) -> Option<EntryId> {
+        self.floor
     }
 
     pub fn admits(&self, end: EntryId) -> bool {

@@ -160,7 +160,7 @@ fn a_replacement_that_voted_and_was_wiped_does_not_go_back_to_an_earlier_term() 
     let voted_in = Rc::new(Cell::new(0));
     let vote = voted_in.clone();
     rig.lose(move |from, to, note| match *note {
-        Note::Ballot { term, trial: false, granted: true } if from == NEW => {
+        Note::Ballot { term, trial: false, granted: true, .. } if from == NEW => {
             vote.set(term);
             false
         }
@@ -184,6 +184,60 @@ fn a_replacement_that_voted_and_was_wiped_does_not_go_back_to_an_earlier_term() 
         "it could vote again: {replica:?}"
     );
     rig.hosts[writer].paused = false;
+    rig.lose_nothing();
+    rig.finish();
+}
+
+/// Neither of the other voters knows that the nominee may stand, nor of the term in which it has the writer's vote.
+#[test]
+fn a_wiped_writer_waits_for_the_nominee_that_it_may_have_promoted() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [writer, _, leaver] = rig.cast();
+    let voted_in = Rc::new(Cell::new(0));
+    let vote = voted_in.clone();
+    rig.lose(move |from, to, note| match *note {
+        Note::Ballot { term, trial: false, granted: true, .. } if from == writer => {
+            vote.set(term);
+            false
+        }
+        Note::Canvass { trial, .. } => from != NEW || !trial && to != writer,
+        _ => to != NEW && carries(note, promotes),
+    });
+    rig.add_node();
+    drain(&mut rig, leaver);
+    rig.until("it is promoted", ms(10_000), |rig| rig.role(NEW) == Some(Role::Follower));
+    rig.restart(writer);
+    rig.until("the writer votes for it", ms(5000), |_| voted_in.get() > 0);
+
+    rig.hosts[NEW].paused = true;
+    rig.hosts[writer].disk = Recovered::default();
+    rig.restart(writer);
+    rig.run(ms(3000));
+    let replica = rig.replica(writer, ZONE).unwrap();
+    assert!(
+        replica.role == Role::Starting || replica.term >= voted_in.get(),
+        "it could vote again: {replica:?}"
+    );
+    rig.hosts[NEW].paused = false;
+    rig.lose_nothing();
+    rig.finish();
+}
+
+/// The nominee cannot stand, so a floor at the end of its log would keep every voter from standing too.
+#[test]
+fn entries_that_only_the_nominee_has_do_not_keep_the_voters_from_electing() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [writer, other, leaver] = rig.cast();
+    rig.add_node();
+    drain(&mut rig, leaver);
+    until_proposed(&mut rig, |members| members.nominee.is_some(), vec![NEW]);
+    rig.run(ms(10));
+    // The writer's next entries reach neither another voter nor its own disk.
+    rig.hosts[writer].sync_time = ms(1000);
+    rig.players.give_up();
+    rig.run(ms(200));
+    rig.hosts[writer].sync_time = ms(1);
+    [writer, other, leaver].into_iter().for_each(|node| rig.restart(node));
     rig.lose_nothing();
     rig.finish();
 }

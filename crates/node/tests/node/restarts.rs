@@ -1,10 +1,12 @@
 //! Nodes that come back with their own disk, an old one, a damaged one or none.
 
 use crate::rig::{Rig, Shape, ZONE, ms};
+use std::cell::Cell;
+use std::rc::Rc;
 use zonedb_model::NodeId;
 use zonedb_model::operator::{Order, Response, Role};
-use zonedb_node::Recovered;
 use zonedb_node::wire::Note;
+use zonedb_node::{EntryId, Recovered};
 
 fn short_retention() -> Rig {
     let mut rig = Rig::new(Shape { retention: ms(500), ..Shape::default() });
@@ -65,6 +67,44 @@ fn a_restored_replica_votes_for_nobody_below_its_floor() {
     rig.run(ms(5000));
     assert_eq!((rig.role(behind), rig.role(restored)), (Some(Role::Electing), Some(Role::CatchingUp)));
     rig.restart(writer);
+    rig.finish();
+}
+
+/// A replica whose disk went back may stand again in a term in which it has stood, with less in its log. Here each of
+/// its canvasses is lost, and one that it could have sent before arrives instead.
+#[test]
+fn a_ballot_for_a_forgotten_canvass_does_not_count() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [writer, voter, behind] = rig.cast();
+    let canvassed = Rc::new(Cell::new(None));
+    let seen = canvassed.clone();
+    rig.lose(move |from, to, note| match *note {
+        Note::Canvass { term, trial, end } => {
+            if from == behind {
+                seen.set(Some(Note::Canvass {
+                    term,
+                    trial,
+                    end: EntryId { index: end.index + 100_000, ..end },
+                }));
+            }
+            true
+        }
+        Note::Append { .. } => from == writer && to == behind,
+        _ => false,
+    });
+    rig.run(ms(1000));
+    rig.hosts[writer].crash();
+    let mut late = 0;
+    rig.until("it has stood ten times", ms(10_000), |rig| {
+        if let Some(canvass) = canvassed.take() {
+            rig.deliver_late(behind, voter, canvass);
+            late += 1;
+        }
+        let follows = late > 0 && rig.role(voter) == Some(Role::Follower);
+        assert!(!follows, "it was elected without what was committed");
+        late == 10
+    });
+    rig.lose_nothing();
     rig.finish();
 }
 

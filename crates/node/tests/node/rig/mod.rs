@@ -17,7 +17,7 @@ use zonedb_model::map::{Holds, Map, Member, World};
 use zonedb_model::operator::{Order, ReplicaReport, Response, Role};
 use zonedb_model::schema::Game;
 use zonedb_model::*;
-use zonedb_node::wire::{self, Item, Note};
+use zonedb_node::wire::{self, Header, Health, Item, Note};
 use zonedb_node::{Config, Limits, Metrics};
 
 pub const ZONE: ShardId = ShardId(0);
@@ -140,6 +140,19 @@ impl Rig {
 
     pub fn lose_nothing(&mut self) {
         self.censor = None;
+    }
+
+    /// A note between `ZONE`'s replicas arrives, as if it had been on its way for a long time.
+    pub fn deliver_late(&mut self, from: usize, to: usize, note: Note) {
+        let map = self.hosts[to].node.as_ref().unwrap().map().unwrap();
+        let seats = &map.placement_of(ZONE.into()).unwrap().replicas;
+        let [from, to] =
+            [from, to].map(|node| *seats.iter().find(|seat| seat.1 == NodeId(node as u32)).unwrap());
+        let (history, silence) = (map.world.history, Duration::ZERO);
+        let mut packet = vec![0; Header::BYTES];
+        Header { history, map_version: 1, silence, health: Health::Well, shares: true }.write(&mut packet);
+        codec::append(&Item::Note { group: ZONE.into(), from: from.0, to: to.0, note }, &mut packet);
+        self.transmit(Peer::Node(from.1), to.1, Message::Replication(packet.into()));
     }
 
     pub fn run(&mut self, span: Duration) {
