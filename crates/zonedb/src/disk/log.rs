@@ -4,7 +4,7 @@
 //! disk of this one, which every start suspects anyway.
 
 use super::Medium;
-use super::medium::{make_folder, sync_folder};
+use super::medium::{forget_cached, make_folder, sync_folder};
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Config, Error, LogBatch, MessageExt, ReadableSize, Result};
 use std::collections::HashMap;
@@ -107,7 +107,12 @@ impl Log {
     }
 
     pub fn purger(&self) -> Purger {
-        Purger { engine: self.engine.clone(), medium: self.medium.clone(), kept_bytes: 0 }
+        Purger {
+            engine: self.engine.clone(),
+            medium: self.medium.clone(),
+            kept_bytes: 0,
+            forgotten: Vec::new(),
+        }
     }
 
     fn set_trim_point(&mut self, group: GroupId, point: u64) -> Result<()> {
@@ -160,6 +165,8 @@ pub struct Purger {
     engine: Arc<Engine>,
     medium: Medium,
     kept_bytes: usize,
+    /// The files that are out of the kernel's cache.
+    forgotten: Vec<Arc<Path>>,
 }
 
 impl Purger {
@@ -170,7 +177,20 @@ impl Purger {
             self.engine.purge_expired_files()?;
             self.kept_bytes = self.engine.get_used_size();
         }
+        self.forget_full_files();
         Ok(self.medium.check()?)
+    }
+
+    /// They are hardly read, and would take as much memory again as the log that the node keeps.
+    fn forget_full_files(&mut self) {
+        let mut full: Vec<_> = self.medium.sums().into_iter().map(|(path, _)| path).collect();
+        // Each of raft-engine's two queues numbers its files, and writes to the last.
+        full.sort_by(|a, b| (a.extension(), a).cmp(&(b.extension(), b)));
+        let is_followed = |pair: &&[Arc<Path>]| pair[0].extension() == pair[1].extension();
+        full = full.windows(2).filter(is_followed).map(|pair| pair[0].clone()).collect();
+        let fresh = full.iter().filter(|path| !self.forgotten.contains(path));
+        fresh.filter_map(|path| fs::File::open(path).ok()).for_each(|file| forget_cached(&file));
+        self.forgotten = full;
     }
 }
 

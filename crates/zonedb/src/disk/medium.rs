@@ -88,6 +88,7 @@ impl Medium {
         let mut cursor = Cursor { file: file.into(), offset: 0 };
         parts.iter().try_for_each(|part| cursor.write_all(part))?;
         cursor.file.sync()?;
+        forget_cached(&cursor.file.file);
         self.check()
     }
 
@@ -136,6 +137,12 @@ impl Medium {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder of this lock panics")
     }
+}
+
+/// Lets the kernel use the pages of a synced file again.
+pub(super) fn forget_cached(_file: &fs::File) {
+    #[cfg(target_os = "linux")]
+    let _ = nix::fcntl::posix_fadvise(_file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED);
 }
 
 pub(super) fn sync_folder(folder: &Path) -> io::Result<()> {

@@ -3,6 +3,7 @@
 //! A running node reads nothing from its disk. Without this, three disks could rot unnoticed until a power cut.
 //! It only looks. What to do is up to the driver.
 
+use super::medium::forget_cached;
 use super::sums::Sum;
 use super::{Medium, checkpoints};
 use std::fs::{self, File};
@@ -108,6 +109,7 @@ impl Pass {
             Err(error) if error.kind() == ErrorKind::NotFound => return,
             Err(error) => return tracing::warn!("cannot check {}: {error}", path.display()),
         };
+        // So that it is the disk that is read, and not the kernel's copy.
         forget_cached(&file);
         // After a failure files are cut short, and all are about to be read anyway.
         if !is_sound(&file).unwrap_or(false) && self.medium.check().is_ok() {
@@ -119,10 +121,4 @@ impl Pass {
 
 fn pause(bytes: usize) {
     std::thread::sleep(Duration::from_secs(1).mul_f64(bytes as f64 / f64::from(BYTES_A_SECOND)));
-}
-
-/// So that it is the disk that is read, and not the kernel's copy.
-fn forget_cached(_file: &File) {
-    #[cfg(target_os = "linux")]
-    let _ = nix::fcntl::posix_fadvise(_file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED);
 }
