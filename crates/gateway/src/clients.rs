@@ -69,6 +69,7 @@ impl Clients {
         let slot = self.free.pop_first().unwrap_or(self.slots.len());
         self.slots.resize_with(self.slots.len().max(slot + 1), || None);
         self.serial = self.serial.wrapping_add(1);
+        self.strain.note_newcomer();
         let connection = make(ClientId { slot: slot as u32, serial: self.serial });
         assert!(self.by_id.insert(connection.id, slot).is_none(), "the driver gave two connections one name");
         self.by_session.insert((connection.caller, connection.session), connection.client);

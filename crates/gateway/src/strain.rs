@@ -20,9 +20,11 @@ const GAIN: f64 = 0.3;
 const DROPS_ADD: f64 = 0.02;
 const DROPS_FADE: f64 = 0.0004;
 /// The cost of a client is an average over about this many looks,
-const COST_LOOKS: f64 = 16.0;
+const COST_LOOKS: u32 = 12;
 /// of those in which there was enough work to tell it by.
 const TELLING_BUSY: f64 = 0.2;
+/// A newcomer costs as much as dozens of turns. A look in which more than this part of the clients came says nothing of the rest.
+const TELLING_NEWCOMERS: f64 = 0.02;
 /// A round with less work than this is short enough, and says more about the gateway's overhead than its clients.
 const TELLING_WORK: Duration = Duration::from_millis(10);
 
@@ -31,17 +33,24 @@ pub struct Strain {
     since: Moment,
     worked: Duration,
     rounds: u32,
+    newcomers: u32,
     busy: f64,
     /// As a part of the shortest tick.
     extra: f64,
     extra_for_drops: f64,
     has_dropped: bool,
     client_seconds: Option<f64>,
+    /// How many looks that is an average of.
+    looks: u32,
 }
 
 impl Strain {
     pub fn add_work(&mut self, work: Duration) {
         self.worked += work;
+    }
+
+    pub fn note_newcomer(&mut self) {
+        self.newcomers += 1;
     }
 
     pub fn note_drops(&mut self) {
@@ -59,13 +68,19 @@ impl Strain {
         self.extra = (self.extra + GAIN * (busy - BUSY_ENOUGH)).clamp(0.0, STRETCH_MAX - 1.0);
         let change = if std::mem::take(&mut self.has_dropped) { DROPS_ADD } else { -DROPS_FADE };
         self.extra_for_drops = (self.extra_for_drops + change).clamp(0.0, STRETCH_MAX - 1.0);
-        if busy < TELLING_BUSY || clients == 0 {
-            return;
+        let newcomers = f64::from(std::mem::take(&mut self.newcomers));
+        if busy >= TELLING_BUSY && newcomers < TELLING_NEWCOMERS * clients as f64 {
+            self.add_cost(worked / rounds, clients as f64);
         }
-        let cost = (worked / rounds).as_secs_f64() / clients as f64;
-        // One stall, or one wave of newcomers, says little.
-        let average = self.client_seconds.map_or(cost, |old| old + (cost.min(2.0 * old) - old) / COST_LOOKS);
-        self.client_seconds = (average * clients as f64 >= TELLING_WORK.as_secs_f64()).then_some(average);
+    }
+
+    fn add_cost(&mut self, work_a_round: Duration, clients: f64) {
+        let cost = work_a_round.as_secs_f64() / clients;
+        self.looks = self.client_seconds.map_or(1, |_| COST_LOOKS.min(self.looks + 1));
+        // One stall says little.
+        let step = |old: f64| old + (cost.min(2.0 * old) - old) / f64::from(self.looks);
+        let average = self.client_seconds.map_or(cost, step);
+        self.client_seconds = (average * clients >= TELLING_WORK.as_secs_f64()).then_some(average);
     }
 
     pub fn is_full(&self) -> bool {
@@ -110,6 +125,19 @@ mod tests {
         assert!((59..=60).contains(&strain.stretch(SHORTEST).as_millis()));
         let ticks = [(); 9].map(|()| settle(&mut strain, Duration::from_millis(25)));
         assert!(ticks[0] > 55 && ticks[8] == 50, "{ticks:?}");
+    }
+
+    #[test]
+    fn a_wave_of_newcomers_does_not_count_as_what_clients_cost() {
+        let mut strain = Strain::default();
+        let mut look = |work_ms, newcomers| {
+            (0..newcomers).for_each(|_| strain.note_newcomer());
+            strain.add_work(Duration::from_millis(work_ms));
+            strain.add_round(strain.since + LOOK_EVERY, 1000);
+            strain.client_cost().map(|cost| (cost.as_nanos() + 500) / 1000)
+        };
+        assert_eq!(look(250, 300), None);
+        assert_eq!([look(60, 0), look(100, 5), look(250, 100)], [Some(60), Some(80), Some(80)]);
     }
 
     #[test]

@@ -20,13 +20,15 @@ struct Care {
     even_enough: f64,
     /// A new plan must take this much off the busiest gateway, or add it to the idlest.
     worth_it: f64,
+    /// A zone may be split between gateways if it has more than this.
+    crowded: f64,
 }
 
 /// While gateways have time to spare, a little more load costs no latency, and a machine that is nearly full
 /// exaggerates what it would save.
-const LOOSELY: Care = Care { power: 0.5, too_busy: 1.10, even_enough: 0.06, worth_it: 0.03 };
+const LOOSELY: Care = Care { power: 0.5, too_busy: 1.10, even_enough: 0.06, worth_it: 0.03, crowded: 0.1 };
 /// Once most have none, a gateway's load is the length of its round.
-const CLOSELY: Care = Care { power: 1.0, too_busy: 1.06, even_enough: 0.035, worth_it: 0.02 };
+const CLOSELY: Care = Care { power: 1.0, too_busy: 1.04, even_enough: 0.025, worth_it: 0.015, crowded: 0.03 };
 
 /// Regions are mended when a gateway is too busy, or has less than half the mean,
 /// by more than this many clients: a handful are not worth moving,
@@ -43,7 +45,7 @@ const OUTGROWN: f64 = 1.5;
 /// Among hundreds of gateways shifting always leaves one a little uneven. It has failed only beyond this.
 const FAILED: f64 = 1.25;
 /// What a client may count for, on a fast machine or in an empty place, and on a slow one or in a crowd.
-const CHEAPEST: f64 = 0.85;
+const CHEAPEST: f64 = 0.75;
 const DEAREST: f64 = 1.4;
 
 #[derive(Default)]
@@ -66,7 +68,7 @@ impl Surveyor {
         let are_full =
             2 * news.gateways().filter(open).filter(|report| report.is_full).count() > serving.len();
         let care = if are_full { &CLOSELY } else { &LOOSELY };
-        let mut territory = Territory::new(map, &serving, &crowds(map, news, open, care));
+        let mut territory = Territory::new(map, &serving, &crowds(map, news, open, care), care.crowded);
         let least_mean = self.least_mean.get_or_insert(f64::MAX);
         // Gateways that are full cannot afford to hand everyone over for the sake of tidiness.
         *least_mean = if are_full { territory.mean() } else { least_mean.min(territory.mean()) };

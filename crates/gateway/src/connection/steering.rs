@@ -12,6 +12,8 @@ use zonedb_model::{Moment, Point, Rect, ShardId, rare};
 
 /// A player who walks along a region's edge is not handed back and forth. One who has teleported goes at once.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// When it is the border that has moved, this gateway has too much to do. The next needs only to have heard of it.
+const PATIENCE_WITH_THE_MAP: Duration = Duration::from_millis(200);
 /// A client that was sent here, and seems to belong elsewhere, may know better: that gateway may be dead.
 const PATIENCE_WITH_THE_SENT: Duration = Duration::from_secs(12);
 const STAND_INS_WITHIN_ZONES: i32 = 3;
@@ -23,13 +25,15 @@ pub struct Steering {
     may_bounce: bool,
     /// It came by a redirect, and has not yet been seen to belong here.
     was_sent: bool,
+    /// The zone in which it last belonged here.
+    belonged_in: Option<ShardId>,
     /// When to hand it over.
     due: Option<Moment>,
 }
 
 impl Steering {
     pub fn new(redirected: bool) -> Self {
-        Self { may_bounce: true, was_sent: redirected, due: None }
+        Self { may_bounce: true, was_sent: redirected, belonged_in: None, due: None }
     }
 
     pub fn note_frame(&mut self) {
@@ -85,15 +89,20 @@ impl Connection {
     }
 
     pub(super) fn note_whether_astray(&mut self, cx: &Context) {
-        let is_astray = self.zone().and_then(|zone| self.better_gateway(cx, zone)).is_some();
-        self.steering.was_sent &= is_astray || self.zone().is_none();
-        let patience = |zone| match self.steering.was_sent {
+        let zone = self.zone();
+        let astray_in = zone.filter(|zone| self.better_gateway(cx, *zone).is_some());
+        let steering = &mut self.steering;
+        if zone.is_some() && astray_in.is_none() {
+            (steering.was_sent, steering.belonged_in) = (false, zone);
+        }
+        let patience = |zone| match steering.was_sent {
             true => PATIENCE_WITH_THE_SENT,
-            false if cx.is_near(zone) => PATIENCE,
-            false => Duration::ZERO,
+            false if !cx.is_near(zone) => Duration::ZERO,
+            false if steering.belonged_in == Some(zone) => PATIENCE_WITH_THE_MAP,
+            false => PATIENCE,
         };
-        let due = self.zone().filter(|_| is_astray).map(|zone| cx.now + patience(zone));
-        self.steering.due = due.map(|due| self.steering.due.map_or(due, |earlier| earlier.min(due)));
+        let due = astray_in.map(|zone| cx.now + patience(zone));
+        steering.due = due.map(|due| steering.due.map_or(due, |earlier| earlier.min(due)));
     }
 
     pub(super) fn is_leaving(&self, now: Moment) -> bool {

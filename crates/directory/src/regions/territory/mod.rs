@@ -9,10 +9,8 @@ use zonedb_model::{GatewayId, Grid, ShardId};
 
 /// What an empty zone counts for, so that an empty world is cut by area.
 const EMPTY_ZONE_LOAD: f64 = 0.01;
-/// A zone may be split between gateways if it has more than this part of the mean load.
-const CROWDED: f64 = 0.1;
-/// No gateway is given a sliver of a zone, smaller than this part of the mean load, to mirror it for.
-const SLIVER: f64 = 0.03;
+/// No gateway is given a sliver of a zone to mirror it for: less than this part of one that is just crowded.
+const SLIVER: f64 = 0.3;
 /// What a zone's weights add up to.
 const WHOLE: f64 = 1000.0;
 
@@ -24,13 +22,16 @@ pub struct Territory {
     grid: Grid,
     zone_loads: Vec<f64>,
     mean: f64,
+    /// The load above which a zone may be split.
+    crowded: f64,
     regions: BTreeMap<GatewayId, Region>,
     /// The regions of gateways that serve no more.
     orphans: Vec<Region>,
 }
 
 impl Territory {
-    pub fn new(map: &Map, serving: &[GatewayId], crowds: &[f64]) -> Self {
+    /// `crowded` is a part of the mean load.
+    pub fn new(map: &Map, serving: &[GatewayId], crowds: &[f64], crowded: f64) -> Self {
         let mut regions: BTreeMap<_, _> = serving.iter().map(|id| (*id, Region::new())).collect();
         for (zone, shares) in &map.regions {
             let whole: f64 = shares.iter().map(|share| f64::from(share.weight)).sum();
@@ -42,7 +43,7 @@ impl Territory {
             regions.extract_if(.., |id, _| !serving.contains(id)).map(|(_, region)| region).collect();
         let zone_loads: Vec<_> = crowds.iter().map(|crowd| crowd + EMPTY_ZONE_LOAD).collect();
         let mean = zone_loads.iter().sum::<f64>() / serving.len() as f64;
-        Self { grid: map.world.grid, zone_loads, mean, regions, orphans }
+        Self { grid: map.world.grid, zone_loads, mean, crowded: crowded * mean, regions, orphans }
     }
 
     pub fn mean(&self) -> f64 {
@@ -117,12 +118,12 @@ impl Territory {
     /// Takes zones out of `from`, in the order given, until they make about `wanted`. Only a crowded one is split.
     fn take(&self, from: &mut Region, order: impl Iterator<Item = ShardId>, mut wanted: f64) -> Region {
         let mut taken = Region::new();
-        let sliver = SLIVER * self.mean;
+        let sliver = SLIVER * self.crowded;
         for zone in order {
             let Some(&part) = from.get(&zone) else { continue };
             let zone_load = self.zone_loads[usize::from(zone.0)];
             let load = part * zone_load;
-            if zone_load > CROWDED * self.mean && wanted > sliver && load > wanted + sliver {
+            if zone_load > self.crowded && wanted > sliver && load > wanted + sliver {
                 taken.insert(zone, wanted / zone_load);
                 from.insert(zone, part - wanted / zone_load);
                 break;
