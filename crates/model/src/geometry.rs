@@ -64,6 +64,28 @@ impl Rect {
         Self { min, max }
     }
 
+    /// The smallest rectangle that holds both.
+    #[inline]
+    pub fn joined(self, other: Self) -> Self {
+        Self {
+            min: Point { x: self.min.x.min(other.min.x), y: self.min.y.min(other.min.y) },
+            max: Point { x: self.max.x.max(other.max.x), y: self.max.y.max(other.max.y) },
+        }
+    }
+
+    pub fn grown(self, margin: i32) -> Self {
+        Self {
+            min: Point { x: self.min.x.saturating_sub(margin), y: self.min.y.saturating_sub(margin) },
+            max: Point { x: self.max.x.saturating_add(margin), y: self.max.y.saturating_add(margin) },
+        }
+    }
+
+    /// It must lie within the world.
+    #[inline]
+    pub fn size(self) -> i64 {
+        i64::from(self.max.x - self.min.x) * i64::from(self.max.y - self.min.y)
+    }
+
     /// The rectangle's point that is nearest to `point`. It must not be empty.
     #[inline]
     pub fn nearest(&self, point: Point) -> Point {

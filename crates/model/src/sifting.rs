@@ -89,7 +89,7 @@ impl Sifted {
     pub fn add(&mut self, digest: &Digest, sieve: Sieve) {
         for (bytes, shape) in &digest.0 {
             match shape {
-                Shape::LoneUpdate(row) if sieve.passes(*row) => self.add_whole(bytes),
+                Shape::LoneUpdate(row) if sieve.carries(*row) => self.add_whole(bytes),
                 Shape::LoneUpdate(_) => self.blanks += 1,
                 Shape::Other(txn) => self.add_part_of(txn, sieve),
             }
@@ -100,7 +100,7 @@ impl Sifted {
         let mut kept =
             Txn { stamp: txn.stamp, needs: txn.needs.clone(), received: txn.received, ..Txn::default() };
         for change in &txn.changes {
-            let passes = sieve.passes(change.row());
+            let passes = sieve.carries(change.row());
             self.news |= passes;
             match change {
                 Change::Depart { transit, .. } if !passes => {

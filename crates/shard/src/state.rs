@@ -126,7 +126,10 @@ impl State {
 
     /// A copy of just what a reader with this sieve sees. Of the books, that is the rows in transit.
     pub fn visible(&self, sieve: Sieve) -> Self {
-        let passing = self.rows.iter().filter(|(id, _)| sieve.passes(**id));
+        let passing = self
+            .rows
+            .iter()
+            .filter(|(id, cells)| sieve.passes(**id) || sieve.has_in_window(**id, cells.view()));
         let passing = || passing.map(|(id, cells)| (*id, cells.clone())).collect();
         Self {
             rows: if sieve == Sieve::ALL { self.rows.clone() } else { passing() },

@@ -150,7 +150,7 @@ impl Tail {
     /// The same as `rewind`, for a copy made by `State::visible`.
     pub fn rewind_visible(&self, state: &mut State, sieve: Sieve) {
         let is_visible = |undo: &&Undo| match undo {
-            Undo::Row(id, _) => sieve.passes(*id),
+            Undo::Row(id, _) => sieve.carries(*id),
             other => matches!(other, Undo::Need(..) | Undo::Inbox(..) | Undo::Posted(_) | Undo::Delivered(_)),
         };
         self.undos.iter().rev().filter(is_visible).for_each(|undo| state.undo(undo.clone()));

@@ -2,6 +2,7 @@
 //!
 //! A mirror is made anew when its sieve changes or more of the past is wanted. The old one goes on serving, from its
 //! own feed, until the new one has caught up with it. So what one client asks for never holds up another.
+//! Only the first may have a window: whoever needs a second is not just passing through.
 
 use super::reading::Reading;
 use crate::context::Context;
@@ -14,6 +15,8 @@ use zonedb_model::{Moment, NodeId, Position, ShardId, Sieve, rare};
 const PIN_LIMIT: Duration = Duration::from_secs(300);
 const PIN_LIMIT_EVENTS: usize = 1 << 19;
 const PIN_LASTS: Duration = Duration::from_secs(2);
+/// A view may move by this part of a zone before it leaves its window.
+const MARGINS_A_ZONE: i32 = 32;
 
 /// At least one of its two readings is there.
 pub struct Supply {
@@ -44,7 +47,8 @@ impl Supply {
         let (wanted, used, past) = (cx.now, (sieve, cx.now), Past::default());
         let mut supply =
             Self { serving: None, coming: None, goal: None, shard, wanted, used, past, pin: None };
-        supply.ask(cx, sieve, since);
+        let margin = cx.map().world.grid.zone_mm / MARGINS_A_ZONE;
+        supply.ask(cx, sieve.with_margin(margin), since);
         supply
     }
 
@@ -79,7 +83,7 @@ impl Supply {
         self.wanted = cx.now;
         if self.coming.is_none() && !self.past.is_all {
             rare!("gateway: a warm mirror fetches more of the past");
-            self.ask(cx, self.sieve(), Some(since));
+            self.ask(cx, self.sieve().opened(), Some(since));
         }
         self.coming.is_some()
     }
@@ -146,7 +150,7 @@ impl Supply {
             return;
         }
         let (used, _) = std::mem::replace(&mut self.used, (Sieve::default(), cx.now));
-        if self.sieve().has_a_table_beyond(used) && self.pinned(cx.now).is_none() {
+        if self.sieve().opened().has_a_table_beyond(used.opened()) && self.pinned(cx.now).is_none() {
             rare!("gateway: a mirror is narrowed");
             self.make_anew(cx, used, self.since_head());
         }
@@ -180,7 +184,8 @@ impl Supply {
 
     /// The sieve that the mirror has, or is about to have.
     fn sieve(&self) -> Sieve {
-        self.coming.as_deref().or(self.serving.as_ref()).expect("a supply has a reading").sieve
+        let coming = self.coming.as_ref().map(|coming| coming.sieve);
+        coming.or(self.mirror().map(|mirror| mirror.sieve)).expect("a supply has a reading")
     }
 
     /// Nodes send a little more of the past than they are asked for, which is enough for live streams.
@@ -190,7 +195,7 @@ impl Supply {
 
     fn make_anew(&mut self, cx: &mut Context, sieve: Sieve, since: Option<Since>) {
         self.past = Past::default();
-        self.ask(cx, sieve, since);
+        self.ask(cx, sieve.opened(), since);
     }
 
     fn ask(&mut self, cx: &mut Context, sieve: Sieve, since: Option<Since>) {

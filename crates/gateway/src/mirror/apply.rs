@@ -4,7 +4,7 @@ use super::{Buckets, Event, Kind, Mirror, Packed, Version};
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::log::{Batch, Change, LoneUpdate, Receipt, Transit, Txn};
 use zonedb_model::sifting::take_blanks;
-use zonedb_model::{Cells, CellsRef, ColumnSet, Moment, Place, Position, RowId, Stamp, TableId, prefetch};
+use zonedb_model::{CellsRef, ColumnSet, Moment, Place, Position, RowId, Stamp, TableId, prefetch, rare};
 use zonedb_protocol::{At, Op};
 
 impl Mirror {
@@ -29,7 +29,8 @@ impl Mirror {
                 self.apply(now, codec::take(&mut txns)?);
             }
             // Lookups that follow each other closely wait for memory together.
-            updates.iter().for_each(|update| prefetch(self.rows[&update.id].cells.view().bytes()));
+            let rows = updates.iter().filter_map(|update| self.rows.get(&update.id));
+            rows.for_each(|row| prefetch(row.cells.view().bytes()));
             for update in updates {
                 self.update(update.stamp, update.id, update.new);
                 self.history.end_txn(update.stamp, now);
@@ -87,11 +88,11 @@ impl Mirror {
     }
 
     fn update(&mut self, stamp: Stamp, id: RowId, patch: CellsRef) {
-        let at = self.next_at();
+        let Some(row) = self.rows.get(&id) else { return self.pass_over(id, patch) };
+        let (at, new) = (self.next_at(), row.cells.view().patch(patch));
         self.scratch.clear();
         Op::Update { at, id, cells: patch }.pack(ColumnSet::ALL, &mut self.scratch);
         let (changed, update) = (patch.columns(), Packed::new(&self.scratch));
-        let new: Cells = self.rows[&id].cells.view().patch(patch);
         let old = self.set(id, Some(Version { cells: new.clone(), since: at.position }));
         self.history.push_event(Event {
             at,
@@ -103,6 +104,15 @@ impl Mirror {
             changed,
             update,
         });
+    }
+
+    /// For a change to a row that the picture left out. If that puts it in the window, the window is no more use.
+    pub(super) fn pass_over(&mut self, id: RowId, patch: CellsRef) {
+        assert!(!self.sieve.passes(id), "only a row that exists is updated");
+        if self.sieve.has_in_window(id, patch) {
+            rare!("gateway: a row that was left out moves into a window");
+            self.sieve = self.sieve.shut();
+        }
     }
 
     fn next_at(&self) -> At {

@@ -26,7 +26,7 @@ use zonedb_model::{Cells, FastMap, Point, Position, Rect, RowId, Seq, ShardId, S
 
 pub struct Mirror {
     pub shard: ShardId,
-    /// The tables that it has.
+    /// The rows that it is sure to have. It may have been made with more.
     pub sieve: Sieve,
     pub history: History,
     area: Rect,

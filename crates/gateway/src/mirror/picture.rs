@@ -74,8 +74,10 @@ impl Picture {
             Change::Insert(row) | Change::Arrive(row) => self.put(row.id, None),
             Change::Delete(row) => self.put(row.id, Some(row.cells.clone())),
             Change::Update { id, old, new } => {
-                let cells = self.mirror.rows[id].cells.view().replace(new.view().columns(), old.view());
-                self.put(*id, Some(cells));
+                let Some(row) = self.mirror.rows.get(id) else {
+                    return self.mirror.pass_over(*id, old.view());
+                };
+                self.put(*id, Some(row.cells.view().replace(new.view().columns(), old.view())));
             }
             Change::Depart { transit, old } => {
                 let index = outline.transits.iter().rposition(|other| other == transit);

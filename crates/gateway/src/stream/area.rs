@@ -5,7 +5,10 @@ use super::follow::{Anchor, point_of};
 use super::section::Section;
 use crate::mirror::{Clue, Found, Kind, Mark};
 use crate::plan::{Centre, Scope, Selection};
-use zonedb_model::{Cells, Grid, Point, Rect, RowId, ShardId};
+use zonedb_model::{Cells, Grid, Point, Rect, RowId, ShardId, Sieve};
+
+/// A view is worth a window if this many of it would fit in a zone.
+const WINDOWS_A_ZONE: i64 = 16;
 
 /// A squared distance, and the last row that is in view at just that distance.
 pub type Reach = (u64, RowId);
@@ -62,6 +65,14 @@ impl<'s> Lens<'s> {
             Rect { min, max }.nearest(centre).distance_squared(centre) <= squared
         };
         min.x < max.x && min.y < max.y && self.circle.is_none_or(is_in_reach)
+    }
+
+    /// What must be mirrored for it, in each zone that it overlaps.
+    pub fn sieve(&self, grid: &Grid) -> Sieve {
+        if self.bounds.size() > i64::from(grid.zone_mm).pow(2) / WINDOWS_A_ZONE {
+            return self.selection.sieve();
+        }
+        Sieve::of_window(self.selection.tables.iter().copied(), self.bounds)
     }
 
     #[inline]
@@ -200,12 +211,8 @@ impl<'s> Lens<'s> {
 
     /// Bounds around two lenses, if they overlap enough for one search to be cheaper than two.
     fn bounds_with(&self, other: &Self) -> Option<Rect> {
-        let (mine, theirs) = (self.bounds, other.bounds);
-        let min = Point { x: mine.min.x.min(theirs.min.x), y: mine.min.y.min(theirs.min.y) };
-        let both =
-            Rect { min, max: Point { x: mine.max.x.max(theirs.max.x), y: mine.max.y.max(theirs.max.y) } };
-        let size = |rect: Rect| i64::from(rect.max.x - rect.min.x) * i64::from(rect.max.y - rect.min.y);
-        (size(both) < size(mine) + size(theirs)).then_some(both)
+        Some(self.bounds.joined(other.bounds))
+            .filter(|both| both.size() < self.bounds.size() + other.bounds.size())
     }
 }
 

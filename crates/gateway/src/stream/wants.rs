@@ -6,7 +6,7 @@ use super::survey::index_of;
 use super::{Query, Stream};
 use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Kind};
-use crate::plan::{Scope, Selection};
+use crate::plan::Selection;
 use zonedb_model::feed::Since;
 use zonedb_model::{Grid, Rect, ShardId, Sieve};
 
@@ -69,11 +69,11 @@ pub fn sieve_for<'q>(
     anchors: &[Anchor],
     grid: &Grid,
 ) -> Sieve {
-    let is_read = |selection: &&Selection| {
-        matches!(selection.scope, Scope::OwnedBy(_))
-            || Lens::new(selection, anchors, None, grid).is_some_and(|lens| lens.overlaps(shard, grid))
+    let read = |selection: &Selection| match Lens::new(selection, anchors, None, grid) {
+        Some(lens) => lens.overlaps(shard, grid).then(|| lens.sieve(grid)),
+        None => Some(selection.sieve()),
     };
-    let selections = queries.flat_map(|query| &query.plan.selections).filter(is_read).map(Selection::sieve);
+    let selections = queries.flat_map(|query| &query.plan.selections).filter_map(read);
     let here = anchors
         .iter()
         .filter(|anchor| anchor.whereabouts.shards(anchor.row, grid).any(|other| other == shard));
