@@ -3,8 +3,8 @@
 use super::*;
 use crate::effects::Effect;
 use zonedb_model::feed::{Ending, Outline, Part, Start};
-use zonedb_model::log::{Batch, Txn};
-use zonedb_model::{Peer, Stamp, TableId, codec};
+use zonedb_model::log::{Batch, Change, Txn};
+use zonedb_model::{Cells, Key, Peer, Point, Rect, RowId, Stamp, TableId, Value, codec};
 
 const ZONE: ShardId = ShardId(0);
 const NODE: NodeId = NodeId(1);
@@ -14,12 +14,17 @@ struct Rig(Context, Feeds);
 impl Rig {
     /// With a mirror of one table, at position 10.
     fn new() -> (Self, FeedId) {
+        let (mut rig, feed) = Self::wanting(Sieve::of([TableId(0)]));
+        rig.send_picture(feed, 10);
+        (rig, feed)
+    }
+
+    fn wanting(sieve: Sieve) -> (Self, FeedId) {
         let cx = crate::testing::context();
         let feeds = Feeds::new(cx.map().world.clone());
         let mut rig = Self(cx, feeds);
-        rig.1.want(&mut rig.0, Want { shard: ZONE, since: None, sieve: Sieve::of([TableId(0)]) });
+        rig.1.want(&mut rig.0, Want { shard: ZONE, since: None, sieve });
         let feed = rig.picture_asked();
-        rig.send_picture(feed, 10);
         (rig, feed)
     }
 
@@ -40,18 +45,74 @@ impl Rig {
     fn send_picture(&mut self, feed: FeedId, at: u64) {
         let (position, stamp) = (Position(at), Stamp(at));
         let part = Part::End(Outline { position, stamp, stamp_before_past: stamp, ..Outline::default() });
-        self.1.on_event(&mut self.0, NODE, FeedEvent::Part { feed, index: 0, part });
+        self.send(FeedEvent::Part { feed, index: 0, part });
     }
 
     fn send_txn(&mut self, feed: FeedId, at: u64) {
-        let txns = codec::encode(&Txn { stamp: Stamp(at), ..Txn::default() }).into();
-        let batch = Batch { first: Position(at), count: 1, stamp: Stamp(at), txns, ..Batch::default() };
-        self.1.on_event(&mut self.0, NODE, FeedEvent::Batch { feed, batch });
+        self.send(FeedEvent::Batch { feed, batch: batch_of(at, None) });
+    }
+
+    fn send(&mut self, event: FeedEvent) {
+        self.1.on_event(&mut self.0, NODE, event);
     }
 
     fn span(&self) -> (u64, u64) {
         let mirror = self.1.mirror(ZONE).expect("it is mirrored");
         (mirror.history.oldest().0, mirror.head().0)
+    }
+}
+
+fn batch_of(at: u64, change: Option<Change>) -> Batch {
+    let txn = Txn { stamp: Stamp(at), changes: change.into_iter().collect(), ..Txn::default() };
+    Batch {
+        first: Position(at),
+        count: 1,
+        stamp: Stamp(at),
+        txns: codec::encode(&txn).into(),
+        ..Batch::default()
+    }
+}
+
+/// A row that no picture has had goes from one `x` to another.
+fn step(at: u64, from_m: i32, to_m: i32) -> Batch {
+    let [old, new] = [from_m, to_m].map(|x| Cells::numbered([Value::Point(Point { x: x * 1000, y: 0 })]));
+    batch_of(at, Some(Change::Update { id: RowId::new(TableId(0), Key(7)), old, new }))
+}
+
+fn small_view() -> Want {
+    let area = Rect::around(Point { x: 100_000, y: 0 }, 20_000);
+    Want { shard: ZONE, since: None, sieve: Sieve::of_window([TableId(0)], area) }
+}
+
+#[test]
+fn a_window_serves_until_a_row_moves_in_and_then_the_whole_table_is_fetched() {
+    let (mut rig, old) = Rig::wanting(small_view().sieve);
+    rig.send_picture(old, 10);
+    rig.send(FeedEvent::Batch { feed: old, batch: step(11, 300, 200) });
+    assert!(rig.1.has(&small_view()));
+    rig.send(FeedEvent::Batch { feed: old, batch: step(12, 200, 110) });
+    rig.send_txn(old, 13);
+    assert_eq!((rig.span(), rig.1.has(&small_view())), ((10, 13), false));
+
+    rig.1.want(&mut rig.0, small_view());
+    let new = rig.picture_asked();
+    rig.send_picture(new, 13);
+    assert!(rig.1.has(&Want { sieve: Sieve::of([TableId(0)]), ..small_view() }));
+}
+
+#[test]
+fn a_window_does_not_serve_if_a_row_has_just_moved_out() {
+    for (from, serves) in [(200, true), (110, false)] {
+        let (mut rig, feed) = Rig::wanting(small_view().sieve);
+        let outline = Outline {
+            position: Position(10),
+            stamp: Stamp(10),
+            stamp_before_past: Stamp(9),
+            ..Outline::default()
+        };
+        rig.send(FeedEvent::Part { feed, index: 0, part: Part::Past(vec![step(10, from, 300)]) });
+        rig.send(FeedEvent::Part { feed, index: 1, part: Part::End(outline) });
+        assert_eq!((rig.span(), rig.1.has(&small_view())), ((9, 10), serves));
     }
 }
 
