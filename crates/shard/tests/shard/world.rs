@@ -6,7 +6,7 @@ use zonedb_model::log::{Batch, Story, Txn};
 use zonedb_model::request::{Answer, Ask, Call, Decline, Outcome, Request};
 use zonedb_model::schema::Schema;
 use zonedb_model::{
-    CallId, Cells, GatewayId, Grid, Key, Point, RowId, Seq, SessionId, ShardId, Timestamp, Value,
+    CallId, Cells, GatewayId, Grid, Key, Point, RowId, Seq, SessionId, ShardId, Sieve, Timestamp, Value,
 };
 use zonedb_shard::{Context, Held, Limits, Shard};
 
@@ -31,6 +31,17 @@ pub struct Zone {
     pub follower: Shard,
     /// What has committed.
     pub log: Vec<Batch>,
+}
+
+impl Zone {
+    /// A writer's picture through a window has the committed rows there, wherever they have gone since.
+    fn check_window(&self, shard: ShardId) {
+        let sieve = Sieve::of_window([player(0).table()], GRID.area(shard));
+        let all: Vec<_> = self.writer.image().into_rows().collect();
+        let shown: Vec<_> = self.writer.picture(sieve).1.collect();
+        assert!(shown.iter().all(|row| all.contains(row) && sieve.carries(row.id)));
+        assert!(all.iter().all(|row| shown.contains(row) || !sieve.has_in_window(row.id, row.cells.view())));
+    }
 }
 
 pub struct World {
@@ -146,13 +157,14 @@ impl World {
 
     pub fn commit(&mut self, shard: ShardId) {
         let zone = self.zone(shard);
+        zone.check_window(shard);
         while let Some(batch) = zone.writer.seal() {
             zone.follower.apply(&batch).unwrap();
             zone.writer.commit(batch.last());
             zone.log.push(batch);
         }
         assert_eq!(zone.writer.image(), zone.follower.image());
-        let (outline, rows) = zone.writer.picture(zonedb_model::Sieve::ALL);
+        let (outline, rows) = zone.writer.picture(Sieve::ALL);
         let by_id = |rows: zonedb_shard::Rows| {
             rows.map(|row| (row.id, row.cells)).collect::<zonedb_model::FastMap<_, _>>()
         };
