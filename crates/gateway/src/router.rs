@@ -240,7 +240,9 @@ impl Router {
             Decline::Overloaded if dispatch.open.is_empty() => {
                 return self.finish(cx, serial, Err(Refusal::Overloaded));
             }
-            Decline::Overloaded | Decline::Early => is_news = false,
+            // An earlier attempt is most likely in the queue that this one found full. More would only lengthen it.
+            Decline::Overloaded => return self.pause_for(cx.now, serial, RESEND_AFTER),
+            Decline::Early => is_news = false,
             Decline::NotWriter(writer) if cx.cluster.writer(shard) == node => {
                 let writer = writer.filter(|writer| *writer != node && !cx.cluster.is_silent(*writer));
                 is_news &= writer.is_some();
@@ -279,13 +281,16 @@ impl Router {
     }
 
     fn pause(&mut self, now: Moment, serial: u64) {
+        let squared = (self.dispatch(serial).pauses + 1).saturating_pow(2);
+        self.pause_for(now, serial, Duration::from_millis(squared.div_ceil(2).into()).min(LONGEST_PAUSE));
+    }
+
+    fn pause_for(&mut self, now: Moment, serial: u64, pause: Duration) {
         let dispatch = self.dispatch(serial);
         if std::mem::replace(&mut dispatch.is_paused, true) {
             return;
         }
         dispatch.pauses += 1;
-        let pause =
-            Duration::from_millis(dispatch.pauses.saturating_pow(2).div_ceil(2).into()).min(LONGEST_PAUSE);
         self.pauses.push(Reverse((now + pause, serial)));
     }
 
@@ -350,6 +355,7 @@ impl Router {
                 dispatch.flying = None;
             }
         }
+        late.retain(|serial| self.dispatches.get(serial).is_some_and(|dispatch| !dispatch.is_paused));
         late.into_iter().for_each(|serial| self.retry(cx, serial));
         if now >= self.next_forgetting || self.routes.len() > ROUTES_LIMIT {
             self.next_forgetting = now + ROUTES_LAST;

@@ -12,6 +12,8 @@ use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
 
 /// A call from further in the future could make its row answer "unknown" to other clients for that long.
 const BORN_AHEAD_LIMIT: Duration = Duration::from_secs(30);
+/// Further refusals do not wait for the connection's turn.
+const WAITING_REFUSALS_MAX: usize = 64;
 
 pub struct Calls {
     last_number: u64,
@@ -119,6 +121,8 @@ impl Connection {
     }
 
     fn answer(&mut self, cx: &mut Context, number: u64, answer: Answer) {
+        // In a flood most answers are refusals, and a write for each would take the time that frames need.
+        let is_shed = matches!(&answer, Answer::Refused(why) if why.code == ErrorCode::Overloaded);
         match answer {
             Answer::Committed { shard, position, .. } | Answer::Rejected { shard, position, .. } => {
                 self.stream.note_answer(shard, position);
@@ -126,7 +130,7 @@ impl Connection {
             Answer::Refused(_) => cx.metrics.refusals += 1,
             Answer::Unknown => {}
         }
-        if cx.config.answers_wait {
+        if cx.config.answers_wait || is_shed && self.calls.answers.len() < WAITING_REFUSALS_MAX {
             self.calls.answers.push((number, answer));
         } else {
             cx.effects.tell(self.id, ServerMessage::Answer { number, answer });

@@ -1,17 +1,24 @@
 //! The router's own bookkeeping. What it does for clients is tested from outside.
 
 use super::*;
+use crate::effects::Effect;
 use zonedb_model::{Key, TableId};
 
-/// Upkeep retries a late request as well as its pause does. When each of those paused it again, a gateway with many
-/// late calls came to do nothing but end pauses.
-#[test]
-fn a_request_that_cannot_be_sent_has_one_pause_however_long_it_waits() {
+/// Its first attempt has just been sent.
+fn one_request() -> (Context, Router) {
     let mut cx = crate::testing::context();
     let (mut router, row) = (Router::new(cx.map().world.grid), RowId::new(TableId(0), Key(1)));
     cx.cluster.reach(cx.now, NodeId(1), &mut cx.effects);
     cx.cluster.on_pong(cx.now, NodeId(1), 1, &mut cx.effects);
     router.start(&mut cx, ClientId { slot: 0, serial: 1 }, row, Ask::Locate(row));
+    (cx, router)
+}
+
+/// Upkeep once retried a late request as well as its pause did, and each of those paused it again. A gateway with
+/// many late calls came to do nothing but end pauses.
+#[test]
+fn a_request_that_cannot_be_sent_has_one_pause_however_long_it_waits() {
+    let (mut cx, mut router) = one_request();
     // No node is heard from again, so its one attempt stays open.
     for _ in 0..100 {
         cx.now = cx.now + Duration::from_millis(50);
@@ -20,4 +27,24 @@ fn a_request_that_cannot_be_sent_has_one_pause_however_long_it_waits() {
         router.upkeep(&mut cx);
     }
     assert_eq!((router.len(), router.pauses.len()), (1, 1));
+}
+
+/// Asking every 40 ms, gateways gave a node that ran 30,000 calls a second 290,000 more to decline.
+#[test]
+fn an_overloaded_node_that_may_hold_an_attempt_is_not_pressed() {
+    let (mut cx, mut router) = one_request();
+    let mut attempts = 0;
+    for _ in 0..390 {
+        for effect in std::mem::take(&mut cx.effects.0) {
+            let Effect::Send(_, Message::Request(Request { ticket, .. })) = effect else { continue };
+            attempts += 1;
+            if attempts > 1 {
+                router.on_reply(&mut cx, Reply { ticket, result: Err(Decline::Overloaded) });
+            }
+        }
+        cx.now = cx.now + Duration::from_millis(10);
+        router.poll(&mut cx);
+        router.upkeep(&mut cx);
+    }
+    assert_eq!((router.len(), attempts), (1, 8));
 }

@@ -2,6 +2,7 @@
 
 use crate::rig::{Rig, goodbye};
 use std::time::Duration;
+use zonedb_gateway::Effect;
 use zonedb_model::request::Decline;
 use zonedb_model::schema::{CallDef, Schema};
 use zonedb_model::{Cells, TableId, Timestamp};
@@ -25,6 +26,26 @@ fn a_call_to_a_shard_with_no_writer_is_refused_in_time_whatever_the_latency() {
         };
         assert!(told.iter().any(is_refusal), "at {latency:?}: {told:?}");
     }
+}
+
+#[test]
+fn a_floods_refusals_wait_for_the_clients_turn_up_to_a_bound() {
+    let mut rig = Rig::new(Schema::default(), |config| config.limits.all_unanswered_bytes = 0);
+    let id = rig.connect(1, None);
+    rig.pass(Duration::from_millis(10), |_| unreachable!());
+    for number in 1..=100 {
+        let call = Call {
+            number,
+            name: "join".into(),
+            args: Cells::default(),
+            settled_below: 1,
+            born: Timestamp(0),
+        };
+        rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
+    }
+    assert_eq!(rig.gateway.effects().filter(|effect| matches!(effect, Effect::Tell(..))).count(), 36);
+    let told = rig.pass(Duration::from_millis(110), |_| unreachable!());
+    assert_eq!(told.iter().filter(|message| matches!(message, ServerMessage::Answer { .. })).count(), 64);
 }
 
 /// It would otherwise fail, for good, subscriptions and calls that are in fact right.
