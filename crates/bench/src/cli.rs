@@ -39,6 +39,9 @@ pub struct Run {
     /// Let every process use every core
     #[arg(long)]
     pub no_pin: bool,
+    /// Do not touch the machine's memory beforehand
+    #[arg(long)]
+    pub cold: bool,
 }
 
 #[derive(Subcommand)]

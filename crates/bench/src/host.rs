@@ -13,6 +13,8 @@ use std::process::{Child, Command};
 use std::time::{Duration, SystemTime};
 use zonedb_model::{Moment, Timestamp};
 
+const PAGE_BYTES: usize = 4096;
+
 /// The kernel's steady clock, which all the processes of one machine share.
 #[inline]
 pub fn now() -> Moment {
@@ -109,13 +111,32 @@ impl Usage {
         let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
         let ticks: f64 = user_and_system.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<_>>()?;
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        let bytes = |field: &str| -> Option<u64> {
-            let line = status.lines().find_map(|line| line.strip_prefix(field))?;
-            Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
-        };
+        let bytes = |field| Some(kilobytes(&status, field)? * 1024);
         let cpu = Duration::from_secs_f64(ticks / sysconf(SysconfVar::CLK_TCK).ok()?? as f64);
         Some(Self { cpu, memory_bytes: bytes("VmRSS:")?, peak_memory_bytes: bytes("VmHWM:")? })
     }
+}
+
+/// Touches this much memory, or a quarter of what is free, and gives it back. A new virtual machine may get each page
+/// from its host only when that is first touched, which stops a process for 5 ms a huge page.
+pub fn warm_memory(bytes: u64, threads: usize) -> Result<()> {
+    let about = std::fs::read_to_string("/proc/meminfo")?;
+    let free = kilobytes(&about, "MemFree:").context("reading how much memory is free")? * 1024;
+    let mut memory = memmap2::MmapMut::map_anon(bytes.min(free / 4).max(1) as usize)?;
+    let _ = memory.advise(memmap2::Advice::HugePage);
+    let share = memory.len().div_ceil(threads);
+    std::thread::scope(|scope| {
+        for part in memory.chunks_mut(share) {
+            scope.spawn(|| {
+                std::hint::black_box(part).iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1)
+            });
+        }
+    });
+    Ok(())
+}
+
+fn kilobytes(lines: &str, field: &str) -> Option<u64> {
+    lines.lines().find_map(|line| line.strip_prefix(field))?.split_whitespace().next()?.parse().ok()
 }
 
 /// The space that a folder's files take. Those that are removed meanwhile count for nothing.

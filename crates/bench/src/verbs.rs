@@ -18,6 +18,8 @@ use zonedb_operator::Operator;
 
 /// Servers get a core each only if this many are left for the bots.
 const BOT_CORES_AT_LEAST: usize = 2;
+/// Somewhat more than the servers and the bench come to hold.
+const WARM_BYTES_A_BOT: u64 = 600 << 10;
 
 pub async fn run(args: Run) -> Result<Grade> {
     let (plan, zonedb) = (args.workload.plan()?, find_zonedb(args.zonedb.clone())?);
@@ -25,6 +27,10 @@ pub async fn run(args: Run) -> Result<Grade> {
     let (cores, machines) = (host::cores()?, plan.workload.cluster.machines as usize);
     let pinned = !args.no_pin && cores.len() >= machines + BOT_CORES_AT_LEAST;
     let layout = Layout { cores: &cores, pinned: if pinned { machines } else { 0 } };
+    if pinned && !args.cold {
+        progress.step("warming the machine's memory");
+        host::warm_memory(WARM_BYTES_A_BOT * plan.bot_count(), cores.len())?;
+    }
     let recording =
         conduct(&plan, &zonedb, folder.path(), layout, &progress).await.inspect_err(|_| folder.keep())?;
     host::confine(&cores)?;
