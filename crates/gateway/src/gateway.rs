@@ -30,6 +30,8 @@ const LATE_AFTER: Duration = Duration::from_millis(300);
 /// While it is this late, a flood of calls is rationed.
 const RATIONED_AFTER: Duration = Duration::from_millis(150);
 const HAND_OVERS_A_SECOND: u32 = 1000;
+/// The clients of one zone have their turns together, and idle ones only once a second.
+const HAND_OVERS_AT_ONCE: usize = 256;
 /// A gateway that is stopping waits this long for a client's answers before it sends the client away.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
 
@@ -97,7 +99,7 @@ impl Gateway {
             feeds: Feeds::new(map.world.clone()),
             router: Router::new(map.world.grid),
             workbench: Workbench::default(),
-            hand_overs: Allowance::new(HAND_OVERS_A_SECOND, 64),
+            hand_overs: Allowance::new(HAND_OVERS_A_SECOND, HAND_OVERS_AT_ONCE),
             intake: Intake::default(),
         });
         if schema.is_none() && (had_leases || !has_leases) {

@@ -7,6 +7,7 @@
 mod territory;
 
 use crate::news::{News, SILENT_AFTER};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use territory::Territory;
 use zonedb_model::map::{Edit, GatewayReport, Map};
@@ -61,18 +62,18 @@ impl Surveyor {
         let open = |report: &&GatewayReport| {
             !report.url.is_empty() && news.gateway_silence(now, report.id) <= SILENT_AFTER
         };
-        let serving: Vec<_> = news.gateways().filter(open).map(|report| report.id).collect();
+        let serving: Vec<_> = news.gateways().filter(open).collect();
         if serving.is_empty() || map.gateways.keys().copied().any(awaited) {
             return Vec::new();
         }
-        let are_full =
-            2 * news.gateways().filter(open).filter(|report| report.is_full).count() > serving.len();
+        let are_full = 2 * serving.iter().filter(|report| report.is_full).count() > serving.len();
         let care = if are_full { &CLOSELY } else { &LOOSELY };
-        let mut territory = Territory::new(map, &serving, &crowds(map, news, open, care), care.crowded);
+        let mut territory =
+            Territory::new(map, &speeds(&serving, care), &crowds(map, news, open), care.crowded);
         let least_mean = self.least_mean.get_or_insert(f64::MAX);
         // Gateways that are full cannot afford to hand everyone over for the sake of tidiness.
         *least_mean = if are_full { territory.mean() } else { least_mean.min(territory.mean()) };
-        let is_late = |id: &GatewayId| news.gateway_silence(now, *id) > LATE_AFTER;
+        let is_late = |report: &&GatewayReport| news.gateway_silence(now, report.id) > LATE_AFTER;
         let few_clients = territory.mean() <= SLACK_CLIENTS;
         if map.regions.is_empty() || few_clients && territory.has_idle_gateway() {
             territory.cut();
@@ -93,21 +94,27 @@ impl Surveyor {
     }
 }
 
-/// The clients in each zone, by what they cost. Those of a gateway that has just gone are on their way to the others.
-fn crowds(map: &Map, news: &News, open: impl Fn(&&GatewayReport) -> bool, care: &Care) -> Vec<f64> {
-    let mut costs: Vec<_> = news.gateways().filter_map(|report| report.client_cost).collect();
+/// How many clients each can serve for one on the median gateway.
+fn speeds(serving: &[&GatewayReport], care: &Care) -> BTreeMap<GatewayId, f64> {
+    let mut costs: Vec<_> = serving.iter().filter_map(|report| report.client_cost).collect();
     costs.sort_unstable();
     let usual = costs.get(costs.len() / 2).filter(|cost| !cost.is_zero());
+    let dearness = |report: &GatewayReport| {
+        let ratio = report.client_cost.zip(usual).map_or(1.0, |(cost, usual)| cost.div_duration_f64(*usual));
+        ratio.powf(care.power).clamp(CHEAPEST, DEAREST)
+    };
+    serving.iter().map(|report| (report.id, 1.0 / dearness(report))).collect()
+}
+
+/// The clients in each zone. Those of a gateway that has just gone are on their way to the others.
+fn crowds(map: &Map, news: &News, open: impl Fn(&&GatewayReport) -> bool) -> Vec<f64> {
     let mut counts = vec![(0.0, 0.0); map.world.grid.zone_count()];
     for report in news.gateways() {
-        let dearness =
-            report.client_cost.zip(usual).map(|(cost, usual)| cost.div_duration_f64(*usual).powf(care.power));
-        let (is_open, weight) = (open(&report), dearness.unwrap_or(1.0).clamp(CHEAPEST, DEAREST));
+        let is_open = open(&report);
         for (zone, clients) in &report.crowds {
-            let load = weight * f64::from(*clients);
             match counts.get_mut(usize::from(zone.0)) {
-                Some((present, _)) if is_open => *present += load,
-                Some((_, coming)) if map.serves(report.id, *zone) => *coming += load,
+                Some((present, _)) if is_open => *present += f64::from(*clients),
+                Some((_, coming)) if map.serves(report.id, *zone) => *coming += f64::from(*clients),
                 _ => {}
             }
         }

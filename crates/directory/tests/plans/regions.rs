@@ -102,6 +102,27 @@ fn full_gateways_are_evened_out_until_their_rounds_are_alike_and_then_left_alone
 }
 
 #[test]
+fn one_plan_evens_out_full_gateways_whose_machines_have_changed_speed() {
+    let mut stage = peopled(15, 10, 9, 27_500);
+    stage.clients.extend([ShardId(82); 2500]);
+    stage.run(6);
+    stage.are_full = true;
+    let (mut longest, mut moved) = (Vec::new(), 0.0);
+    for spell in 0..20 {
+        let slowness = |id: &GatewayId| 0.9 + ((id.0 * 7 + spell * 5).pow(2) % 11) as f64 * 0.04;
+        stage.slowness = stage.gateways.iter().map(|id| (*id, slowness(id))).collect();
+        moved += handed_over(&mut stage, 3);
+        let mut rounds = BTreeMap::<_, f64>::new();
+        for id in stage.gateway_of_each_client() {
+            *rounds.entry(id).or_default() += stage.slowness[&id];
+        }
+        longest.push(rounds.values().copied().fold(0.0, f64::max) * 9.0 / rounds.values().sum::<f64>());
+    }
+    println!("the longest round over the mean: {longest:.2?}, {moved:.1} handed over");
+    assert!(longest.iter().all(|round| *round < 1.04), "{longest:.2?}");
+}
+
+#[test]
 fn a_crowd_is_shared_by_as_many_gateways_as_it_needs() {
     let mut stage = peopled(2, 2, 6, 0);
     stage.clients.extend([ShardId(3); 30_000]);

@@ -36,11 +36,12 @@ impl Territory {
             for hop in path.windows(2) {
                 let mut giver = std::mem::take(self.regions.get_mut(&hop[0]).expect("it is on the path"));
                 // Whole zones rarely add up to the amount, so each passes on just what it was given.
-                let surplus = if hop[0] == path[0] { amount } else { self.load(&giver) - loads[&hop[0]] };
+                let surplus =
+                    if hop[0] == path[0] { amount } else { self.load_on(hop[0], &giver) - loads[&hop[0]] };
                 self.give(&mut giver, hop[1], surplus);
                 self.regions.insert(hop[0], giver);
             }
-            if self.load(&self.regions[&worst]) == loads[&worst] {
+            if self.load_on(worst, &self.regions[&worst]) == loads[&worst] {
                 stuck.insert(worst);
             }
         }

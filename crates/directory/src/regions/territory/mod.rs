@@ -1,4 +1,6 @@
 //! A working copy of the regions, and the ways to redraw them. Loads are in clients.
+//!
+//! A gateway on a slow machine has a *handicap*: a load that stays with it whichever zones it has.
 
 mod borders;
 
@@ -25,14 +27,16 @@ pub struct Territory {
     /// The load above which a zone may be split.
     crowded: f64,
     regions: BTreeMap<GatewayId, Region>,
+    /// They add up to nothing.
+    handicaps: BTreeMap<GatewayId, f64>,
     /// The regions of gateways that serve no more.
     orphans: Vec<Region>,
 }
 
 impl Territory {
-    /// `crowded` is a part of the mean load.
-    pub fn new(map: &Map, serving: &[GatewayId], crowds: &[f64], crowded: f64) -> Self {
-        let mut regions: BTreeMap<_, _> = serving.iter().map(|id| (*id, Region::new())).collect();
+    /// Each gateway that serves is to have clients in proportion to its speed. `crowded` is a part of the mean load.
+    pub fn new(map: &Map, speeds: &BTreeMap<GatewayId, f64>, crowds: &[f64], crowded: f64) -> Self {
+        let mut regions: BTreeMap<_, _> = speeds.keys().map(|id| (*id, Region::new())).collect();
         for (zone, shares) in &map.regions {
             let whole: f64 = shares.iter().map(|share| f64::from(share.weight)).sum();
             for share in shares {
@@ -40,10 +44,12 @@ impl Territory {
             }
         }
         let orphans =
-            regions.extract_if(.., |id, _| !serving.contains(id)).map(|(_, region)| region).collect();
+            regions.extract_if(.., |id, _| !speeds.contains_key(id)).map(|(_, region)| region).collect();
         let zone_loads: Vec<_> = crowds.iter().map(|crowd| crowd + EMPTY_ZONE_LOAD).collect();
-        let mean = zone_loads.iter().sum::<f64>() / serving.len() as f64;
-        Self { grid: map.world.grid, zone_loads, mean, crowded: crowded * mean, regions, orphans }
+        let mean = zone_loads.iter().sum::<f64>() / speeds.len() as f64;
+        let mean_speed = speeds.values().sum::<f64>() / speeds.len() as f64;
+        let handicaps = speeds.iter().map(|(id, speed)| (*id, mean * (1.0 - speed / mean_speed))).collect();
+        Self { grid: map.world.grid, zone_loads, mean, crowded: crowded * mean, regions, handicaps, orphans }
     }
 
     pub fn mean(&self) -> f64 {
@@ -85,8 +91,10 @@ impl Territory {
         self.orphans.clear();
         let mut rest: Region = curve.iter().map(|zone| (*zone, 1.0)).collect();
         for (index, id) in order.iter().enumerate() {
-            let waiting = order.len() - index;
-            let wanted = if waiting == 1 { f64::MAX } else { self.load(&rest) / waiting as f64 };
+            let waiting = &order[index..];
+            let handicaps: f64 = waiting.iter().map(|id| self.handicaps[id]).sum();
+            let level = (self.load(&rest) + handicaps) / waiting.len() as f64;
+            let wanted = if waiting.len() == 1 { f64::MAX } else { level - self.handicaps[id] };
             let region = self.take(&mut rest, curve.iter().copied(), wanted);
             self.regions.insert(*id, region);
         }
@@ -167,7 +175,11 @@ impl Territory {
     }
 
     fn loads(&self) -> BTreeMap<GatewayId, f64> {
-        self.regions.iter().map(|(id, region)| (*id, self.load(region))).collect()
+        self.regions.iter().map(|(id, region)| (*id, self.load_on(*id, region))).collect()
+    }
+
+    fn load_on(&self, gateway: GatewayId, region: &Region) -> f64 {
+        self.load(region) + self.handicaps[&gateway]
     }
 
     /// The zones that are served otherwise than on `map`.
