@@ -23,6 +23,8 @@ const DROPS_FADE: f64 = 0.0004;
 const COST_LOOKS: u32 = 12;
 /// of those in which there was enough work to tell it by.
 const TELLING_BUSY: f64 = 0.2;
+/// A cost this many times the average, or this many times less, has nothing to do with it.
+const UNUSUAL: f64 = 2.0;
 /// A newcomer costs as much as dozens of turns. A look in which more than this part of the clients came says nothing of the rest.
 const TELLING_NEWCOMERS: f64 = 0.02;
 /// A round with less work than this is short enough, and says more about the gateway's overhead than its clients.
@@ -42,6 +44,7 @@ pub struct Strain {
     client_seconds: Option<f64>,
     /// How many looks that is an average of.
     looks: u32,
+    was_unusual: bool,
 }
 
 impl Strain {
@@ -76,10 +79,14 @@ impl Strain {
 
     fn add_cost(&mut self, work_a_round: Duration, clients: f64) {
         let cost = work_a_round.as_secs_f64() / clients;
-        self.looks = self.client_seconds.map_or(1, |_| COST_LOOKS.min(self.looks + 1));
-        // One stall says little.
-        let step = |old: f64| old + (cost.min(2.0 * old) - old) / f64::from(self.looks);
-        let average = self.client_seconds.map_or(cost, step);
+        let is_usual = |old: &f64| (old / UNUSUAL..old * UNUSUAL).contains(&cost);
+        let old = self.client_seconds.filter(is_usual);
+        // One stall says little. Two such looks running mean that the clients are doing something else.
+        if old.is_none() && self.client_seconds.is_some() && !std::mem::replace(&mut self.was_unusual, true) {
+            return;
+        }
+        (self.looks, self.was_unusual) = (old.map_or(1, |_| COST_LOOKS.min(self.looks + 1)), false);
+        let average = old.map_or(cost, |old| old + (cost - old) / f64::from(self.looks));
         self.client_seconds = (average * clients >= TELLING_WORK.as_secs_f64()).then_some(average);
     }
 
@@ -127,17 +134,28 @@ mod tests {
         assert!(ticks[0] > 55 && ticks[8] == 50, "{ticks:?}");
     }
 
+    /// One round of 1,000 clients. Returns what one is then said to cost, in microseconds.
+    fn look(strain: &mut Strain, work_ms: u64, newcomers: u32) -> Option<u128> {
+        (0..newcomers).for_each(|_| strain.note_newcomer());
+        strain.add_work(Duration::from_millis(work_ms));
+        strain.add_round(strain.since + LOOK_EVERY, 1000);
+        strain.client_cost().map(|cost| (cost.as_nanos() + 500) / 1000)
+    }
+
     #[test]
     fn a_wave_of_newcomers_does_not_count_as_what_clients_cost() {
         let mut strain = Strain::default();
-        let mut look = |work_ms, newcomers| {
-            (0..newcomers).for_each(|_| strain.note_newcomer());
-            strain.add_work(Duration::from_millis(work_ms));
-            strain.add_round(strain.since + LOOK_EVERY, 1000);
-            strain.client_cost().map(|cost| (cost.as_nanos() + 500) / 1000)
-        };
-        assert_eq!(look(250, 300), None);
-        assert_eq!([look(60, 0), look(100, 5), look(250, 100)], [Some(60), Some(80), Some(80)]);
+        let costs =
+            [(250, 300), (60, 0), (100, 5), (140, 100)].map(|(work, new)| look(&mut strain, work, new));
+        assert_eq!(costs, [None, Some(60), Some(80), Some(80)]);
+    }
+
+    #[test]
+    fn one_stall_is_passed_over_but_clients_that_wake_up_are_not() {
+        let mut strain = Strain::default();
+        (0..20).for_each(|_| _ = look(&mut strain, 60, 0));
+        let costs = [240, 60, 240, 240, 200].map(|work| look(&mut strain, work, 0).unwrap());
+        assert_eq!(costs, [60, 60, 60, 240, 220]);
     }
 
     #[test]
