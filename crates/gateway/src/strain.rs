@@ -5,6 +5,7 @@
 //! and so does one whose machine drops the packets that it sends.
 //! Time counts by the clock, with whatever the kernel or a host took away.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 use zonedb_model::Moment;
 
@@ -19,9 +20,10 @@ const GAIN: f64 = 0.3;
 /// What a look in which packets were dropped adds to the stretch, and what any other takes off.
 const DROPS_ADD: f64 = 0.02;
 const DROPS_FADE: f64 = 0.0004;
-/// The cost of a client is an average over about this many looks,
-const COST_LOOKS: u32 = 12;
-/// of those in which there was enough work to tell it by.
+/// The cost of a client is an average over this many looks. A core that is slow for a few seconds is well again by the time
+/// that clients could be moved.
+const COST_LOOKS: RangeInclusive<u32> = 8..=40;
+/// A look counts only if there was enough work to tell the cost by.
 const TELLING_BUSY: f64 = 0.2;
 /// A cost this many times the average, or this many times less, has nothing to do with it.
 const UNUSUAL: f64 = 2.0;
@@ -85,7 +87,7 @@ impl Strain {
         if old.is_none() && self.client_seconds.is_some() && !std::mem::replace(&mut self.was_unusual, true) {
             return;
         }
-        (self.looks, self.was_unusual) = (old.map_or(1, |_| COST_LOOKS.min(self.looks + 1)), false);
+        (self.looks, self.was_unusual) = (old.map_or(1, |_| (self.looks + 1).min(*COST_LOOKS.end())), false);
         let average = old.map_or(cost, |old| old + (cost - old) / f64::from(self.looks));
         self.client_seconds = (average * clients >= TELLING_WORK.as_secs_f64()).then_some(average);
     }
@@ -100,7 +102,8 @@ impl Strain {
 
     /// What one client takes of each round. It is the dearer for needing packets that the machine has not got.
     pub fn client_cost(&self) -> Option<Duration> {
-        self.client_seconds.map(|seconds| Duration::from_secs_f64(seconds * (1.0 + self.extra_for_drops)))
+        let seconds = self.client_seconds.filter(|_| COST_LOOKS.contains(&self.looks));
+        seconds.map(|seconds| Duration::from_secs_f64(seconds * (1.0 + self.extra_for_drops)))
     }
 }
 
@@ -134,12 +137,12 @@ mod tests {
         assert!(ticks[0] > 55 && ticks[8] == 50, "{ticks:?}");
     }
 
-    /// One round of 1,000 clients. Returns what one is then said to cost, in microseconds.
-    fn look(strain: &mut Strain, work_ms: u64, newcomers: u32) -> Option<u128> {
+    /// One round of 1,000 clients. Returns what one is then thought to cost, in microseconds.
+    fn look(strain: &mut Strain, work_ms: u64, newcomers: u32) -> Option<u32> {
         (0..newcomers).for_each(|_| strain.note_newcomer());
         strain.add_work(Duration::from_millis(work_ms));
         strain.add_round(strain.since + LOOK_EVERY, 1000);
-        strain.client_cost().map(|cost| (cost.as_nanos() + 500) / 1000)
+        strain.client_seconds.map(|seconds| (seconds * 1e6).round() as u32)
     }
 
     #[test]
@@ -156,6 +159,7 @@ mod tests {
         (0..20).for_each(|_| _ = look(&mut strain, 60, 0));
         let costs = [240, 60, 240, 240, 200].map(|work| look(&mut strain, work, 0).unwrap());
         assert_eq!(costs, [60, 60, 60, 240, 220]);
+        assert_eq!(strain.client_cost(), None, "two looks are too few to move clients for");
     }
 
     #[test]
