@@ -61,3 +61,4 @@
 | A letter for a new handler was sent back, and a timer for one was lost, on a node that had yet to hear of the publish | Reading | `a_letter_waits_for_the_game_that_sent_it`, and two more in `publishing.rs` |
 | A wiped writer did not wait for the nominee, which alone might have its own promotion and the writer's vote. It could vote twice, and give a term two leaders | The model of membership, at its first run with two campaigns | `a_wiped_writer_waits_for_the_nominee_that_it_may_have_promoted` |
 | A candidate whose disk had gone back counted a ballot for a canvass that it had forgotten, and could be elected without a committed entry | The model of membership | `a_ballot_for_a_forgotten_canvass_does_not_count` |
+| The gateway that had been busiest while clients were idle seemed the cheapest once they woke, and was given more | A trace of every round in `world.toml` | `one_stall_is_passed_over_but_clients_that_wake_up_are_not` |

@@ -48,7 +48,22 @@ A cut may then take in blanks that are too late, which have no changes and no ne
 
 What the reader did not ask for, which includes other rows in transit, is sent every 50 ms, at the same moments for all of a node's feeds.
 
+## A window on a far zone
+
+A teleport cost a picture of a whole zone's 9,300 props, to show the few within 20 m for one frame. That was some 6 ms in one round in five.
+A sieve by area had seemed impossible, since an update does not say where its row is, and a node has only the present to look it up in.
+
+But only the *picture* is large. So the feed carries all of the table's changes as before, and the picture has just the rows in a window around the view.
+The gateway passes over changes to rows that it has not got, and those cannot matter until one puts its row inside the window. Then the mirror stops vouching
+for that table, goes on serving whoever does not need it, and is made again whole. The same goes for a row that was inside during the past that came with the picture.
+
+So it is a bet that small views are of things that stand still, and losing it costs one more picture. Nothing is known of the game. A window is tried once for
+each mirror, or a crowd of small views would ask for a picture each.
+
+Taking in pictures fell from 2.5% of the gateways' profile to 1.4%, in one run each of `world.toml` on a busy machine. Its effect on latency was not measured
+apart. The simulator loses the bet in one seed of 300.
+
 ## What is left
 
-- A gateway takes 20 to 30 pictures a second. A teleport costs a picture of a whole zone, props and all, to show one frame.
-  A sieve by area would cure that, but an update does not say where its row is.
+- A gateway still takes about 20 pictures a second, and a node still looks at every row of the zone to make one.
+- A far zone is not sifted by a query's filter.

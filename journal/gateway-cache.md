@@ -47,9 +47,25 @@ by turns, 150 times, with readers on other cores. Medians of three runs on the b
 So the system call is a hundredth of it. Half is the *receiver's* TCP, which loopback runs on the sender's core, and the rest is the
 socket's own cold memory.
 
+## Comparing small changes on a noisy machine
+
+Runs differ by far more than these changes could gain. So one run took turns among them, by the wall clock, every 400 ms, and each gateway logged every
+round. With no change at all the five shares came within 1.6% of each other. `world.toml --gateways 9` for 30 s, on a busy machine:
+
+| | Microseconds a frame, all told | Of which the write |
+|---|--:|--:|
+| As it is | 20.5 | 11.8 |
+| The bots nap for 1 ms, not 0.2 | 19.9 | 11.6 |
+| Frames for 2.4 ms between looks at the sockets, not 1.2 | 19.9 | 11.7 |
+| A lane's writes in the order of their sockets | 20.3 | 11.7 |
+| Writes once a turn, not after each lane | 21.0 | 12.1 |
+
+The two that gain take 2 ms off a round, and add about as much to each call. None was kept.
+
 ## Reasoned, and not built
 
 - **A deadline for each client**, counted from its first unsent change, in place of a turn. At 80 changes a second it would save a fifth of the frames
   for the same longest wait. But a stream learns of a change only by looking, and the extra looks would cost about what the writes saved.
+  Nor does it help the mean wait: a deadline of 50 ms gives 30, and turns with as many frames give 31.
 - **Applying a zone's batches just before its watchers' turn.** A zone is watched from three stretches of the sweep, so it would be visited
   nearly as often as now.

@@ -62,3 +62,30 @@ That counted a cost by its square root, and let a gateway be a tenth too busy. T
 missed their p99 three times running, with 105, 106 and 114. Since `9b430d5`, gateways that are never idle count costs in full and are held within 6%.
 On a busy machine, one run each, their mean waits for a frame went from between 38 and 60 ms to between 40 and 50. On a quiet one the town had 101, 80 and 89,
 but not by turns with the old code, so **the gain is not shown**.
+
+## Why the first ten seconds were the worst
+
+A trace of every round showed p99 at 90 to 110 for a run's first ten seconds, and at 80 after them. Gateways began with between 2,450 and 4,200 clients.
+In one run on a busy machine the slowest gateway, with rounds of 160 ms, was then *given* 800 more.
+
+**A wrong guess:** that costs were pinned on zones, so that a slow gateway in the middle of a chain swapped its "dear" zones for more "cheap" ones.
+That is so, and a slow machine now has a handicap that stays with it. But in the planner's test it only took the longest round after one plan from
+1.06 of the mean to 1.03. The real causes were in the gateway:
+
+- **It remembered what idle clients cost.** To ride out stalls, its average could rise by only 6% a look. So the gateway that had been busiest
+  before the calls began was the only one with an average, and seemed the cheapest for eight seconds. Two unusual looks now start it afresh.
+- **Signing in counted as the cost of a client.** Looks with many newcomers are now left out.
+- **Hand-overs came 64 at a time,** and a zone's clients have their turns together, so a move of 1,000 took seconds. It is 256 now, and a client waits 0.2 s
+  instead of 2 when it is the border that has moved.
+
+Zones are also split more finely among full gateways. In the next run they began with between 3,200 and 3,460 clients.
+
+**Following a core's speed does not pay.** I first made the average quicker, and the gateways' crowds swung by a fifth. So I replayed two traces of each
+gateway's cost, half a second at a time, against rules for sharing out the clients. The figures are the p99 wait for a turn, in milliseconds.
+
+| Clients move after | By count alone | Average over 1 s | 3 s | 12 s | Knowing the future |
+|---|--:|--:|--:|--:|--:|
+| 1 s | 92, 72 | 93, 71 | 94, 70 | 95, 71 | 81, 61 |
+| 3 s, as they do | 92, 72 | 102, 72 | 99, 72 | 97, 72 | |
+
+A slow spell is over before anyone can be moved. What is worth following is what lasts, a town or a slow machine, so the average is over ten seconds.
