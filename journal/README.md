@@ -18,7 +18,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ### Safety and staying up
 - Changes of members have had the most bugs, and the last that lost data was found by reading, not by the simulator ([changing-members.md](changing-members.md)).
   The rule for them is reasoned and tested, not model-checked.
-- New faults change what the simulator's old seeds do, so a bug whose only test is its seed is weakly guarded. Seeds 121 and 728 are such.
+- New faults change what the simulator's old seeds do, so a bug whose only test is its seed is weakly guarded.
   No seed is busy enough to move a hot shard's replicas, and three of the fixes for overload have no test but `overload.toml`.
 - Dead letters have no bound, by choice: they are kept until an operator clears them. `zonedb status` and a metric warn of them ([moves.md](moves.md#dead-letters-have-no-bound)).
 - Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).

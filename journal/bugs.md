@@ -14,12 +14,12 @@
 | The checker let a row enter and leave within one frame, and let a subscription that had begun fail for no reason | Rereading it for ways that a gateway could cheat | `planted::streams::{r1_a_row_that_is_let_slip_within_one_frame, s6_a_subscription_that_fails_for_no_reason}` |
 | While a call was being declined, the gateway sent every call behind it again at each retry: 188,000 requests for 2,000 answers | Counting the simulator's events, which were three times too many | None that fails on it. `zonedb-sim --seeds N` prints the events a seed, now about 80,000 |
 | A node that took the place of its own lost replacement deleted a replica that was still a voter, and never got ready. With four voters the group would have lost its majority for good | The simulator, seed 130 | `a_node_that_comes_back_replaces_its_own_lost_replacement`, `every_seed_that_ever_failed_passes` |
-| A gateway cut a whole stream when a query was redefined that had not had its snapshot yet (S6) | The simulator, seed 121 and 7 more of the first 600 | `every_seed_that_ever_failed_passes` |
+| A gateway cut a whole stream when a query was redefined that had not had its snapshot yet (S6) | The simulator, seed 121 and 7 more of the first 600 | `redefining_a_query_that_still_waits_for_its_snapshot_cuts_nobody` |
 | Both clients called it a broken promise when the snapshot for a bad token was older than the token | The simulator, seed 1973 | `the_snapshot_for_a_bad_token_may_be_older_than_the_token` |
 | A gateway with an old map failed a good subscription for good, as an unknown query | The simulator, seed 1262 | `a_client_that_knows_a_newer_game_is_sent_away_until_the_gateway_hears_of_it` |
 | A token that was restored after its client had met another history kept its positions, and no gateway could ever reach them | The simulator, seed 49 | `a_token_that_is_restored_in_another_history_brings_no_positions` |
 | A restarted replica waited for ever if its group's members changed while it was asking, because it never asked a witness twice | The simulator, seed 584 | `a_starting_replica_asks_again_when_its_groups_members_change` |
-| A follower that had already applied more than the leader's cached snapshot refused it and asked again, which kept the cache alive: 30 s of delay, and no end in a quiet shard | The simulator, as the slowest seed to heal (728) | `every_seed_that_ever_failed_passes`, since healing is limited to 28 s |
+| A follower that had already applied more than the leader's cached snapshot refused it and asked again, which kept the cache alive: 30 s of delay, and no end in a quiet shard | The simulator, as the slowest seed to heal (728) | `a_follower_is_not_sent_a_snapshot_that_is_older_than_its_checkpoint` |
 | The checker did not follow a key into its next row when the home was outside the frontier, took a query that was redefined and restored for unchanged, and believed positions from another history | The simulator, seeds 4, 76 and 1209 | `every_seed_that_ever_failed_passes` |
 | Idle gateways all pinged the same node | `scripts/many-processes.sh 700 300` | That script only: the most connections of any node |
 | After clocks had been hours ahead for a moment, a row answered *unknown* to every call until the true time caught up | The simulator, seeds 22598 and 31203 | `clocks_that_were_hours_ahead_for_a_while_shut_nobody_out_afterwards` |

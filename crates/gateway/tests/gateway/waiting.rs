@@ -4,9 +4,10 @@ use crate::rig::Rig;
 use std::time::Duration;
 use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part, Start};
 use zonedb_model::log::{Batch, Txn};
-use zonedb_model::request::Decline;
+use zonedb_model::request::{Answer, Decline, Outcome};
 use zonedb_model::{Cells, Message, Point, Position, ShardId, Stamp, Value, codec};
 use zonedb_protocol::{ClientMessage, ServerMessage, Subscription, SubscriptionId};
+use zonedb_script::{DRIFTMERE, Sources};
 
 /// Returns the pictures that were asked for meanwhile, and whether the client got its snapshot.
 fn pass(rig: &mut Rig, seconds: u64) -> (Vec<FeedId>, bool) {
@@ -41,4 +42,40 @@ fn the_mirrors_that_have_come_outlast_the_wait_for_one_that_is_behind() {
     let batch = Batch { first: Position(1), count: 1, stamp: Stamp(1), txns, ..Batch::default() };
     rig.hear(Message::FeedEvent(FeedEvent::Batch { feed: behind, batch }));
     assert_eq!(pass(&mut rig, 1), (vec![], true));
+}
+
+/// It has shown nothing that would have to be taken back (S6).
+#[test]
+fn redefining_a_query_that_still_waits_for_its_snapshot_cuts_nobody() {
+    let schema = zonedb_script::driftmere().schema;
+    let mut rig = Rig::new(schema.clone(), |_| {});
+    let client = rig.connect(1, None);
+    let subscribe = |rig: &mut Rig, id, query: &str, args| {
+        let subscription = Subscription { id: SubscriptionId(id), query: query.into(), args };
+        rig.gateway.on_client(rig.now, client, ClientMessage::Subscribe(subscription));
+    };
+    let corners = [Point { x: 0, y: 0 }, Point { x: 1000, y: 1000 }].map(Value::Point);
+    subscribe(&mut rig, 1, "city", Cells::numbered(corners));
+    let [feed] = pass(&mut rig, 1).0.try_into().expect("it asks for the zone");
+    rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index: 0, part: Part::End(Outline::default()) }));
+    assert_eq!(pass(&mut rig, 1), (vec![], true));
+
+    // Until the game has changed, the node does not say where this player is.
+    subscribe(&mut rig, 2, "follow", Cells::numbered([Value::List(vec![Value::Int(7)])]));
+    let source = DRIFTMERE.replace(r#"q.from(player.without("gold")).keys"#, "q.from(player).keys");
+    zonedb_model::rare::take();
+    rig.publish(zonedb_script::compile(&Sources::single(&source), Some(&schema)).unwrap().schema);
+    let nobody = Answer::Done {
+        shard: ShardId(0),
+        position: Position(0),
+        outcome: Outcome::Committed(Value::Bool(false)),
+    };
+    let told = rig.pass(Duration::from_secs(2), |_| Ok(nobody.clone()));
+    assert!(zonedb_model::rare::take().contains_key("gateway: a query is redefined"));
+    assert!(
+        told.iter()
+            .any(|message| matches!(message, ServerMessage::Frame(frame) if !frame.sections.is_empty()))
+    );
+    let is_cut = |message: &_| matches!(message, ServerMessage::Frame(frame) if frame.reset.is_some());
+    assert!(!told.iter().any(is_cut), "{told:?}");
 }

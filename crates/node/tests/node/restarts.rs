@@ -147,6 +147,28 @@ fn a_damaged_replica_is_mended_from_the_others() {
     }
 }
 
+/// A crash between storing a snapshot and clearing the log leaves a follower so. It used to refuse the writer's
+/// cached snapshot and ask again, which kept that in the cache.
+#[test]
+fn a_follower_is_not_sent_a_snapshot_that_is_older_than_its_checkpoint() {
+    let mut rig = short_retention();
+    let [writer, other, follower] = rig.cast();
+    let mut old_log = rig.hosts[follower].disk.groups[&ZONE.into()].clone();
+    rig.run(ms(8000));
+    rig.deliver_late(other, writer, Note::Fetch { index: 0, offset: 0, applied: 0 });
+    rig.run(ms(200));
+
+    rig.hosts[follower].node.as_mut().unwrap().on_checkpoint_damaged(rig.now, ZONE.into());
+    rig.run(ms(20));
+    let disk = rig.hosts[follower].disk.groups.get_mut(&ZONE.into()).unwrap();
+    old_log.checkpoint = disk.checkpoint.take();
+    *disk = old_log;
+    rig.restart(follower);
+    rig.until("it is mended at the first try", ms(1000), Rig::is_ready);
+    assert_eq!(rig.metrics(follower).snapshots_installed, 1);
+    rig.finish();
+}
+
 /// raft-rs 0.7 lacks upstream's fix #557, so a late rejection could send it back to entries that a follower is
 /// known to have, and that may have been trimmed.
 #[test]
