@@ -24,7 +24,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
   Calls that always overlap inherit such a birth from each other, and are refused until there is a gap between them.
 - A disk that the node's own log has filled does not free itself.
-- A run's limit of time is looked at only every 10,000 steps, so a game that is written to can still stall a node for seconds ([game-runtime.md](game-runtime.md)).
+- A run's limit of time is looked at every hundred turns of a loop or calls. Thousands of dear statements in a row, written on purpose, can still stall a node ([game-runtime.md](game-runtime.md)).
 - Clients' budgets are in zones, rows and calls, not CPU. Many guests, or reconnects, add up ([client-budgets.md](client-budgets.md)).
 - A large snapshot is encoded in one go, and holds up the gateway's other clients meanwhile.
 - The independent audit does not reach the binary encoding's rows, hooks, dead letters, guests or wrong clocks: see [its README](../audit/README.md).

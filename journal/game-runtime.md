@@ -65,8 +65,21 @@ The simulator loads games without it. Processor time until the rejection, one ru
 | 1,000 statements of arithmetic | 25 s | 508 ms |
 | `===` on two strings of 8 MiB | not run | 1.2 s |
 
-**Not covered**, as the last row shows. QuickJS lets us look only every 10,000 steps, a number that is compiled into it, so a game can still
-overrun by twice 10,000 of its dearest steps. Closing that takes a patched QuickJS, or a process that can be killed. Publishing needs the
+QuickJS lets us look only every 10,000 steps, a number that is compiled into it, so a game could overrun by twice 10,000 of its dearest
+steps, as the last row shows. We had written that closing this takes a patched QuickJS, or a process that can be killed. It does not: we already
+rewrite the game. Each loop and function now counts down a variable of its module, and every hundredth calls the host (`glances.rs`). A run's first
+such call reads no clock, so short calls still read none. The branch is itself a step to QuickJS, which is given back. One run each:
+
+| An endless loop of | Every 10,000 steps | Every 100 turns |
+|---|---|---|
+| `===` on two strings of 8 MiB | 2.1 s | 271 ms |
+| `<` on the same | 3.9 s | 292 ms |
+| 1,000 statements of arithmetic | 538 ms | 254 ms |
+
+A `move` took 1.11 µs both ways, and a `give` in the zone 3.84 µs without and 4.05 µs with: the best of three runs each, which differed among
+themselves by more. A bare loop of 400,000 additions pays most, 22 ms for 14. A game gets this when it is next published.
+
+**Not covered:** code with no loop or call is never interrupted, so thousands of dear statements in a row run to their end. Publishing needs the
 admin token: this guards against mistakes, not against a game's own author.
 
 ## Handlers across a publish

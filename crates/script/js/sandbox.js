@@ -3,7 +3,7 @@
 // Once sealed, nothing that outlives a call can change, time and chance come from the host, and
 // built-ins that loop without yielding pay for their work in advance.
 
-(function sandbox({ now, random, log, charge, thrown }) {
+(function sandbox({ now, random, log, charge, glance, thrown }) {
   const { apply, construct, ownKeys, getPrototypeOf, getOwnPropertyDescriptor, defineProperty } = Reflect;
   const { freeze, isFrozen } = Object;
   const TypedArray = getPrototypeOf(Uint8Array);
@@ -146,6 +146,7 @@
   // `stateless.rs` makes every scope that has closures report here.
   let loading = true;
   globalThis.__zonedb_here = () => {};
+  globalThis.__zonedb_glance = glance;
   globalThis.__zonedb_thrown = thrown;
   globalThis.__zonedb_keep = (variables, assigned) => {
     if (assigned)

@@ -5,7 +5,8 @@
 //! built-ins that loop in C are charged as the steps they are worth.
 //!
 //! An operator is free, however long its strings, and so is the searching that the host does. Against those a
-//! server also has a limit of processor time, far above what the steps allow. Only a long run looks at that clock.
+//! server also has a limit of processor time, far above what the steps allow. Only a long run looks at that clock:
+//! as its steps are charged, and at its `glances`.
 
 use rquickjs::allocator::{Allocator, RustAllocator};
 use std::cell::Cell;
@@ -59,6 +60,9 @@ pub(crate) struct Budget {
     /// The next look is when fewer steps than this are left.
     next_look: Cell<i64>,
     steps_left: Cell<i64>,
+    has_glanced: Cell<bool>,
+    /// A game can call for a glance itself, and must not gain steps for ever by that.
+    refundable: Cell<i64>,
     heap_bytes: Cell<usize>,
     heap_limit_bytes: Cell<usize>,
     /// Stays set even if the game catches the error.
@@ -70,6 +74,8 @@ impl Budget {
         self.steps_left.set(steps);
         self.next_look.set(steps - STEPS_PER_LOOK);
         self.deadline.set(None);
+        self.has_glanced.set(false);
+        self.refundable.set(steps);
         self.heap_limit_bytes.set(self.heap_bytes.get() + HEAP_BYTES);
         self.spent.set(None);
     }
@@ -93,6 +99,21 @@ impl Budget {
             return Some(Spent::Steps);
         }
         self.next_look.set((self.steps_left.get() - STEPS_PER_LOOK).max(0));
+        self.look_at_clock()
+    }
+
+    /// The game has made `turns` more. QuickJS took a step for counting each, which is given back.
+    pub fn glance(&self, turns: i64) {
+        let refund = turns.min(self.refundable.get());
+        self.refundable.update(|left| left - refund);
+        self.steps_left.update(|left| left + refund);
+        // The count runs on between calls, so a short run may have one glance.
+        if self.has_glanced.replace(true) && self.spent().is_none() {
+            self.spent.set(self.look_at_clock());
+        }
+    }
+
+    fn look_at_clock(&self) -> Option<Spent> {
         let TimeLimit { clock, limit } = self.time_limit.get()?;
         let now = clock();
         let deadline = self.deadline.get().unwrap_or(now + limit);

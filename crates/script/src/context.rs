@@ -7,6 +7,7 @@ use crate::budget::Budget;
 use crate::convert::{Converter, Values};
 use crate::declare::owner_of;
 use crate::engine::{Cx, Js, JsObject, JsResult, shortened};
+use crate::glances::TURNS_PER_GLANCE;
 use crate::runtime::{Bindings, BoundTable, Routine};
 use rquickjs::function::{IntoJsFunc, ParamRequirement, Params};
 use rquickjs::{Exception, Function, Object, qjs};
@@ -101,6 +102,11 @@ pub(crate) fn for_game(cx: &Cx) -> JsResult<JsObject> {
 
 pub(crate) fn for_sandbox(cx: &Cx, budget: Rc<Budget>) -> JsResult<JsObject> {
     let natives = object_of(cx, [("now", Native(now)), ("random", Native(random)), ("log", Native(log))])?;
+    let watched = budget.clone();
+    let glance = move |cx: Cx| {
+        watched.glance(TURNS_PER_GLANCE.into());
+        pay(&cx, &watched, 0).map(|()| TURNS_PER_GLANCE)
+    };
     let charge = move |cx: Cx, steps: f64| pay(&cx, &budget, steps.max(0.0) as i64);
     let thrown = |cx: Cx, value: Js| {
         if !value.is_error() {
@@ -110,6 +116,7 @@ pub(crate) fn for_sandbox(cx: &Cx, budget: Rc<Budget>) -> JsResult<JsObject> {
         JsResult::Ok(value)
     };
     natives.set("charge", Function::new(cx.clone(), charge)?)?;
+    natives.set("glance", Function::new(cx.clone(), glance)?)?;
     natives.set("thrown", Function::new(cx.clone(), thrown)?)?;
     Ok(natives)
 }

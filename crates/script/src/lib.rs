@@ -11,6 +11,7 @@ mod context;
 mod convert;
 mod declare;
 mod engine;
+mod glances;
 mod migrate;
 mod program;
 mod queries;

@@ -5,6 +5,7 @@
 //! values, or refuses the game if a closure assigns to one. Scopes entered during a call die with it, and
 //! pay only for the test of one global.
 
+use crate::glances;
 use crate::program::Module;
 use crate::strip::locate;
 use oxc::allocator::Allocator;
@@ -16,8 +17,8 @@ use oxc::span::{GetSpan, SourceType, Span};
 use std::collections::BTreeMap;
 
 /// Text to insert at a byte of the JavaScript.
-type Edit = (u32, String);
-type Refusal = (Span, String);
+pub(crate) type Edit = (u32, String);
+pub(crate) type Refusal = (Span, String);
 
 pub(crate) fn enforce(name: &str, mut module: Module) -> Result<Module, String> {
     let place = |span: Span| format!("{name}:{}", module.source_line(locate(&module.code, span.start)));
@@ -28,6 +29,7 @@ pub(crate) fn enforce(name: &str, mut module: Module) -> Result<Module, String> 
     let mut edits = Vec::new();
     check_syntax(&semantic, &mut edits)
         .and_then(|()| report_captures(&semantic, &place, &mut edits))
+        .and_then(|()| glances::insert(&semantic, &mut edits))
         .map_err(|(span, reason)| format!("{}: {reason}", place(span)))?;
     edits.sort_by_key(|(offset, _)| *offset);
     edits.iter().rev().for_each(|(offset, text)| module.insert(*offset, text));

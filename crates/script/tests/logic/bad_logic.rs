@@ -61,6 +61,37 @@ fn work_that_is_not_counted_ends_by_the_clock() {
     assert!(LOOKS.get() < 10, "short calls read the clock {} times", LOOKS.get());
 }
 
+/// Each turn could be as dear as a comparison of two huge strings. Here any two looks at the clock are too far apart.
+#[test]
+fn a_run_of_few_steps_ends_by_the_clock_too() {
+    thread_local!(static LOOKS: Cell<u64> = const { Cell::new(0) });
+    let clock = || Duration::from_secs(LOOKS.replace(LOOKS.get() + 1));
+    let limit = TimeLimit { clock, limit: Duration::from_millis(250) };
+    for body in [
+        "for (let n = 0; n < 400; n++);",
+        "let n = 0; again: while (n < 400) if (++n) continue again;",
+        "let n = 0; do n++; while (n < 400);",
+        "for (const _ of 'a'.repeat(400));",
+        "for (const _ in 'a'.repeat(400)) {}",
+        "[...'a'.repeat(400)].forEach((letter) => letter);",
+        "function twice(n: number) { if (n) { twice(n - 1); twice(n - 1); } } twice(8);",
+    ] {
+        let game = format!("export const dear = call(hero, {{}}, () => {{ {body} }});");
+        let mut world = World::new(&game);
+        assert_eq!(world.call("dear", []), Ok(Value::Null));
+        world.logic = zonedb_script::load_within(&compile(&game, None).unwrap(), Some(limit)).unwrap();
+        assert_says(world.call("dear", []), &["index.ts:2: ", "takes too long"]);
+    }
+}
+
+#[test]
+fn counting_turns_costs_a_game_no_steps_and_gives_it_no_state() {
+    let mut world = World::new("export const long = call(hero, {}, () => { for (let n = 0; n < 480_000; n++); });");
+    assert_eq!(world.call("long", []), Ok(Value::Null));
+    fails("for (;;) globalThis.__zonedb_glance();", &["endless loop"]);
+    assert_says(compile("export const peek = () => __zonedb_turns;", None), &["zonedb's own"]);
+}
+
 #[test]
 fn endless_loops_end() {
     fails("let n = 0;\nwhile (true) n++;", &["index.ts:8: ", "endless loop"]);
