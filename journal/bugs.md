@@ -62,3 +62,6 @@
 | A wiped writer did not wait for the nominee, which alone might have its own promotion and the writer's vote. It could vote twice, and give a term two leaders | The model of membership, at its first run with two campaigns | `a_wiped_writer_waits_for_the_nominee_that_it_may_have_promoted` |
 | A candidate whose disk had gone back counted a ballot for a canvass that it had forgotten, and could be elected without a committed entry | The model of membership | `a_ballot_for_a_forgotten_canvass_does_not_count` |
 | The gateway that had been busiest while clients were idle seemed the cheapest once they woke, and was given more | A trace of every round in `world.toml` | `one_stall_is_passed_over_but_clients_that_wake_up_are_not` |
+| A row's seventeenth session took the lease of its first, so a player who was still connected went offline, and stayed so | The independent audit | `a_player_stays_online_however_many_other_sessions_come_and_go` |
+| A connection kept the clock that it was welcomed with, so calls were refused with `Clock` for an hour after a gateway's had been put right | The independent audit | `a_clock_that_was_behind_refuses_no_more_calls_once_it_is_put_right` |
+| For up to a second after a publish, `zonedb log --follow` printed a new table with no name | The independent audit | `a_log_that_is_being_followed_names_a_new_table_at_once` |

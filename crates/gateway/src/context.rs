@@ -10,11 +10,13 @@ use crate::metrics::Metrics;
 use crate::router::Router;
 use crate::stream::Workbench;
 use zonedb_model::map::Map;
-use zonedb_model::{Moment, Point, Rect, ShardId};
+use zonedb_model::{Moment, Point, Rect, ShardId, Timestamp};
 
 /// What every part needs.
 pub struct Context {
     pub now: Moment,
+    /// The last reading of the wall clock.
+    pub wall: Timestamp,
     pub config: Config,
     pub cluster: Cluster,
     pub effects: Effects,
@@ -30,6 +32,7 @@ impl Context {
         let cluster = Cluster::new(config.id, config.seeds, now);
         Self {
             now,
+            wall: Timestamp::default(),
             config,
             cluster,
             effects: Effects::default(),

@@ -117,6 +117,11 @@ impl Gateway {
         }
     }
 
+    /// Say it often, so that a clock which has been put forward counts for the connections that are already open.
+    pub fn set_wall(&mut self, wall: Timestamp) {
+        self.cx.wall = wall;
+    }
+
     /// A client has said hello, and the driver has checked its credential.
     pub fn on_connect(
         &mut self,

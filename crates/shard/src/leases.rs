@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
-use zonedb_model::request::{Answer, Outcome, Presence};
+use zonedb_model::request::{Answer, Decline, Outcome, Presence};
 use zonedb_model::{Cells, FastMap, GatewayId, RowId, SessionId, Timestamp, Value, rare};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -60,8 +60,13 @@ impl Transaction<'_> {
             return self.reply(Ok(Answer::Done { shard, position, outcome: done }));
         }
         leases.held.retain(|lease| lease.session != news.session);
-        if leases.held.len() >= LEASES_PER_ROW {
-            leases.held.remove(leases.held.iter().position(|lease| lease.closed.is_some()).unwrap_or(0));
+        let is_alike = |lease: &Lease| lease.closed.is_none() == news.online;
+        if leases.held.iter().filter(|lease| is_alike(lease)).count() >= LEASES_PER_ROW {
+            if news.online {
+                // Any of them may be the one that stays. The gateway asks again for as long as this one does.
+                return self.reply(Err(Decline::Overloaded));
+            }
+            leases.held.remove(leases.held.iter().position(is_alike).expect("there are many"));
         }
         let Presence { row, session, connection, gateway, online } = *news;
         leases.held.push(Lease { session, connection, gateway, closed: (!online).then_some(self.wall) });

@@ -83,7 +83,8 @@ impl Connection {
         let declared = cx.map().game.schema.call_named(&call.name).ok_or_else(unknown)?;
         schema::check(&declared.params, &call.args)
             .map_err(|why| Error::new(ErrorCode::BadArguments, why))?;
-        let ahead = call.born - (self.connected.1 + (cx.now - self.connected.0));
+        // The client goes by the time that it was welcomed with, or by a better one.
+        let ahead = call.born - cx.wall.max(self.connected.1 + (cx.now - self.connected.0));
         if ahead > BORN_AHEAD_LIMIT {
             let why = format!("the call was born {} s ahead of this gateway's clock", ahead.as_secs());
             return Err(Error::new(ErrorCode::Clock, why));

@@ -60,3 +60,29 @@ fn a_client_that_knows_a_newer_game_is_sent_away_until_the_gateway_hears_of_it()
     rig.publish(Schema::default());
     assert_eq!(knock(&mut rig), None);
 }
+
+#[test]
+fn a_clock_that_was_behind_refuses_no_more_calls_once_it_is_put_right() {
+    let join = CallDef { name: "join".into(), table: TableId(0), key: None, params: Vec::new() };
+    let mut rig = Rig::new(Schema { calls: vec![join], ..Schema::default() }, |_| {});
+    let (id, true_time) = (rig.connect(1, None), Timestamp(0) + Duration::from_secs(3600));
+    let refusal = |rig: &mut Rig, number| {
+        let call = Call {
+            number,
+            name: "join".into(),
+            args: Cells::default(),
+            settled_below: number,
+            born: true_time,
+        };
+        rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
+        rig.pass(Duration::from_secs(1), |_| Err(Decline::Overloaded)).into_iter().find_map(|message| {
+            match message {
+                ServerMessage::Answer { answer: Answer::Refused(why), .. } => Some(why.code),
+                _ => None,
+            }
+        })
+    };
+    assert_eq!(refusal(&mut rig, 1), Some(ErrorCode::Clock));
+    rig.gateway.set_wall(true_time);
+    assert_eq!(refusal(&mut rig, 2), Some(ErrorCode::Overloaded), "it reaches the shard");
+}

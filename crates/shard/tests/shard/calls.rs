@@ -135,3 +135,22 @@ fn a_closed_connection_disconnects_its_player_even_if_its_opening_is_reported_ag
     world.wait(2);
     assert_eq!((marks(&world, key), world.zone(A).writer.next_deadline()), (101, None));
 }
+
+#[test]
+fn a_player_stays_online_however_many_other_sessions_come_and_go() {
+    let mut world = World::default();
+    world.gateways = vec![GatewayId(1)];
+    let key = world.join(A, A);
+    let tell = |world: &mut World, session, online| {
+        let (row, session, gateway) = (player(key), SessionId(session), GatewayId(1));
+        world.ask(A, Ask::Presence(Presence { row, session, connection: 1, gateway, online })).is_ok()
+    };
+    (1..=50).for_each(|session| _ = tell(&mut world, session, true));
+    assert!((2..=50).all(|session| tell(&mut world, session, false)), "leaving never waits");
+    assert!(tell(&mut world, 51, true) && tell(&mut world, 51, false), "there is room again");
+    world.wait(5);
+    assert_eq!(marks(&world, key), 1, "the first is still there");
+    tell(&mut world, 1, false);
+    world.wait(5);
+    assert_eq!(marks(&world, key), 101);
+}

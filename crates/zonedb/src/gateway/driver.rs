@@ -94,6 +94,7 @@ impl Driver {
     /// Returns when the next turn is due at the latest.
     fn turn(&mut self, events: &mut Vec<Event>) -> Result<Moment> {
         let (start, wall) = (self.clock.now(), self.clock.wall());
+        self.core.set_wall(wall);
         events.drain(..).for_each(|event| self.on_event(start, wall, event));
         self.follow_map();
         let reading = self.clock.now();

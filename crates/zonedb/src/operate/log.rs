@@ -6,11 +6,15 @@ use anyhow::{Context, Result};
 use std::collections::BTreeMap;
 use std::io::{ErrorKind, Write};
 use std::time::{Duration, Instant};
+use zonedb_model::schema::Game;
 use zonedb_model::{Position, ShardId};
 use zonedb_operator::{TailFrom, Tailed};
 
-/// A publish may add tables and columns, whose names are then looked up within this time.
+/// A publish may add calls, whose parameters' names are then looked up within this time.
 const SCHEMA_STALE_AFTER: Duration = Duration::from_secs(1);
+/// A table or column that has no name yet is waited for, since the nodes that are asked may not have heard of it.
+const NAMES_WITHIN: Duration = Duration::from_secs(10);
+const ASK_EVERY: Duration = Duration::from_millis(20);
 
 const FORMAT: &str = "\
 Each line is a transaction: its shard, position, cause and changes, the messages that it sent, and what it
@@ -70,11 +74,18 @@ async fn print(args: Args) -> Result<()> {
 
     let mut tail = operator.tail(shards.into_iter().map(|shard| (shard, from)));
     let (mut game, mut looked) = (status.map.game.clone(), Instant::now());
+    let mut has_given_up = false;
     let mut out = std::io::BufWriter::new(std::io::stdout().lock());
     while args.follow || !ends.is_empty() {
         let tailed = tail.next().await?;
+        let lacks_names = |game: &Game| matches!(&tailed, Tailed::Batch { batch, .. } if !log_json::can_name(&game.schema, batch));
         if looked.elapsed() > SCHEMA_STALE_AFTER {
             (game, looked) = (operator.map().await.map_or(game, |map| map.game.clone()), Instant::now());
+        }
+        while !has_given_up && lacks_names(&game) {
+            has_given_up = looked.elapsed() > NAMES_WITHIN;
+            tokio::time::sleep(ASK_EVERY).await;
+            game = operator.map().await.map_or(game, |map| map.game.clone());
         }
         let (shard, reached, lines) = match tailed {
             Tailed::Picture { shard, rows, outline } => {

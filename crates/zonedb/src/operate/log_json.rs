@@ -42,6 +42,20 @@ pub fn batch(schema: &Schema, shard: ShardId, batch: &Batch) -> Result<Vec<Json>
     (batch.first.0..).zip(batch.txns().zip(batch.stories())).map(line).collect()
 }
 
+/// Whether the schema has every table and column that the batch writes. No later one lacks any.
+pub fn can_name(schema: &Schema, batch: &Batch) -> bool {
+    batch.txns().flatten().flat_map(|txn| txn.changes).all(|change| {
+        let cells = match &change {
+            Change::Insert(row) | Change::Delete(row) | Change::Arrive(row) => &row.cells,
+            Change::Update { new, .. } => new,
+            Change::Depart { transit, .. } | Change::Release(transit) => &transit.row.cells,
+        };
+        let has_all =
+            |fields: &[Field]| cells.view().iter().all(|(id, _)| fields.iter().any(|field| field.id == id));
+        schema.table(change.row().table()).is_some_and(|table| has_all(&table.columns))
+    })
+}
+
 pub fn dead_letter(schema: &Schema, shard: ShardId, dead: &DeadLetter) -> Json {
     let message = letter(schema, &dead.letter);
     json!({ "shard": shard, "position": dead.position, "reason": dead.reason, "message": message })

@@ -1,9 +1,11 @@
 //! The operator's verbs, and the library under them.
 
-use crate::harness::{Cluster, Crowd, Shape, Tally, eventually, patiently};
+use crate::harness::{ADMIN_TOKEN, Cluster, Crowd, Shape, Tally, eventually, patiently};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use std::fs;
+use std::process::Stdio;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use zonedb_model::request::NewRow;
 use zonedb_model::schema::Game;
 use zonedb_model::{Cells, Key, Position, ShardId, Value};
@@ -236,4 +238,39 @@ async fn dead_letters_are_counted_printed_and_cleared() {
     let writer = cluster.writer(ShardId(0)).await;
     cluster.nodes[writer].kill();
     assert_eq!(succeeds(&cluster, &["dead-letters"]).await, "");
+}
+
+#[tokio::test]
+async fn a_log_that_is_being_followed_names_a_new_table_at_once() {
+    let cluster = Cluster::start(Shape::default()).await;
+    cluster.load_players([(Key(1), cluster.centre(ShardId(0)))]).await;
+    let client = cluster.client(Key(1)).await;
+    let mut command = tokio::process::Command::from(crate::harness::zonedb());
+    command
+        .args(["log", "--follow", "--join", &cluster.join(), "--admin-token", ADMIN_TOKEN])
+        .stdout(Stdio::piped())
+        .kill_on_drop(true);
+    let mut follower = command.spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+
+    let mut source = DRIFTMERE.to_owned();
+    // It looks for new names once a second anyway, so one round could pass by luck.
+    for version in 1..=4 {
+        source += &format!(
+            "export const flag{version} = table({{ id: t.key(), at: t.position() }});
+            export const raise{version} = call(player, {{}}, (ctx) => ctx.insert(flag{version}, {{ at: me(ctx).at }}));"
+        );
+        let before = cluster.operator.latest_map().await.unwrap().game.clone();
+        let game = zonedb_script::compile(&Sources::single(&source), Some(&before.schema)).unwrap();
+        cluster.operator.publish(game, version).await.unwrap();
+        eventually("a commit", async || client.call(&format!("raise{version}"), json!({})).await.ok()).await;
+        let mut line = String::new();
+        while !line.contains(&format!("raise{version}")) {
+            line = patiently("a line", lines.next_line()).await.unwrap().unwrap();
+        }
+        assert_eq!(
+            serde_json::from_str::<Json>(&line).unwrap()["changes"][0]["table"],
+            format!("flag{version}")
+        );
+    }
 }
