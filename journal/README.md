@@ -43,8 +43,6 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ### Scale
 - The whole world has kept every promise in one run, and missed its seven bounds on latency ([docs/scale.md](../docs/scale.md)).
 - A node cannot refuse a picture, so nothing bounds a backlog of them. That stalled the whole world's first run, and only its known causes are mended ([scale.md](scale.md)).
-- Regions grow ragged as their borders shift, so a gateway near the towns may mirror all of them.
-- The simulator's shards are never busy enough to be moved for their load.
 - Every gateway comes to have a connection to every node. Far watchers make the mirrors grow with the world, and the bytes for each player grow a little.
 - A drain slows answers for a second or so. What repair does to them, at sixteen replicas at a time, has not been measured.
 - The systemd units in the operations guide have not been run.

@@ -42,6 +42,27 @@ any gateway can steer from the map alone, and a change of weights moves no more 
 - **A new gateway was left nearly idle**, since the busy ones always found room nearer by, and so the whole world was cut afresh: 60 hand-overs
   for one newcomer. A gateway with far too little now pulls, as one with too much pushes: 1.4.
 
+## Ragged regions
+
+In the whole world's run 16, six gateways applied over 100,000 transactions a second, and the worst mirrored all twenty towns and held 2.6 GB.
+For the least share of a zone a gateway mirrors nine, and shifting had passed slivers of the towns along the *shortest* chains, which run across a city.
+
+We first tried rules for which zones cross a border, and they changed little ([scale.md](scale.md#the-whole-world)). What was wrong was the chain. Now a hop costs one,
+and more for the clients that its receiver would newly mirror, and the zones that cross are weighed in the same way. In a city, load then moves along the gateways that
+share zones already. In the planner's test, with 264 gateways and a city of 25,000:
+
+| Weight of new mirrors, in a hop and in a zone | Clients in the zones that a gateway mirrors, mean | The most | Hand-overs |
+|---|---|---|---|
+| None | 4,880 | 25,900 | 32 |
+| 1 and 1 | 3,740 | 16,200 | 32 |
+| **2 and 2** | **3,750** | **16,500** | 40 |
+| 3 and 3 | 3,620 | 16,600 | 41 |
+| 10 and 3 | 3,610 | 20,200 | 29 |
+| 3 and 3, and a reward for what the giver need no longer mirror | 3,660 | 20,800 | 35 |
+
+A fresh cut gives about 3,700, and 16,000 is two zones side by side with those around them. Any weight does most of the good: the differences between them are as
+likely the test's luck. After 30 deaths a gateway now mirrors 61 zones instead of 66, for 133 hand-overs instead of 118.
+
 ## Gateways are not alike
 
 At first every client counted the same. But in `world.toml` the p99 was set by one or two gateways whose rounds took 80 ms when the rest took 50,

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""The plots of docs/performance.md, and the lines of docs/performance.csv that they are drawn from.
+"""The plots of docs/performance.md and docs/scale.md, and the lines of the CSV files that they are drawn from.
 
     scripts/figures.py line REPORT.json           a run's figures, from `commits` on
     scripts/figures.py slices REPORT.json STEP    the same for every STEP seconds of it, from `second` on
+    scripts/figures.py classes REPORT.json RUN    each class's latency over time, for docs/scale.csv
     scripts/figures.py draw                       needs matplotlib
 
 A slice's latencies are those of its worst second, and its memory and disk are the most that it saw.
@@ -51,6 +52,15 @@ def slices(report, step):
              + sizes(report, span))
 
 
+def classes(report, run):
+    for course in report["classes"]:
+        for stat in ["p50", "p99"]:
+            values = " ".join("nan" if ms is None else f"{float(ms):.0f}" for ms in course[stat])
+            print(run, course["what"], stat, course["slice_seconds"], values, sep=",")
+    for fault in report["faults"]:
+        print(run, "fault", fault["what"], "", f"{fault['from']:.0f}", sep=",")
+
+
 def read(series):
     with open(DOCS / "performance.csv") as file:
         return [row for row in csv.DictReader(file) if row["series"] == series]
@@ -92,6 +102,36 @@ def draw_over_time(figure, series, panels):
         axes.set(xlabel="seconds", title=unit, yscale=scale, ylim=0 if scale == "linear" else None)
 
 
+def of_run(run, prefix):
+    """The rows of docs/scale.csv whose `what` begins so, each with its values."""
+    with open(DOCS / "scale.csv") as file:
+        rows = [row for row in csv.DictReader(file) if row["run"] == run and row["what"].startswith(prefix)]
+    return [(row, [float(value) for value in row["values"].split()]) for row in rows]
+
+
+def draw_classes(figure, run):
+    panels = [("p50", "group"), ("p99", "group"), ("p99", "call")]
+    for axes, (stat, kind) in zip(figure.subplots(1, 3, sharey=True), panels):
+        for row, values in of_run(run, f"view_ms {kind}="):
+            name, step = row["what"].split("=")[1], int(row["slice_seconds"])
+            # The mobile bots stop reading for minutes on purpose.
+            if row["stat"] == stat and name != "mobile":
+                axes.plot([step * (index + 0.5) for index in range(len(values))], values, linewidth=1, label=name)
+        for _, [second] in of_run(run, "fault"):
+            axes.axvline(second, color="grey", linestyle=":", linewidth=1)
+        axes.axhline(50 if stat == "p50" else 100, color="crimson", linestyle="--", linewidth=1)
+        axes.set(xlabel="seconds", title=f"{stat} from call to view by {kind}, ms", yscale="log", ylim=(30, 3000))
+        axes.yaxis.set_major_formatter("{x:.0f}")
+
+
+def draw_machines(figure, run):
+    axes, first = figure.subplots(), 0
+    for row, values in of_run(run, "cpu"):
+        axes.bar(range(first, first + len(values)), sorted(values), label=f"{len(values)} machines of {row['stat']}")
+        first += len(values) + 3
+    axes.set(ylabel="% of a machine's cores", ylim=(0, 100), xticks=[])
+
+
 def draw():
     import matplotlib
     from matplotlib.figure import Figure
@@ -120,6 +160,8 @@ if __name__ == "__main__":
             line(json.loads(Path(path).read_text()))
         case ["slices", path, step]:
             slices(json.loads(Path(path).read_text()), int(step))
+        case ["classes", path, run]:
+            classes(json.loads(Path(path).read_text()), run)
         case ["draw"]:
             draw()
         case _:

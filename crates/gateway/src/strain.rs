@@ -18,8 +18,8 @@ const STRETCH_MAX: f64 = 1.5;
 /// How much of the distance from `BUSY_ENOUGH` goes into the stretch at each look.
 const GAIN: f64 = 0.3;
 /// What a look in which packets were dropped adds to the stretch, and what any other takes off.
-const DROPS_ADD: f64 = 0.02;
-const DROPS_FADE: f64 = 0.0004;
+const DROPS_ADD: f64 = 0.05;
+const DROPS_FADE: f64 = 0.001;
 /// The cost of a client is an average over this many looks. A core that is slow for a few seconds is well again by the time
 /// that clients could be moved.
 const COST_LOOKS: RangeInclusive<u32> = 8..=40;
@@ -128,13 +128,13 @@ mod tests {
     #[test]
     fn dropped_packets_stretch_the_tick_quickly_and_it_comes_back_slowly() {
         let mut strain = Strain::default();
-        for _ in 0..10 {
+        for _ in 0..4 {
             strain.note_drops();
             strain.add_round(strain.since + LOOK_EVERY, 1000);
         }
         assert!((59..=60).contains(&strain.stretch(SHORTEST).as_millis()));
         let ticks = [(); 9].map(|()| settle(&mut strain, Duration::from_millis(25)));
-        assert!(ticks[0] > 55 && ticks[8] == 50, "{ticks:?}");
+        assert!(ticks[0] > 54 && ticks[8] == 50, "{ticks:?}");
     }
 
     /// One round of 1,000 clients. Returns what one is then thought to cost, in microseconds.
