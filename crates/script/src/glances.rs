@@ -23,7 +23,9 @@ pub(crate) fn insert(semantic: &Semantic, edits: &mut Vec<Edit>) -> Result<(), R
     for node in semantic.nodes().iter() {
         edits.extend(match node.kind() {
             AstKind::Program(program) => vec![(program.span.end, format!(";var {COUNT};"))],
-            AstKind::Function(function) => function.body.iter().flat_map(|body| first_in(body.span)).collect(),
+            AstKind::Function(function) => {
+                function.body.iter().flat_map(|body| first_in(body.span)).collect()
+            }
             AstKind::ArrowFunctionExpression(arrow) => match arrow.get_expression() {
                 Some(body) => vec![(body.span().start, format!("({turn},")), (body.span().end, ")".into())],
                 None => first_in(arrow.body.span()),
@@ -34,7 +36,9 @@ pub(crate) fn insert(semantic: &Semantic, edits: &mut Vec<Edit>) -> Result<(), R
             AstKind::ForInStatement(repeat) => before(&repeat.body),
             AstKind::ForOfStatement(repeat) => before(&repeat.body),
             // It outlives a call.
-            AstKind::IdentifierReference(variable) if variable.name == COUNT => return reserved(variable.span),
+            AstKind::IdentifierReference(variable) if variable.name == COUNT => {
+                return reserved(variable.span);
+            }
             AstKind::BindingIdentifier(variable) if variable.name == COUNT => return reserved(variable.span),
             _ => continue,
         });

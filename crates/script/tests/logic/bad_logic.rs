@@ -86,7 +86,8 @@ fn a_run_of_few_steps_ends_by_the_clock_too() {
 
 #[test]
 fn counting_turns_costs_a_game_no_steps_and_gives_it_no_state() {
-    let mut world = World::new("export const long = call(hero, {}, () => { for (let n = 0; n < 480_000; n++); });");
+    let mut world =
+        World::new("export const long = call(hero, {}, () => { for (let n = 0; n < 480_000; n++); });");
     assert_eq!(world.call("long", []), Ok(Value::Null));
     fails("for (;;) globalThis.__zonedb_glance();", &["endless loop"]);
     assert_says(compile("export const peek = () => __zonedb_turns;", None), &["zonedb's own"]);
