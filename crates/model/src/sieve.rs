@@ -121,7 +121,7 @@ mod tests {
     use crate::{Key, Point};
 
     fn window(table: u8, x: i32, radius: i32) -> Sieve {
-        Sieve::of_window([TableId(table.into())], Rect::around(Point { x, y: 0 }, radius))
+        Sieve::of_window([TableId(table)], Rect::around(Point { x, y: 0 }, radius))
     }
 
     #[test]
