@@ -23,7 +23,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - Dead letters have no bound, by choice: they are kept until an operator clears them. `zonedb status` and a metric warn of them ([moves.md](moves.md#dead-letters-have-no-bound)).
 - Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
   Calls that always overlap inherit such a birth from each other, and are refused until there is a gap between them.
-- A disk that the node's own log has filled does not free itself.
+- A log stops short of filling its disk, but looks only once a second. A disk that does fill does not free itself ([log-and-sync.md](log-and-sync.md#a-full-disk)).
 - A run's limit of time is looked at every hundred turns of a loop or calls. Thousands of dear statements in a row, written on purpose, can still stall a node ([game-runtime.md](game-runtime.md)).
 - Clients' budgets are in zones, rows and calls, not CPU. Many guests, or reconnects, add up ([client-budgets.md](client-budgets.md)).
 - A large snapshot is encoded in one go, and holds up the gateway's other clients meanwhile.

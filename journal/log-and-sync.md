@@ -57,8 +57,22 @@ What is damaged is written again **from memory**, which holds everything. Our fi
 by the others as above. A review showed that this throws away a good copy, and that two bad disks could take turns to throw away the last.
 Now the node hands over, writes a new log beside the old, swaps them and restarts. It waits until every voter is there, only because a restart would.
 
-A disk that the node's own log has filled is not emptied by it, and a node that is *started* on a
-full disk exits and says so.
+## A full disk
+
+A failed write stops the core, and a stopped core trims nothing. So a disk that the node's own log had filled stayed full. Replicas write the same
+entries, so that would strike all three at once. We thought of a spare file to delete, but a restart starts the retention afresh, and the load would
+fill the room before anything expired (reasoned). **So the log stops short.** When less than a quarter of its size is left, the node is *cramped*: it
+hands over, takes no new entries, and goes on with checkpoints and trimming. Old files are purged once half the log is unwanted.
+
+Three nodes, each on a 200 MiB `tmpfs`, with 25 s of retention and a timer that writes 9 MiB a second, for 100 s. One run each, by hand:
+
+| | Most used | Transactions | At the end |
+|---|---|---|---|
+| Before | 200 MiB | 2,093, all in the first 25 s | All three disks failed |
+| Now | 165 MiB | 5,058, between pauses of up to 18 s | All up, with no failed write |
+
+The room is looked at once a second. A disk that is filled faster than that allows, or by something else, still fails and waits for an operator.
+A node that is *started* on a full disk exits and says so.
 
 The tests fill a disk by a switch. Once, by hand, a node's folder was put on a 24 MiB `tmpfs` that was then really filled during a
 load. The load finished, the node gave up its writers and said why on `/ready`, and it was back within five seconds of the room being freed.

@@ -28,6 +28,8 @@ pub struct Writes {
     bytes: usize,
     slow_until: Moment,
     failed: bool,
+    /// The log has nearly filled the disk, and must not grow until it has been trimmed.
+    pub is_cramped: bool,
 }
 
 impl Writes {
@@ -86,8 +88,9 @@ impl Writes {
         id <= self.synced
     }
 
-    pub fn unsynced_bytes(&self) -> usize {
-        self.bytes
+    /// Whether new entries must be turned away for now.
+    pub fn is_full(&self, unsynced_bytes_max: usize) -> bool {
+        self.bytes > unsynced_bytes_max || self.is_cramped
     }
 
     /// Call it at every tick. A write must be overdue at two of them, or it may be this node that was paused.
@@ -98,7 +101,7 @@ impl Writes {
     }
 
     pub fn condition(&self, now: Moment) -> Disk {
-        match self.failed {
+        match self.failed || self.is_cramped {
             true => Disk::Full,
             false if now < self.slow_until => Disk::Slow,
             false => Disk::Well,

@@ -15,6 +15,7 @@ pub enum Switch {
     Net(Fault),
     SlowDisk(Duration),
     DiskFull(bool),
+    DiskCramped(bool),
     /// Drop what is not synced, and then call [`freeze`].
     PowerLoss,
 }
@@ -32,6 +33,8 @@ impl Switch {
             ["slow_disk", ms] => Self::SlowDisk(span(ms)?),
             ["disk_full", "on"] => Self::DiskFull(true),
             ["disk_full", "off"] => Self::DiskFull(false),
+            ["disk_cramped", "on"] => Self::DiskCramped(true),
+            ["disk_cramped", "off"] => Self::DiskCramped(false),
             ["power_loss"] => Self::PowerLoss,
             _ => return None,
         })

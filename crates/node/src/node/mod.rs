@@ -138,6 +138,18 @@ impl Node {
         }
     }
 
+    /// While its disk is nearly full, a node hands over its writers and takes no new entries. It goes on taking
+    /// checkpoints and trimming, which a failed disk would not let it, so the room comes back as its log expires.
+    pub fn set_cramped(&mut self, now: Moment, is_cramped: bool) {
+        self.commons.set_time(now);
+        self.commons.writes.is_cramped = is_cramped;
+        self.replicas.rouse_all(now);
+    }
+
+    pub fn is_cramped(&self) -> bool {
+        self.commons.writes.is_cramped
+    }
+
     /// A write, sync or checkpoint failed. The driver carries out no later one. This node hands over its writers
     /// and from then on only turns askers away. Keep driving it until it `has_stopped` and the disk works again,
     /// and then replace it with a new one, from what the disk really holds.

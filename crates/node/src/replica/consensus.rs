@@ -196,7 +196,7 @@ impl Replica {
         commit: u64,
         records: Vec<Bytes>,
     ) {
-        if node.writes.unsynced_bytes() > node.config.limits.unsynced_bytes || node.writes.has_failed() {
+        if node.writes.is_full(node.config.limits.unsynced_bytes) || node.writes.has_failed() {
             self.follow(node, from, term);
             return rare!("node: an append was dropped for want of a disk");
         }

@@ -62,7 +62,7 @@ impl Replica {
         }
         let limits = &node.config.limits;
         let full = self.machine.shard().uncommitted_bytes() > limits.uncommitted_bytes
-            || node.writes.unsynced_bytes() > limits.unsynced_bytes;
+            || node.writes.is_full(limits.unsynced_bytes);
         if full || node.game.is_none() { Err(Decline::Overloaded) } else { Ok(()) }
     }
 

@@ -109,6 +109,25 @@ fn a_ballot_for_a_forgotten_canvass_does_not_count() {
 }
 
 #[test]
+fn nodes_whose_disks_are_nearly_full_trim_their_logs_and_then_carry_on() {
+    for cramped in [1, 3] {
+        let mut rig = Rig::new(Shape { retention: ms(5000), ..Shape::default() });
+        rig.run(ms(10_000));
+        let set = |rig: &mut Rig, is_cramped| {
+            for host in &mut rig.hosts[..cramped] {
+                host.node.as_mut().unwrap().set_cramped(rig.now, is_cramped);
+            }
+        };
+        let (bytes, calls) = (rig.metrics(0).log_bytes, rig.players.acknowledged.len());
+        set(&mut rig, true);
+        rig.until("the log is trimmed", ms(60_000), |rig| rig.metrics(0).log_bytes < bytes / 20);
+        assert_eq!(rig.players.acknowledged.len() > calls + 100, cramped == 1, "two nodes are enough");
+        set(&mut rig, false);
+        rig.finish();
+    }
+}
+
+#[test]
 fn a_power_cut_of_all_loses_nothing() {
     let mut rig = short_retention();
     (0..3).for_each(|node| rig.restart(node));

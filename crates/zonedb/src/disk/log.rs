@@ -172,13 +172,21 @@ pub struct Purger {
 impl Purger {
     /// Every few times that it is asked, raft-engine copies the old records of busy groups, although they
     /// will be trimmed soon. Asking only when the log has doubled finds them trimmed already.
-    pub fn purge(&mut self) -> Result<()> {
-        if self.engine.get_used_size() > self.kept_bytes.max(KEPT_BYTES_MIN) * 2 {
+    /// A cramped log will never double, so it is asked once half of it is no longer wanted.
+    pub fn purge(&mut self, wanted_bytes: usize) -> Result<()> {
+        let used = self.engine.get_used_size();
+        if used > self.kept_bytes.max(KEPT_BYTES_MIN) * 2 || wanted_bytes < used / 2 && self.is_cramped() {
             self.engine.purge_expired_files()?;
             self.kept_bytes = self.engine.get_used_size();
         }
         self.forget_full_files();
         Ok(self.medium.check()?)
+    }
+
+    /// The room that is left is for what is written until the core has heard, and for the checkpoints that let it
+    /// trim. It goes by the log's own size, so that a small log is not stopped for what others have filled.
+    pub fn is_cramped(&self) -> bool {
+        self.medium.room(Path::new(self.engine.path())) < self.engine.get_used_size() as u64 / 4
     }
 
     /// They are hardly read, and would take as much memory again as the log that the node keeps.

@@ -32,6 +32,7 @@ struct State {
     /// Of the log's files, for as long as each is open.
     sums: HashMap<Arc<Path>, Weak<Mutex<Sum>>>,
     full: bool,
+    cramped: bool,
     sync_delay: Duration,
 }
 
@@ -39,6 +40,21 @@ impl Medium {
     /// For tests: writes and syncs fail.
     pub fn set_full(&self, full: bool) {
         self.state().full = full;
+    }
+
+    /// For tests: there seems to be no room, though writes succeed.
+    pub fn set_cramped(&self, cramped: bool) {
+        self.state().cramped = cramped;
+    }
+
+    /// In bytes. A file system that does not say is taken to have plenty.
+    #[allow(clippy::unnecessary_cast, reason = "the counts are narrower on some systems")]
+    pub(super) fn room(&self, folder: &Path) -> u64 {
+        let known = nix::sys::statvfs::statvfs(folder).ok().filter(|system| system.blocks() > 0);
+        let room = known.map_or(u64::MAX, |system| {
+            (system.blocks_available() as u64).saturating_mul(system.fragment_size() as u64)
+        });
+        if self.state().cramped { 0 } else { room }
     }
 
     /// For tests.

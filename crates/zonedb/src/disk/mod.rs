@@ -41,13 +41,15 @@ const BACKLOG_BYTES_MAX: usize = 512 << 20;
 const SYNC_BYTES_MAX: usize = 16 << 20;
 /// Shorter than the loop's, since a sync wakes several times and computes little.
 const LOG_SLICE: Duration = Duration::from_micros(200);
-const PURGE_EVERY: Duration = Duration::from_secs(2);
+const PURGE_EVERY: Duration = Duration::from_secs(1);
 const REOPEN_EVERY: Duration = Duration::from_millis(250);
 
 pub enum Report {
     /// This write and all before it.
     Synced(WriteId, Duration),
     Checkpointed(GroupId, Bytes),
+    /// The log has nearly filled the disk, or no longer has.
+    Cramped(bool),
     Failed(String),
 }
 
@@ -69,6 +71,8 @@ struct Shared {
     medium: Medium,
     reports: UnboundedSender<Report>,
     backlog_bytes: Arc<AtomicUsize>,
+    /// How much of the log has yet to be trimmed.
+    wanted_bytes: Arc<AtomicUsize>,
 }
 
 impl Disk {
@@ -87,7 +91,12 @@ impl Disk {
         let (writes, write_queue) = mpsc::channel();
         let (chores, chore_queue) = mpsc::channel();
         let (reporter, reports) = unbounded_channel();
-        let shared = Shared { medium: medium.clone(), reports: reporter, backlog_bytes: Arc::default() };
+        let shared = Shared {
+            medium: medium.clone(),
+            reports: reporter,
+            backlog_bytes: Arc::default(),
+            wanted_bytes: Arc::new(usize::MAX.into()),
+        };
         let purger = log.purger();
         let threads = [
             shared.spawn("log", move |shared| keep_log(log, &write_queue, shared))?,
@@ -150,6 +159,10 @@ impl Disk {
         let _ = self.chores.send(Chore::Drop(group));
     }
 
+    pub fn set_wanted_bytes(&self, bytes: usize) {
+        self.shared.wanted_bytes.store(bytes, Relaxed);
+    }
+
     /// Cancel safe.
     pub async fn report(&mut self) -> Report {
         self.reports.recv().await.expect("the disk itself holds a sender")
@@ -206,6 +219,7 @@ fn do_chores(
     shared: &Shared,
 ) -> Result<()> {
     threads::give_way();
+    let mut was_cramped = false;
     loop {
         match queue.recv_timeout(PURGE_EVERY) {
             Ok(Chore::Checkpoint(job)) => {
@@ -217,7 +231,11 @@ fn do_chores(
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }
-        purger.purge()?;
+        purger.purge(shared.wanted_bytes.load(Relaxed))?;
+        let is_cramped = purger.is_cramped();
+        if std::mem::replace(&mut was_cramped, is_cramped) != is_cramped {
+            shared.report(Report::Cramped(is_cramped));
+        }
     }
 }
 

@@ -89,7 +89,7 @@ fn write_and_wait(disk: &mut Disk, write: Write) -> Result<(), String> {
     disk.write(write);
     match disk.reports.blocking_recv().unwrap() {
         Report::Failed(why) => Err(why),
-        Report::Synced(..) | Report::Checkpointed(..) => Ok(()),
+        Report::Synced(..) | Report::Checkpointed(..) | Report::Cramped(_) => Ok(()),
     }
 }
 
@@ -222,11 +222,29 @@ fn a_trimmed_log_gives_its_room_back_and_keeps_what_is_quiet() {
             log.stage(op).unwrap();
         }
         log.sync().unwrap();
-        purger.purge().unwrap();
+        purger.purge(usize::MAX).unwrap();
         assert!(log_files(folder.path()).len() <= 8);
     }
     drop((log, purger));
     assert!(contents(&read(folder.path())) == contents(&model));
+}
+
+#[test]
+fn a_cramped_log_gives_its_room_back_without_having_doubled() {
+    let (folder, medium) = (tempfile::tempdir().unwrap(), Medium::default());
+    let (mut log, _) = Log::open(folder.path(), &medium).unwrap();
+    let mut purger = log.purger();
+    for id in 1..=55 {
+        append(id, 1 << 20).ops.into_iter().for_each(|op| log.stage(op).unwrap());
+        log.stage(DiskOp::Trim { group: GroupId(0), below: id }).unwrap();
+        log.sync().unwrap();
+    }
+    let before = log_files(folder.path()).len();
+    purger.purge(1 << 20).unwrap();
+    assert_eq!((purger.is_cramped(), log_files(folder.path()).len()), (false, before));
+    medium.set_cramped(true);
+    purger.purge(1 << 20).unwrap();
+    assert!(log_files(folder.path()).len() < before - 1);
 }
 
 #[test]

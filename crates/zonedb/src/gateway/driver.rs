@@ -232,7 +232,9 @@ impl Driver {
         match switch {
             Switch::Net(fault) => self.net.inject(fault),
             Switch::PowerLoss => freeze(),
-            Switch::SlowDisk(_) | Switch::DiskFull(_) => tracing::debug!("a gateway has no disk"),
+            Switch::SlowDisk(_) | Switch::DiskFull(_) | Switch::DiskCramped(_) => {
+                tracing::debug!("a gateway has no disk")
+            }
         }
     }
 

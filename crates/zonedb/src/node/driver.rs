@@ -264,6 +264,15 @@ impl Driver {
                 self.node.on_synced(now, id);
             }
             Report::Checkpointed(group, bytes) => self.node.on_checkpointed(now, group, bytes),
+            Report::Cramped(is_cramped) => {
+                match is_cramped {
+                    true => tracing::error!(
+                        "the disk is nearly full: taking no writes until the log has been trimmed"
+                    ),
+                    false => tracing::warn!("the disk has room again"),
+                }
+                self.node.set_cramped(now, is_cramped);
+            }
             Report::Failed(why) => {
                 tracing::error!(
                     "the disk has failed ({why}): handing over, and resuming when it works again"
@@ -293,15 +302,17 @@ impl Driver {
     fn do_chores(&mut self) -> Result<()> {
         self.next_chores = self.clock.now() + CHORES_EVERY;
         self.mend_damage();
-        let disk_works = self.storage.working().is_some();
+        let core = self.node.metrics();
+        self.storage.working().inspect(|disk| disk.set_wanted_bytes(core.log_bytes as usize));
+        let disk_works = self.storage.working().is_some() && !self.node.is_cramped();
         self.monitor.set_ready(match self.node.map() {
             _ if self.stop_by.is_some() => Err("stopping"),
-            _ if !disk_works => Err("the disk has failed"),
+            _ if !disk_works => Err("the disk is full or has failed"),
             None => Err("waiting to join a cluster, or for `zonedb found`"),
             Some(_) if !self.node.is_ready() => Err("catching up"),
             Some(_) => Ok(()),
         });
-        metrics::publish(&self.monitor, &self.node.metrics(), self.net.traffic(), disk_works);
+        metrics::publish(&self.monitor, &core, self.net.traffic(), disk_works);
         self.monitor.counter("turns_total", "Turns of the node's loop", self.turns);
         self.monitor.gauge(
             "round_seconds",
@@ -341,6 +352,7 @@ impl Driver {
             Switch::Net(fault) => self.net.inject(fault),
             Switch::SlowDisk(delay) => self.medium.set_sync_delay(delay),
             Switch::DiskFull(full) => self.medium.set_full(full),
+            Switch::DiskCramped(cramped) => self.medium.set_cramped(cramped),
             Switch::PowerLoss => {
                 self.medium.lose_power()?;
                 freeze()

@@ -234,6 +234,38 @@ async fn a_cluster_whose_every_disk_fills_comes_back_with_all_that_it_acknowledg
 }
 
 #[tokio::test]
+async fn logs_stop_growing_while_every_disk_is_nearly_full() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let crowd = Crowd::start(&cluster).await;
+    crowd.carry_on().await;
+    for node in &mut cluster.nodes {
+        node.switch("disk_cramped on");
+    }
+    for node in &cluster.nodes {
+        eventually("an alarm", async || node.metric("disk_failed").await.filter(|it| *it == 1.0)).await;
+    }
+    let requests = async || {
+        let (mut declined, mut run) = (0.0, 0.0);
+        for node in &cluster.nodes {
+            declined += node.metric("declined_total").await?;
+            run += node.metric("transactions_total").await?;
+        }
+        Some((declined, run))
+    };
+    let more_declines = async |before: f64| {
+        eventually("calls to be declined", async || requests().await.filter(|it| it.0 > before + 20.0)).await
+    };
+    // What was taken just before is still proposed.
+    let (declined, _) = eventually("metrics", requests).await;
+    let (declined, run) = more_declines(declined).await;
+    assert_eq!(more_declines(declined).await.1, run);
+    cluster.nodes.iter_mut().for_each(|node| node.switch("disk_cramped off"));
+    crowd.carry_on().await;
+    cluster.wait_ready().await;
+    crowd.audit(&cluster).await;
+}
+
+#[tokio::test]
 async fn writers_leave_a_very_slow_disk() {
     let mut cluster = Cluster::start(Shape::default()).await;
     let crowd = Crowd::start(&cluster).await;
