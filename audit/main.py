@@ -30,12 +30,12 @@ def options():
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
     add, addresses = parser.add_argument, lambda text: text.split(",")
     add("binaries", nargs="?", type=Path, default=HERE.parent / "target/release", help="has zonedb and zonedb-bench")
-    add("--short", action="store_true", help="seven faults and fewer players, and no wait is judged")
+    add("--short", action="store_true", help="eight faults and fewer players, and no wait is judged")
     add("--only", action="append", choices=TRIALS, metavar="TRIAL", help="only this trial. It may be given again")
     add("--seed", type=int, default=1, help="chooses the faults' order and what players do")
     add("--folder", type=Path, help="a new folder for the record, which is otherwise kept only after a failure")
     add("--check", type=Path, metavar="FOLDER", help="only check a record again")
-    add("--faults", type=Path, metavar="FILE", help="with --check: the faults that came from outside")
+    add("--faults", type=Path, metavar="FILE", help="the faults that came from outside, read after the play")
     add("--nodes", type=addresses, metavar="HOST:PORT,...", help="use these empty nodes, and leave faults to others")
     add("--gateways", type=addresses, metavar="URL,...", help="with --nodes: their gateways")
     add("--duration", type=int, default=120, metavar="SECONDS", help="with --nodes: how long to play")
@@ -50,7 +50,7 @@ async def record(args, folder):
     if args.nodes:
         cluster = Cluster(args.binaries, folder, args.nodes, args.gateways)
     else:
-        cluster = LocalCluster(args.binaries, folder, FEW_NODES if args.short else NODES)
+        cluster = LocalCluster(args.binaries, folder, FEW_NODES if args.short else NODES, not args.short)
     try:
         players, twins = (8, 2) if args.short else (16, 6)
         run = Run(cluster, World.of(WORKLOAD), WORKLOAD, args.seed, players, twins, timed=not args.short)
@@ -71,7 +71,7 @@ def main():
     folder = args.folder or Path(tempfile.mkdtemp(prefix="zonedb-audit-"))
     try:
         asyncio.run(record(args, folder))
-        code = judge(folder)
+        code = judge(folder, args.faults)
     except CannotRun as trouble:
         print(f"The audit could not be done: {trouble}")
         code = 2

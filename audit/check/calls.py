@@ -1,14 +1,20 @@
 """Holds one player's calls and answers against the logs."""
 
-from collections import Counter
+from collections import Counter, defaultdict
+from math import inf
 
-from .driftmere import CALLS
-from .record import CLOCK_ERROR_S, Broken
+from . import driftmere, post
+from .record import Broken
+
+REMEMBERED = 1024
+GUEST_CALLS_A_SECOND = 1000
+BIRTH_AHEAD_S = 30
 
 
 class Calls:
-    def __init__(self, history, caller, seen):
-        self.history, self.caller, self.seen = history, caller, seen
+    def __init__(self, history, caller, seen, last):
+        self.history, self.caller, self.seen, self.last = history, caller, seen, last
+        self.taken = defaultdict(list)  # By connection: when each call that reached a shard was sent and answered.
         self.made = {}  # By session and number.
         self.attempts, self.refusals = Counter(), Counter()
         self.answered, self.awaited, self.settled_below = set(), {}, Counter()
@@ -20,7 +26,7 @@ class Calls:
         self.awaited[connection, call["number"]] = time_s
         self.settled_below[session] = max(self.settled_below[session], call["settled_below"])
 
-    def got(self, connection, session, answer):
+    def got(self, connection, session, answer, time_s, gateway_s):
         id, outcome = (session, answer["number"]), answer["outcome"]
         if (connection, answer["number"]) not in self.awaited:
             raise Broken("true answers", f"{answer} answers nothing that waits on this connection")
@@ -29,16 +35,15 @@ class Calls:
         self.seen[f"calls {outcome}"] += 1
         if outcome == "refused":
             self.refusals[id] += 1
-            if answer["error"]["code"] not in (
-                {"overloaded", "unavailable"}
-                if self.made[id]["name"] in CALLS
-                else {"unknown_name", "overloaded", "unavailable"}
-            ):
+            self.seen[f"calls refused as {answer['error']['code']}"] += 1
+            if answer["error"]["code"] not in self.fitting_codes(self.made[id], gateway_s - (time_s - sent_s)):
                 raise Broken("true answers", f"{self.made[id]} got {answer}")
         elif outcome == "unknown":
             shard, position, cause = self.history.calls.get((self.caller, *id), (None, None, {}))
-            had_run = cause and self.history.shards[shard].times_s[position] < sent_s - CLOCK_ERROR_S
-            if had_run and answer["number"] >= self.settled_below[session]:
+            ran_s = self.history.shards[shard].times_s[position] if cause else sent_s
+            had_run = ran_s < sent_s - self.history.clock_error_s(ran_s)
+            is_too_old = (session, answer["number"] + REMEMBERED) in self.made and "floods" in self.last
+            if had_run and answer["number"] >= self.settled_below[session] and not is_too_old:
                 raise Broken("first answer", f"{self.made[id]} had run at {shard}:{position}, but got {answer}")
         else:
             shard, position, cause = self.history.calls.get((self.caller, *id), (None, None, {}))
@@ -46,8 +51,32 @@ class Calls:
             if (shard, position) != (answer["shard"], answer["position"]) or cause.get(outcome, ...) != said:
                 raise Broken("durable", f"the answer was {answer}, but the logs have {cause} at {shard}:{position}")
             self.seen["calls answered after a resend"] += self.attempts[id] > 1
+            self.taken[connection].append((sent_s, time_s))
+
+    def fitting_codes(self, call, sent_s):
+        """`sent_s` is by the gateway's clock, at the earliest."""
+        codes = {"overloaded", "unavailable"}
+        if call["name"] not in driftmere.CALLS | post.CALLS:
+            codes.add("unknown_name")
+        if "floods" in self.last:
+            codes.add("limit")
+        if call["born"] / 1e6 > sent_s + BIRTH_AHEAD_S and self.history.skew_s("gateway", 0, inf):
+            codes.add("clock")
+        return codes
+
+    def check_rate(self):
+        """A second's worth may come at once."""
+        for connection, times in self.taken.items():
+            first_s = min(sent_s for sent_s, _ in times)
+            for count, (_, answered_s) in enumerate(times, 1):
+                if count > GUEST_CALLS_A_SECOND * (1 + answered_s - first_s):
+                    raise Broken(
+                        "limits", f"{connection}, a guest's, made {count} calls in {answered_s - first_s:.1f} s"
+                    )
 
     def finish(self):
+        if self.last.get("is_guest"):
+            self.check_rate()
         for (caller, *id), (shard, position, cause) in self.history.calls.items():
             if caller != self.caller:
                 continue

@@ -89,6 +89,7 @@ class Run:
             self.sent.append((row, handler, list(args), False))
 
 
+MINTED = "chat", "parcel"  # Their rows are made with no key, and live until a timer fires.
 NEW_CHAT = "chat", None
 CALLS = {"join", "move", "teleport", "say", "attack", "pick_up", "drop", "give"}
 
@@ -97,7 +98,7 @@ def summary(message):
     return (
         row_of(message["to"]),
         message["handler"],
-        [value for _, value in sorted(message["args"].items())],
+        [value for _, value in sorted(message["args"].items(), key=lambda pair: int(pair[0]))],
         message["returning"],
     )
 
@@ -149,11 +150,15 @@ def check(transaction, held, steps):
     cause = transaction["cause"]
     if cause["kind"] == "load":
         return
-    logged, outcome, written, sent = expected(cause, held)
+    compare(transaction, held, steps, *expected(cause, held))
+
+
+def compare(transaction, held, steps, logged, outcome, written, sent):
+    cause = transaction["cause"]
     wanted = {row: value for row, value in written.items() if row not in held or held[row].value != value}
     done = {step.row: step.value for step in steps if not step.before or step.before.value != step.value}
-    for row in [row for row in done if row[0] == "chat" and done[row]]:
-        done[NEW_CHAT] = {name: value for name, value in done.pop(row).items() if name != "id"}
+    for row in [row for row in done if row[0] in MINTED and row not in held]:
+        done[row[0], None] = {name: value for name, value in done.pop(row).items() if name != "id"}
     found = logged, done, [summary(message) for message in transaction.get("sent", [])]
     if found != (outcome, wanted, sent):
         place = f"{transaction['shard']}:{transaction['position']}"

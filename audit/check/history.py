@@ -6,11 +6,23 @@ What a position needs of other shards is worked out here. The log's own `needs` 
 
 from bisect import bisect_right
 from collections import Counter, defaultdict, deque
+from math import inf
 
 from . import driftmere
-from .record import Broken, millimetres, row_of
+from .post import FIRST_MARK, UNWRITTEN, Post
+from .record import CLOCK_ERROR_S, Broken, millimetres, row_of
 
 SAVE_EVERY = 16
+
+
+def named(columns):
+    """For a moment after a publish, the log may give a new column by its number."""
+    return {f"mark_{int(name) - FIRST_MARK + 1}" if name.isdigit() else name: value for name, value in columns.items()}
+
+
+def whole(row):
+    """From a change, or a line of a picture."""
+    return {"id": row["key"]} | (UNWRITTEN if row["table"] == "courier" else {}) | named(row["columns"])
 
 
 class Step:
@@ -24,8 +36,8 @@ class Step:
         self.before, self.after, self.age = before, None, before.age + 1 if before else 0
         self.value = self.public = self.point = self.owner = None
         if self.op != "delete":
-            self.value = (before.value if self.op == "update" else {"id": change["key"]}) | change["columns"]
-            self.public = {name: value for name, value in self.value.items() if name != "gold"}
+            self.value = before.value | named(change["columns"]) if self.op == "update" else whole(change)
+            self.public = {name: value for name, value in self.value.items() if name[:4] not in ("gold", "mark")}
             at = self.value["at"]
             self.point, self.owner = (millimetres(at), None) if "x" in at else (None, at["key"])
 
@@ -78,8 +90,9 @@ class Shard:
 
 
 class History:
-    def __init__(self, world, transactions):
-        self.world, self.seen = world, Counter()
+    def __init__(self, world, transactions, skews=()):
+        self.world, self.skews, self.seen = world, skews, Counter()
+        self.post = Post(self.seen)
         count = world.columns * world.rows
         self.shards = [Shard(count) for _ in range(count)]
         self.first, self.last = {}, {}  # Each row's steps.
@@ -87,6 +100,7 @@ class History:
         self.last_left = defaultdict(dict)  # Where each row last departed from each shard.
         self.owned = defaultdict(list)  # The steps that show an owner, by that owner and their shard.
         self.posted = defaultdict(deque)  # Messages that are under way.
+        self.given_up = []  # Those that were returned or died where their rows were not.
         self.calls, self.last_number = {}, {}
         self.replay(transactions)
 
@@ -142,9 +156,13 @@ class History:
             if any(sent[name] != value for name, value in cause["message"].items()):
                 raise Broken("messages once", f"{shard}:{position} got {cause['message']}, but {sent} was sent")
             self.seen[f"messages {cause['fate']}"] += 1
+            row, sender = row_of(sent["from" if sent["returning"] else "to"]), sent["id"]
+            if cause["fate"] in ("returned", "dead") and row not in self.shards[shard].held:
+                sent_s = self.shards[sender["shard"]].times_s[sender["position"]]
+                self.given_up.append((row, sent_s, transaction["time"] / 1e6, f"{shard}:{position}"))
         if cause["kind"] == "call":
             self.call(cause, shard, position)
-        driftmere.check(transaction, self.shards[shard].held, steps)
+        (self.post if Post.rules(cause) else driftmere).check(transaction, self.shards[shard].held, steps)
         for message in transaction.get("sent", []):
             self.posted[delivery(message, message["via"])].append((shard, position, message))
         self.shards[shard].append(steps, releases, needs, transaction["time"] / 1e6)
@@ -158,7 +176,7 @@ class History:
                 raise Broken("moved once", f"{shard}:{position} makes {row} again, after the {before}")
         elif op != "arrive" and row not in self.shards[shard].held:
             raise Broken("moved once", f"{shard}:{position} changes {row}, which it does not hold")
-        elif any(before.value[name] != value for name, value in (old or {}).items()):
+        elif any(before.value[name] != value for name, value in named(old or {}).items()):
             raise Broken("durable", f"{shard}:{position} found {row} as {old}, but the {before} left {before.value}")
         step = self.last[row] = Step(change, shard, position, before)
         if op == "arrive" and step.value != before.value:
@@ -185,12 +203,26 @@ class History:
             raise Broken(
                 "at most once", f"{cause['id']} ran at {shard}:{position} and at {self.calls[*session, number][:2]}"
             )
-        if number < self.last_number.get(session, 0):
-            raise Broken(
-                "call order", f"{cause['id']} ran at {shard}:{position}, after number {self.last_number[session]}"
-            )
+        turn = *session, row_of(cause["row"])
+        if number < self.last_number.get(turn, 0):
+            raise Broken("call order", f"{cause['id']} ran at {shard}:{position}, after {self.last_number[turn]}")
         self.calls[*session, number] = shard, position, cause
-        self.last_number[session] = number
+        self.last_number[turn] = number
+
+    def time_of(self, step):
+        return self.shards[step.shard].times_s[step.position]
+
+    def skew_s(self, role, start_s, end_s):
+        """The most that the clock of a node or of a gateway was put wrong by, at some time between these."""
+        skews = [
+            skew for skew in self.skews if skew["role"] == role and skew["began"] < end_s and start_s < skew["time"]
+        ]
+        return max((abs(skew["seconds"]) for skew in skews), default=0)
+
+    def clock_error_s(self, logged_s):
+        """How far a time in a log may be from the players' clock."""
+        reach_s = self.skew_s("node", 0, inf) + CLOCK_ERROR_S
+        return CLOCK_ERROR_S + self.skew_s("node", logged_s - reach_s, logged_s + reach_s)
 
     def true_state(self, frontier):
         """Each row's last step, as docs/guarantees.md defines it, once the frontier is found to be consistent."""

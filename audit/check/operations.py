@@ -1,11 +1,29 @@
-"""Holds what the operator saw against docs/operations.md, and a gateway's memory against docs/protocol.md."""
+"""Holds what the operator saw against docs/operations.md, and a gateway's limits against docs/protocol.md."""
 
 from collections import Counter
 
-from .record import Broken
+from .record import GUESTS, Broken
 
 MIB = 2**20
 SLOW_SOCKETS_BYTES = 512 * MIB
+DOOR = {
+    "another guest's key": ["unauthorized"],
+    "a JWT without a signature": ["unauthorized"],
+    "no hello": ["protocol"],
+    "a number that does not rise": ["taken", "protocol"],
+    "an id in use": ["taken", "protocol"],
+    "an unknown member": ["protocol"],
+    "an unknown query": ["unknown_name"],
+    "a hook as a call": ["unknown_name"],
+    "a word for a number": ["bad_arguments"],
+    "a birth in an hour": ["clock"],
+    "1,025 keys": ["limit"],
+    "288 zones": ["taken"] * 8 + ["limit"],
+    "129 keys of a guest": ["limit"],
+    "96 zones of a guest": ["taken", "taken", "limit"],
+    "33 subscriptions of a guest": ["taken"] * 32 + ["limit"],
+    "five connections of a guest": ["closed", "taken"],
+}
 
 
 def check(history, notes):
@@ -20,6 +38,18 @@ def check(history, notes):
                 raise Broken("reshapes", f"a drain did not leave its node empty: {fact}")
             case "published" if not fact["returned"]:
                 raise Broken("reshapes", "the game could not be published again")
+            case "harmful game" if fact["is_taken"] or not fact["is_sound"]:
+                raise Broken("editions", f"a game that loses data must compile and be refused: {fact}")
+            case "guest" if fact["key"] not in GUESTS:
+                raise Broken("identity", f"a guest was given the key {fact['key']}")
+            case "door" if wrong := {knock: codes for knock, codes in fact["codes"].items() if codes != DOOR[knock]}:
+                raise Broken("limits", f"these got the wrong answers: {wrong}")
+            case "flood" if not fact["recovered"]:
+                raise Broken("recovers", "a flooded zone committed nothing afterwards")
+            case "scrub" if not fact["found"] or fact["found_again"]:
+                raise Broken("scrubs", f"damage was not found, or not mended: {fact}")
+            case "dead letters":
+                seen["dead letters cleared"] += len(fact["letters"]) * fact["cleared"]
             case "crowd":
                 seen += check_memory(history, fact)
     return seen

@@ -3,7 +3,7 @@
 A planter is given one line, and returns what should stand in its place, or None if that line does not suit it.
 """
 
-from copy import deepcopy
+import pickle
 
 from . import ending, streams
 from .frames import CHANGES
@@ -185,11 +185,12 @@ def a_change_lost_from_a_far_zone(event):
             return [event]
 
 
-def with_context(world, events):
-    """Adds to each line what came before its frame on its connection, and the shards far from the last answer's."""
-    last, far = {}, set()
+def with_context(history, caller, events, session):
+    """Adds to each line what came before its frame, the shards far from the last answer's, and how its player ended."""
+    world, last, far = history.world, {}, set()
+    parting = next((time_s for key, time_s, _ in history.post.partings if key == caller), None)
     for event in events:
-        yield event | {"after": last.get(event["connection"]), "far": far}
+        yield event | {"after": last.get(event["connection"]), "far": far, "parting": parting, "last": session}
         if event.get("sent", {}).get("redirected"):
             last[event["connection"]] = "redirect"
         elif got(event, "frame"):
@@ -240,7 +241,7 @@ def planted(lines, planter, every):
     """The lines with a fault in the first that suits, or in all that do. None if there is no such line."""
     copy, count = [], 0
     for line in lines:
-        wrong = planter(deepcopy(line)) if every or not count else None
+        wrong = planter(pickle.loads(pickle.dumps(line))) if every or not count else None
         count += wrong is not None
         copy += [line] if wrong is None else wrong
     return copy if count else None
@@ -251,11 +252,13 @@ def is_caught(name, history, transactions, tapes, notes):
     planter, promises = IN_LOGS.get(name) or IN_STREAMS[name]
     try:
         if name in IN_LOGS:
-            ending.check(History(history.world, planted(transactions, planter, every=False) or transactions), notes)
+            wrong = planted(transactions, planter, every=planter in EVERYWHERE) or transactions
+            ending.check(History(history.world, wrong, history.skews), notes)
             return False
         for caller, events in tapes:
-            if wrong := planted(with_context(history.world, events), planter, every=planter in EVERYWHERE):
-                streams.check(history, caller, wrong, notes["sessions"][str(caller)])
+            session = notes["sessions"][str(caller)]
+            if wrong := planted(with_context(history, caller, events, session), planter, every=planter in EVERYWHERE):
+                streams.check(history, caller, wrong, session)
                 return False
     except Broken as broken:
         return broken.promise in promises

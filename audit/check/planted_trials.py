@@ -119,6 +119,31 @@ def two_replicas_on_one_machine(fact):
         node["machine"] = index % 2
 
 
+@plant(IN_FACTS, "limits", "door")
+def a_guest_beyond_its_limits(fact):
+    fact["codes"]["33 subscriptions of a guest"][-1] = "taken"
+
+
+@plant(IN_FACTS, "identity", "guest")
+def a_guest_with_a_members_key(fact):
+    fact["key"] = 7
+
+
+@plant(IN_FACTS, "editions", "harmful game")
+def a_column_dropped_by_a_publish(fact):
+    fact["is_taken"] = True
+
+
+@plant(IN_FACTS, "recovers", "flood")
+def a_zone_stuck_after_a_flood(fact):
+    fact["recovered"] = False
+
+
+@plant(IN_FACTS, "scrubs", "scrub")
+def damage_left_on_a_disk(fact):
+    fact["found_again"] = 1
+
+
 def faults_for(name, notes):
     return [fault for fault in notes["faults"] if IN_WAITS[name][2] in (fault["fault"], fault["cost"])]
 

@@ -10,7 +10,8 @@ TABLES = ["player", "npc", "prop", "item", "chat"]
 
 
 def make(history, caller, query, args):
-    return {"view": View, "city": City, "follow": Follow, "inventory": Inventory}[query](history, caller, args)
+    kinds = View, City, Follow, Inventory, Round, Colleagues
+    return next(kind for kind in kinds if kind.__name__.lower() == query)(history, caller, args)
 
 
 def life_after(step, end):
@@ -21,8 +22,14 @@ def life_after(step, end):
 
 
 class Query:
+    tables = TABLES  # The first is the player's.
+
     def __init__(self, history, caller, args):
         self.history, self.caller, self.args = history, caller, args
+
+    def in_edition(self, _edition):
+        """The query as that edition defines it, which is this very one unless it is redefined."""
+        return self
 
     def holders(self, row, state, frontier):
         """The shards that say where a row is, or that it has not been made yet."""
@@ -40,7 +47,7 @@ class Query:
 class Area(Query):
     def passes(self, step):
         kinds, hp_below = self.args.get("kinds"), self.args.get("hp_below")
-        if kinds is not None and step.row[0] not in kinds:
+        if step.row[0] not in self.tables or (kinds is not None and step.row[0] not in kinds):
             return False
         return hp_below is None or step.value.get("hp", hp_below) < hp_below
 
@@ -80,7 +87,7 @@ class City(Area):
 class View(Area):
     def __init__(self, *args):
         super().__init__(*args)
-        self.me, self.radius_squared = ("player", self.caller), round(self.args["radius"] * 1000) ** 2
+        self.me, self.radius_squared = (self.tables[0], self.caller), round(self.args["radius"] * 1000) ** 2
         self.last_state = self.last_nearest = None
 
     def ranks(self, state, steps):
@@ -89,7 +96,7 @@ class View(Area):
             return []
         (x, y), most = state[self.me].point, self.radius_squared
         return [
-            (far, step.row[1], TABLES.index(step.row[0]), step)
+            (far, step.row[1], self.tables.index(step.row[0]), step)
             for step in steps
             if (at := step.point) and (far := (at[0] - x) ** 2 + (at[1] - y) ** 2) <= most and self.passes(step)
         ]
@@ -120,6 +127,17 @@ class View(Area):
         return shards
 
 
+class Round(View):
+    tables = ("courier",)
+
+    def __init__(self, history, caller, _args, edition=0):
+        super().__init__(history, caller, {"radius": 20 + edition})
+        self.edition = edition
+
+    def in_edition(self, edition):
+        return self if edition == self.edition else Round(self.history, self.caller, {}, edition)
+
+
 class Follow(Query):
     def rows(self):
         return {("player", key) for key in self.args["players"]}
@@ -137,6 +155,11 @@ class Follow(Query):
         for row in self.rows():
             for step in self.life_between(row, state, end):
                 yield step, self.shown(step.before), self.shown(step)
+
+
+class Colleagues(Follow):
+    def rows(self):
+        return {("courier", key) for key in self.args["keys"]}
 
 
 class Inventory(Follow):

@@ -6,6 +6,7 @@ from functools import cache
 from typing import NamedTuple
 
 CLOCK_ERROR_S = 1
+GUESTS = range(2**51 + 2**50, 2**52)
 
 
 class Broken(Exception):

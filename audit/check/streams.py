@@ -3,19 +3,19 @@
 from collections import Counter
 from math import inf
 
-from . import frames, queries
+from . import frames, later, queries
 from .calls import Calls
 from .frames import Held
-from .record import CLOCK_ERROR_S, Broken, positions
+from .record import CLOCK_ERROR_S, GUESTS, Broken, positions
 
 LEEWAY_S = 30
 PASSING_ERRORS = ("unavailable", "overloaded", "limit")
 
 
 def check(history, caller, events, last):
-    """Counts what it saw. `last` is the player's session and what it wanted at the end, unless the record is cut."""
+    """Counts what it saw. `last` is the player's session and what it wanted at the end."""
     seen = Counter()
-    calls, connections, newest = Calls(history, caller, seen), {}, None
+    calls, connections, newest = Calls(history, caller, seen, last), {}, None
     hellos = (event["sent"] for event in events if event.get("sent", {}).get("type") == "hello")
     tokens = {hello.get("token"): None for hello in hellos} | {
         e["opened"].get("corrupt"): None for e in events if "opened" in e
@@ -24,19 +24,18 @@ def check(history, caller, events, last):
         try:
             if "opened" in event:
                 connection = connections[event["connection"]] = Connection(calls, tokens, event)
-                newest = connection if last and connection.session == last["session"] else newest
+                newest = connection if connection.session == last["session"] else newest
             elif "sent" in event:
                 connections[event["connection"]].sent(event["sent"], event["time"])
             else:
                 connections[event["connection"]].got(event["got"], event["time"])
         except Broken as broken:
             raise Broken(broken.promise, f"player-{caller}.jsonl:{number}: {broken.evidence}") from None
-    if last:
-        calls.finish()
-        check_caught_up(history, caller, newest.held, last["wanted"])
-        if newest.stalled:
-            raise Broken("stalls are told", f"the stream was left waiting for {newest.stalled}")
-    return seen
+    calls.finish()
+    check_caught_up(history, caller, newest.held, last["wanted"])
+    if newest.stalled:
+        raise Broken("stalls are told", f"the stream was left waiting for {newest.stalled}")
+    return seen + later.check_leases(history, caller, events)
 
 
 def check_caught_up(history, caller, held, wanted):
@@ -55,7 +54,7 @@ class Connection:
         self.asked, self.at_least = {}, {}  # Subscriptions without snapshots, and the answers known when each was made.
         self.leaving, self.failed = set(), set()
         self.welcomed = self.resuming = self.inscrutable = self.has_streamed = False
-        self.stalled = []
+        self.stalled, self.edition, self.clock_offset_s = [], None, 0
         self.dishonest = bool({"corrupt", "stolen"} & self.opening.keys())
 
     def ask(self, id, query, args):
@@ -79,17 +78,27 @@ class Connection:
                 self.calls.sent(self.name, self.session, message, time_s)
 
     def got(self, message, time_s):
+        self.seen["binary messages in pieces"] += "pieces" in message
+        if "schema" in message:
+            stamp = next(call for call in message["schema"]["calls"] if call["name"] == "stamp")
+            self.edition = stamp["params"][0]["default"]
         if not self.welcomed and message["type"] not in ("welcome", "goodbye"):
             raise Broken("well formed", f"the first message is a {message['type']}")
         match message["type"]:
             case "welcome":
-                if "bad_credential" in self.opening or message["caller"] != self.caller:
+                self.clock_offset_s = message["time"] / 1e6 - time_s
+                is_bad = self.opening.get("bad_credential", inf) + LEEWAY_S < message["time"] / 1e6
+                if is_bad or message["caller"] != self.caller:
                     raise Broken("identity", f"{self.opening} was welcomed as {message['caller']}")
                 self.welcomed = True
+                self.seen["welcomes of guests"] += self.caller in GUESTS
+                self.seen["welcomes by a clock that is far wrong"] += abs(self.clock_offset_s) > 600
+            case "garbled":
+                raise Broken("well formed", f"{message}")
             case "goodbye":
                 self.goodbye(message["error"], time_s)
             case "answer":
-                self.calls.got(self.name, self.session, message)
+                self.calls.got(self.name, self.session, message, time_s, time_s + self.clock_offset_s)
                 if "position" in message:
                     self.answered[message["shard"]] = max(self.answered.get(message["shard"], 0), message["position"])
             case "subscription_failed":
@@ -124,6 +133,7 @@ class Connection:
                 return
         if reset:
             self.asked |= held.queries
+        self.asked = {id: query.in_edition(self.edition) for id, query in self.asked.items()}
         going_on = {id: query for id, query in held.queries.items() if id not in self.failed}
         self.held = frames.follow(self.history, held._replace(queries=going_on), frame, self.asked, self.seen)
         for id in frame["ended"]:
@@ -135,6 +145,7 @@ class Connection:
         if frame["token"] in self.tokens:
             self.tokens[frame["token"]] = self.held
         self.seen["frames"] += 1
+        self.seen["frames in binary"] += frame["token"].startswith("[")
         self.seen["frames that left a shard"] += bool(frame["left"])
         self.seen["resumes"] += self.resuming and not reset
         if me := self.held.state.get(("player", self.caller)):
@@ -146,18 +157,22 @@ class Connection:
     def check_reset(self, reset, time_s):
         if self.resuming and "stolen" in self.opening and reset != "bad_token":
             raise Broken("bad tokens", f"another player's token got the reset {reset}")
+        is_redefined = any(query is not query.in_edition(self.edition) for query in self.held.queries.values())
+        if is_redefined and not reset:
+            raise Broken("redefined", f"a query went on as it was, in edition {self.edition}")
         if not reset:
             return
-        self.seen[f"resets for {reset}{'' if self.resuming else ', of slow readers'}"] += 1
+        self.seen[f"resets for {reset}{'' if self.resuming else ', in mid-stream'}"] += 1
         if reset == "expired":
             shards = self.history.shards
             missed = [
                 shards[shard].times_s[at + 1] for shard, at in self.held.frontier.items() if at < shards[shard].end
             ]
             behind_s = time_s - min(missed, default=time_s)
-            if behind_s < self.history.world.retention_s - CLOCK_ERROR_S:
+            error_s = CLOCK_ERROR_S + self.history.skew_s("node", time_s - 2 * self.history.world.retention_s, time_s)
+            if behind_s < self.history.world.retention_s - error_s:
                 raise Broken("resumes", f"expired at {self.held.frontier}, only {behind_s:.1f} s behind")
-        elif not (reset == "bad_token" and self.dishonest and self.resuming):
+        elif not is_redefined and not (reset == "bad_token" and self.dishonest and self.resuming):
             raise Broken("resumes", f"an honest client got the reset {reset}")
 
     def check_snapshot(self, id):

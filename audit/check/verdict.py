@@ -6,7 +6,7 @@ import multiprocessing
 import os
 from collections import Counter
 
-from . import ending, operations, planted, planted_trials, streams, waits
+from . import ending, operations, planted, planted_post, planted_trials, streams, waits
 from .history import History
 from .record import Broken, World, lines
 
@@ -16,11 +16,22 @@ MUST_SEE = [
     "crossings of players", "crossings of items", "messages handled", "messages forwarded", "messages returned",
     "frames that left a shard", "resumes", "resets for expired", "resets for bad_token", "bad credentials turned away",
     "forged tokens", "hand-overs", "teleports of players", "frames with changes far from their player",
+    "frames in binary", "binary messages in pieces", "welcomes of guests", "messages dead", "dead letters cleared",
+    "timers that fired in another shard", "timers replaced or cancelled", "hooks for disconnect",
+    "partings held against their players' records",
 ]  # fmt: skip
 MUST_SEE_IN = {
     "outage": ["calls refused by a stopped shard", "calls beside a stopped shard"],
     "failover": ["connections ended with their JWTs"],
     "crowd that does not read": ["crowds owed twice the bound on memory"],
+    "flood": ["calls refused as limit", "calls refused as overloaded"],
+    "gateway's clock an hour behind": ["welcomes by a clock that is far wrong"],
+    "game published": ["resets for redefined, in mid-stream", "hooks for coming back"],
+}
+# Faults that cannot be planted in a run that lacks their trial.
+ONLY_WITH = {
+    "a flood let through": "calls refused as limit",
+    "a redefined query going on in silence": "resets for redefined, in mid-stream",
 }
 WORKERS = min(8, len(os.sched_getaffinity(0)))
 case = None  # The workers inherit it.
@@ -32,14 +43,30 @@ class Case:
         self.notes = json.loads((folder / "notes.json").read_text())
         if outside_faults:
             self.notes["faults"] = list(lines(outside_faults))
+        self.notes["skews"] = [fact for fact in self.notes["facts"] if fact["what"] == "skew"] + [
+            fault["skew"] | {"began": fault["from"], "time": fault["to"]}
+            for fault in self.notes["faults"]
+            if "skew" in fault
+        ]
         self.notes["timed"] &= bool(self.notes["faults"])
         self.posts = {int(caller): last["post"] for caller, last in self.notes["sessions"].items() if "post" in last}
         self.callers = [int(caller) for caller in self.notes["sessions"]]
-        self.transactions = list(lines(folder / "log.jsonl"))
-        self.history = History(World(**self.notes["world"]), self.transactions)
+        self.transactions = list(until_the_players_left(lines(folder / "log.jsonl"), self.notes["picture"]))
+        self.history = History(World(**self.notes["world"]), self.transactions, self.notes["skews"])
 
     def events(self, caller):
         return list(lines(self.folder / f"player-{caller}.jsonl"))
+
+
+def until_the_players_left(transactions, picture):
+    """The logs may go on for long enough after the last picture to see the players off, which nobody saw."""
+    ends, over = {line["shard"]: line["position"] for line in picture if "position" in line}, set()
+    for transaction in transactions:
+        shard = transaction["shard"]
+        if transaction["cause"]["kind"] == "disconnect" and transaction["position"] > ends.get(shard, 0):
+            over.add(shard)
+        if shard not in over:
+            yield transaction
 
 
 def check_player(caller):
@@ -60,6 +87,8 @@ def is_caught(name):
     if name in planted_trials.names(case.notes):
         tapes = ((post, case.events(caller)) for caller, post in case.posts.items())
         return planted_trials.is_caught(name, case.history, tapes, case.notes)
+    if name in planted_post.IN_ENDING:
+        return planted_post.is_caught(name, case.history, case.notes)
     tapes = ((caller, case.events(caller)) for caller in case.callers)
     return planted.is_caught(name, case.history, case.transactions, tapes, case.notes)
 
@@ -81,6 +110,7 @@ def examine(folder, outside_faults):
         seen += case.history.seen
         seen["calls of bots"] = sum(caller not in case.callers for caller, _, _ in case.history.calls)
         seen["forged tokens"] = sum(attempt["how"] != "unaltered" for attempt in case.notes["forged"])
+        seen["letters that met a node without their handler"] = len(case.history.post.editions_lacked)
         seen["faults"] = len(case.notes["faults"])
         seen += operations.check(case.history, case.notes)
         ending.check(case.history, case.notes)
@@ -107,7 +137,8 @@ def judge(folder, outside_faults=None):
         print(f"BROKEN, {broken.promise}: {broken.evidence:.2000}")
     if breaches:
         return 1
-    names = [*planted.IN_LOGS, *planted.IN_STREAMS, *planted_trials.names(case.notes)]
+    names = [*planted.IN_LOGS, *planted.IN_STREAMS, *planted_post.IN_ENDING, *planted_trials.names(case.notes)]
+    names = [name for name in names if seen[ONLY_WITH.get(name, "transactions")]]
     doubts = [
         f"it missed a planted fault: {name}" for name, caught in zip(names, in_workers(is_caught, names)) if not caught
     ]

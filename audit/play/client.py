@@ -1,4 +1,4 @@
-"""A JSON client as docs/protocol.md describes one, which writes down all that it sends and gets."""
+"""A client as docs/protocol.md describes one, which writes down all that it sends and gets."""
 
 import asyncio
 import json
@@ -10,9 +10,12 @@ from typing import NamedTuple
 from websockets.asyncio.client import connect
 from websockets.exceptions import WebSocketException
 
+from .encodings import Json
+
 SILENCE_S = 2
 LINGER_S = 1
 SHUN_S = 10
+LEAD_US = 20 * 10**6
 RECEIVE_BUFFER_BYTES = 32 * 1024  # Small, so that a gateway soon feels a client that does not read.
 LOST = (OSError, TimeoutError, WebSocketException)
 
@@ -38,9 +41,9 @@ class Tape:
 class Client:
     """One session. `trick` tells the checker how its credential or its first token is not honest."""
 
-    def __init__(self, urls, credential, tape, random, bookmark=Bookmark(), trick=None):
+    def __init__(self, urls, credential, tape, random, bookmark=Bookmark(), trick=None, encoding=Json):
         self.urls, self.credential, self.tape, self.random = urls, credential, tape, random
-        self.bookmark, self.trick = bookmark, trick or {}
+        self.bookmark, self.trick, self.encoding = bookmark, trick or {}, encoding
         self.session = random.getrandbits(52)
         self.wanted = dict(bookmark.subscriptions)
         self.unanswered, self.answered = {}, {}
@@ -49,11 +52,17 @@ class Client:
         self.history = self.clock_offset_us = self.link = None
         self.deaf_until = self.away_until = 0
         self.born, self.silence_s, self.failed_at = 0, SILENCE_S, {}
+        self.born_unknown = self.resent_up_to = 0
         self.on_frame = lambda frame: None
+        self.on_answer = lambda call, answer: None
         self.renew = None  # Gives each connection a new JWT, and says when that stops being accepted.
 
     def summary(self):
         return {"session": self.session, "wanted": list(self.wanted)}
+
+    def twin(self, bookmark, trick=None, credential=None):
+        """Another session of the same player, on the same tape."""
+        return Client(self.urls, credential or self.credential, self.tape, self.random, bookmark, trick, self.encoding)
 
     def has_reached(self, ends):
         _, subscriptions, frontier = self.bookmark
@@ -63,12 +72,18 @@ class Client:
         if self.clock_offset_us is None:
             return
         self.calls += 1
-        born = self.born = max(self.born, int(time.time() * 1e6) + self.clock_offset_us)
+        born = self.next_birth()
         self.unanswered[self.calls] = {"type": "call", "number": self.calls, "name": name, "args": args, "born": born}
         self.send_call(self.unanswered[self.calls])
 
+    def next_birth(self):
+        now = int(time.time() * 1e6) + self.clock_offset_us
+        last_unanswered = next(reversed(self.unanswered.values()), {}).get("born", 0)
+        self.born = max(self.born if self.born < now + LEAD_US else 0, now, last_unanswered, self.born_unknown)
+        return self.born
+
     def send_call(self, call):
-        self.send(call | {"settled_below": min(self.unanswered)})
+        self.send(call | {"settled_below": next(iter(self.unanswered))})
 
     def subscribe(self, query, **args):
         self.last_id += 1
@@ -128,8 +143,19 @@ class Client:
             self.send({"type": "unsubscribe", "id": id})
         for id in self.wanted.keys() - self.bookmark.subscriptions.keys():
             self.send({"type": "subscribe", "id": id, **self.wanted[id]})
+        self.resent_up_to = self.calls
         for call in self.unanswered.values():
             self.send_call(call)
+
+    def settle(self, call, answer):
+        self.on_answer(call, answer)
+        if "position" in answer:
+            shard = str(answer["shard"])
+            self.answered[shard] = max(self.answered.get(shard, 0), answer["position"])
+        elif answer["outcome"] == "unknown" or answer["number"] <= self.resent_up_to:
+            self.born_unknown = max(self.born_unknown, call.get("born", 0))
+        if answer.get("error", {}).get("code") == "clock":
+            self.leave()
 
     def hear(self, message):
         match message["type"]:
@@ -142,10 +168,7 @@ class Client:
                 self.bookmark, self.trick = Bookmark(message["token"], held, message["frontier"]), {}
                 self.on_frame(message)
             case "answer":
-                self.unanswered.pop(message["number"], None)
-                if "position" in message:
-                    shard = str(message["shard"])
-                    self.answered[shard] = max(self.answered.get(shard, 0), message["position"])
+                self.settle(self.unanswered.pop(message["number"], {}), message)
             case "subscription_failed":
                 self.leave()  # It is still wanted, so the next gateway is asked.
             case "redirect" | "goodbye":
@@ -160,7 +183,7 @@ class Link:
         self.name = f"{client.session}.{client.connections}"
         self.asked = dict(client.bookmark.subscriptions)
         self.opening = {"url": url, "session": client.session} | client.trick
-        self.outbox, self.linger_s = asyncio.Queue(), LINGER_S
+        self.outbox, self.linger_s, self.encoding = asyncio.Queue(), LINGER_S, client.encoding()
         self.over = asyncio.get_running_loop().create_future()
 
     def send(self, message):
@@ -185,7 +208,12 @@ class Link:
 
     async def open(self):
         websocket = await connect(
-            self.url, subprotocols=["zonedb.v1.json"], compression=None, ping_interval=None, max_size=None, proxy=None
+            self.url,
+            subprotocols=[self.encoding.subprotocol],
+            compression=None,
+            ping_interval=None,
+            max_size=None,
+            proxy=None,
         )
         websocket.transport.get_extra_info("socket").setsockopt(
             socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES
@@ -200,8 +228,9 @@ class Link:
                         text = await self.outbox.get()
                 except TimeoutError:
                     text = '{"type":"ping"}'
+                data = await self.encoding.encode(text)
                 self.client.tape.write(self.name, "sent", text)
-                await websocket.send(text)
+                await websocket.send(data)
 
     async def read(self, websocket):
         with suppress(*LOST):
@@ -210,7 +239,9 @@ class Link:
                 while time.monotonic() < self.client.deaf_until:
                     await asyncio.sleep(0.1)
                 async with asyncio.timeout(self.client.silence_s):
-                    text = await websocket.recv()
+                    text = self.encoding.decode(await websocket.recv())
+                if not text:
+                    continue
                 self.client.tape.write(self.name, "got", text)
                 if not self.over.done():
                     self.client.hear(json.loads(text))

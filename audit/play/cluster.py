@@ -6,11 +6,13 @@ import os
 import random
 import secrets
 import socket
+import struct
 import subprocess
 import time
+from pathlib import Path
 
 PATIENCE_S = 90
-SPARE_PORTS = 2
+SPARE_PORTS = 3
 
 
 class CannotRun(Exception):
@@ -33,27 +35,33 @@ class Cluster:
     def __init__(self, binaries, folder, addresses, urls):
         self.binaries, self.folder, self.urls = binaries, folder, urls
         self.env = os.environ | {"ZONEDB_JOIN": ",".join(addresses)}
-        self.processes, self.facts = [], []
+        self.processes, self.facts, self.edition = [], [], 0
+        self.visitors = {}  # The sessions of players who came for one trial.
 
     def note(self, what, **fact):
         self.facts.append({"what": what, "time": time.time()} | fact)
 
-    def spawn(self, name, binary, *args, stdout=None):
+    def spawn(self, name, binary, *args, stdout=None, env={}):
         with open(self.folder / f"{name}.txt", "ab") as text:
-            command = [self.binaries / binary, *map(str, args)]
-            process = subprocess.Popen(command, env=self.env, stdin=subprocess.PIPE, stdout=stdout or text, stderr=text)
+            command, env = [self.binaries / binary, *map(str, args)], self.env | env
+            process = subprocess.Popen(command, env=env, stdin=subprocess.PIPE, stdout=stdout or text, stderr=text)
         self.processes.append(process)
         return process
 
-    async def tool(self, binary, *args):
-        """What the command printed, or None if it failed."""
+    async def attempt(self, binary, *args):
+        """What the command printed, and whether it succeeded."""
         process = self.spawn("tools", binary, *args, stdout=subprocess.PIPE)
         try:
             output, _ = await asyncio.to_thread(process.communicate, timeout=PATIENCE_S)
         except subprocess.TimeoutExpired:
             process.kill()
-            return None
-        return output.decode() if process.returncode == 0 else None
+            output, _ = await asyncio.to_thread(process.communicate)
+        return output.decode(), process.returncode == 0
+
+    async def tool(self, binary, *args):
+        """What the command printed, or None if it failed."""
+        output, succeeded = await self.attempt(binary, *args)
+        return output if succeeded else None
 
     async def is_whole(self):
         return await self.tool("zonedb", "status", "--check") is not None
@@ -76,11 +84,12 @@ class Cluster:
 class LocalCluster(Cluster):
     """Three gateways, and a node for each of `nodes`, which gives its machine and what it hosts."""
 
-    def __init__(self, binaries, folder, nodes):
+    def __init__(self, binaries, folder, nodes, false_clocks):
         self.spare = [f"127.0.0.1:{port}" for port in free_ports(len(nodes) + 3 + SPARE_PORTS)]
         super().__init__(binaries, folder, self.spare[: len(nodes)], [])
         self.env |= {f"ZONEDB_{name}": secrets.token_hex(16) for name in ("SECRET", "ADMIN_TOKEN", "JWT_SECRET")}
         self.nodes, self.gateways, self.servers, self.deaths = [], [], [], []
+        self.preloaded = build_false_clock(folder) if false_clocks else ""
         for machine, hosts in nodes:
             self.add("node", machine, hosts)
         self.urls = [f"ws://{self.add('gateway').address}" for _ in range(3)]
@@ -108,9 +117,16 @@ class Server:
         if role == "node":
             self.args += ["--data", self.data, "--machine", machine, "--hosts", hosts]
             self.args += ["--repair-after", self.REPAIR_AFTER_S]
+        self.clock = cluster.folder / f"{name}.clock"
+        self.clock.write_bytes(bytes(8))
 
-    def start(self):
-        self.process = self.cluster.spawn(self.name, "zonedb", *self.args, stdout=subprocess.PIPE)
+    def start(self, *flags):
+        env = {"LD_PRELOAD": str(self.cluster.preloaded), "AUDIT_CLOCK": str(self.clock)}
+        self.process = self.cluster.spawn(self.name, "zonedb", *self.args, *flags, stdout=subprocess.PIPE, env=env)
+
+    def skew(self, seconds):
+        with open(self.clock, "r+b") as file:
+            file.write(struct.pack("q", seconds))
 
     def resident_bytes(self):
         with open(f"/proc/{self.process.pid}/statm") as pages:
@@ -130,6 +146,12 @@ class Server:
         """Drops what is not synced, and leaves the process frozen with its sockets open."""
         self.switch("power_loss")
         await asyncio.to_thread(lambda: any(b"powerless" in line for line in self.process.stdout))
+
+
+def build_false_clock(folder):
+    library, source = folder.resolve() / "clock.so", Path(__file__).resolve().parents[1] / "clock.c"
+    subprocess.run(["cc", "-D_GNU_SOURCE", "-O2", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    return library
 
 
 def free_ports(count):

@@ -4,8 +4,14 @@ import asyncio
 import os
 import shutil
 import signal
-from contextlib import asynccontextmanager
+import time
+from contextlib import asynccontextmanager, suppress
 from functools import partial
+from http.client import HTTPConnection
+
+from .cluster import until
+
+SCRUB_EVERY_S = 1
 
 
 @asynccontextmanager
@@ -71,12 +77,59 @@ async def restored(node):
 async def damaged(node):
     """Comes back with a bit flipped in the middle of what each of its larger files holds."""
     async with killed(node):
-        for path in node.data.rglob("*"):
+        flip_bits(node)
+        yield
+
+
+def flip_bits(node):
+    for path in list(node.data.rglob("*")):
+        with suppress(FileNotFoundError):
             if path.is_file() and (middle := len(path.read_bytes().rstrip(b"\0")) // 2) > 2048:
                 with open(path, "r+b") as file:
                     byte = os.pread(file.fileno(), 1, middle)[0]
                     os.pwrite(file.fileno(), bytes([byte ^ 1]), middle)
-        yield
+
+
+@asynccontextmanager
+async def rotting(node):
+    """The same damage while it runs. Its scrub must find that, and a later start and scrub must find none."""
+    cluster, http = node.cluster, node.cluster.spare.pop(0)
+
+    async def restart(*flags):
+        node.process.terminate()
+        await asyncio.to_thread(node.process.wait)
+        node.start(*flags)
+        await asyncio.sleep(3 * SCRUB_EVERY_S)
+        await until(cluster.is_whole)
+
+    async def damage_found():
+        return await asyncio.to_thread(metric, http, "zonedb_damage_found_total")
+
+    await restart("--scrub-every", SCRUB_EVERY_S, "--http", http)
+    await asyncio.to_thread(flip_bits, node)
+    yield
+    found = await until(damage_found)
+    await asyncio.sleep(4 * SCRUB_EVERY_S)
+    await until(cluster.is_whole)
+    await restart("--scrub-every", SCRUB_EVERY_S, "--http", http)
+    cluster.note("scrub", server=node.name, found=found, found_again=await damage_found())
+
+
+def metric(address, name):
+    connection = HTTPConnection(address, timeout=30)
+    connection.request("GET", "/metrics")
+    lines = connection.getresponse().read().decode().splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(name))
+
+
+@asynccontextmanager
+async def skewed(seconds, server):
+    """Its wall clock jumps, and later jumps back."""
+    began = time.time()
+    server.skew(seconds)
+    yield
+    server.skew(0)
+    server.cluster.note("skew", role=server.role, seconds=seconds, began=began)
 
 
 @asynccontextmanager

@@ -1,33 +1,16 @@
-"""Forges tokens. A JSON token is opaque, so this speaks just enough of the binary encoding to take one apart."""
+"""Forges tokens. A JSON token is opaque, so these are binary ones, taken apart."""
 
 import asyncio
-import io
 import struct
 from contextlib import suppress
 
 from websockets.asyncio.client import connect
 
 from .client import LOST
+from .encodings import RESETS
+from .postcard import Reader, sized, uint
 
 FRAME = 0
-RESETS = ["expired", "bad_token", "redefined"]
-
-
-def uint(n):
-    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + uint(n >> 7)
-
-
-def sized(data):
-    return uint(len(data)) + data
-
-
-def read_uint(stream):
-    byte = stream.read(1)[0]
-    return byte if byte < 128 else byte & 127 | read_uint(stream) << 7
-
-
-def read_frontier(stream):
-    return [(read_uint(stream), read_uint(stream)) for _ in range(read_uint(stream))]
 
 
 def view(radius):
@@ -50,12 +33,12 @@ async def first_frame(urls, credential, random, token=b"\x00", then=()):
         for message in (hello, *then):
             await socket.send(message)
         while True:
-            stream = io.BytesIO(await socket.recv())
-            if read_uint(stream) == FRAME:
-                reset = RESETS[read_uint(stream)] if read_uint(stream) else None
-                frontier, _left = read_frontier(stream), read_frontier(stream)
+            reader = Reader(await socket.recv())
+            if reader.uint() == FRAME:
+                reset = RESETS[reader.uint()] if reader.byte() else None
+                frontier, _left = [(int(shard), at) for shard, at in reader.frontier().items()], reader.frontier()
                 if frontier or not then:  # A subscriber waits for the frame with its snapshot.
-                    return reset, frontier, stream.read(read_uint(stream))
+                    return reset, frontier, reader.bytes()
 
 
 async def forge(urls, credential, random, tried):

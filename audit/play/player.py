@@ -10,6 +10,7 @@ from contextlib import suppress
 from itertools import count
 
 from .client import Client, Tape
+from .encodings import Json
 
 FIRST_KEY = 1_000_001
 NOBODY = 999_999  # No player has this key, so gifts to it come back.
@@ -32,13 +33,13 @@ def jwt(secret, key, expires=None):
 class Player:
     """Some dance around the middle corner of four zones, some jump about the world, some walk, and some read slowly."""
 
-    def __init__(self, index, players, world, cluster, random):
+    def __init__(self, index, players, world, cluster, random, encoding):
         self.key, self.world, self.random = FIRST_KEY + index, world, random
         self.habit = HABITS[index % len(HABITS)]
         self.others = [FIRST_KEY + i for i in range(players) if i != index]
         self.secret, self.urls = cluster.env["ZONEDB_JWT_SECRET"], cluster.urls
         self.tape = Tape(cluster.folder / f"player-{self.key}.jsonl")
-        self.client = Client(self.urls, jwt(self.secret, self.key), self.tape, random)
+        self.client = Client(self.urls, jwt(self.secret, self.key), self.tape, random, encoding=encoding)
         self.client.on_frame = self.look
         self.bookmarks = []  # One a second.
         self.seen = {table: deque([NOBODY], maxlen=12) for table in ("player", "npc", "item")}
@@ -151,7 +152,7 @@ class Player:
                 self.bookmarks.append(self.client.bookmark)
 
     async def twin(self, bookmark, trick=None, credential=None):
-        twin = Client(self.urls, credential or self.client.credential, self.tape, self.random, bookmark, trick)
+        twin = self.client.twin(bookmark, trick, credential)
         frames = count(1)
         enough = 1 if trick and "corrupt" in trick else TWIN_FRAMES  # A corrupt token's queries may be anything.
         twin.on_frame = lambda _: next(frames) == enough and twin.leave(away_s=TWIN_LIFE_S, linger=False)
@@ -169,13 +170,14 @@ class Player:
         corrupt = last._replace(
             token=last.token[:at] + random.choice("ABCDwxyz".replace(last.token[at], "")) + last.token[at + 1 :]
         )
-        credential = random.choice(
-            [jwt(self.secret, self.key, int(time.time()) - 600), jwt("another secret", self.key)]
+        expired = int(time.time()) - 600
+        bad_since, credential = random.choice(
+            [(expired, jwt(self.secret, self.key, expired)), (0, jwt("another secret", self.key))]
         )
         await asyncio.gather(
             *(self.twin(random.choice(self.bookmarks[-4:])) for _ in range(twins)),
-            self.twin(last, {"bad_credential": True}, credential),
-            self.twin(corrupt, {"corrupt": last.token}),
+            self.twin(last, {"bad_credential": bad_since}, credential),
+            *([self.twin(corrupt, {"corrupt": last.token})] if self.client.encoding is Json else []),
             self.twin(stolen, {"stolen": stolen.subscriptions})
             if random.random() < 0.5
             else self.twin(self.bookmarks[0]),

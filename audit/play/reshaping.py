@@ -1,14 +1,11 @@
 """What an operator does to a local cluster, as contexts like those of faults.py. Each notes what came of it."""
 
 import asyncio
-import shutil
 from contextlib import AsyncExitStack, asynccontextmanager
-from pathlib import Path
 
 from .cluster import until
 from .faults import killed, wiped
-
-GAME = Path(__file__).resolve().parents[2] / "games/driftmere"
+from .game import publish
 
 
 async def entry_of(server):
@@ -58,13 +55,27 @@ async def drained(node, *lost):
 
 @asynccontextmanager
 async def published(node):
-    """The same game as a new version, which must reset nobody."""
-    copy = node.cluster.folder / "game"
-    shutil.copytree(GAME, copy)
-    with open(copy / "index.ts", "a") as source:
-        source.write("\nexport const edition = call(player, {}, () => 2);\n")
+    """The next edition, which must reset only those who have the query that it redefines."""
     yield
-    node.cluster.note("published", returned=await node.cluster.tool("zonedb", "publish", copy) is not None)
+    await publish(node.cluster)
+
+
+@asynccontextmanager
+async def published_during(fault, *victims):
+    """The victims miss it, and come back to rows, letters and tokens of an edition that they do not know."""
+    async with fault(*victims):
+        publishing = asyncio.create_task(publish(victims[0].cluster))  # It waits for a node that seems to be there.
+        await asyncio.sleep(2)
+        yield
+    await publishing
+
+
+@asynccontextmanager
+async def published_before(fault, *victims):
+    """The fault comes while the edition is spreading."""
+    await publish(victims[0].cluster)
+    async with fault(*victims):
+        yield
 
 
 @asynccontextmanager

@@ -6,17 +6,29 @@ import time
 from random import Random
 
 from .cluster import CannotRun, until
+from .courier import hire, read_dead_letters
+from .door import try_the_door
+from .encodings import Binary, Json
 from .forger import forge
+from .game import MOST_EDITIONS, publish, try_to_harm
 from .player import Player
 from .schedule import TRIALS, Choice
 from .sentinels import Sentinels
+
+CLEAR_EVERY_S = 10
+PUBLISH_EVERY_S = 55
 
 
 class Run:
     def __init__(self, cluster, world, workload, seed, players, twins, timed):
         self.cluster, self.world, self.workload, self.seed, self.twins = cluster, world, workload, seed, twins
         self.random = Random(seed)
-        self.players = [Player(i, players, world, cluster, Random(f"{seed} {i}")) for i in range(players)]
+        encodings = [Json] * players + [Binary] * 4
+        self.players = [
+            Player(i, len(encodings), world, cluster, self.random_for(i), encoding)
+            for i, encoding in enumerate(encodings)
+        ]
+        self.vacancies = players * 3 // 4
         self.notes = {
             "seed": seed,
             "timed": timed,
@@ -27,6 +39,9 @@ class Run:
         }
         self.began = time.monotonic()
 
+    def random_for(self, name):
+        return Random(f"{self.seed} {name}")
+
     def say(self, text):
         print(f"{time.monotonic() - self.began:6.1f} s  {text}")
 
@@ -35,11 +50,15 @@ class Run:
         bots = await self.set_up()
         self.sentinels = Sentinels(self.cluster, self.world, self.seed, period_s=0.2 if self.notes["timed"] else 1)
         await self.sentinels.take_posts()
+        await asyncio.gather(try_the_door(self.cluster), try_to_harm(self.cluster))
+        self.couriers = await hire(self.vacancies, self.world, self.cluster, self.random_for)
+        self.everybody = self.players + self.couriers
         async with asyncio.TaskGroup() as self.tasks:
             clients = [
-                self.tasks.create_task(job) for p in self.players for job in (p.client.run(), p.keep_bookmarks())
+                self.tasks.create_task(job) for p in self.everybody for job in (p.client.run(), p.keep_bookmarks())
             ]
-            playing = [self.tasks.create_task(player.play()) for player in self.players]
+            playing = [self.tasks.create_task(player.play()) for player in self.everybody]
+            clearing = self.tasks.create_task(self.clear_dead_letters())
             self.say(f"playing, at {time.time():.0f} s since 1970")
             await asyncio.sleep(4)
             self.notes["from"] = time.time()
@@ -48,9 +67,11 @@ class Run:
             self.notes["to"] = time.time()
             self.sentinels.stop_calling()
             self.notes["bots_gave_up"] = bots.poll() is not None
-            bots.kill()
             for task in playing:
                 task.cancel()
+            await asyncio.gather(*(courier.reload_often() for courier in self.couriers[1:3]))
+            bots.kill()
+            await clearing
             await self.settle()
             for task in clients:
                 task.cancel()
@@ -60,6 +81,7 @@ class Run:
         cluster, workload = self.cluster, [self.workload, "--seed", self.seed]
         if await cluster.tool("zonedb-bench", "set-up", *workload) is None:
             raise CannotRun("the cluster could not be set up: see tools.txt")
+        await publish(cluster)
         with open(cluster.folder / "log.jsonl", "wb") as log:
             self.log_reader = cluster.spawn("log", "zonedb", "log", "--follow", stdout=log)
         if not await until(cluster.is_whole):
@@ -70,11 +92,30 @@ class Run:
         return bots
 
     def storm(self):
-        for player, victim in zip(self.players, self.players[1:] + self.players[:1]):
-            self.tasks.create_task(player.storm(self.twins, victim))
+        for encoding in (Json, Binary):
+            alike = [player for player in self.players if player.client.encoding is encoding]
+            for player, victim in zip(alike, alike[1:] + alike[:1]):
+                self.tasks.create_task(player.storm(self.twins, victim))
+        for courier in self.couriers:
+            self.tasks.create_task(courier.storm())
         for forger in self.random.sample(self.players, 3):
             forging = forge(self.cluster.urls, forger.client.credential, forger.random, self.notes["forged"])
             self.tasks.create_task(forging)
+
+    async def clear_dead_letters(self):
+        """Whatever fault there is then."""
+        due = time.time() + CLEAR_EVERY_S
+        while "to" not in self.notes:
+            if time.time() > due:
+                await read_dead_letters(self.cluster, "--clear")
+                due = time.time() + CLEAR_EVERY_S
+            await asyncio.sleep(0.5)
+
+    async def publish_editions(self, duration_s):
+        end = time.time() + duration_s
+        while time.time() + PUBLISH_EVERY_S < end and self.cluster.edition < MOST_EDITIONS:
+            await asyncio.sleep(PUBLISH_EVERY_S)
+            await publish(self.cluster)
 
     async def inflict(self, names):
         """One trial at a time, each with a storm of reconnections. The next comes when the cluster says it is whole."""
@@ -98,16 +139,18 @@ class Run:
                 return
 
     async def endure(self, duration_s):
-        """The faults come from outside, so the storms come often enough to meet some."""
+        """The faults come from outside, so the storms and the editions come often enough to meet some."""
+        publishing = self.tasks.create_task(self.publish_editions(duration_s - 10))
         for _ in range(0, duration_s, 5):
             self.storm()
             self.tasks.create_task(self.cluster.status())
             await asyncio.sleep(5)
+        await publishing
 
     async def settle(self):
         """Waits for calm, within reason. The checker says what is wrong if it does not come."""
         self.say("settling")
-        clients = [player.client for player in self.players]
+        clients = [player.client for player in self.everybody]
         for client in clients:
             client.deaf_until = client.away_until = 0
         if not self.notes["never_whole"] and not await until(self.cluster.is_whole):
@@ -119,7 +162,13 @@ class Run:
             last["rows"] = sorted(json.dumps(line) for line in lines if "position" not in line)
             last["ends"] = {str(line["shard"]): line["position"] for line in lines if "position" in line}
             await asyncio.sleep(1)
-            return lines and before == last["rows"] and not any('"chat"' in row for row in before)
+            return lines and before == last["rows"] and not any('"chat"' in row or '"parcel"' in row for row in before)
+
+        async def gone():
+            """The bots and the visitors have gone offline."""
+            rows = [line["row"] for line in await self.picture() if line.get("row", {}).get("table") == "courier"]
+            online = sum(row["columns"]["came"] != row["columns"]["went"] for row in rows)
+            return online == len(clients) + len(self.world.zones())
 
         async def answered():
             return not any(client.unanswered for client in clients)
@@ -128,20 +177,23 @@ class Run:
             ends = last["ends"]
             return all(client.has_reached(ends) for client in clients) and await self.sentinels.have_reached(ends)
 
-        for condition in (answered, calm, caught_up):
+        for condition in (answered, gone, calm, caught_up):
             if not await until(condition, patience_s=45):
                 self.say(f"not {condition.__name__} in time")
+        await read_dead_letters(self.cluster)
+        self.notes["picture"] = await self.picture()
         notes, sessions = await self.sentinels.finish()
-        self.notes |= notes | {"sessions": {player.key: player.client.summary() for player in self.players} | sessions}
+        sessions = {player.key: player.client.summary() for player in self.everybody} | sessions
+        self.notes |= notes | {"sessions": sessions | self.cluster.visitors}
 
     async def picture(self):
         return [json.loads(line) for line in (await self.cluster.tool("zonedb", "log", "--picture") or "").splitlines()]
 
     async def finish_record(self):
-        folder, picture = self.cluster.folder, await self.picture()
-        for player in self.players:
+        folder, picture = self.cluster.folder, self.notes["picture"]
+        for player in self.everybody:
             player.tape.file.close()
-        self.notes |= {"picture": picture, "stopped_by_themselves": self.cluster.stopped_by_themselves()}
+        self.notes["stopped_by_themselves"] = self.cluster.stopped_by_themselves()
         self.notes["facts"] = self.cluster.facts
         (folder / "notes.json").write_text(json.dumps(self.notes))
         missing = {line["shard"]: line["position"] for line in picture if "position" in line}

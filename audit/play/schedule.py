@@ -15,12 +15,15 @@ from .faults import (
     powerless_after,
     replaced,
     restored,
+    rotting,
+    skewed,
     stopped,
     switched,
     tempted,
     wiped,
 )
-from .reshaping import added, drained, published, without_directory
+from .flood import flooded
+from .reshaping import added, drained, published, published_before, published_during, without_directory
 
 LONG = (7,)  # Longer than any bound, so that undoing a fault cannot be what meets one.
 
@@ -138,6 +141,17 @@ TRIALS = {
     "node lost while it is drained": Trial(drained, Choice.writer_twice, "failover"),
     "machine lost during a drain": Trial(drained, Choice.node_and_other_machine, "failover"),
     "game published": Trial(published, Choice.writer, "nothing", (0.1,)),
+    "game published, with a node down": Trial(partial(published_during, killed), Choice.writer, "failover"),
+    "game published, with a node cut off": Trial(partial(published_during, cut_off("both")), Choice.writer, "failover"),
+    "game published, with a gateway paused": Trial(partial(published_during, paused), Choice.gateway, "resume"),
+    "game published, and the directory lost": Trial(partial(published_before, powerless), Choice.directory, "nothing"),
+    "game published, and all powerless": Trial(partial(published_before, powerless), Choice.all, "anything"),
+    "node damaged while it runs": Trial(rotting, Choice.writer, "failover", (0.1,)),
+    "node's clock 9 s ahead": Trial(partial(skewed, 9), Choice.writer, "nothing", LONG),
+    "node's clock 9 s behind": Trial(partial(skewed, -9), Choice.writer, "nothing", LONG),
+    "gateway's clock 9 s ahead": Trial(partial(skewed, 9), Choice.gateway, "nothing", LONG),
+    "gateway's clock an hour behind": Trial(partial(skewed, -3600), Choice.gateway, "anything", LONG),
+    "flood": Trial(flooded, Choice.gateway, "anything", (0.1,)),
     "crowd that does not read": Trial(deaf_crowd, Choice.gateway, "nothing", (0.1,)),
     "three nodes tempted to forget": Trial(tempted, Choice.three, "anything"),
     "all powerless": Trial(powerless, Choice.all, "anything"),
@@ -145,4 +159,4 @@ TRIALS = {
     "all powerless, on full disks": Trial(partial(powerless_after, "disk_full on"), Choice.all, "anything"),
 }
 SHORT = ["node paused", "gateway killed", "node restored", "node cut off", "node wiped", "all powerless"]
-SHORT += ["two nodes killed"]
+SHORT += ["two nodes killed", "game published, with a node cut off"]

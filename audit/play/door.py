@@ -1,0 +1,96 @@
+"""Knocks on a well gateway in ways that docs/protocol.md says it must turn away, and notes each error's code."""
+
+import asyncio
+import base64
+import json
+from contextlib import AsyncExitStack, asynccontextmanager
+
+from websockets.asyncio.client import connect
+from websockets.exceptions import ConnectionClosed
+
+from .cluster import PATIENCE_S
+from .player import jwt
+
+FIRST_KEY = 5_000_000
+WORLD = {"min": {"x": 0, "y": 0}, "max": {"x": 512, "y": 256}, "kinds": []}
+
+
+@asynccontextmanager
+async def knock(url, credential):
+    """A connection and its first message. It says that it was redirected, in order to be served where it lands."""
+    async with connect(url, subprotocols=["zonedb.v1.json"], max_size=None, max_queue=None, proxy=None) as socket:
+        hello = {"type": "hello", "credential": credential, "redirected": True}
+        await socket.send(json.dumps({"type": "ping"} if credential is None else hello))
+        yield socket, json.loads(await socket.recv())
+
+
+async def verdict(socket, message):
+    """The code of the error that the message gets, or "taken"."""
+    try:
+        await socket.send(json.dumps(message))
+    except ConnectionClosed:
+        pass  # Its goodbye may still be read.
+    try:
+        while True:
+            got = json.loads(await socket.recv())
+            if "error" in got:
+                return got["error"]["code"]
+            if got["type"] == "answer" or any(section["fresh"] for section in got.get("sections", [])):
+                return "taken"
+    except ConnectionClosed:
+        return "closed"
+
+
+async def verdicts(url, credential, messages, pause_s=0):
+    async with knock(url, credential) as (socket, first):
+        if "error" in first:
+            return [first["error"]["code"]]
+        return [await asyncio.sleep(pause_s, await verdict(socket, message)) for message in messages]
+
+
+async def oldest_and_next_of_five(url, credential):
+    async with AsyncExitStack() as stack:
+        sockets = [(await stack.enter_async_context(knock(url, credential)))[0] for _ in range(5)]
+        await asyncio.sleep(1)
+        return ["taken" if await verdict(socket, call()) == "taken" else "closed" for socket in sockets[:2]]
+
+
+def call(name="unwind", **more):
+    return {"type": "call", "number": 1, "name": name} | more
+
+
+def subscribe(id, query, **args):
+    return {"type": "subscribe", "id": id, "query": query, "args": args}
+
+
+def unsigned(token):
+    header = base64.urlsafe_b64encode(b'{"alg": "none"}').decode()
+    return f"{header}.{token.split('.')[1]}."
+
+
+async def try_the_door(cluster):
+    url, secret = cluster.urls[0], cluster.env["ZONEDB_JWT_SECRET"]
+    async with knock(url, "") as (_, welcome):
+        guest, key, now_us = welcome["credential"], welcome["caller"], welcome["time"]
+    member, nobodies = jwt(secret, FIRST_KEY), list(range(FIRST_KEY + 1, FIRST_KEY + 1026))
+    cities = [subscribe(id, "city", **WORLD) for id in range(1, 10)]
+    knocks = {
+        "another guest's key": verdicts(url, guest.replace(str(key), str(key ^ 1)), [call()]),
+        "a JWT without a signature": verdicts(url, unsigned(member), [call()]),
+        "no hello": verdicts(url, None, []),
+        "a number that does not rise": verdicts(url, member, [call(), call()]),
+        "an id in use": verdicts(url, member, [subscribe(1, "inventory")] * 2),
+        "an unknown member": verdicts(url, member, [call(nmae="")]),
+        "an unknown query": verdicts(url, member, [subscribe(1, "everything")]),
+        "a hook as a call": verdicts(url, member, [call("come")]),
+        "a word for a number": verdicts(url, member, [call("wrap", args={"ms": "soon"})]),
+        "a birth in an hour": verdicts(url, member, [call(born=now_us + 3600 * 10**6)]),
+        "1,025 keys": verdicts(url, member, [subscribe(1, "follow", players=nobodies)]),
+        "288 zones": verdicts(url, member, cities, pause_s=0.2),
+        "129 keys of a guest": verdicts(url, "", [subscribe(1, "follow", players=nobodies[:129])]),
+        "96 zones of a guest": verdicts(url, "", cities[:3], pause_s=1),
+        "33 subscriptions of a guest": verdicts(url, "", [subscribe(id, "inventory") for id in range(1, 34)], 0.11),
+        "five connections of a guest": oldest_and_next_of_five(url, guest),
+    }
+    async with asyncio.timeout(PATIENCE_S):
+        cluster.note("door", codes=dict(zip(knocks, await asyncio.gather(*knocks.values()))))
