@@ -16,6 +16,7 @@ def check(history, notes):
     check_dead_letters(history.post, [fact for fact in notes["facts"] if fact["what"] == "dead letters"])
     check_editions(history, notes)
     connected = {int(caller) for caller, last in notes["sessions"].items() if "floods" not in last}
+    connected |= {fact["key"] for fact in notes["facts"] if fact["what"] == "stays"}
     for (table, key), step in history.last.items():
         if table == "courier" and step.value["came"] - step.value["went"] != (key in connected):
             raise Broken("hooks in turn", f"{key} is {'' if key in connected else 'not '}connected, but {step.value}")
@@ -59,7 +60,7 @@ def check_dead_letters(post, readings):
 
 
 def check_editions(history, notes):
-    """None runs before it is published. When the faults of that time are over, none is lacked, and no older one runs."""
+    """None runs before it is published. When the faults of that time are over, no older one runs."""
     published = {fact["edition"]: fact for fact in notes["facts"] if fact["what"] == "published"}
     everywhere = {
         edition: max([fact["time"], *(f["to"] for f in notes["faults"] if f["from"] < fact["time"])]) + SPREAD_S
@@ -74,9 +75,6 @@ def check_editions(history, notes):
             < everywhere.get(edition + 1, inf) + error_s
         ):
             raise Broken("editions", f"{place} ran edition {edition} at {time_s:.1f}, of {published}")
-    for edition, time_s, place in history.post.editions_lacked:
-        if time_s > everywhere.get(edition, inf) + history.clock_error_s(time_s):
-            raise Broken("editions", f"{place} failed a good letter of edition {edition} at {time_s:.1f}")
 
 
 def check_leases(history, caller, events):

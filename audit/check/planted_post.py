@@ -41,6 +41,14 @@ def a_failed_handler_leaving_a_write(transaction):
 
 
 @plant(IN_LOGS, "whole")
+def a_letter_meeting_an_older_game(transaction):
+    if is_letter(transaction, "handled") and (message := transaction["cause"]["message"])["returning"]:
+        if message["handler"].startswith("express"):
+            transaction["cause"]["fate"], transaction["changes"] = "dead", []
+            return [transaction]
+
+
+@plant(IN_LOGS, "whole")
 def a_rejected_call_sending_a_letter(transaction):
     if is_call(transaction, "mail"):
         transaction["cause"]["rejected"] = transaction["cause"].pop("committed")
@@ -170,12 +178,6 @@ def an_old_edition_running_on(history, notes):
     notes["timed"] = True
     history.post.editions_run.append((1, notes["to"] + 60, "a shard"))
     notes["facts"].append({"what": "published", "edition": 2, "began": 0, "time": notes["to"]})
-
-
-@plant(IN_ENDING, "editions")
-def a_handler_lacking_for_good(history, notes):
-    notes["timed"] = True
-    history.post.editions_lacked.append((1, notes["to"] + 60, "a shard"))
 
 
 def is_caught(name, history, notes):

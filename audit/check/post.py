@@ -85,7 +85,7 @@ class Post:
         self.seen = seen
         self.timers = {}  # By row: when it was set, when it is due, where it was set, and its argument.
         self.rings, self.partings, self.dead = [], [], []
-        self.editions_run, self.editions_lacked = [], []  # Each with its time and place.
+        self.editions_run = []  # Each with its time and place.
 
     @staticmethod
     def rules(cause):
@@ -151,16 +151,13 @@ class Post:
         """Its fate, its writes and its messages. Whether a row that is not here exists at all is for later.py."""
         message, fate = cause["message"], cause["fate"]
         to, handler, args, returning = summary(message)
-        run, (serial, wish, *marks) = Run(held, row_of(message["from"]) if returning else to, None), args
+        run, (serial, wish, *_) = Run(held, row_of(message["from"]) if returning else to, None), args
         failure = ("dead", {}, []) if returning else ("returned", {}, [(to, handler, args, True)])
         if fate == "dead":
             self.dead.append((message, self.place))
         if run.row not in held:
             return failure if fate == failure[0] else ("forwarded", {}, [(to, handler, args, returning)])
         if (wish == "die" or handler == "unregistered") if returning else wish in ("bounce", "die"):
-            return failure
-        if fate == failure[0] and handler.startswith("express"):
-            self.editions_lacked.append((len(marks), self.time_s, self.place))
             return failure
         run.add("back" if returning else "got", serial)
         return "handled", run.written, []

@@ -110,12 +110,14 @@ def examine(folder, outside_faults):
         seen += case.history.seen
         seen["calls of bots"] = sum(caller not in case.callers for caller, _, _ in case.history.calls)
         seen["forged tokens"] = sum(attempt["how"] != "unaltered" for attempt in case.notes["forged"])
-        seen["letters that met a node without their handler"] = len(case.history.post.editions_lacked)
         seen["faults"] = len(case.notes["faults"])
-        seen += operations.check(case.history, case.notes)
-        ending.check(case.history, case.notes)
     except Broken as broken:
-        breaches.append(broken)
+        return seen, longest, [broken]
+    for check in (operations.check, ending.check):
+        try:
+            seen.update(check(case.history, case.notes))
+        except Broken as broken:
+            breaches.append(broken)
     return seen, longest, breaches
 
 

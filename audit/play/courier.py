@@ -6,7 +6,7 @@ import json
 from collections import deque
 from contextlib import suppress
 
-from .client import LOST, Client, Tape
+from .client import Client, Tape
 from .door import knock
 from .encodings import Binary, Json
 from .player import MOST_UNANSWERED, NOBODY, jwt
@@ -14,7 +14,6 @@ from .player import MOST_UNANSWERED, NOBODY, jwt
 FIRST_KEY = 4_000_000
 LONG_ABSENCE_S = 14  # Longer than a lease.
 TWIN_LIFE_S = 2
-RELOADS = 40
 
 
 async def identity(cluster, kind, number):
@@ -120,13 +119,6 @@ class Courier:
             self.client.leave()
             with suppress(TimeoutError):
                 await asyncio.wait_for(self.client.twin(self.random.choice(self.bookmarks)).run(), TWIN_LIFE_S)
-
-    async def reload_often(self):
-        """Many other sessions come and go, which must not end the lease of the one that stays."""
-        for _ in range(RELOADS):
-            with suppress(*LOST):
-                async with asyncio.timeout(TWIN_LIFE_S), knock(self.client.urls[0], self.client.credential):
-                    pass
 
 
 async def read_dead_letters(cluster, *flags):

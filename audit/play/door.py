@@ -4,6 +4,7 @@ import asyncio
 import base64
 import json
 from contextlib import AsyncExitStack, asynccontextmanager
+from itertools import cycle, islice
 
 from websockets.asyncio.client import connect
 from websockets.exceptions import ConnectionClosed
@@ -12,7 +13,12 @@ from .cluster import PATIENCE_S
 from .player import jwt
 
 FIRST_KEY = 5_000_000
+RELOADER, RELOADS = FIRST_KEY - 1, 40
 WORLD = {"min": {"x": 0, "y": 0}, "max": {"x": 512, "y": 256}, "kinds": []}
+
+
+class HandedOver(Exception):
+    pass
 
 
 @asynccontextmanager
@@ -35,6 +41,8 @@ async def verdict(socket, message):
             got = json.loads(await socket.recv())
             if "error" in got:
                 return got["error"]["code"]
+            if got["type"] == "redirect":
+                raise HandedOver(got["url"])
             if got["type"] == "answer" or any(section["fresh"] for section in got.get("sections", [])):
                 return "taken"
     except ConnectionClosed:
@@ -42,10 +50,14 @@ async def verdict(socket, message):
 
 
 async def verdicts(url, credential, messages, pause_s=0):
-    async with knock(url, credential) as (socket, first):
-        if "error" in first:
-            return [first["error"]["code"]]
-        return [await asyncio.sleep(pause_s, await verdict(socket, message)) for message in messages]
+    """It begins again wherever it is handed over to."""
+    try:
+        async with knock(url, credential) as (socket, first):
+            if "error" in first:
+                return [first["error"]["code"]]
+            return [await asyncio.sleep(pause_s, await verdict(socket, message)) for message in messages]
+    except HandedOver as elsewhere:
+        return await verdicts(*elsewhere.args, credential, messages, pause_s)
 
 
 async def oldest_and_next_of_five(url, credential):
@@ -66,6 +78,21 @@ def subscribe(id, query, **args):
 def unsigned(token):
     header = base64.urlsafe_b64encode(b'{"alg": "none"}').decode()
     return f"{header}.{token.split('.')[1]}."
+
+
+async def stay_through_reloads(cluster, reloaded):
+    """Keeps one connection until it is cancelled, while many more of the same player's come and go."""
+    credential = jwt(cluster.env["ZONEDB_JWT_SECRET"], RELOADER)
+    async with knock(cluster.urls[0], credential) as (socket, _):
+        await verdict(socket, call())
+        for url in islice(cycle(cluster.urls), RELOADS):
+            async with knock(url, credential):
+                await asyncio.sleep(0.02)
+        cluster.note("stays", key=RELOADER)
+        reloaded.set()
+        while True:
+            await socket.send('{"type":"ping"}')
+            await asyncio.sleep(1)
 
 
 async def try_the_door(cluster):

@@ -7,7 +7,7 @@ from random import Random
 
 from .cluster import CannotRun, until
 from .courier import hire, read_dead_letters
-from .door import try_the_door
+from .door import stay_through_reloads, try_the_door
 from .encodings import Binary, Json
 from .forger import forge
 from .game import MOST_EDITIONS, publish, try_to_harm
@@ -69,8 +69,9 @@ class Run:
             self.notes["bots_gave_up"] = bots.poll() is not None
             for task in playing:
                 task.cancel()
-            await asyncio.gather(*(courier.reload_often() for courier in self.couriers[1:3]))
-            bots.kill()
+            clients.append(self.tasks.create_task(stay_through_reloads(self.cluster, reloaded := asyncio.Event())))
+            await reloaded.wait()
+            bots.kill()  # Their leases end after the reloads' do.
             await clearing
             await self.settle()
             for task in clients:
@@ -168,7 +169,7 @@ class Run:
             """The bots and the visitors have gone offline."""
             rows = [line["row"] for line in await self.picture() if line.get("row", {}).get("table") == "courier"]
             online = sum(row["columns"]["came"] != row["columns"]["went"] for row in rows)
-            return online == len(clients) + len(self.world.zones())
+            return online == len(clients) + len(self.world.zones()) + 1  # The sentinels, and the one who reloaded.
 
         async def answered():
             return not any(client.unanswered for client in clients)
