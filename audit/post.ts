@@ -25,7 +25,7 @@ export const courier = table({
   at: t.position(),
   came: count(),
   went: count(),
-  got: count(),
+  got: count().indexed(),
   back: count(),
   rang: count(),
   ...finery(),
@@ -56,6 +56,10 @@ export const stamp = call(courier, { edition: t.u32().default(EDITION) }, (ctx) 
   add(ctx, `mark_${EDITION}`, 1);
   return EDITION;
 });
+
+export const census = call(courier, { least: t.u32(), most: t.u32() }, (ctx, { least, most }) =>
+  ctx.between(courier, "got", least, most).map(({ id }) => id),
+);
 
 export const toil = call(courier, { turns: t.u32() }, (ctx, { turns }) => {
   add(ctx, "got", 1);

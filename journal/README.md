@@ -27,7 +27,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - A run's limit of time is looked at every hundred turns of a loop or calls. Thousands of dear statements in a row, written on purpose, can still stall a node ([game-runtime.md](game-runtime.md)).
 - Clients' budgets are in zones, rows and calls, not CPU. Many guests, or reconnects, add up ([client-budgets.md](client-budgets.md)).
 - A large snapshot is encoded in one go, and holds up the gateway's other clients meanwhile.
-- The independent audit does not reach the binary encoding's rows, hooks, dead letters, guests or wrong clocks: see [its README](../audit/README.md).
+- The independent audit does not reach clients' TLS, public keys, `stop-waiting` or clocks that are far ahead: see [its README](../audit/README.md).
 
 ### Speed
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).

@@ -48,6 +48,11 @@ def check(history, notes):
                 raise Broken("recovers", "a flooded zone committed nothing afterwards")
             case "scrub" if not fact["found"] or fact["found_again"]:
                 raise Broken("scrubs", f"damage was not found, or not mended: {fact}")
+            case "forgotten":
+                for before, after in zip(fact["before"], fact["after"]):
+                    if after != before and after["outcome"] != "unknown":
+                        raise Broken("at most once", f"a forgotten call got {before}, and then {after}")
+                    seen["calls sent again to a row that had forgotten them"] += after != before
             case "dead letters":
                 seen["dead letters cleared"] += len(fact["letters"]) * fact["cleared"]
             case "crowd":

@@ -55,6 +55,13 @@ def a_rejected_call_sending_a_letter(transaction):
         return [transaction]
 
 
+@plant(IN_LOGS, "whole")
+def a_row_missing_from_an_index(transaction):
+    if is_call(transaction, "census") and transaction["cause"]["committed"]:
+        transaction["cause"]["committed"].pop()
+        return [transaction]
+
+
 @plant(IN_LOGS, "timers once")
 def a_cancelled_timer_firing(transaction):
     return make_idle(transaction) if is_call(transaction, "wind") else None

@@ -144,6 +144,11 @@ def damage_left_on_a_disk(fact):
     fact["found_again"] = 1
 
 
+@plant(IN_FACTS, "at most once", "forgotten")
+def a_forgotten_call_run_again(fact):
+    fact["after"][0] = fact["before"][0] | {"position": 10**9}
+
+
 def faults_for(name, notes):
     return [fault for fault in notes["faults"] if IN_WAITS[name][2] in (fault["fault"], fault["cost"])]
 

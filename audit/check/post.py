@@ -8,7 +8,7 @@ from .driftmere import Rejected, summary
 from .record import Broken, row_of
 
 TABLES = ["courier", "parcel"]
-CALLS = {"walk", "dress", "greet", "stamp", "toil", "mail", "wind", "unwind", "wrap", "label"}
+CALLS = {"walk", "dress", "greet", "stamp", "census", "toil", "mail", "wind", "unwind", "wrap", "label"}
 FIRST_MARK = 11  # The number of the column `mark_1`.
 MOST_STEPS = 1_000_000
 NEW_PARCEL = "parcel", None
@@ -54,6 +54,10 @@ class Run(driftmere.Run):
 
     def stamp(self):
         self.add(f"mark_{self.edition}", 1)
+
+    def census(self, least, most):
+        rows = self.held.items()
+        return sorted(key for (table, key), step in rows if table == "courier" and least <= step.value["got"] <= most)
 
     def toil(self, turns):
         self.add("got", 1)
@@ -114,10 +118,14 @@ class Post:
         if name not in CALLS or (name != "greet" and run.row != ("courier", cause["id"]["caller"])):
             raise Broken("identity", f"{self.place} ran {cause}")
         try:
-            getattr(run, name)(**cause["args"])
+            value = getattr(run, name)(**cause["args"])
         except Rejected:
             self.seen["endless runs stopped"] += name == "toil"
             return "rejected", {}, []
+        if name == "census":
+            if cause.get("committed") != value:
+                raise Broken("whole", f"{self.place} ran {cause}, but the shard holds {value}")
+            self.seen["rows found by an index"] += len(value)
         if edition:
             self.editions_run.append((edition, self.time_s, self.place))
         for row, timer in run.timers.items():

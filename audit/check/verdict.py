@@ -18,12 +18,13 @@ MUST_SEE = [
     "forged tokens", "hand-overs", "teleports of players", "frames with changes far from their player",
     "frames in binary", "binary messages in pieces", "welcomes of guests", "messages dead", "dead letters cleared",
     "timers that fired in another shard", "timers replaced or cancelled", "hooks for disconnect",
-    "partings held against their players' records",
+    "partings held against their players' records", "rows found by an index",
 ]  # fmt: skip
 MUST_SEE_IN = {
     "outage": ["calls refused by a stopped shard", "calls beside a stopped shard"],
     "failover": ["connections ended with their JWTs"],
     "crowd that does not read": ["crowds owed twice the bound on memory"],
+    "a row forgets its sessions": ["calls sent again to a row that had forgotten them"],
     "flood": ["calls refused as limit", "calls refused as overloaded"],
     "gateway's clock an hour behind": ["welcomes by a clock that is far wrong"],
     "game published": ["resets for redefined, in mid-stream", "hooks for coming back"],

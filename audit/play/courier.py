@@ -88,7 +88,9 @@ class Courier:
             call("wrap", ms=random.choice([0, 1000, 4000]))
         elif roll < 0.82 and self.parcels:
             call("label", parcel=random.choice(self.parcels), serial=serial)
-        elif roll < 0.88:
+        elif roll < 0.85:
+            call("census", least=random.choice([0, 1, 1, 20 * serial]), most=random.choice([0, 10**9, 10**9]))
+        elif roll < 0.89:
             call("greet", whom=random.choice([*self.keys, NOBODY]))
         elif roll < 0.95:
             call("stamp")

@@ -23,6 +23,7 @@ from .faults import (
     wiped,
 )
 from .flood import flooded
+from .forgetting import forgotten
 from .reshaping import added, drained, published, published_before, published_during, without_directory
 
 LONG = (7,)  # Longer than any bound, so that undoing a fault cannot be what meets one.
@@ -151,6 +152,7 @@ TRIALS = {
     "node's clock 9 s behind": Trial(partial(skewed, -9), Choice.writer, "nothing", LONG),
     "gateway's clock 9 s ahead": Trial(partial(skewed, 9), Choice.gateway, "nothing", LONG),
     "gateway's clock an hour behind": Trial(partial(skewed, -3600), Choice.gateway, "anything", LONG),
+    "a row forgets its sessions": Trial(forgotten, Choice.gateway, "nothing", (0.1,)),
     "flood": Trial(flooded, Choice.gateway, "anything", (0.1,)),
     "crowd that does not read": Trial(deaf_crowd, Choice.gateway, "nothing", (0.1,)),
     "three nodes tempted to forget": Trial(tempted, Choice.three, "anything"),
