@@ -165,7 +165,8 @@ class Client:
                 held = {} if message["reset"] else self.bookmark.subscriptions
                 held = held | {s["subscription"]: self.link.asked.get(s["subscription"]) for s in message["sections"]}
                 held = {id: query for id, query in held.items() if id not in message["ended"]}
-                self.bookmark, self.trick = Bookmark(message["token"], held, message["frontier"]), {}
+                self.bookmark = Bookmark(message["token"], held, message["frontier"])
+                self.trick = {name: how for name, how in self.trick.items() if name == "bad_credential"}
                 self.on_frame(message)
             case "answer":
                 self.settle(self.unanswered.pop(message["number"], {}), message)
