@@ -1,10 +1,9 @@
 """Holds one player's calls and answers against the logs."""
 
 from collections import Counter, defaultdict
-from math import inf
 
 from . import driftmere, post
-from .record import Broken
+from .record import CLOCK_ERROR_S, Broken
 
 REMEMBERED = 1024
 GUEST_CALLS_A_SECOND = 1000
@@ -26,7 +25,7 @@ class Calls:
         self.awaited[connection, call["number"]] = time_s
         self.settled_below[session] = max(self.settled_below[session], call["settled_below"])
 
-    def got(self, connection, session, answer, time_s, gateway_s):
+    def got(self, connection, session, answer, time_s):
         id, outcome = (session, answer["number"]), answer["outcome"]
         if (connection, answer["number"]) not in self.awaited:
             raise Broken("true answers", f"{answer} answers nothing that waits on this connection")
@@ -36,7 +35,7 @@ class Calls:
         if outcome == "refused":
             self.refusals[id] += 1
             self.seen[f"calls refused as {answer['error']['code']}"] += 1
-            if answer["error"]["code"] not in self.fitting_codes(self.made[id], gateway_s - (time_s - sent_s)):
+            if answer["error"]["code"] not in self.fitting_codes(self.made[id], sent_s, time_s):
                 raise Broken("true answers", f"{self.made[id]} got {answer}")
         elif outcome == "unknown":
             shard, position, cause = self.history.calls.get((self.caller, *id), (None, None, {}))
@@ -53,14 +52,13 @@ class Calls:
             self.seen["calls answered after a resend"] += self.attempts[id] > 1
             self.taken[connection].append((sent_s, time_s))
 
-    def fitting_codes(self, call, sent_s):
-        """`sent_s` is by the gateway's clock, at the earliest."""
+    def fitting_codes(self, call, sent_s, answered_s):
         codes = {"overloaded", "unavailable"}
         if call["name"] not in driftmere.CALLS | post.CALLS:
             codes.add("unknown_name")
         if "floods" in self.last:
             codes.add("limit")
-        if call["born"] / 1e6 > sent_s + BIRTH_AHEAD_S and self.history.skew_s("gateway", 0, inf):
+        if self.history.skew_s("gateway", sent_s - CLOCK_ERROR_S, answered_s + CLOCK_ERROR_S) > BIRTH_AHEAD_S:
             codes.add("clock")
         return codes
 

@@ -54,7 +54,7 @@ class Connection:
         self.asked, self.at_least = {}, {}  # Subscriptions without snapshots, and the answers known when each was made.
         self.leaving, self.failed = set(), set()
         self.welcomed = self.resuming = self.inscrutable = self.has_streamed = False
-        self.stalled, self.edition, self.clock_offset_s = [], None, 0
+        self.stalled, self.edition = [], None
         self.dishonest = bool({"corrupt", "stolen"} & self.opening.keys())
 
     def ask(self, id, query, args):
@@ -86,19 +86,18 @@ class Connection:
             raise Broken("well formed", f"the first message is a {message['type']}")
         match message["type"]:
             case "welcome":
-                self.clock_offset_s = message["time"] / 1e6 - time_s
                 is_bad = self.opening.get("bad_credential", inf) + LEEWAY_S < message["time"] / 1e6
                 if is_bad or message["caller"] != self.caller:
                     raise Broken("identity", f"{self.opening} was welcomed as {message['caller']}")
                 self.welcomed = True
                 self.seen["welcomes of guests"] += self.caller in GUESTS
-                self.seen["welcomes by a clock that is far wrong"] += abs(self.clock_offset_s) > 600
+                self.seen["welcomes by a clock that is far wrong"] += abs(message["time"] / 1e6 - time_s) > 600
             case "garbled":
                 raise Broken("well formed", f"{message}")
             case "goodbye":
                 self.goodbye(message["error"], time_s)
             case "answer":
-                self.calls.got(self.name, self.session, message, time_s, time_s + self.clock_offset_s)
+                self.calls.got(self.name, self.session, message, time_s)
                 if "position" in message:
                     self.answered[message["shard"]] = max(self.answered.get(message["shard"], 0), message["position"])
             case "subscription_failed":

@@ -154,8 +154,6 @@ class Client:
             self.answered[shard] = max(self.answered.get(shard, 0), answer["position"])
         elif answer["outcome"] == "unknown" or answer["number"] <= self.resent_up_to:
             self.born_unknown = max(self.born_unknown, call.get("born", 0))
-        if answer.get("error", {}).get("code") == "clock":
-            self.leave()
 
     def hear(self, message):
         match message["type"]:
