@@ -253,6 +253,9 @@ impl Gateway {
             Rounds::OnTime
         };
         services.intake.look(now, rounds);
+        if services.intake.is_flooded(now) {
+            self.clients.strain.note_flood();
+        }
         if lateness > LATE_AFTER {
             // A client that heard nothing would go to another gateway, and make things worse there.
             rare!("gateway: overloaded");

@@ -55,6 +55,11 @@ impl Intake {
         true
     }
 
+    /// Whether it has lately had to refuse a call.
+    pub fn is_flooded(&self, now: Moment) -> bool {
+        self.ration.as_ref().is_some_and(|ration| now - ration.last_needed <= RATION_OUTLASTS)
+    }
+
     fn note_usual(&mut self, taken: f64, seconds: f64) {
         if taken > 0.0 && seconds > 0.0 {
             self.known_seconds = (self.known_seconds + seconds).min(USUAL_OVER.as_secs_f64());
@@ -66,7 +71,7 @@ impl Intake {
     pub fn look(&mut self, now: Moment, rounds: Rounds) {
         let seconds = (now - std::mem::replace(&mut self.looked, now)).min(USUAL_OVER).as_secs_f64();
         let taken = f64::from(std::mem::take(&mut self.taken));
-        if self.ration.as_ref().is_none_or(|ration| now - ration.last_needed > RATION_OUTLASTS) {
+        if !self.is_flooded(now) {
             self.note_usual(taken, seconds);
         }
         self.is_shut = rounds == Rounds::VeryLate;

@@ -38,6 +38,7 @@ pub struct Strain {
     worked: Duration,
     rounds: u32,
     newcomers: u32,
+    was_flooded: bool,
     busy: f64,
     /// As a part of the shortest tick.
     extra: f64,
@@ -58,6 +59,11 @@ impl Strain {
         self.newcomers += 1;
     }
 
+    /// What a client costs in a flood of calls says nothing of what it will cost afterwards.
+    pub fn note_flood(&mut self) {
+        self.was_flooded = true;
+    }
+
     pub fn note_drops(&mut self) {
         self.has_dropped = true;
     }
@@ -74,7 +80,8 @@ impl Strain {
         let change = if std::mem::take(&mut self.has_dropped) { DROPS_ADD } else { -DROPS_FADE };
         self.extra_for_drops = (self.extra_for_drops + change).clamp(0.0, STRETCH_MAX - 1.0);
         let newcomers = f64::from(std::mem::take(&mut self.newcomers));
-        if busy >= TELLING_BUSY && newcomers < TELLING_NEWCOMERS * clients as f64 {
+        let was_flooded = std::mem::take(&mut self.was_flooded);
+        if busy >= TELLING_BUSY && !was_flooded && newcomers < TELLING_NEWCOMERS * clients as f64 {
             self.add_cost(worked / rounds, clients as f64);
         }
     }
@@ -123,6 +130,19 @@ mod tests {
             strain.add_round(now, 1000);
         }
         strain.stretch(SHORTEST).as_millis()
+    }
+
+    #[test]
+    fn a_flood_leaves_the_cost_of_a_client_as_it_was() {
+        let mut strain = Strain::default();
+        settle(&mut strain, Duration::from_millis(60));
+        let (cost, round) = (strain.client_cost(), Duration::from_millis(500));
+        for _ in 0..40 {
+            strain.note_flood();
+            strain.add_work(round);
+            strain.add_round(strain.since + round, 1000);
+        }
+        assert!(cost.is_some() && strain.client_cost() == cost);
     }
 
     #[test]
