@@ -65,3 +65,6 @@
 | A row's seventeenth session took the lease of its first, so a player who was still connected went offline, and stayed so | The independent audit | `a_player_stays_online_however_many_other_sessions_come_and_go` |
 | A connection kept the clock that it was welcomed with, so calls were refused with `Clock` for an hour after a gateway's had been put right | The independent audit | `a_clock_that_was_behind_refuses_no_more_calls_once_it_is_put_right` |
 | For up to a second after a publish, `zonedb log --follow` printed a new table with no name | The independent audit | `a_log_that_is_being_followed_names_a_new_table_at_once` |
+| A feed that was behind got nothing while its shard had a picture to send, so in a flood some streams stood still for 25 s | `overload.toml` | `a_feed_that_is_behind_goes_before_pictures` |
+| Nothing bounded a node's backlog of pictures | The whole world's first run | `a_flood_of_pictures_is_bounded_and_finished_a_few_at_a_time` |
+| A call that waited in an overloaded node's queue was sent again every 40 ms | A node's counters in `overload.toml` | `an_overloaded_node_that_may_hold_an_attempt_is_not_pressed` |

@@ -68,9 +68,36 @@ a lower limit on lateness did.
 Frames also get as long in each turn as input took. Alone, that made no difference to recovery that these runs could show.
 I had first guessed that resends swamped the nodes. They were at 30 to 70% for most of the collapse.
 
-**What is left.** On a quiet machine (`605286a`) no promise is broken, but over 1% of changes wait until the flood has ended, and
-latency is back only 15 s later. Our guess, not tested: a feed that has fallen behind competes with pictures for the node's budget,
-and gets nothing while its link is congested. It should go first.
+Three of those fixes long had no test but the workload. Each now has one that was seen to fail without it:
+`a_request_that_cannot_be_sent_has_one_pause_however_long_it_waits` (71 pauses without), `the_mirrors_that_have_come_outlast_the_wait_for_one_that_is_behind`,
+and `a_crowds_pictures_of_some_zones_do_not_hold_up_one_of_another` (91st of 91 without).
+
+## The third: streams that starved
+
+On a quiet machine (`605286a`) no promise was broken any more, but over 1% of changes waited until the flood had ended, and latency was back only 15 s later.
+The cause was in the node, where [a feed that was behind waited for pictures](backfills.md). Three smaller things showed once that was mended:
+
+- **Resends.** A node with a full queue holds a call for longer than the 500 ms after which it is sent again. It declined the second attempt, and the gateway
+  tried again every 40 ms, since the first was still open. One node declined 287,000 requests a second and ran 27,000. Now a gateway waits 500 ms. My first
+  version left 246,000, because upkeep also retried every late call. The worst two seconds still have 155,000, in the flood's first seconds.
+- **A write for each refusal,** 40,000 a second a gateway. They now wait for the client's turn, and share its frame's packet.
+- **Regions were cut by what clients cost in the flood.** Afterwards gateways had 2,600 to 4,100 clients. With those seconds left out they had 3,100 to 3,600.
+
+Single runs of `overload.toml --gateways 9`, on a machine that was busy with builds. The first two changes were not measured apart.
+
+| | `view_ms` p99, whole run | Longest `ack_ms` | p99 of the seconds from 9 s to 13 s | p99 from 45 s on | Exit |
+|---|---|---|---|---|---|
+| Before | 15,245 | 7,807 | 127 to 154 | 762 | 1 |
+| The node's queue, refusals, and the first version for resends | 3,437 | 5,895 | 106 to 131 | 117 | 1 |
+| Resends mended (`f6d74d4`), with fewer builds running | 3,047 | 4,483 | 94 to 103 | 100.4 | 1 |
+| And costs, with more builds running | 2,525 | 4,260 | 115 to 144 | 151 | 1 |
+| At `--scale 0.8`: before | 17,089 | 4,994 | 94 to 139 | 111 | 1 |
+| At `--scale 0.8`: all of it | 2,972 | 5,157 | 98 to 113 | 108 | 1 |
+
+With the changes, latency is back within three seconds to about what it was before the flood, where it took 10 to 17. But on that machine it was not under 100 before the flood either.
+
+**What is left.** In the flood's first two seconds the p99 is 3 to 5 s, and then 1 to 2. A gateway rations only once its rounds are late, and what came in until then counts
+towards its usual rate. So it takes about twice the usual, not one and a half times, and the town's node is full throughout.
 
 ## Sockets that nobody reads
 

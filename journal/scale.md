@@ -100,7 +100,7 @@ metrics and the code, and did not reproduce it:
 4. A client that waits ten seconds for a mirror is told to try another gateway, which is step 1 again. Gateways that dropped packets added 45,000 timeouts.
 
 Now such a client is sent to a neighbour of the failed gateway, which has most of the mirrors already, and pictures get a share of a node's time however seldom it polls.
-In run 16 the most feeds on any node did not rise at the gateway's death. **Nothing bounds that loop in general:** a node has no way to refuse a picture.
+In run 16 the most feeds on any node did not rise at the gateway's death. Nothing then bounded that loop in general. A node now [finishes pictures in order, and can refuse one](backfills.md).
 
 **The towns began on a few nodes.** Each node is founded with one patch of the world, and only writers were moved for load, among a shard's own replicas. Now the replicas of
 a busy shard move too. In the planner's test the hottest node falls from 2.3 times the mean to 1.3 within ten seconds.
