@@ -19,7 +19,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - Changes of members have had the most bugs, and the last that lost data was found by reading, not by the simulator ([changing-members.md](changing-members.md)).
   The rule for them is reasoned and tested, not model-checked.
 - New faults change what the simulator's old seeds do, so a bug whose only test is its seed is weakly guarded.
-  No seed is busy enough to move a hot shard's replicas, and three of the fixes for overload have no test but `overload.toml`.
+  No seed is busy enough to move a hot shard's replicas.
 - Dead letters have no bound, by choice: they are kept until an operator clears them. `zonedb status` and a metric warn of them ([moves.md](moves.md#dead-letters-have-no-bound)).
 - Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
   Calls that always overlap inherit such a birth from each other, and are refused until there is a gap between them.
@@ -32,8 +32,8 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ### Speed
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).
 - `world.toml` has not passed three times running: four of its last nine runs did.
-- In a flood of calls over 1% of changes are not seen until it ends, and recovery takes 15 s, so `overload.toml` exits 1 ([overload.md](overload.md)).
-  Three of the fixes that it led to have no test but that workload, and the simulator does not overload a gateway.
+- In a flood of calls the p99 is 1 to 5 s. It is back within 3 s afterwards, but `overload.toml` has yet to exit 0: since the fix it has run only on a busy machine,
+  which missed 100 ms before the flood as well ([overload.md](overload.md)). The simulator does not overload a gateway.
 - Frames made from shared chunks a cell were not built, only two designs on either side of them ([finding-changes.md](finding-changes.md)).
 - Old values rebuilt from a checkpoint were measured in one shard, not in a cluster ([old-values.md](old-values.md)).
 - Short rounds halved the time to an acknowledgement, but cost lightly loaded nodes half as much CPU again, and doubled its p99 in one run of
@@ -42,7 +42,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 ### Scale
 - The whole world has kept every promise in one run, and missed its seven bounds on latency ([docs/scale.md](../docs/scale.md)).
-- A node cannot refuse a picture, so nothing bounds a backlog of them. That stalled the whole world's first run, and only its known causes are mended ([scale.md](scale.md)).
+- A node's bound on pictures is tested in the cores and the simulator, not by a backlog at the whole world's size ([backfills.md](backfills.md)).
 - Every gateway comes to have a connection to every node. Far watchers make the mirrors grow with the world, and the bytes for each player grow a little.
 - A drain slows answers for a second or so. What repair does to them, at sixteen replicas at a time, has not been measured.
 - The systemd units in the operations guide have not been run.
