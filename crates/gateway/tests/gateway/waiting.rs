@@ -54,7 +54,8 @@ fn redefining_a_query_that_still_waits_for_its_snapshot_cuts_nobody() {
         let subscription = Subscription { id: SubscriptionId(id), query: query.into(), args };
         rig.gateway.on_client(rig.now, client, ClientMessage::Subscribe(subscription));
     };
-    let corners = [Point { x: 0, y: 0 }, Point { x: 1000, y: 1000 }].map(Value::Point);
+    // Too large for a window, so that the one mirror has every player.
+    let corners = [Point { x: 0, y: 0 }, Point { x: 500_000, y: 500_000 }].map(Value::Point);
     subscribe(&mut rig, 1, "city", Cells::numbered(corners));
     let [feed] = pass(&mut rig, 1).0.try_into().expect("it asks for the zone");
     rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index: 0, part: Part::End(Outline::default()) }));
