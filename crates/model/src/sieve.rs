@@ -4,8 +4,8 @@
 //! So do all rows in transit, since they may be bound for a zone where the reader watches everything.
 //! [`crate::sifting`] does the work.
 //!
-//! A table may also be wanted only within a *window*. An update does not say where its row is, so the feed carries all of that
-//! table's changes, and only the picture is smaller. That serves until a row that the picture left out moves in.
+//! A table may also be wanted only within a *window*. An update does not say where its row is, so the feed carries all
+//! of that table's changes, and only the picture is smaller. That serves until a row that the picture left out moves in.
 
 use crate::{CellsRef, Place, Rect, RowId, TableId};
 use serde::{Deserialize, Serialize};
@@ -67,7 +67,14 @@ impl Sieve {
         let rest = other.row_tables & !self.tables;
         !other.has_a_table_beyond(self)
             && (rest == 0 || (rest & !self.row_tables == 0 && other.rows & !self.rows == 0))
-            && other.window.is_none_or(|window| self | Self { window: Some(window), ..self } == self)
+            && other.window.is_none_or(|window| self.has_window(window))
+    }
+
+    /// Whether it has each of the window's tables, whole or in a window that is at least as large.
+    fn has_window(self, wanted: Window) -> bool {
+        let rest = wanted.tables & !self.tables;
+        let holds = |own: Window| rest & !own.tables == 0 && own.area.joined(wanted.area) == own.area;
+        rest == 0 || self.window.is_some_and(holds)
     }
 
     /// Whether this lets through a whole table that `other` does not.

@@ -21,7 +21,7 @@ const SHARD_SHARE: usize = 8;
 /// pictures of one zone do not all go before a teleport's of another.
 const SPACING: Duration = Duration::from_millis(20);
 /// No player waits for an auditor, so it lines up as if it had come this much later.
-const AUDITORS_HANDICAP: Duration = Duration::from_secs(2);
+const AUDITORS_DELAY: Duration = Duration::from_secs(2);
 
 /// A feed, by a name that stays when its reader opens it again. A feed that has gone is found out at its turn.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -33,7 +33,7 @@ pub struct Job {
 
 /// What a feed that is not level has yet to be sent.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Need {
+pub enum Owed {
     Backlog,
     Picture,
     /// Either of those, for an auditor. It is never refused, and never goes first.
@@ -52,24 +52,24 @@ pub struct Backfills {
 
 impl Backfills {
     /// Returns false, and forgets the job, if it is for a picture and `room` others are waiting.
-    pub fn enter(&mut self, now: Moment, job: Job, need: Need, room: usize) -> bool {
+    pub fn enter(&mut self, now: Moment, job: Job, owed: Owed, room: usize) -> bool {
         // A reader that widens its sieve while it waits keeps its place.
-        if need != Need::Backlog && self.waiting.iter().any(|(_, other)| *other == job) {
+        if owed != Owed::Backlog && self.waiting.iter().any(|(_, other)| *other == job) {
             return true;
         }
         self.leave(job);
         let rivals = self.waiting.iter().filter(|(_, other)| self.may_run(other));
         let of_shard = rivals.clone().filter(|(_, other)| other.group == job.group).count();
-        let at = match need {
-            Need::Backlog => {
+        let at = match owed {
+            Owed::Backlog => {
                 self.behind.push_back(job);
                 return true;
             }
-            Need::Picture if rivals.count() >= room || of_shard >= room.div_ceil(SHARD_SHARE) => {
+            Owed::Picture if rivals.count() >= room || of_shard >= room.div_ceil(SHARD_SHARE) => {
                 return false;
             }
-            Need::Picture => now + SPACING * of_shard as u32,
-            Need::Audit => now + AUDITORS_HANDICAP,
+            Owed::Picture => now + SPACING * of_shard as u32,
+            Owed::Audit => now + AUDITORS_DELAY,
         };
         self.waiting.insert(self.waiting.partition_point(|(other, _)| *other <= at), (at, job));
         true
@@ -94,10 +94,10 @@ impl Backfills {
         self.begun.remove(self.begun.iter().position(|job| self.may_run(job))?)
     }
 
-    pub fn put_back(&mut self, job: Job, need: Need) {
-        match need {
-            Need::Backlog => self.behind.push_front(job),
-            Need::Picture | Need::Audit => self.begun.push_back(job),
+    pub fn put_back(&mut self, job: Job, owed: Owed) {
+        match owed {
+            Owed::Backlog => self.behind.push_front(job),
+            Owed::Picture | Owed::Audit => self.begun.push_back(job),
         }
     }
 

@@ -210,9 +210,9 @@ impl Node {
             && let Some(job) = node.backfills.take_next()
         {
             // A feed that becomes level is its replica's to look after, so that is advanced.
-            if let Some(need) = self.replicas.touch(job.group).and_then(|replica| replica.backfill(node, job))
+            if let Some(owed) = self.replicas.touch(job.group).and_then(|replica| replica.backfill(node, job))
             {
-                node.backfills.put_back(job, need);
+                node.backfills.put_back(job, owed);
             }
         }
         let is_only_yielding = node.budgets.feed_slice == 0 && node.budgets.feed_bytes > 0;

@@ -5,7 +5,7 @@
 //! a piece at a time in the order that `backfill.rs` gives.
 
 use super::{Replica, on_grid};
-use crate::backfill::{Job, Need};
+use crate::backfill::{Job, Owed};
 use crate::commons::Commons;
 use crate::log::Log;
 use crate::parcel::{Detail, Digests, Parcel};
@@ -78,8 +78,8 @@ impl Replica {
             }
         };
         let feed = Feed { reader, id, detail, renewed: node.now, stage };
-        let need = feed.need().expect("a new feed is not level");
-        if !node.backfills.enter(node.now, self.job(reader, id), need, node.config.limits.pictures_waiting) {
+        let owed = feed.owed().expect("a new feed is not level");
+        if !node.backfills.enter(node.now, self.job(reader, id), owed, node.config.limits.pictures_waiting) {
             rare!("node: a picture is refused");
             node.metrics.pictures_refused += 1;
             return end(node, reader, id, Ending::Busy);
@@ -165,7 +165,7 @@ impl Replica {
                 feed.due()
             })
         };
-        let again = feeds.iter_mut().filter(|feed| feed.need().is_none()).filter_map(pump).min();
+        let again = feeds.iter_mut().filter(|feed| feed.owed().is_none()).filter_map(pump).min();
         drop(digests);
         if feeds.len() > UNPACED_FEEDS && node.effects.len() > effects {
             self.pump_at = node.now + (PAUSE_PER_FEED * feeds.len() as u32).min(PAUSE_MAX);
@@ -174,8 +174,8 @@ impl Replica {
         again
     }
 
-    /// Sends one piece to a feed that is not level, and returns what it needs after that.
-    pub fn backfill(&mut self, node: &mut Commons, job: Job) -> Option<Need> {
+    /// Sends one piece to a feed that is not level, and returns what it is owed after that.
+    pub fn backfill(&mut self, node: &mut Commons, job: Job) -> Option<Owed> {
         let (log, upto) = (self.raft.store(), self.last_to_feed());
         let feed =
             self.feeds.iter_mut().find(|feed| (feed.reader, feed.id.track) == (job.reader, job.track))?;
@@ -199,7 +199,7 @@ impl Replica {
             Stage::Batches(_) => feed.send_batches(node, log, upto, PART_BYTES, &mut Digests::default()),
         };
         node.budgets.spend_on_feeds(work);
-        feed.need()
+        feed.owed()
     }
 
     fn last_to_feed(&self) -> u64 {
@@ -215,12 +215,12 @@ impl Cursor {
 
 impl Feed {
     /// `None` once it is level.
-    fn need(&self) -> Option<Need> {
+    fn owed(&self) -> Option<Owed> {
         match self.stage {
             Stage::Batches(Cursor { level: true, .. }) => None,
-            _ if self.detail.stories => Some(Need::Audit),
-            Stage::Batches(_) => Some(Need::Backlog),
-            Stage::Queued(_) | Stage::Picture(_) => Some(Need::Picture),
+            _ if self.detail.stories => Some(Owed::Audit),
+            Stage::Batches(_) => Some(Owed::Backlog),
+            Stage::Queued(_) | Stage::Picture(_) => Some(Owed::Picture),
         }
     }
 

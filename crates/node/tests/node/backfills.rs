@@ -96,7 +96,10 @@ fn a_feed_that_is_behind_goes_before_pictures() {
     let behind = feed(ZONE, 200);
     open(&mut rig, TEST, behind, Start::After(Position(0)));
     let events = events(&mut rig, 200);
-    let is_level = |event: &FeedEvent| matches!(event, FeedEvent::Batch { feed, batch } if *feed == behind && batch.last() >= end);
+    let is_level = |event: &FeedEvent| match event {
+        FeedEvent::Batch { feed, batch } => *feed == behind && batch.last() >= end,
+        _ => false,
+    };
     let level = events.iter().position(is_level).expect("it catches up");
     assert_eq!(finished(&events[..level]), []);
 }

@@ -78,7 +78,10 @@ async fn print(args: Args) -> Result<()> {
     let mut out = std::io::BufWriter::new(std::io::stdout().lock());
     while args.follow || !ends.is_empty() {
         let tailed = tail.next().await?;
-        let lacks_names = |game: &Game| matches!(&tailed, Tailed::Batch { batch, .. } if !log_json::can_name(&game.schema, batch));
+        let lacks_names = |game: &Game| match &tailed {
+            Tailed::Batch { batch, .. } => !log_json::can_name(&game.schema, batch),
+            _ => false,
+        };
         if looked.elapsed() > SCHEMA_STALE_AFTER {
             (game, looked) = (operator.map().await.map_or(game, |map| map.game.clone()), Instant::now());
         }
