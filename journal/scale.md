@@ -1,7 +1,7 @@
 # Climbing to 400,000 players
 
 The aim was 30,000 players on separate machines, then 100,000, then the whole world, mending what each step showed.
-The runs, their machines and their figures are in [docs/scale.md](../docs/scale.md), and are numbered as there.
+The runs, their machines and their figures are in [scale-runs.md](scale-runs.md) and [docs/scale.md](../docs/scale.md), and are numbered as there.
 
 ## A gateway cannot see the network's limit
 
@@ -113,4 +113,42 @@ a busy shard move too. In the planner's test the hottest node falls from 2.3 tim
 **Regions grow ragged.** Shifting borders passes slivers of the towns along chains of gateways, and some came to mirror all twenty town zones. In the planner's test
 a gateway mirrors zones with 6,200 clients in all, where a fresh cut gives about 3,700. Three other rules for which zones cross a border gave 5,950 to 6,230. Coarser slivers made a gathering crowd cause
 seven times the hand-overs. Cutting afresh whenever the crowd has grown by half gives 4,900, and is what we do. It is no cure: run 16's worst gateway
-still applied 139,000 transactions a second, and its 2.6 GB is near the bound.
+still applied 139,000 transactions a second, and its 2.6 GB is near the bound. [The cure](regions.md#ragged-regions) was to choose the chains differently.
+
+## Where the time goes
+
+A change waits half a tick for its frame, and the rest of its way took 35 ms in run 16. Each millisecond off that would buy two of tick, so we took it apart,
+from the servers' own timings and from echoes sent between the machines under load. Medians over processes, in milliseconds:
+
+| | Run 16 | Run 17 | Run 20 | Run 22 |
+|---|---|---|---|---|
+| `view_ms` p50, less half a tick | 36 | 24 | 13 | 14 |
+| In the node, from taking a call to its commit | 15 | 7 | 6 | 6 |
+| Between gateway and node, there and back, with the turns of both | 18 | 8 | 4 | 6 |
+| The rest: between bot and gateway, both ways | 3 | 9 | 2 | 2 |
+| An echo between two machines | | 3 to 7 | | 2 to 3, in run 23 |
+
+The gateway's timing comes from buckets that double, so the last two parts are rough. A call crosses the network six times, two of them inside its commit.
+That is most of the time, and **the same code and load took twice as long on one set of machines as on another** (runs 17 and 20). We had expected to find waits of our own,
+such as the pauses for many readers. Half a round is 2 ms, and we found nothing else worth a change. Run 16's `--shortest-round 3` was probably a mistake: a round grows
+as a node's idle time shrinks, and its slowest nodes turned only 540 times a second. Doing without huge pages changed nothing (run 21).
+
+## Where the packets go
+
+A gateway's machine in run 22 sent 77,000 packets a second. 63,000 were frames, with the answers and pings riding on them, and at most 8,000 were calls. It received as many,
+nearly all from clients: **each frame comes back as a bare acknowledgement**. The links between servers are a sixth of the whole, so halving them would buy 8%, and cost a wait that is worth as much.
+
+Linux acknowledges only every second frame if they are less than 40 ms apart. Run 19 tried that: a gateway's machine sent 62,000 and received 48,000, against 52,000 and 54,000 in run 17.
+So a tick of 35 ms costs hardly more packets than one of 46. It does cost more processor, and it carries no more players.
+
+In run 23 two of fourteen tunnels dropped packets for some seconds at a time, which was enough to lose the p99. We first blamed the planner, which gives fast machines
+a fifth more clients. But those carried 86,000 a second cleanly, and the drops were on machines that had turned slow, at as few as 54,000. One took 15 s to stretch its tick to the limit, so
+the stretch now moves two and a half times as fast, both ways. That gain is reasoned, not measured.
+
+## The drift, and the slow seconds
+
+Run 16's median rose from 81 to 92 ms. We suspected the ragged regions, but they were ragged from the start and did not get worse. The time that gateways took to answer stayed at 33 ms, and the packets
+stayed level too. So the drift is between gateway and bot. What rose there is the tunnels' own traffic, by two-fifths on the bots' machines. A bot that teleports stays on its machine,
+which thus comes to talk to all 88 gateways' machines instead of a few, in smaller batches. We take that for the cause, but have not shown it. Short runs see little of it.
+
+In the slow seconds `view_ms` had a p99 of up to 1.3 s and `ack_ms` mostly did not, so streams were held up and calls were not. They were not traced further.
