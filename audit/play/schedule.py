@@ -118,6 +118,9 @@ TRIALS = {
     "node damaged": Trial(damaged, Choice.writer, "failover"),
     "node replaced": Trial(replaced, Choice.writer, "failover"),
     "node out of disk": Trial(disk_full, Choice.writer, "failover"),
+    "node short of disk": Trial(
+        partial(switched, "disk_cramped on", "disk_cramped off"), Choice.writer, "failover", LONG
+    ),
     "node with a slow disk": Trial(partial(switched, "slow_disk 300", "slow_disk 0"), Choice.writer, "failover"),
     "node with a slow network": Trial(partial(switched, "slow_net 200", "slow_net 0"), Choice.writer, "failover"),
     "machine of several nodes wiped": Trial(each(wiped), Choice.largest_machine, "failover", LONG),
