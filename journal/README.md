@@ -6,7 +6,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 | | |
 |---|---|
 | **Shards** | [Transactions](shard-transactions.md), [moves](moves.md), [keys and homes](keys-and-homes.md), [call records](call-records.md), [the game's runtime](game-runtime.md) |
-| **Nodes** | [Every start is suspect](restart-rule.md), [changing members](changing-members.md), [liveness](liveness.md), [batching](node-batching.md), [who serves feeds](feeds-from-followers.md), [too many pictures](backfills.md), [old values](old-values.md), [one log and one sync](log-and-sync.md), [the log in memory](log-in-memory.md), [links](links.md), [starting 2,000 zones](starting-2000-zones.md) |
+| **Nodes** | [Every start is suspect](restart-rule.md), [changing members](changing-members.md), [their model](membership-model.md), [liveness](liveness.md), [batching](node-batching.md), [who serves feeds](feeds-from-followers.md), [too many pictures](backfills.md), [old values](old-values.md), [one log and one sync](log-and-sync.md), [the log in memory](log-in-memory.md), [links](links.md), [starting 2,000 zones](starting-2000-zones.md) |
 | **The directory** | [Placement](placement.md), [regions](regions.md), [a thousand processes](many-processes.md) |
 | **Gateways** | [One way to make a frame](frames.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [waiting for memory](gateway-cache.md), [far zones](far-zones.md), [sockets](client-sockets.md), [budgets](client-budgets.md) |
 | **Clients** | [The wire format](wire-format.md), [two clients alike](typescript-client.md) |
@@ -16,8 +16,8 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ## Still missed or unproven
 
 ### Safety and staying up
-- Changes of members have had the most bugs, and the last that lost data was found by reading, not by the simulator ([changing-members.md](changing-members.md)).
-  The rule for them is reasoned and tested, not model-checked.
+- Changes of members have had the most bugs, and a model found two more that the simulator had not. It checks only safety, at small bounds,
+  and leaves out snapshots, founding and raft-rs itself ([membership-model.md](membership-model.md)).
 - New faults change what the simulator's old seeds do, so a bug whose only test is its seed is weakly guarded.
   No seed is busy enough to move a hot shard's replicas.
 - Dead letters have no bound, by choice: they are kept until an operator clears them. `zonedb status` and a metric warn of them ([moves.md](moves.md#dead-letters-have-no-bound)).

@@ -2,8 +2,9 @@
 
 **Problem.** A restored disk looks like a current one, and plain Raft then loses committed calls. Our first design's rule (hear every
 other voter's term and end of log, adopt the term, keep the end as a floor) was checked exhaustively, but for three fixed members
-and syncs that take no time. This is what had to be added for a real group. The code is `crates/node/src/replica/restart.rs`.
+and syncs that take no time. This is what had to be added for a real group. The code is `crates/node/src/replica/restart.rs` and `hearing.rs`.
 All of it is reasoned, and then tried by the stories in `crates/node/tests/node/restarts.rs` and `promotions.rs`, by `storms.rs` and by the simulator.
+A [model](membership-model.md) came last, and found two more cases.
 
 **Which voters?** That design said: those of the newest membership that anyone names. That is not safe. Let 1 propose `{1,2}`
 and be deposed before anyone has it. 3 leads `{1,2,3}` and commits with 2. Then 2 is restored, hears `{1,2}` from 1, and asks
@@ -23,6 +24,8 @@ replacement votes under it, is wiped, hears from the other two that it is nobody
 waits for every voter. If a majority does not, nobody can yet have promoted it. It costs one more commit for each move.
 A nominee that restarts would now wait for the dead voter, so the writer withdraws the nomination of one that stops following, and it asks until it
 hears that. That is safe once committed: a majority then holds an entry that any candidate with the old promotion lacks.
+
+**The voters wait for the nominee too,** since it alone may know that it was promoted. A learner's log sets no floor.
 
 **A witness on the replacement's own machine does not count** towards that majority, since one loss can wipe both. We had missed that: in a move
 within a machine, the replica that was leaving and a laggard could vouch for a successor that had helped to commit calls.

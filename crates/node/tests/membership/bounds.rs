@@ -1,0 +1,47 @@
+//! How much may happen in one check, and which part of the rule is left out of it.
+
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    /// Of each replica. The last three are the ones that the map wants, so four make one move and five make two.
+    pub machines: &'static [u8],
+    /// Who may lead the first term. Founder 1 is like 0 if it is leaving, and like 2 if it is staying.
+    pub first_leaders: &'static [u8],
+    pub terms: u8,
+    pub campaigns: u8,
+    /// A membership is as good an entry to lose as a call, so these come only after the last.
+    pub calls: u8,
+    /// Memberships proposed. A move takes three.
+    pub changes: u8,
+    /// Of a machine's disks. Another machine's are lost only once the first's replicas have reached their floors.
+    pub losses: u8,
+    /// The one machine that may be lost, if not any.
+    pub fragile: Option<u8>,
+    /// A lost disk may come back with any prefix of its log, and not only empty.
+    pub restores: bool,
+    /// With the disk as it was, and inquiries that are made again.
+    pub restarts: u8,
+    /// A leader's own sync is a step, so a restart can lose entries that it has sent.
+    pub slow_syncs: bool,
+    pub flaw: Option<Flaw>,
+}
+
+/// A part of the rule that is taken out, to show that the model can tell.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Flaw {
+    NoHearing,
+    NoFloor,
+    VotesInAdoptedTerm,
+    BelievesItsNeighbour,
+    DoesNotWaitForNominee,
+    CountsAnyBallot,
+    /// It goes by the newest membership that anyone names, committed or not.
+    NewestMembershipOnly,
+    /// A swap counts as four plain voters.
+    FourVoters,
+}
+
+impl Bounds {
+    pub fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+}

@@ -1,0 +1,122 @@
+//! Every order of events, within small bounds, in a group that changes its members while it loses disks.
+//! `journal/membership-model.md` says what is real code here, what is not covered, and what it has found.
+//!
+//! The wide bounds take some minutes on all cores, and several GiB:
+//! `WIDE_BOUNDS=1 cargo test --release -p zonedb-node --test membership holds -- --nocapture`
+
+mod bounds;
+mod model;
+mod rosters;
+mod starts;
+mod state;
+
+use bounds::{Bounds, Flaw};
+use model::{Group, NOTHING_LOST, ONE_LEADER, SPARE_MACHINE};
+use stateright::{Checker, HasDiscoveries, Model};
+use std::collections::BTreeSet;
+use std::num::NonZero;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Three fixed members, one wipe and one election.
+const LEAST: Bounds = Bounds {
+    machines: &[0, 1, 2],
+    first_leaders: &[0, 2],
+    terms: 2,
+    campaigns: 1,
+    calls: 0,
+    changes: 0,
+    losses: 1,
+    fragile: None,
+    restores: false,
+    restarts: 0,
+    slow_syncs: false,
+    flaw: None,
+};
+
+const STEADY: Bounds = Bounds {
+    first_leaders: &[2],
+    campaigns: 2,
+    calls: 1,
+    restores: true,
+    restarts: 1,
+    slow_syncs: true,
+    ..LEAST
+};
+const MOVE: Bounds = Bounds { machines: &[0, 1, 2, 3], changes: 3, ..LEAST };
+const MOVE_IN_A_MACHINE: Bounds = Bounds { machines: &[0, 1, 2, 0], ..MOVE };
+
+const WRITER_LOST_IN_A_MOVE: Bounds =
+    Bounds { first_leaders: &[2], campaigns: 2, changes: 2, fragile: Some(2), ..MOVE };
+const FOLLOWER_LOST_IN_A_MOVE: Bounds = Bounds { changes: 3, fragile: Some(1), ..WRITER_LOST_IN_A_MOVE };
+const BOTH_ENDS_OF_A_MOVE_LOST: Bounds =
+    Bounds { first_leaders: &[2], calls: 1, fragile: Some(0), ..MOVE_IN_A_MACHINE };
+
+const SHORT: &[Bounds] = &[STEADY, WRITER_LOST_IN_A_MOVE, FOLLOWER_LOST_IN_A_MOVE, BOTH_ENDS_OF_A_MOVE_LOST];
+
+const WIDE: &[Bounds] = &[
+    Bounds { terms: 3, losses: 2, ..STEADY },
+    Bounds { calls: 1, restores: true, ..MOVE },
+    Bounds { calls: 1, restores: true, ..MOVE_IN_A_MACHINE },
+    Bounds { terms: 3, campaigns: 2, ..MOVE },
+    Bounds { campaigns: 2, ..MOVE_IN_A_MACHINE },
+    Bounds { restarts: 1, slow_syncs: true, ..MOVE },
+    Bounds { losses: 2, ..MOVE },
+    Bounds { changes: 5, ..MOVE },
+    Bounds { machines: &[0, 1, 2, 3, 4], changes: 4, ..MOVE },
+];
+
+fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<Group> {
+    Group::new(bounds).checker().threads(threads).finish_when(until).spawn_dfs().join()
+}
+
+#[test]
+fn the_rule_holds() {
+    let threads = std::thread::available_parallelism().map_or(1, NonZero::get);
+    for &bounds in if std::env::var_os("WIDE_BOUNDS").is_some() { WIDE } else { SHORT } {
+        let checker = check(bounds, threads, HasDiscoveries::AnyFailures);
+        println!("{} states: {bounds:?}", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+/// Each of these bounds is among those within which the whole rule holds.
+#[track_caller]
+fn finds(flaw: Flaw, bounds: Bounds, broken: &'static str) {
+    let until = HasDiscoveries::AnyOf(BTreeSet::from([broken]));
+    let path = check(Bounds { flaw: Some(flaw), ..bounds }, 1, until).assert_any_discovery(broken);
+    println!("{flaw:?}: {:?}", path.into_actions());
+}
+
+#[test]
+fn it_finds_a_start_that_hears_too_few_or_learns_too_little() {
+    finds(Flaw::NoHearing, STEADY, NOTHING_LOST);
+    finds(Flaw::NoFloor, STEADY, NOTHING_LOST);
+    finds(Flaw::VotesInAdoptedTerm, STEADY, ONE_LEADER);
+}
+
+#[test]
+fn it_finds_a_ballot_for_a_forgotten_canvass() {
+    finds(Flaw::CountsAnyBallot, STEADY, NOTHING_LOST);
+}
+
+#[test]
+fn it_finds_a_writer_that_forgets_its_nominee() {
+    finds(Flaw::DoesNotWaitForNominee, WRITER_LOST_IN_A_MOVE, ONE_LEADER);
+}
+
+#[test]
+fn it_finds_trust_in_a_membership_that_never_committed() {
+    finds(Flaw::NewestMembershipOnly, FOLLOWER_LOST_IN_A_MOVE, ONE_LEADER);
+}
+
+#[test]
+fn it_finds_the_wiped_witness() {
+    finds(Flaw::BelievesItsNeighbour, BOTH_ENDS_OF_A_MOVE_LOST, NOTHING_LOST);
+}
+
+#[test]
+fn it_finds_a_machine_with_two_of_four_votes() {
+    finds(Flaw::FourVoters, BOTH_ENDS_OF_A_MOVE_LOST, SPARE_MACHINE);
+}

@@ -1,0 +1,343 @@
+//! What a group may do next: Raft's elections and appends, changes of members, and the loss of disks.
+//!
+//! Nothing here has a timer, so any step that a timeout could cause may be taken at any time. Steps that only stop a
+//! replica from acting, such as a leader's standing down or a trial that fails, are left out.
+
+use crate::bounds::{Bounds, Flaw};
+use crate::rosters::{Roster, Set, Who, has, rosters};
+use crate::state::{Canvass, End, Entry, REPLICAS_MAX, Reign, Replica, Role, Spent, State};
+use stateright::{Model, Property};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Campaign {
+        who: Who,
+        term: u8,
+    },
+    Vote {
+        who: Who,
+        term: u8,
+        candidate: u8,
+    },
+    Win {
+        who: Who,
+    },
+    Call {
+        who: Who,
+    },
+    Propose {
+        who: Who,
+        roster: u8,
+    },
+    /// Takes a leader's log up to `index`, syncs it and says so.
+    Accept {
+        who: Who,
+        term: u8,
+        index: u8,
+    },
+    Sync {
+        who: Who,
+        index: u8,
+    },
+    /// The machine's replicas keep this many entries each.
+    Lose {
+        machine: u8,
+        kept: [u8; 2],
+    },
+    Restart {
+        who: Who,
+    },
+    InquireAgain {
+        who: Who,
+    },
+    /// Takes a testimony, and goes on if that is enough. Its map may be too old to know who has left.
+    Hear {
+        who: Who,
+        witness: Who,
+        has_new_map: bool,
+    },
+}
+
+pub const ONE_LEADER: &str = "a term has one leader";
+pub const NOTHING_LOST: &str = "every later leader has what was committed";
+pub const SPARE_MACHINE: &str = "every membership has a majority without any one machine";
+
+pub struct Group {
+    pub bounds: Bounds,
+    rosters: Vec<Roster>,
+}
+
+impl Group {
+    pub fn new(bounds: Bounds) -> Self {
+        Self { rosters: rosters(&bounds), bounds }
+    }
+
+    pub fn everyone(&self) -> std::ops::Range<Who> {
+        0..self.bounds.machines.len()
+    }
+
+    pub fn on_machine(&self, machine: u8) -> Set {
+        self.everyone().filter(|who| self.bounds.machines[*who] == machine).map(|who| 1 << who).sum()
+    }
+
+    pub fn roster(&self, entry: Entry) -> &Roster {
+        &self.rosters[usize::from(entry.roster)]
+    }
+
+    /// That of a log which is not empty.
+    pub fn in_force(&self, state: &State, end: End) -> &Roster {
+        self.roster(*state.log(end).last().expect("the log has an entry"))
+    }
+
+    fn election_steps(&self, state: &State, who: Who, floor: End, steps: &mut Vec<Step>) {
+        let me = &state.replicas[who];
+        let may_lead = me.end.index > 0 && me.end >= floor && has(self.in_force(state, me.end).voters, who);
+        if may_lead && state.spent.campaigns < self.bounds.campaigns {
+            steps.extend((me.term + 1..=self.bounds.terms).map(|term| Step::Campaign { who, term }));
+        }
+        for &Canvass { term, candidate, end, ballots } in &state.canvasses {
+            if Who::from(candidate) == who {
+                let counts = |least: End| least <= me.end || self.bounds.has(Flaw::CountsAnyBallot);
+                let votes = self.everyone().filter(|voter| ballots[*voter].is_some_and(counts));
+                let has_won =
+                    || self.in_force(state, me.end).is_majority[votes.map(|voter| 1 << voter).sum::<usize>()];
+                steps.extend(
+                    ((me.role, me.term) == (Role::Candidate, term) && has_won()).then_some(Step::Win { who }),
+                );
+            } else if (me.term, me.has_voted) < (term, true)
+                && end >= me.end.max(floor)
+                && has(self.in_force(state, end).voters, who)
+            {
+                steps.push(Step::Vote { who, term, candidate });
+            }
+        }
+    }
+
+    fn follower_steps(&self, state: &State, who: Who, steps: &mut Vec<Step>) {
+        let me = &state.replicas[who];
+        for reign in state.reigns.iter().filter(|it| it.term >= me.term && Who::from(it.leader) != who) {
+            for index in 1..=reign.end().index {
+                let is_member =
+                    reign.log[usize::from(index) - 1..].iter().any(|it| has(self.roster(*it).seats, who));
+                if is_member && !state.holds(me.end, reign.at(index)) {
+                    steps.push(Step::Accept { who, term: reign.term, index });
+                }
+            }
+        }
+    }
+
+    fn leader_steps(&self, state: &State, who: Who, steps: &mut Vec<Step>) {
+        let reign = state.reign(state.replicas[who].term);
+        steps.extend((reign.synced + 1..=reign.end().index).map(|index| Step::Sync { who, index }));
+        if reign.commit == 0 {
+            return;
+        }
+        let is_done = state.spent.changes == self.bounds.changes || self.in_force(state, reign.end()).is_last;
+        steps.extend((is_done && state.spent.calls < self.bounds.calls).then_some(Step::Call { who }));
+        let since_commit = &reign.log[usize::from(reign.commit) - 1..];
+        let is_settled = since_commit.iter().all(|entry| entry.roster == since_commit[0].roster);
+        if is_settled && state.spent.changes < self.bounds.changes {
+            let next = self.roster(since_commit[0]).next.iter();
+            let keeping_itself = next.filter(|roster| has(self.rosters[usize::from(**roster)].voters, who));
+            steps.extend(keeping_itself.map(|&roster| Step::Propose { who, roster }));
+        }
+    }
+
+    /// There will be no further leader, and none but the last can commit. So nothing can go wrong any more.
+    fn is_decided(&self, state: &State) -> bool {
+        state.spent.campaigns == self.bounds.campaigns
+            && state.replicas.iter().all(|replica| replica.role != Role::Candidate)
+            && state.reigns.iter().rev().skip(1).all(|reign| !state.is_led(reign))
+    }
+
+    /// A canvass is kept while its candidate stands, or may stand again because it has forgotten the term.
+    fn forget_lost_elections(state: &mut State) {
+        state.canvasses.retain(|canvass| {
+            let candidate = &state.replicas[Who::from(canvass.candidate)];
+            candidate.term < canvass.term
+                || candidate.term == canvass.term && candidate.role == Role::Candidate
+        });
+    }
+
+    fn campaign(state: &mut State, who: Who, term: u8) {
+        state.spent.campaigns += 1;
+        let me = &mut state.replicas[who];
+        (me.term, me.has_voted, me.role) = (term, true, Role::Candidate);
+        let ballots = std::array::from_fn(|voter| (voter == who).then(End::default));
+        let canvass = Canvass { term, candidate: who as u8, end: me.end, ballots };
+        // One that has forgotten a campaign cannot tell its ballots from those of the next.
+        match state.canvasses.iter_mut().find(|it| (it.term, it.candidate) == (term, canvass.candidate)) {
+            Some(earlier) => earlier.end = earlier.end.max(canvass.end),
+            None => state.canvasses.push(canvass),
+        }
+        state.canvasses.sort();
+    }
+
+    fn win(&self, state: &mut State, who: Who) {
+        let Replica { term, end, .. } = state.replicas[who];
+        let (log, acknowledged) = (state.log(end).into(), [0; REPLICAS_MAX]);
+        // A second leader of a term goes first, where the other's entries cannot be read. Nothing is explored beyond.
+        let place = state.reigns.partition_point(|reign| reign.term < term);
+        state.reigns.insert(
+            place,
+            Reign { term, leader: who as u8, log, commit: 0, acknowledged, synced: end.index },
+        );
+        state.replicas[who].role = Role::Leader;
+        self.append(state, who, None);
+    }
+
+    fn append(&self, state: &mut State, who: Who, roster: Option<u8>) {
+        let term = state.replicas[who].term;
+        let reign = state.reign_mut(term);
+        let roster = roster.unwrap_or(reign.log[reign.log.len() - 1].roster);
+        reign.log = reign.log.iter().copied().chain([Entry { term, roster }]).collect();
+        if !self.bounds.slow_syncs {
+            reign.synced = reign.end().index;
+        }
+        state.replicas[who].end = reign.end();
+    }
+
+    fn accept(state: &mut State, who: Who, term: u8, index: u8) {
+        let reign = state.reign_mut(term);
+        let end = reign.at(index);
+        if end.term == term {
+            reign.acknowledged[who] = reign.acknowledged[who].max(index);
+        }
+        let me = &mut state.replicas[who];
+        (me.has_voted, me.term, me.role, me.end) =
+            (me.has_voted && me.term == term, term, Role::Follower, end);
+    }
+
+    /// A leader commits as soon as it can, which only adds to what it may do and to what must be kept.
+    fn commit(&self, state: &mut State) {
+        for place in 0..state.reigns.len() {
+            let is_led = state.is_led(&state.reigns[place]);
+            let reign = &mut state.reigns[place];
+            if !is_led {
+                (reign.acknowledged, reign.synced) = ([0; REPLICAS_MAX], 0);
+                continue;
+            }
+            let reach = |who: Who| {
+                if who == Who::from(reign.leader) { reign.synced } else { reign.acknowledged[who] }
+            };
+            let holders =
+                |index| self.everyone().filter(|who| reach(*who) >= index).map(|who| 1 << who).sum::<usize>();
+            let is_majority = &self.roster(reign.log[reign.log.len() - 1]).is_majority;
+            let mut open = reign.commit + 1..=reign.end().index;
+            let commit =
+                open.rfind(|index| reign.at(*index).term == reign.term && is_majority[holders(*index)]);
+            reign.commit = commit.unwrap_or(reign.commit);
+            reign.acknowledged = reign.acknowledged.map(|index| if index > reign.commit { index } else { 0 });
+        }
+    }
+}
+
+impl Model for Group {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let (end, floor) = (End { term: 1, index: 1 }, Some(End::default()));
+        let led_by = |leader: u8| State {
+            replicas: std::array::from_fn(|who| {
+                let role = if who == Who::from(leader) { Role::Leader } else { Role::Follower };
+                Replica { term: 1, has_voted: true, end, role, floor, hearing: None }
+            }),
+            reigns: vec![Reign {
+                term: 1,
+                leader,
+                log: [Entry { term: 1, roster: 0 }].into(),
+                commit: 1,
+                acknowledged: [0; REPLICAS_MAX],
+                synced: 1,
+            }],
+            canvasses: Vec::new(),
+            spent: Spent::default(),
+            unmended: 0,
+        };
+        self.bounds.first_leaders.iter().copied().map(led_by).collect()
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        if !one_leader(self, state) || self.is_decided(state) {
+            return;
+        }
+        for who in self.everyone() {
+            let me = &state.replicas[who];
+            if let Some(floor) = me.floor {
+                self.election_steps(state, who, floor, steps);
+                self.follower_steps(state, who, steps);
+            }
+            if me.role == Role::Leader {
+                self.leader_steps(state, who, steps);
+            }
+        }
+        self.fault_steps(state, steps);
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut state = state.clone();
+        match step {
+            Step::Campaign { who, term } => Self::campaign(&mut state, who, term),
+            Step::Vote { who, term, candidate } => {
+                let me = &mut state.replicas[who];
+                (me.term, me.has_voted, me.role) = (term, true, Role::Follower);
+                state.canvasses.iter_mut().find(|it| (it.term, it.candidate) == (term, candidate))?.ballots
+                    [who] = me.floor.max(Some(me.end));
+            }
+            Step::Win { who } => self.win(&mut state, who),
+            Step::Call { who } => {
+                state.spent.calls += 1;
+                self.append(&mut state, who, None);
+            }
+            Step::Propose { who, roster } => {
+                state.spent.changes += 1;
+                self.append(&mut state, who, Some(roster));
+            }
+            Step::Accept { who, term, index } => Self::accept(&mut state, who, term, index),
+            Step::Sync { who, index } => state.reign_mut(state.replicas[who].term).synced = index,
+            Step::Lose { machine, kept } => self.lose(&mut state, machine, kept),
+            Step::Restart { who } => Self::restart(&mut state, who),
+            Step::InquireAgain { who } => {
+                state.spent.restarts += 1;
+                state.replicas[who].hearing = Some(Default::default());
+            }
+            Step::Hear { who, witness, has_new_map } => self.hear(&mut state, who, witness, has_new_map)?,
+        }
+        if one_leader(self, &state) {
+            self.commit(&mut state);
+            self.note_mended(&mut state);
+            Self::forget_lost_elections(&mut state);
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_LEADER, one_leader),
+            Property::always(NOTHING_LOST, nothing_lost),
+            Property::always(SPARE_MACHINE, spare_machine),
+        ]
+    }
+}
+
+fn one_leader(_: &Group, state: &State) -> bool {
+    state.reigns.is_sorted_by(|earlier, later| earlier.term < later.term)
+}
+
+fn nothing_lost(_: &Group, state: &State) -> bool {
+    state.reigns.iter().all(|earlier| {
+        let has_it = |later: &Reign| {
+            later.end().index >= earlier.commit && later.at(earlier.commit) == earlier.at(earlier.commit)
+        };
+        state.reigns.iter().filter(|later| later.term > earlier.term).all(has_it)
+    })
+}
+
+fn spare_machine(group: &Group, state: &State) -> bool {
+    let all: Set = (1 << group.everyone().len()) - 1;
+    state.reigns.iter().all(|reign| {
+        let is_majority = &group.roster(reign.log[reign.log.len() - 1]).is_majority;
+        group.bounds.machines.iter().all(|machine| is_majority[usize::from(all - group.on_machine(*machine))])
+    })
+}

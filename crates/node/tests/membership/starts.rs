@@ -1,0 +1,151 @@
+//! Lost disks, restarts, and the way back. Whether a replica has heard enough is decided by the real `Hearing`.
+
+use crate::bounds::Flaw;
+use crate::model::{Group, Step};
+use crate::rosters::{Who, has, seat, who};
+use crate::state::{End, Replica, Role, State};
+use std::sync::Arc;
+use zonedb_node::hearing::Outlook;
+use zonedb_node::members::Members;
+use zonedb_node::wire::Testimony;
+
+impl Group {
+    pub fn fault_steps(&self, state: &State, steps: &mut Vec<Step>) {
+        for who in self.everyone() {
+            let me = &state.replicas[who];
+            for witness in self.everyone().filter(|_| me.hearing.is_some()) {
+                steps.extend([false, true].map(|has_new_map| Step::Hear { who, witness, has_new_map }));
+            }
+            if state.spent.restarts < self.bounds.restarts {
+                // Any other replica forgets nothing by a restart, and so could only do less after it.
+                let is_floored = me.floor.is_some_and(|floor| floor > me.end);
+                let has_unsynced = me.role == Role::Leader && state.reign(me.term).synced < me.end.index;
+                steps.extend((is_floored || has_unsynced).then_some(Step::Restart { who }));
+                steps.extend((is_floored && me.hearing.is_none()).then_some(Step::InquireAgain { who }));
+            }
+        }
+        if state.spent.losses < self.bounds.losses {
+            for machine in 0..=*self.bounds.machines.iter().max().unwrap() {
+                self.loss_steps(state, machine, steps);
+            }
+        }
+    }
+
+    fn loss_steps(&self, state: &State, machine: u8, steps: &mut Vec<Step>) {
+        let victims = self.on_machine(machine);
+        if state.unmended & !victims == 0 && self.bounds.fragile.is_none_or(|fragile| fragile == machine) {
+            let restorable = self.everyone().filter(|who| has(victims, *who) && self.bounds.restores);
+            let mut lengths = restorable.map(|who| state.replicas[who].end.index);
+            let (first, second) = (lengths.next().unwrap_or(0), lengths.next().unwrap_or(0));
+            for kept in (0..=first).flat_map(|first| (0..=second).map(move |second| [first, second])) {
+                steps.push(Step::Lose { machine, kept });
+            }
+        }
+    }
+
+    /// An old disk has the lowest term that its log allows, and no vote.
+    pub fn lose(&self, state: &mut State, machine: u8, kept: [u8; 2]) {
+        let victims = self.on_machine(machine);
+        for (who, index) in self.everyone().filter(|who| has(victims, *who)).zip(kept) {
+            let log = &state.log(state.replicas[who].end)[..index.into()];
+            let term = log.last().map_or(0, |entry| entry.term);
+            let hearing = Some(Arc::default());
+            state.replicas[who] = Replica { term, end: End { term, index }, hearing, ..Replica::default() };
+        }
+        state.unmended = victims;
+        state.spent.losses += 1;
+    }
+
+    pub fn restart(state: &mut State, who: Who) {
+        let mut me = state.replicas[who].clone();
+        if me.role == Role::Leader {
+            let reign = state.reign(me.term);
+            me.end = reign.at(reign.synced);
+        }
+        state.replicas[who] =
+            Replica { role: Role::Follower, floor: None, hearing: Some(Arc::default()), ..me };
+        state.spent.restarts += 1;
+    }
+
+    pub fn note_mended(&self, state: &mut State) {
+        for who in self.everyone() {
+            let Replica { floor, end, .. } = state.replicas[who];
+            if state.spent.losses == self.bounds.losses || floor.is_some_and(|floor| end >= floor) {
+                state.unmended &= !(1 << who);
+            }
+            // It will never be below that again, so states that differ only in it are one.
+            if floor.is_some_and(|floor| state.holds(end, floor) && state.holds(state.committed(), floor)) {
+                state.replicas[who].floor = Some(End::default());
+            }
+        }
+    }
+
+    /// A witness knows of every commit in its log. Knowing less would only make the listener wait for more.
+    fn testimony(&self, state: &State, witness: Who, listener: Who) -> Testimony {
+        let Replica { term, end, .. } = state.replicas[witness];
+        let mut testimony = Testimony { term: term.into(), end: end.into(), ..Testimony::default() };
+        let mut before = None;
+        for (index, &entry) in (1..).zip(state.log(end)) {
+            if before.replace(entry.roster) == Some(entry.roster) {
+                continue;
+            }
+            let mut members = Members { index: index.into(), ..self.roster(entry).members.clone() };
+            members
+                .nominee
+                .take_if(|it| who(*it) != listener && self.bounds.has(Flaw::DoesNotWaitForNominee));
+            let is_committed = state.holds(state.committed(), End { term: entry.term, index });
+            if is_committed || self.bounds.has(Flaw::NewestMembershipOnly) {
+                testimony.settled = members;
+            } else {
+                testimony.proposed.push(members);
+            }
+        }
+        testimony
+    }
+
+    /// Even a replica that has left may answer, since its node's map may be old.
+    pub fn hear(&self, state: &mut State, me: Who, witness: Who, has_new_map: bool) -> Option<()> {
+        let (bounds, committed) = (&self.bounds, self.in_force(state, state.committed()));
+        if has_new_map && !committed.is_last {
+            return None;
+        }
+        let mut hearing = Arc::unwrap_or_clone(state.replicas[me].hearing.take()?);
+        let testimony = self.testimony(state, witness, me);
+        // To hear a witness again can only make it wait for more, unless that has news of a commit.
+        if witness != me
+            && hearing.has_heard(seat(witness))
+            && testimony.settled.index <= hearing.sum().settled.index
+        {
+            return None;
+        }
+        hearing.add(seat(witness), testimony);
+        hearing.add(seat(me), self.testimony(state, me, me));
+        let is_beside = |seat| bounds.machines[who(seat)] == bounds.machines[me];
+        let outlook = Outlook {
+            me: seat(me),
+            founders: None,
+            is_retired: &|seat| has_new_map && !has(committed.seats, who(seat)),
+            is_waived: &|_| false,
+            is_beside: &|seat| is_beside(seat) && !bounds.has(Flaw::BelievesItsNeighbour),
+        };
+        if hearing.is_enough(&outlook) || bounds.has(Flaw::NoHearing) {
+            self.conclude(&mut state.replicas[me], hearing.sum());
+        } else if witness == me {
+            // It only looked again at what it had.
+            return None;
+        } else {
+            state.replicas[me].hearing = Some(Arc::new(hearing));
+        }
+        Some(())
+    }
+
+    fn conclude(&self, me: &mut Replica, sum: &Testimony) {
+        let bounds = &self.bounds;
+        if sum.term > me.term.into() {
+            (me.term, me.has_voted, me.role) = (sum.term as u8, false, Role::Follower);
+        }
+        me.has_voted |= !bounds.has(Flaw::VotesInAdoptedTerm);
+        let floor = End { term: sum.end.term as u8, index: sum.end.index as u8 };
+        me.floor = Some(if bounds.has(Flaw::NoFloor) { End::default() } else { floor });
+    }
+}

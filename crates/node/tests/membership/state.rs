@@ -1,0 +1,135 @@
+//! One group at one moment, with every message that was ever sent in it.
+//!
+//! There is no network. A canvass or a leader's log stays here for good, and anyone may act on it at any time, so
+//! loss, delay, repetition and reordering are all covered, also across the restarts of sender and receiver.
+
+use crate::rosters::{Set, Who};
+use std::sync::Arc;
+use zonedb_node::EntryId;
+use zonedb_node::hearing::Hearing;
+
+pub const REPLICAS_MAX: usize = 5;
+
+/// An entry. It also stands for the log that ends there, which is a prefix of that of its term's leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct End {
+    pub term: u8,
+    pub index: u8,
+}
+
+impl From<End> for EntryId {
+    fn from(end: End) -> Self {
+        Self { term: end.term.into(), index: end.index.into() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Entry {
+    pub term: u8,
+    /// The membership in force from here on. It is new if it differs from the entry's before.
+    pub roster: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Role {
+    #[default]
+    Follower,
+    Candidate,
+    Leader,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Replica {
+    pub term: u8,
+    pub has_voted: bool,
+    pub end: End,
+    pub role: Role,
+    /// `None` while it takes no part.
+    pub floor: Option<End>,
+    pub hearing: Option<Arc<Hearing>>,
+}
+
+/// What a term's leader has done. It outlives the leader, whose appends may still be on their way.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Reign {
+    pub term: u8,
+    pub leader: u8,
+    pub log: Arc<[Entry]>,
+    /// 0 until it has committed an entry of its own.
+    pub commit: u8,
+    /// How far each has ever said that it has synced, if that is beyond `commit`. It is never taken back.
+    pub acknowledged: [u8; REPLICAS_MAX],
+    /// How much of the log is on the leader's own disk.
+    pub synced: u8,
+}
+
+impl Reign {
+    pub fn at(&self, index: u8) -> End {
+        End { term: self.log[..index.into()].last().map_or(0, |entry| entry.term), index }
+    }
+
+    pub fn end(&self) -> End {
+        self.at(self.log.len() as u8)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Canvass {
+    pub term: u8,
+    pub candidate: u8,
+    pub end: End,
+    /// From each that has voted for it, the least log that it would vote for.
+    pub ballots: [Option<End>; REPLICAS_MAX],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    pub replicas: [Replica; REPLICAS_MAX],
+    /// By term.
+    pub reigns: Vec<Reign>,
+    /// In order.
+    pub canvasses: Vec<Canvass>,
+    pub spent: Spent,
+    /// Those that have lost a disk, and have yet to reach their floors.
+    pub unmended: Set,
+}
+
+/// How much of each bound has been used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Spent {
+    pub campaigns: u8,
+    pub calls: u8,
+    pub changes: u8,
+    pub losses: u8,
+    pub restarts: u8,
+}
+
+impl State {
+    pub fn reign(&self, term: u8) -> &Reign {
+        self.reigns.iter().find(|reign| reign.term == term).expect("the term has had a leader")
+    }
+
+    pub fn reign_mut(&mut self, term: u8) -> &mut Reign {
+        self.reigns.iter_mut().find(|reign| reign.term == term).expect("the term has had a leader")
+    }
+
+    pub fn log(&self, end: End) -> &[Entry] {
+        if end.index == 0 { &[] } else { &self.reign(end.term).log[..end.index.into()] }
+    }
+
+    /// Whether the log that ends at `end` has `entry`.
+    pub fn holds(&self, end: End, entry: End) -> bool {
+        entry.index == 0
+            || self.log(end).get(usize::from(entry.index) - 1).is_some_and(|it| it.term == entry.term)
+    }
+
+    /// The last entry that any leader has committed.
+    pub fn committed(&self) -> End {
+        self.reigns.iter().map(|reign| reign.at(reign.commit)).max().unwrap_or_default()
+    }
+
+    pub fn is_led(&self, reign: &Reign) -> bool {
+        let leader = &self.replicas[Who::from(reign.leader)];
+        (leader.role, leader.term) == (Role::Leader, reign.term)
+    }
+}
