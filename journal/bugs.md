@@ -68,3 +68,5 @@
 | A feed that was behind got nothing while its shard had a picture to send, so in a flood some streams stood still for 25 s | `overload.toml` | `a_feed_that_is_behind_goes_before_pictures` |
 | Nothing bounded a node's backlog of pictures | The whole world's first run | `a_flood_of_pictures_is_bounded_and_finished_a_few_at_a_time` |
 | A call that waited in an overloaded node's queue was sent again every 40 ms | A node's counters in `overload.toml` | `an_overloaded_node_that_may_hold_an_attempt_is_not_pressed` |
+| The fix for the nominee let a wiped replica take news of a commit from a learner, without a floor that covered it. With two moves at once it could then lead under an old membership | The model of membership, at its wide bounds, half an hour after it landed | `a_learners_news_of_a_commit_does_not_end_the_wait` |
+| The first fix for forgotten canvasses still counted an old ballot from a voter that had been wiped with the candidate | The model of membership, at its wide bounds | The same bounds. `a_ballot_for_a_forgotten_canvass_does_not_count` tests the new fix |

@@ -32,10 +32,12 @@ impl Hearing {
         self.heard.insert(witness);
         let sum = &mut self.sum;
         sum.term = sum.term.max(testimony.term);
-        // What only a learner has was never committed, and nobody who may stand could reach such a floor.
-        if !testimony.proposed.last().unwrap_or(&testimony.settled).learners.contains(&witness) {
-            sum.end = sum.end.max(testimony.end);
+        // Nobody who may stand could reach a floor that only a learner has. And its news of a commit must not be
+        // taken without the floor that covers it.
+        if testimony.proposed.last().unwrap_or(&testimony.settled).learners.contains(&witness) {
+            return;
         }
+        sum.end = sum.end.max(testimony.end);
         if testimony.settled.index > sum.settled.index {
             sum.settled = testimony.settled;
         }
@@ -84,5 +86,34 @@ impl Hearing {
 
     fn memberships(&self) -> impl Iterator<Item = &Members> {
         std::iter::once(&self.sum.settled).chain(&self.sum.proposed).filter(|members| members.index > 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::EntryId;
+    use zonedb_model::{NodeId, ReplicaId};
+
+    /// Replica 2 helped to commit its own swap for 5, and was wiped. Only learner 4 has been heard since that ended.
+    /// If 2 went on now, with a floor at the first entry, it could be sent an old membership and lead under it.
+    #[test]
+    fn a_learners_news_of_a_commit_does_not_end_the_wait() {
+        let seat = |id| Seat { replica: ReplicaId(id), node: NodeId(id as u32) };
+        let knowing = |index, voters: [u64; 3], learners: &[u64]| {
+            let (voters, learners) = (voters.map(seat).into(), learners.iter().copied().map(seat).collect());
+            let settled = Members { index, voters, learners, ..Members::default() };
+            Testimony { term: 1, end: EntryId { term: 1, index }, settled, proposed: Vec::new() }
+        };
+        let mut hearing = Hearing::default();
+        hearing.add(seat(2), Testimony::default());
+        hearing.add(seat(1), knowing(1, [1, 2, 3], &[4, 5]));
+        hearing.add(seat(5), knowing(1, [1, 2, 3], &[4, 5]));
+        hearing.add(seat(4), knowing(4, [1, 3, 5], &[4]));
+        let no = &|_| false;
+        let outlook = Outlook { me: seat(2), founders: None, is_retired: no, is_waived: no, is_beside: no };
+        assert!(!hearing.is_enough(&outlook));
+        hearing.add(seat(5), knowing(4, [1, 3, 5], &[4]));
+        assert!(hearing.is_enough(&outlook) && hearing.sum().end.index == 4);
     }
 }

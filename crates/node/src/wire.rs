@@ -138,18 +138,20 @@ pub enum Note {
         term: u64,
     },
 
-    /// A `trial` is Raft's pre-vote.
+    /// A `trial` is Raft's pre-vote. `life` differs with each start of the candidate, which may stand twice in a term
+    /// if its disk has gone back.
     Canvass {
         term: u64,
         trial: bool,
         end: EntryId,
+        life: u64,
     },
-    /// It counts only for a candidate whose log reaches `least`.
+    /// `life` is the canvass's.
     Ballot {
         term: u64,
         trial: bool,
         granted: bool,
-        least: EntryId,
+        life: u64,
     },
     /// The writer has stopped, and the receiver has its whole log.
     TakeOver {

@@ -159,7 +159,7 @@ impl Replica {
 
     fn note_for(&mut self, message: Message) -> Option<Note> {
         let Message { term, index, commit, reject, .. } = message;
-        let id = EntryId { term: message.log_term, index };
+        let (id, life) = (EntryId { term: message.log_term, index }, self.standing.life);
         Some(match message.msg_type {
             MessageType::MsgAppend => {
                 self.leading.as_mut()?.told(message.to, commit);
@@ -175,13 +175,13 @@ impl Replica {
             }
             MessageType::MsgAppendResponse => Note::Appended { term, index, watched: !self.feeds.is_empty() },
             MessageType::MsgSnapshot => Note::Offer { term, base: self.log().base().id },
-            MessageType::MsgRequestPreVote => Note::Canvass { term, trial: true, end: id },
-            MessageType::MsgRequestVote => Note::Canvass { term, trial: false, end: id },
+            MessageType::MsgRequestPreVote => Note::Canvass { term, trial: true, end: id, life },
+            MessageType::MsgRequestVote => Note::Canvass { term, trial: false, end: id, life },
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => Note::Ballot {
                 term,
                 trial: message.msg_type == MessageType::MsgRequestPreVoteResponse,
                 granted: !reject,
-                least: self.log().end().max(self.standing.floor().unwrap_or_default()),
+                life: self.canvasser,
             },
             _ => return None,
         })

@@ -53,6 +53,8 @@ pub struct Replica {
     standing: restart::Standing,
     following: consensus::Following,
     election: elections::Election,
+    /// The life of the candidate that it is answering.
+    canvasser: u64,
     /// While Raft says that it leads.
     leading: Option<leading::Leading>,
     /// One of these two, once it leads and has applied an entry of its own term.
@@ -112,9 +114,11 @@ impl Replica {
             Note::Rejected { term, index, hint } => self.on_rejected(node, from, term, index, hint),
             Note::Nudge { term, end } => self.on_nudge(node, from, term, end),
             Note::NotLeading { term } => self.on_not_leading(node, from, term),
-            Note::Canvass { term, trial, end } => self.on_canvass(node, from, term, trial, end),
-            // It answers a canvass that this replica sent before its disk went back, and has forgotten.
-            Note::Ballot { granted: true, least, .. } if least > self.log().end() => {}
+            Note::Canvass { term, trial, end, life } => {
+                self.canvasser = life;
+                self.on_canvass(node, from, term, trial, end);
+            }
+            Note::Ballot { life, .. } if life != self.standing.life => {}
             Note::Ballot { term, trial, granted, .. } => self.on_ballot(node, from, term, trial, granted),
             Note::TakeOver { term } => self.on_take_over(node, term),
             Note::Offer { term, base } => self.on_offer(node, from, term, base),

@@ -34,6 +34,8 @@ const NOBODY: u64 = u64::MAX;
 const INQUIRE_AGAIN: Duration = Duration::from_secs(1);
 
 pub struct Standing {
+    /// Tells this start from every other.
+    pub life: u64,
     /// `None` until the first inquiry has ended.
     floor: Option<EntryId>,
     inquiry: Option<Inquiry>,
@@ -51,15 +53,18 @@ struct Inquiry {
 
 impl Standing {
     pub fn suspect(node: &mut Commons) -> Self {
-        Self { floor: None, inquiry: Some(Inquiry::new(node)), concluded: node.now, waived: Vec::new() }
+        let inquiry = Inquiry::new(node);
+        Self {
+            life: inquiry.nonce,
+            floor: None,
+            inquiry: Some(inquiry),
+            concluded: node.now,
+            waived: Vec::new(),
+        }
     }
 
     pub fn is_trusted(&self) -> bool {
         self.floor.is_some()
-    }
-
-    pub fn floor(&self) -> Option<EntryId> {
-        self.floor
     }
 
     pub fn admits(&self, end: EntryId) -> bool {

@@ -60,6 +60,7 @@ impl Replica {
             standing: super::restart::Standing::suspect(node),
             following: Default::default(),
             election: Default::default(),
+            canvasser: 0,
             leading: None,
             writer: None,
             planner: None,

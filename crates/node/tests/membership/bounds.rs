@@ -12,7 +12,7 @@ pub struct Bounds {
     pub calls: u8,
     /// Memberships proposed. A move takes three.
     pub changes: u8,
-    /// Of a machine's disks. Another machine's are lost only once the first's replicas have reached their floors.
+    /// Of a machine's disks. Another machine's are lost only once the first's replicas have caught up.
     pub losses: u8,
     /// The one machine that may be lost, if not any.
     pub fragile: Option<u8>,

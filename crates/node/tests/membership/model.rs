@@ -97,10 +97,7 @@ impl Group {
         }
         for &Canvass { term, candidate, end, ballots } in &state.canvasses {
             if Who::from(candidate) == who {
-                let counts = |least: End| least <= me.end || self.bounds.has(Flaw::CountsAnyBallot);
-                let votes = self.everyone().filter(|voter| ballots[*voter].is_some_and(counts));
-                let has_won =
-                    || self.in_force(state, me.end).is_majority[votes.map(|voter| 1 << voter).sum::<usize>()];
+                let has_won = || self.in_force(state, me.end).is_majority[usize::from(ballots)];
                 steps.extend(
                     ((me.role, me.term) == (Role::Candidate, term) && has_won()).then_some(Step::Win { who }),
                 );
@@ -150,11 +147,11 @@ impl Group {
             && state.reigns.iter().rev().skip(1).all(|reign| !state.is_led(reign))
     }
 
-    /// A canvass is kept while its candidate stands, or may stand again because it has forgotten the term.
-    fn forget_lost_elections(state: &mut State) {
+    /// Once its candidate has stopped standing, or has started afresh, a canvass can only use up votes.
+    fn forget_lost_elections(&self, state: &mut State) {
         state.canvasses.retain(|canvass| {
             let candidate = &state.replicas[Who::from(canvass.candidate)];
-            candidate.term < canvass.term
+            candidate.term < canvass.term && self.bounds.has(Flaw::CountsAnyBallot)
                 || candidate.term == canvass.term && candidate.role == Role::Candidate
         });
     }
@@ -163,9 +160,8 @@ impl Group {
         state.spent.campaigns += 1;
         let me = &mut state.replicas[who];
         (me.term, me.has_voted, me.role) = (term, true, Role::Candidate);
-        let ballots = std::array::from_fn(|voter| (voter == who).then(End::default));
-        let canvass = Canvass { term, candidate: who as u8, end: me.end, ballots };
-        // One that has forgotten a campaign cannot tell its ballots from those of the next.
+        let canvass = Canvass { term, candidate: who as u8, end: me.end, ballots: 1 << who };
+        // With the flaw, it cannot tell the ballots of a campaign that it has forgotten from those of this one.
         match state.canvasses.iter_mut().find(|it| (it.term, it.candidate) == (term, canvass.candidate)) {
             Some(earlier) => earlier.end = earlier.end.max(canvass.end),
             None => state.canvasses.push(canvass),
@@ -282,8 +278,11 @@ impl Model for Group {
             Step::Vote { who, term, candidate } => {
                 let me = &mut state.replicas[who];
                 (me.term, me.has_voted, me.role) = (term, true, Role::Follower);
-                state.canvasses.iter_mut().find(|it| (it.term, it.candidate) == (term, candidate))?.ballots
-                    [who] = me.floor.max(Some(me.end));
+                state
+                    .canvasses
+                    .iter_mut()
+                    .find(|it| (it.term, it.candidate) == (term, candidate))?
+                    .ballots |= 1 << who;
             }
             Step::Win { who } => self.win(&mut state, who),
             Step::Call { who } => {
@@ -307,7 +306,7 @@ impl Model for Group {
         if one_leader(self, &state) {
             self.commit(&mut state);
             self.note_mended(&mut state);
-            Self::forget_lost_elections(&mut state);
+            self.forget_lost_elections(&mut state);
         }
         Some(state)
     }

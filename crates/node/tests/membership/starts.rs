@@ -70,7 +70,9 @@ impl Group {
     pub fn note_mended(&self, state: &mut State) {
         for who in self.everyone() {
             let Replica { floor, end, .. } = state.replicas[who];
-            if state.spent.losses == self.bounds.losses || floor.is_some_and(|floor| end >= floor) {
+            if state.spent.losses == self.bounds.losses
+                || floor.is_some_and(|floor| end >= floor.max(state.committed()))
+            {
                 state.unmended &= !(1 << who);
             }
             // It will never be below that again, so states that differ only in it are one.

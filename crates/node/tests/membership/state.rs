@@ -78,8 +78,7 @@ pub struct Canvass {
     pub term: u8,
     pub candidate: u8,
     pub end: End,
-    /// From each that has voted for it, the least log that it would vote for.
-    pub ballots: [Option<End>; REPLICAS_MAX],
+    pub ballots: Set,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -90,7 +89,7 @@ pub struct State {
     /// In order.
     pub canvasses: Vec<Canvass>,
     pub spent: Spent,
-    /// Those that have lost a disk, and have yet to reach their floors.
+    /// Those that have lost a disk, and have yet to catch up.
     pub unmended: Set,
 }
 

@@ -79,12 +79,13 @@ fn a_ballot_for_a_forgotten_canvass_does_not_count() {
     let canvassed = Rc::new(Cell::new(None));
     let seen = canvassed.clone();
     rig.lose(move |from, to, note| match *note {
-        Note::Canvass { term, trial, end } => {
+        Note::Canvass { term, trial, end, life } => {
             if from == behind {
                 seen.set(Some(Note::Canvass {
                     term,
                     trial,
                     end: EntryId { index: end.index + 100_000, ..end },
+                    life: life ^ 1,
                 }));
             }
             true
