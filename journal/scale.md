@@ -129,7 +129,7 @@ from the servers' own timings and from echoes sent between the machines under lo
 | An echo between two machines | | 3 to 7 | | 2 to 3, in run 23 |
 
 The gateway's timing comes from buckets that double, so the last two parts are rough. A call crosses the network six times, two of them inside its commit.
-That is most of the time, and **the same code and load took twice as long on one set of machines as on another** (runs 17 and 20). We had expected to find waits of our own,
+That is most of the time, and **the same load on each server took twice as long on one set of machines as on another** (runs 17 and 20, though the bots also had a core more in the second). We had expected to find waits of our own,
 such as the pauses for many readers. Half a round is 2 ms, and we found nothing else worth a change. Run 16's `--shortest-round 3` was probably a mistake: a round grows
 as a node's idle time shrinks, and its slowest nodes turned only 540 times a second. Doing without huge pages changed nothing (run 21).
 
@@ -147,7 +147,7 @@ the stretch now moves two and a half times as fast, both ways. That gain is reas
 
 ## The drift, and the slow seconds
 
-Run 16's median rose from 81 to 92 ms. We suspected the ragged regions, but they were ragged from the start and did not get worse. The time that gateways took to answer stayed at 33 ms, and the packets
+Run 16's median rose from 81 to 92 ms. We suspected the ragged regions, but they were ragged from the start and got little worse. The time that gateways took to answer stayed at 33 ms, and the packets
 stayed level too. So the drift is between gateway and bot. What rose there is the tunnels' own traffic, by two-fifths on the bots' machines. A bot that teleports stays on its machine,
 which thus comes to talk to all 88 gateways' machines instead of a few, in smaller batches. We take that for the cause, but have not shown it. Short runs see little of it.
 
