@@ -1,7 +1,7 @@
 # An independent audit
 
 **The problem.** The checker was written with the code and shares its blind spots. [audit/](../audit/README.md) was written
-from the brief, `docs/` and the game's source alone, in Python, on the JSON protocol.
+from the brief, `docs/` and the game's source alone, in Python. A second reader of the documents then extended it to what the first had left out.
 
 ## Choices
 
@@ -16,12 +16,19 @@ from the brief, `docs/` and the game's source alone, in Python, on the JSON prot
   their storms make their process late. The bounds are the documents', and are seconds. The short run judges none of them.
 - **A fault that is to test a bound outlasts it.** Faults used to last 4 s at most, so a failover that waited for its node would nearly have passed.
 - **The crowd is owed five times the bound on memory,** 2,500 MiB, which the check counts from the log. Its gateway grew by 21 to 52 MiB.
+- **A game of its own, inside the same run.** Driftmere has no hooks, no dead letters and one trivial timer. A second scenario would have needed its own faults. So
+  `post.ts` is published on top of Driftmere, and meets every trial, also on separate machines. Its hooks run for every bot and sentinel too.
+- **Binary is recorded as JSON.** One translator keeps a binary client's books, and no check had to be written twice. Section 9 of the protocol was enough: it worked at the first try.
+- **Clocks are put wrong from outside,** by twenty lines of C that are preloaded, since the servers have no switch for it.
 
 ## What it found
 
 | | |
 |---|---|
 | In the system | A JSON client that sent calls or subscriptions behind its `hello` could get their refusals before `welcome`. On a gateway that had just restarted, good subscriptions failed for good. It showed in each of the first three runs. Fixed in `f33dc40` |
+| In the system, by the post | A player with an open connection was seen off for good once 16 other sessions of its had come and gone. It showed four times in the first full run, only for slow readers, since only they did not reconnect with their twins. Every run now ends with 40 reloads |
+| | A connection kept the wrong clock that it was welcomed with, and refused calls for an hour after that was put right |
+| | For a few tenths of a second after a publish, `zonedb log --follow` printed a new table with no name. These three were fixed in `4cca960` |
 | In the documents | Nothing said what a line of `zonedb log` holds, what `--testing` takes, or whether a filter matches a table without its column. All three are there now |
 | In the documents, later | C8's "within two seconds" had two readings, and one is false. A gateway holds each call for 1.5 s, so the first refusal comes 1.6 to 2.3 s after a shard's loss. Nor did they say that a call which never ran can be answered *unknown*. Both are said now |
 
@@ -69,6 +76,11 @@ Power cuts dropped unsynced writes. The 1.14 s was not traced.
   over 60 ms. No bound was changed.
 - **Two planted faults were missed, once each.** A wait was laid to any fault that it touched, so a stall planted while the directory was down was called a slow
   failover of the fault before. And a frontier set to zero had not gone back, since after a teleport all its shards were new.
+
+- **The post's own mistakes.** The audit's client kept its latest birth for ever, which the protocol does not ask. It forgot that a JWT was bad once a gateway with a slow clock had taken it.
+  The first try at the reloads passed on the faulty build, because its players happened to reconnect. A knock on the door was once closed without an error, most likely by a hand-over, which it now follows.
+- **A third starved run** (`--seed 4`, beside two builds on the same cores) had eleven sentinels wait 3.1 to 6.9 s, while their own loop took up to 0.9 s a turn. The same five trials then passed, with no wait over 1.6 s.
+- **A node's clock an hour ahead for 7 s** was tried once, and is not a trial, since the documents ask for ten seconds. Eight timers that were set meanwhile had not fired 100 s later. `operations.md` now says so.
 
 ## Not shown
 
