@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
+use zonedb_model::map::LEASE;
 use zonedb_model::request::{Answer, Decline, Outcome, Presence};
 use zonedb_model::{Cells, FastMap, GatewayId, RowId, SessionId, Timestamp, Value, rare};
 
@@ -22,6 +23,8 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CLOSED_LINGERS: Duration = Duration::from_secs(1);
 /// A gateway that is not on the map may only be newer than this node's copy of it.
 const MAP_LAG: Duration = Duration::from_secs(3);
+/// After an outage, by when a gateway has told of whoever came meanwhile, or would have said that they have left.
+const SPARED_FOR: Duration = LEASE.saturating_add(CHECK_EVERY);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Leases {
@@ -43,6 +46,8 @@ struct Lease {
 #[derive(Default)]
 pub struct LeaseWatch {
     pub next_check: Timestamp,
+    /// When the shard was last known to be unable to take gateways' news.
+    pub deaf_at: Option<Timestamp>,
     /// The gateways that hold leases and are not on the map, and when that was first seen.
     missing: FastMap<GatewayId, Timestamp>,
 }
@@ -128,6 +133,11 @@ pub fn check_leases(
         }
     }
     watch.missing = still_missing;
+    watch.deaf_at.take_if(|at| wall < *at || wall - *at >= SPARED_FOR);
+    if watch.deaf_at.is_some() {
+        watch.next_check = wall + CHECK_EVERY;
+        return;
+    }
 
     let ending = state
         .books

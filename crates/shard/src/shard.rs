@@ -229,6 +229,11 @@ impl Shard {
         true
     }
 
+    /// Until now it could not be told who has connected, so for a while it takes nobody to have left.
+    pub fn spare_leases(&mut self, wall: Timestamp) {
+        self.writing().1.lease_watch.deaf_at = Some(wall);
+    }
+
     /// When `tick` next has work, by the wall clock. It may be in the past, and any input may change it. Cheap.
     pub fn next_deadline(&self) -> Option<Timestamp> {
         chores::next_deadline(&self.state, self.writer.as_ref()?)

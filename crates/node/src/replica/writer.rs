@@ -32,6 +32,7 @@ impl Replica {
     pub(super) fn start_writing(&mut self, node: &mut Commons) {
         let shard = self.machine.shard();
         shard.lead(node.config.limits.shard, node.random.random());
+        shard.spare_leases(node.wall);
         node.began_writing.push(shard.id());
         self.writer =
             Some(Writer { held: VecDeque::new(), sealed: shard.position(), couriers: Couriers::default() });
@@ -116,7 +117,12 @@ impl Replica {
     fn run_timers(&mut self, node: &mut Commons) -> Option<Moment> {
         if self.machine.shard().next_deadline()? <= node.wall {
             // Whatever is in the way, its end will advance this replica.
-            self.admit(node).ok()?;
+            if let Err(decline) = self.admit(node) {
+                if decline != Decline::Overloaded {
+                    self.machine.shard().spare_leases(node.wall);
+                }
+                return None;
+            }
             let gateways = &node.atlas.map()?.gateways;
             let mut context = node.game.as_mut()?.context(node.wall);
             if !self.machine.shard().tick(&mut context, &|gateway| gateways.contains_key(&gateway)) {
