@@ -16,7 +16,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ## Still missed or unproven
 
 ### Safety and staying up
-- Changes of members have had the most bugs, and a model found two more that the simulator had not. It checks only safety, at small bounds,
+- Changes of members have had the most bugs, and a model found four more that the simulator had not. It checks only safety, at small bounds,
   and leaves out snapshots, founding and raft-rs itself ([membership-model.md](membership-model.md)).
 - New faults change what the simulator's old seeds do, so a bug whose only test is its seed is weakly guarded.
   No seed is busy enough to move a hot shard's replicas.

@@ -19,20 +19,27 @@ It checks that a term has one leader, that every later leader has what was commi
 
 ## What it found
 
-Two bugs, in its first runs that got deep enough. Neither had been met by the simulator.
+Two bugs, in its first runs that got deep enough, and then a hole in each of our fixes. The simulator had met none of the four.
 
 **A wiped writer did not wait for the nominee.** The writer promotes the nominee, and only those two have that entry. The nominee stands, and gets the
 writer's vote. The writer is wiped, and asks the other voters, who know of neither the promotion nor the term. It votes again, and the term has two
 leaders. We had made a nominee wait for the voters, and never asked whether the voters must wait for it. Now it counts as one of them.
 
 That fix broke 5 of 6,000 simulator seeds, none for safety. A nominee that is always heard may have the longest log, which then became a floor that nobody
-who could stand would ever reach. So a learner's log sets no floor.
+who could stand would ever reach. So a learner's log was made to set no floor. **That was unsafe,** as the wide bounds showed after it had landed: with two
+moves at once, a wiped replica heard from a learner that it had been replaced, and went on with a floor below that very commit. Now only a learner's term is heeded.
 
 **A ballot for a forgotten canvass.** A candidate loses its disk while its canvass is on its way, and stands again in the same term with a shorter log.
 The voter judges the old canvass, and the candidate counts the ballot. To lose a call, the writer must also have lost it unsynced, and the canvass must
-be overtaken by a whole inquiry, so it is far-fetched. But we say that any packet may be late. A ballot now names the least log that it is for.
+be overtaken by a whole inquiry, so it is far-fetched. But we say that any packet may be late. Our first fix had a ballot name the least log that
+it was for. That still counted the ballot of a voter that had been wiped along with the candidate. Now a ballot names the start of the candidate that it answers.
 
-Each has a story with real nodes as well, in [bugs.md](bugs.md).
+Each has a direct test as well, in [bugs.md](bugs.md).
+
+**One trace made us change the model and not the server.** It let a second disk be lost as soon as the first had reached its floor. An entry can commit on
+the strength of an acknowledgement from a disk that is already gone, and if the writer then loses it unsynced, it is on one disk and under nobody's floor.
+Losing that disk too is two of three, which is not promised. So a second loss now waits until the first replica has *all that is committed*. For an
+operator that means until `zonedb status --check` passes.
 
 ## It can tell
 
@@ -46,15 +53,29 @@ With one part of the rule taken out, each of these is found within bounds where 
 | Distrusting a witness on the same machine | A committed entry is lost |
 | Joint consensus, for four plain voters | One machine has half the votes |
 | Waiting for the nominee | Two leaders |
-| The ballot's least log | A committed entry is lost |
+| The candidate's start in a ballot | A committed entry is lost |
 
-**Two parts were not missed** in 4.4 million states each (one move, two campaigns, one wipe): that the *nominee* waits for every voter, and that
+**Two parts were not missed** in 4.4 million states each (one move, two campaigns, one wipe, before the last two fixes): that the *nominee* waits for every voter, and that
 proposed memberships are heeded at all. Without them a replica can vote twice in a term, but no second leader came of it. At first we checked for that
 too. By our reading of one trace the whole rule allows it, harmlessly, once a swap has been called off, so we dropped it. Both parts stay.
 
 ## The bounds
 
-The ordinary tests have four small ones, of 3 million states in all. With the flaws they took 17 s on two busy cores.
+The ordinary tests have four small ones, of about 3 million states in all. With the flaws they took 17 s on two busy cores.
+They missed both holes in the fixes, so **run the wide ones after any change to the rule**. The command is in `main.rs`. Each has two terms, one campaign and
+one wiped machine unless it says otherwise, and a move has three memberships. All pass. On three cores of a busy machine:
+
+| | Millions of states | Seconds |
+|---|---|---|
+| No move. Three terms, two campaigns, a call, two losses that may be restores, a restart, slow syncs | 12.6 | 70 |
+| A move, a call, restores | 5.5 | 18 |
+| The same within a machine | 25.5 | 99 |
+| A move, three terms, two campaigns | 37.8 | 120 |
+| A move within a machine, two campaigns | 8.1 | 56 |
+| A move, a restart, slow syncs | 22.3 | 104 |
+| A move, two losses | 1.2 | 4 |
+| A move, with five memberships | 2.5 | 9 |
+| Two moves at once, as far as four memberships | 82.4 | 335 |
 
 The first version passed 4.6 million states at a depth of 12, with a move needing 30. What made it fit: a bound on campaigns, concluding in the same step as
 the last testimony (as the server does), and stopping where no further leader can arise.
@@ -62,7 +83,8 @@ the last testimony (as the server does), and stopping where no further leader ca
 ## Not covered
 
 - **Progress.** It checks safety alone. The stall that our own fix caused was found by the simulator.
-- **Snapshots, trimming, founding and the operator's override,** and groups of other than three voters.
+- **Snapshots, trimming, founding and the operator's override,** and groups of other than three voters. One case there worries us, by reasoning
+  alone: just after a snapshot a voter knows of a membership that is ahead of its log, which is news of a commit without its floor, as the learner's was.
 - **raft-rs, and `install_members`,** which tells it of our memberships. A mistake in the right-hand column above would not be seen.
 - **A map that changes its mind** during a move, and a witness that is damaged in some other way than by going back.
 - **An old disk with a tail that was later overwritten.** One comes back with a prefix of its last log.

@@ -25,7 +25,7 @@ waits for every voter. If a majority does not, nobody can yet have promoted it. 
 A nominee that restarts would now wait for the dead voter, so the writer withdraws the nomination of one that stops following, and it asks until it
 hears that. That is safe once committed: a majority then holds an entry that any candidate with the old promotion lacks.
 
-**The voters wait for the nominee too,** since it alone may know that it was promoted. A learner's log sets no floor.
+**The voters wait for the nominee too,** since it alone may know that it was promoted. Of a learner's word only the term is heeded.
 
 **A witness on the replacement's own machine does not count** towards that majority, since one loss can wipe both. We had missed that: in a move
 within a machine, the replica that was leaving and a laggard could vouch for a successor that had helped to commit calls.
