@@ -32,8 +32,8 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ### Speed
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).
 - `world.toml` has not passed three times running: four of its last nine runs did.
-- In a flood of calls the p99 is 1 to 5 s. It is back within 3 s afterwards, but `overload.toml` has yet to exit 0: since the fix it has run only on a busy machine,
-  which missed 100 ms before the flood as well ([overload.md](overload.md)). The simulator does not overload a gateway.
+- In a flood of calls the p99 is 1 to 6 s, and an answer has taken 7.5 s of the 10 allowed. It is back within 3 s afterwards. Since the fix `overload.toml` has run only on a busy machine,
+  and exited 0 in the last of four runs. The others missed 100 ms before the flood as well as after ([overload.md](overload.md)). The simulator does not overload a gateway.
 - Frames made from shared chunks a cell were not built, only two designs on either side of them ([finding-changes.md](finding-changes.md)).
 - Old values rebuilt from a checkpoint were measured in one shard, not in a cluster ([old-values.md](old-values.md)).
 - Short rounds halved the time to an acknowledgement, but cost lightly loaded nodes half as much CPU again, and doubled its p99 in one run of

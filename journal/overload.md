@@ -93,10 +93,12 @@ Single runs of `overload.toml --gateways 9`, on a machine that was busy with bui
 | And costs, with more builds running | 2,525 | 4,260 | 115 to 144 | 151 | 1 |
 | At `--scale 0.8`: before | 17,089 | 4,994 | 94 to 139 | 111 | 1 |
 | At `--scale 0.8`: all of it | 2,972 | 5,157 | 98 to 113 | 108 | 1 |
+| `922f3e1`, with other work on speed, begun in a lull | 5,091 | 7,506 | 94 to 132 | 90.4 | **0** |
 
-With the changes, latency is back within three seconds to about what it was before the flood, where it took 10 to 17. But on that machine it was not under 100 before the flood either.
+With the changes, latency is back within three seconds to about what it was before the flood, where it took 10 to 17. But on that machine it was seldom under 100 before the flood either,
+so the one pass has no slack, and has not been repeated.
 
-**What is left.** In the flood's first two seconds the p99 is 3 to 5 s, and then 1 to 2. A gateway rations only once its rounds are late, and what came in until then counts
+**What is left.** In the flood's first two seconds the p99 is 3 to 6 s, and then mostly 1 to 3. A gateway rations only once its rounds are late, and what came in until then counts
 towards its usual rate. So it takes about twice the usual, not one and a half times, and the town's node is full throughout.
 
 ## Sockets that nobody reads
