@@ -7,6 +7,7 @@
 //! Who the voters are is on the suspect disk too. So it goes by the newest committed membership that anyone names,
 //! *and* every later one that anyone has proposed, since any of those may be the one in force. Their nominees
 //! count as voters. A replica that has left its group does not answer, and the map names those who followed it.
+//! Whenever it learns of a newer committed membership, it asks everyone again.
 //!
 //! A replacement must not wait for the dead voter that it replaces, and cannot tell that it is new. It goes on when
 //! a majority has answered from other machines, and none names it as a voter or a nominee, since then no vote of its
@@ -30,6 +31,8 @@ use zonedb_model::{Moment, NodeId, rare};
 
 /// A vote for no replica, which uses up a term's.
 const NOBODY: u64 = u64::MAX;
+/// Where a group's first membership is in its log.
+const FOUNDED_AT: u64 = 1;
 /// A replica that has been without a leader for this long, and has no other way to get one, inquires again.
 const INQUIRE_AGAIN: Duration = Duration::from_secs(1);
 
@@ -81,6 +84,22 @@ impl Inquiry {
             asked_all: node.now,
         }
     }
+
+    /// Returns whether the others must be asked again. Just after a snapshot, a witness knows of a membership that
+    /// its log does not reach. Only what the others say *after* that commit is sure to give a floor that covers it.
+    fn hear(&mut self, witness: Seat, nonce: u64, testimony: Testimony) -> bool {
+        if nonce != self.nonce {
+            return false;
+        }
+        let known = self.hearing.sum().settled.index.max(FOUNDED_AT);
+        self.hearing.add(witness, testimony);
+        let is_news = self.hearing.sum().settled.index > known;
+        if is_news {
+            self.hearing.forget_all_but(witness);
+            self.nonce = self.nonce.wrapping_add(1);
+        }
+        is_news
+    }
 }
 
 fn is_beside(node: &Commons, seat: Seat) -> bool {
@@ -104,9 +123,11 @@ impl Replica {
     }
 
     pub(super) fn on_testimony(&mut self, node: &mut Commons, from: Seat, nonce: u64, testimony: Testimony) {
-        if let Some(inquiry) = self.standing.inquiry.as_mut().filter(|inquiry| inquiry.nonce == nonce) {
-            inquiry.hearing.add(from, testimony);
-            self.try_to_conclude(node);
+        let Some(inquiry) = &mut self.standing.inquiry else { return };
+        let must_ask_again = inquiry.hear(from, nonce, testimony);
+        self.try_to_conclude(node);
+        if must_ask_again {
+            self.inquire(node);
         }
     }
 
@@ -169,7 +190,7 @@ impl Replica {
         if inquiry.hearing.is_enough(&outlook) {
             let hearing = self.standing.inquiry.take().expect("it was there just now").hearing;
             let sum = hearing.sum();
-            self.conclude(node, sum, founders.filter(|_| sum.settled.index <= 1));
+            self.conclude(node, sum, founders.filter(|_| sum.settled.index <= FOUNDED_AT));
         }
     }
 
@@ -222,5 +243,44 @@ impl Replica {
         self.standing.waived = nodes.to_vec();
         self.try_to_conclude(node);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_model::ReplicaId;
+
+    fn seat(id: u64) -> Seat {
+        Seat { replica: ReplicaId(id), node: NodeId(id as u32) }
+    }
+
+    fn knowing(index: u64, voters: [u64; 3], learners: &[u64], end: (u64, u64)) -> Testimony {
+        let (voters, learners) = (voters.map(seat).into(), learners.iter().copied().map(seat).collect());
+        let settled = Members { index, voters, learners, ..Members::default() };
+        Testimony { term: end.0, end: EntryId { term: end.0, index: end.1 }, settled, proposed: Vec::new() }
+    }
+
+    /// Replica 2 helped to commit its own swap for 5, and went back to an old disk with a long tail. If it went on with
+    /// that as its floor, it could lead under the old membership, with the vote of 1, which has only a snapshot.
+    #[test]
+    fn a_snapshots_news_of_a_commit_makes_earlier_testimony_too_old() {
+        let no = &|_| false;
+        let outlook = Outlook { me: seat(2), founders: None, is_retired: no, is_waived: no, is_beside: no };
+        let mut inquiry =
+            Inquiry { nonce: 8, hearing: Hearing::default(), ask_at: Moment(0), asked_all: Moment(0) };
+        inquiry.hearing.add(seat(2), knowing(2, [1, 2, 3], &[5], (1, 20)));
+        let early = knowing(2, [1, 2, 3], &[5], (1, 2));
+        assert!(!inquiry.hear(seat(5), 8, early.clone()));
+        assert!(inquiry.hear(seat(1), 8, knowing(7, [1, 3, 5], &[], (1, 2))));
+        inquiry.hear(seat(5), 8, early);
+        assert!(
+            !inquiry.hearing.is_enough(&outlook),
+            "neither the early answer counts, nor a late copy of it"
+        );
+
+        inquiry.hear(seat(5), inquiry.nonce, knowing(7, [1, 3, 5], &[], (2, 7)));
+        assert!(inquiry.hearing.is_enough(&outlook));
+        assert_eq!(inquiry.hearing.sum().end, EntryId { term: 2, index: 7 });
     }
 }
