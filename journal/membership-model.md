@@ -86,7 +86,8 @@ the last testimony (as the server does), and stopping where no further leader ca
 - **Snapshots, trimming, founding and the operator's override,** and groups of other than three voters. Writing this list showed one more case:
   just after a snapshot a voter knows of a membership that is ahead of its log, which is news of a commit without its floor, as the learner's was.
   Our first fix (`7a9cf6b`) waited until some log reached the membership's index. A reviewer showed that an old disk's long tail satisfies that. The fault in both
-  cases is late news with early testimony, so now news of a commit makes a replica hear everyone again. That has a direct test, but the whole trace is only reasoned.
+  cases is late news with early testimony, so now news of a commit makes a replica hear everyone again. That goes for its own news too, as a second review pointed out.
+  The rule has a direct test, but the whole trace is only reasoned, and the model does not run it: it lets a replica go on sooner than the server does.
 - **raft-rs, and `install_members`,** which tells it of our memberships. A mistake in the right-hand column above would not be seen.
 - **A map that changes its mind** during a move, and a witness that is damaged in some other way than by going back.
 - **An old disk with a tail that was later overwritten.** One comes back with a prefix of its last log.

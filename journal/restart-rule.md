@@ -27,6 +27,8 @@ hears that. That is safe once committed: a majority then holds an entry that any
 
 **The voters wait for the nominee too,** since it alone may know that it was promoted. Of a learner's word only the term is heeded.
 
+**News of a committed membership makes it hear everyone again.** What they said before that commit need not cover it ([membership-model.md](membership-model.md)).
+
 **A witness on the replacement's own machine does not count** towards that majority, since one loss can wipe both. We had missed that: in a move
 within a machine, the replica that was leaving and a laggard could vouch for a successor that had helped to commit calls.
 

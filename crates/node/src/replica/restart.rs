@@ -179,7 +179,7 @@ impl Replica {
         let (me, own) = (self.seat(node), self.testimony());
         let founders = self.founders(node);
         let Some(inquiry) = &mut self.standing.inquiry else { return };
-        inquiry.hearing.add(me, own);
+        inquiry.hear(me, inquiry.nonce, own);
         let outlook = Outlook {
             me,
             founders: founders.as_ref(),
