@@ -72,3 +72,4 @@
 | The first fix for forgotten canvasses still counted an old ballot from a voter that had been wiped with the candidate | The model of membership, at its wide bounds | The same bounds. `a_ballot_for_a_forgotten_canvass_does_not_count` tests the new fix |
 | After an outage, a new writer ran `onDisconnect` for a player who had come back meanwhile, before the gateway could say so | The independent audit | `a_new_writer_ends_no_lease_until_gateways_have_had_time_to_speak` |
 | A voter that had just had a snapshot could tell a wiped replica of its replacement, without a floor that covered that commit | Reasoning, from the like bug with a learner | `a_snapshots_news_of_a_commit_makes_earlier_testimony_too_old` |
+| A connection that was welcomed while its gateway's clock was behind outlived its JWT by as much | The independent audit | `a_jwt_expires_once_by_whichever_clock_gets_there_first`, and the audit |

@@ -168,7 +168,7 @@ impl Driver {
     }
 
     fn on_hello(&mut self, now: Moment, id: ConnectionId, address: IpAddr, hello: Hello) {
-        match self.sign_in.admit(now, address, &hello.credential) {
+        match self.sign_in.admit(now, self.clock.wall(), address, &hello.credential) {
             Ok(pass) => {
                 if let Some(oldest) = self.sign_in.remember(id, &pass) {
                     let error = Error::new(ErrorCode::Limit, "this identity has too many connections");
@@ -213,7 +213,7 @@ impl Driver {
         if self.drops.look() {
             self.core.on_drops();
         }
-        while let Some(id) = self.sign_in.next_expired(now) {
+        while let Some(id) = self.sign_in.next_expired(now, self.clock.wall()) {
             self.sockets.dismiss(
                 now,
                 id,

@@ -3,20 +3,22 @@
 //! A caller's key comes only from here. Chosen keys are in three ranges that cannot meet: numbers that a
 //! JWT's subject spells out, hashes of other subjects, and guests.
 
+mod expiries;
 mod jwt;
 mod key_set;
 
 use anyhow::{Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use expiries::{Expiries, Expiry};
 use jwt::Verifier;
 use ring::{digest, hmac};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 use zonedb_gateway::{Admitted, ConnectionId};
-use zonedb_model::{FastMap, Key, Moment};
+use zonedb_model::{FastMap, Key, Moment, Timestamp};
 use zonedb_protocol::{Error, ErrorCode};
 
 const FIRST_HASHED: u64 = 1 << 51;
@@ -73,7 +75,7 @@ impl Args {
 pub struct Pass {
     pub admitted: Admitted,
     /// A guest's never does.
-    expires: Option<Moment>,
+    expires: Option<Expiry>,
 }
 
 impl Pass {
@@ -89,9 +91,8 @@ pub struct SignIn {
     /// New guests by address since `minute_began`.
     new_guests: HashMap<IpAddr, u32>,
     minute_began: Moment,
-    /// With when each one's JWT expires.
-    callers: FastMap<ConnectionId, (Key, Option<Moment>)>,
-    expiries: BTreeSet<(Moment, ConnectionId)>,
+    callers: FastMap<ConnectionId, Key>,
+    expiries: Expiries,
     /// Oldest first.
     connections: FastMap<Key, Vec<ConnectionId>>,
 }
@@ -105,18 +106,25 @@ impl SignIn {
             new_guests: HashMap::new(),
             minute_began: Moment(0),
             callers: FastMap::default(),
-            expiries: BTreeSet::new(),
+            expiries: Expiries::default(),
             connections: FastMap::default(),
         })
     }
 
-    pub fn admit(&mut self, now: Moment, address: IpAddr, credential: &str) -> Result<Pass, Error> {
+    pub fn admit(
+        &mut self,
+        now: Moment,
+        wall: Timestamp,
+        address: IpAddr,
+        credential: &str,
+    ) -> Result<Pass, Error> {
         match credential.strip_prefix(GUEST_PREFIX) {
             None if !credential.is_empty() => {
                 let claims = self.verifier.claims(credential)?;
                 let admitted =
                     Admitted { caller: key_of_subject(&claims.sub), is_guest: false, credential: None };
-                Ok(Pass { admitted, expires: Some(now + claims.lasts()) })
+                let lasts = claims.lasts();
+                Ok(Pass { admitted, expires: Some((now + lasts, wall + lasts)) })
             }
             _ if self.args.guests == "off" => Err(unauthorized("guests are not allowed: bring a JWT")),
             None => self.new_guest(now, address),
@@ -130,8 +138,8 @@ impl SignIn {
     /// the others may be dead without our knowing.
     pub fn remember(&mut self, id: ConnectionId, pass: &Pass) -> Option<ConnectionId> {
         let Admitted { caller, is_guest, .. } = pass.admitted;
-        self.callers.insert(id, (caller, pass.expires));
-        self.expiries.extend(pass.expires.map(|expires| (expires, id)));
+        self.callers.insert(id, caller);
+        pass.expires.into_iter().for_each(|expires| self.expiries.insert(id, expires));
         let connections = self.connections.entry(caller).or_default();
         connections.push(id);
         let most = self.args.connections_each.min(if is_guest { GUEST_CONNECTIONS } else { usize::MAX });
@@ -139,16 +147,13 @@ impl SignIn {
     }
 
     /// A connection to close, because its JWT has expired.
-    pub fn next_expired(&mut self, now: Moment) -> Option<ConnectionId> {
-        self.expiries.first().filter(|(expires, _)| *expires <= now)?;
-        self.expiries.pop_first().map(|(_, id)| id)
+    pub fn next_expired(&mut self, now: Moment, wall: Timestamp) -> Option<ConnectionId> {
+        self.expiries.take_due(now, wall)
     }
 
     pub fn forget(&mut self, id: ConnectionId) {
-        let Some((caller, expires)) = self.callers.remove(&id) else { return };
-        if let Some(expires) = expires {
-            self.expiries.remove(&(expires, id));
-        }
+        let Some(caller) = self.callers.remove(&id) else { return };
+        self.expiries.remove(id);
         let connections = self.connections.entry(caller).or_default();
         connections.retain(|other| *other != id);
         if connections.is_empty() {
@@ -227,7 +232,7 @@ mod tests {
     fn an_address_gets_only_so_many_guests_a_minute() {
         let mut sign_in = SignIn::new(Flags::parse_from(["", "--guests-a-minute=2"]).args, b"key").unwrap();
         let mut ask = |seconds: u64, address: &str| {
-            sign_in.admit(Moment(seconds * 1_000_000), address.parse().unwrap(), "").is_ok()
+            sign_in.admit(Moment(seconds * 1_000_000), Timestamp(0), address.parse().unwrap(), "").is_ok()
         };
         assert!(ask(0, "2001:db8::1") && ask(1, "2001:db8::2"));
         assert!(!ask(2, "2001:db8::3"));
