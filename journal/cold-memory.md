@@ -30,5 +30,7 @@ kernel's cache of its log by as much again. A commit that meets such a stall on 
 | **Dropping the log's full files and the checkpoints from the kernel's cache** | Kept. They are read only at a start or by the scrub, which bypasses the cache. No cost showed in a warm run: nodes at 2.37 cores against 2.33 |
 | **The bench touches the memory first** | Kept. `--cold` turns it off |
 
+With both, a fresh machine's first run had a p99 of 84.2 and acks of 14.9, and the next two 82.2 and 83.1 (`fdbdfc5`).
+
 **The last is no gain in zonedb.** It makes a first run measure what a second always did, and what a server does after its first minute.
 On a host that backs memory on demand, a new server still has that slower minute.

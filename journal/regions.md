@@ -101,6 +101,15 @@ That is so, and a slow machine now has a handicap that stays with it. But in the
 
 Zones are also split more finely among full gateways. In the next run they began with between 3,200 and 3,460 clients.
 
+With these and [windows](far-zones.md#a-window-on-a-far-zone), by turns on one quiet machine, `world.toml --gateways 9` whole. All six exited 0.
+
+| | View p99 | The town's | Worst sampled second from 6 to 14 s |
+|---|---|---|---|
+| Before, `4832a2a` | 98, 87, 78 | 92, 94, 84 | 115, 108, 93 |
+| After, `fdbdfc5` | 84, 82, 83 | 78, 79, 86 | 103, 92, 84 |
+
+The medians differ by less than the old code's own runs do, so **a gain in the typical run is not shown**. It is steadier, and its first run was on a fresh machine.
+
 **Following a core's speed does not pay.** I first made the average quicker, and the gateways' crowds swung by a fifth. So I replayed two traces of each
 gateway's cost, half a second at a time, against rules for sharing out the clients. The figures are the p99 wait for a turn, in milliseconds.
 
