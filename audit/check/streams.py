@@ -70,6 +70,8 @@ class Connection:
                         self.ask(int(id), **subscription)
                 elif self.resuming:
                     self.held = self.tokens[self.opening.get("corrupt", message["token"])]
+                    if self.held is None:
+                        raise Broken("no gaps or repeats", "it resumes from a frame that never came")
             case "subscribe":
                 self.ask(message["id"], message["query"], message["args"])
             case "unsubscribe":
