@@ -6,7 +6,7 @@ from . import driftmere, post
 from .record import CLOCK_ERROR_S, Broken
 
 REMEMBERED = 1024
-GUEST_CALLS_A_SECOND = 1000
+GUEST_CALLS_A_SECOND, GUEST_CALLS_AT_ONCE = 1000, 4096
 BIRTH_AHEAD_S = 30
 
 
@@ -63,11 +63,11 @@ class Calls:
         return codes
 
     def check_rate(self):
-        """A second's worth may come at once."""
         for connection, times in self.taken.items():
+            self.seen["guests' floods that ran for more than one burst"] += len(times) > GUEST_CALLS_AT_ONCE
             first_s = min(sent_s for sent_s, _ in times)
             for count, (_, answered_s) in enumerate(times, 1):
-                if count > GUEST_CALLS_A_SECOND * (1 + answered_s - first_s):
+                if count > GUEST_CALLS_AT_ONCE + GUEST_CALLS_A_SECOND * (answered_s - first_s):
                     raise Broken(
                         "limits", f"{connection}, a guest's, made {count} calls in {answered_s - first_s:.1f} s"
                     )

@@ -31,7 +31,7 @@ MUST_SEE_IN = {
 }
 # Faults that cannot be planted in a run that lacks their trial.
 ONLY_WITH = {
-    "a flood let through": "calls refused as limit",
+    "a flood let through": "guests' floods that ran for more than one burst",
     "a redefined query going on in silence": "resets for redefined, in mid-stream",
 }
 WORKERS = min(8, len(os.sched_getaffinity(0)))
