@@ -29,6 +29,7 @@ from the brief, `docs/` and the game's source alone, in Python. A second reader 
 | In the system, by the post | A player with an open connection was seen off for good once 16 other sessions of its had come and gone. It showed four times in the first full run, only for slow readers, since only they did not reconnect with their twins. Every run now ends with 40 reloads |
 | | A connection kept the wrong clock that it was welcomed with, and refused calls for an hour after that was put right |
 | | For a few tenths of a second after a publish, `zonedb log --follow` printed a new table with no name. These three were fixed in `4cca960` |
+| | A player who came back while its row's shard was stopped was seen off and welcomed again when the shard returned. Fixed in `e5ab7d4` |
 | In the documents | Nothing said what a line of `zonedb log` holds, what `--testing` takes, or whether a filter matches a table without its column. All three are there now |
 | In the documents, later | C8's "within two seconds" had two readings, and one is false. A gateway holds each call for 1.5 s, so the first refusal comes 1.6 to 2.3 s after a shard's loss. Nor did they say that a call which never ran can be answered *unknown*. Both are said now |
 
@@ -36,7 +37,43 @@ from the brief, `docs/` and the game's source alone, in Python. A second reader 
 
 ## The last runs
 
-All are release builds. **None saw a promise broken.** The one machine has 32 cores, and ran three seeds at once on 16 to 20 of them.
+All are release builds. The one machine has 32 cores, and ran three seeds at once on 24 of them. `704beff` differs from `796c3e2` in how a starting replica hears the others.
+
+| Commit | Command | Faults | Transactions | Frames | Resumes | Exit |
+|---|---|--:|--:|--:|--:|---|
+| `704beff` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 13 --duration 430 --faults ...` | 16 | 643,082 | 971,564 | 17,211 | 0 |
+| `704beff` | `audit/run --seed 8` | 50 | 710,544 | 870,582 | 11,826 | 0 |
+| `704beff` | `audit/run --seed 7` | 50 | 675,103 | 838,829 | 12,035 | **1: a JWT was outlasted** |
+| `704beff` | `audit/run --seed 1` | 50 | 731,041 | 875,582 | 11,915 | **1: a guest's rate.** 0 with the check corrected |
+| `796c3e2` | On 13 machines, with `--seed 12` | 16 | 640,726 | 1,005,953 | 17,264 | 0 |
+| `796c3e2` | `audit/run --seed 5` | 50 | 707,336 | 839,107 | 11,558 | 0 |
+| `796c3e2` | `audit/run --seed 6` | 50 | 660,574 | 784,669 | 11,218 | 2: a planted fault crashed the check. 0 with that mended |
+| `796c3e2` | `audit/run --seed 1` | 50 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
+
+- **A JWT was outlasted,** and that is not fixed. Three connections began while their gateway's clock was an hour behind. It was put right, and they went on for 7 to 17 s past their
+  JWTs, until they happened to be handed over. They seem to expire by the clock that they were welcomed with. The check does not excuse it.
+- **`zonedb log --follow` lost a shard,** and that is not fixed. A replica left its group just as the directory stopped, and so was not deleted for 13 s. The command printed no more of that shard
+  meanwhile, and then failed, since the retention is 10 s. It seems to have been reading from that replica. The zone's sentinel had a frame every 0.21 s throughout.
+- **A guest's rate** was a wrong guess. The protocol said 1,000 calls a second, and the check allowed a second's worth at once. A gateway allows 4,096 at once: a guest who sent
+  3,000 a second had 14,667 taken in 10.85 s. The protocol and the check now say so, which accepts more. Earlier floods had passed only because they committed slowly.
+
+| At `704beff`, in seconds | Bound | One machine | 13 machines |
+|---|--:|--:|--:|
+| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 0.88 | 0.91 |
+| A gateway lost | 5 | 1.84 | 1.71 |
+| Other shards stopped | 3 | 0.81 | 0.78 |
+| No fault, or one that should cost nothing, such as the directory's or a clock's | 3 | 0.31 | 0.31 |
+| Slowest refusal by a stopped shard | 2 | 1.55 | 1.55 |
+
+The 13 were virtual machines: seven nodes, two more for the directory, three gateways and one for the clients. A node and a gateway each lost their power and
+were cut off. Nodes were cut off one way in each direction, paused, wiped and added. Two were cut off together. The directory lost its power, and then a node
+too. A node's clock and a gateway's were 9 s wrong. Every server lost its power. A node was drained while another lost its disk, and was then switched off. Last, the clients and one gateway were cut off for a second.
+Power cuts dropped unsynced writes, and an edition was published about every minute. The floods, the crowd and the damage were on one machine only.
+At about `4cca960`, `audit/run --short` passed on two busy cores in 170 s, in a debug build.
+
+## Earlier runs
+
+These were before the post, with 37 trials. None saw a promise broken.
 
 | Commit | Command | Faults | Transactions | Frames | Hand-overs | Resumes | Exit |
 |---|---|--:|--:|--:|--:|--:|---|
@@ -47,20 +84,7 @@ All are release builds. **None saw a promise broken.** The one machine has 32 co
 
 Each 2 was one planted fault of 40 that was not reported under the right promise, by a flaw of the audit's that is told below. With that mended,
 the same record exits with 0. `9b430d5` changes how full gateways share their regions, which so light a load is unlikely to reach. It was not run on
-separate machines. At `dd9ef88`, `audit/run --short` passed on two cores in 64 s, in a debug build.
-
-| At `894be80`, in seconds | Bound | One machine | 13 machines |
-|---|--:|--:|--:|
-| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 0.89 | 0.87 |
-| A gateway lost | 5 | 1.87 | 1.67 |
-| Other shards stopped | 3 | 0.87 | 0.80 |
-| No fault, or one that should cost nothing, such as the directory's | 3 | 0.33 | 1.14 |
-| Slowest refusal by a stopped shard | 2 | 1.56 | 1.55 |
-
-The 13 were virtual machines: seven nodes, two more for the directory, three gateways and one for the clients. A node and a gateway each lost their power and
-were cut off. Nodes were cut off one way in each direction, paused, wiped and added. Two were cut off together. The directory lost its power, and then a node
-too. Every server lost its power. A node was drained while another lost its disk, and was then switched off. Last, the clients and one gateway were cut off for a second.
-Power cuts dropped unsynced writes. The 1.14 s was not traced.
+separate machines.
 
 ## What went wrong
 
