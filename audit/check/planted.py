@@ -8,7 +8,7 @@ import pickle
 from . import ending, streams
 from .frames import CHANGES
 from .history import History
-from .record import Broken
+from .record import CLOCK_ERROR_S, Broken
 
 IN_STREAMS, IN_LOGS = {}, {}
 
@@ -188,7 +188,8 @@ def a_change_lost_from_a_far_zone(event):
 def with_context(history, caller, events, session):
     """Adds to each line what came before its frame, the shards far from the last answer's, and how its player ended."""
     world, last, far = history.world, {}, set()
-    parting = next((time_s for key, time_s, _ in history.post.partings if key == caller), None)
+    partings = (time_s for key, time_s, _ in history.post.partings if key == caller)
+    parting = next((time_s for time_s in partings if history.clock_error_s(time_s) == CLOCK_ERROR_S), None)
     for event in events:
         yield event | {"after": last.get(event["connection"]), "far": far, "parting": parting, "last": session}
         if event.get("sent", {}).get("redirected"):

@@ -1,6 +1,7 @@
 """Faults planted in what the post and the binary players left: in the logs, in streams, and in the last readings."""
 
 from copy import copy, deepcopy
+from math import inf
 
 from . import later
 from .planted import EVERYWHERE, IN_LOGS, IN_STREAMS, got, is_call, ops_of, plant
@@ -83,8 +84,9 @@ def a_player_coming_twice(transaction):
 
 @plant(IN_STREAMS, "hooks in turn")
 def a_player_seen_off_while_it_plays(event):
-    if event["parting"] and (event.get("sent", {}).get("type") == "call" or got(event, "answer")):
-        return [event | {"time": min(event["time"], event["parting"] - 5)}]
+    """Its first calls are made just before its parting."""
+    if event["parting"] and (event.get("sent") or event.get("got", {})).get("number", inf) <= 10:
+        return [event | {"time": event["parting"] - 5}]
 
 
 @plant(IN_STREAMS, "redefined")
