@@ -44,18 +44,20 @@ All are release builds. The one machine has 32 cores, and ran three seeds at onc
 | `704beff` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 13 --duration 430 --faults ...` | 16 | 643,082 | 971,564 | 17,211 | 0 |
 | `704beff` | `audit/run --seed 8` | 50 | 710,544 | 870,582 | 11,826 | 0 |
 | `704beff` | `audit/run --seed 7` | 50 | 675,103 | 838,829 | 12,035 | **1: a JWT was outlasted** |
-| `704beff` | `audit/run --seed 1` | 50 | 731,041 | 875,582 | 11,915 | **1: a guest's rate.** 0 with the check corrected |
+| `704beff` | `audit/run --seed 1` | 50 | 731,041 | 875,582 | 11,915 | **1: a guest's rate.** Checked again: 2, and then 0 |
 | `796c3e2` | On 13 machines, with `--seed 12` | 16 | 640,726 | 1,005,953 | 17,264 | 0 |
 | `796c3e2` | `audit/run --seed 5` | 50 | 707,336 | 839,107 | 11,558 | 0 |
 | `796c3e2` | `audit/run --seed 6` | 50 | 660,574 | 784,669 | 11,218 | 2: a planted fault crashed the check. 0 with that mended |
 | `796c3e2` | `audit/run --seed 1` | 50 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
 
-- **A JWT was outlasted,** and that is not fixed. Three connections began while their gateway's clock was an hour behind. It was put right, and they went on for 7 to 17 s past their
-  JWTs, until they happened to be handed over. They seem to expire by the clock that they were welcomed with. The check does not excuse it.
+- **A JWT was outlasted.** Three connections began while their gateway's clock was an hour behind. It was put right, and they went on for 7 to 17 s past their
+  JWTs, until they happened to be handed over. Fixed in `3eea7b1`.
 - **`zonedb log --follow` lost a shard,** and that is not fixed. A replica left its group just as the directory stopped, and so was not deleted for 13 s. The command printed no more of that shard
   meanwhile, and then failed, since the retention is 10 s. It seems to have been reading from that replica. The zone's sentinel had a frame every 0.21 s throughout.
 - **A guest's rate** was a wrong guess. The protocol said 1,000 calls a second, and the check allowed a second's worth at once. A gateway allows 4,096 at once: a guest who sent
-  3,000 a second had 14,667 taken in 10.85 s. The protocol and the check now say so, which accepts more. Earlier floods had passed only because they committed slowly.
+  3,000 a second had 14,667 taken in 10.85 s. Earlier floods had passed only because they committed slowly. Just allowing the burst left a check that a flood of 6,000 could hardly fail,
+  as a reviewer saw. So that steady flood is now a trial, also on separate machines, and every window of it is judged.
+- **The 2 on checking seed 1 again** was a planted fault that moved all of a player's calls in time, so that a refusal for a wrong clock was reported first. It now moves only the first ten.
 
 | At `704beff`, in seconds | Bound | One machine | 13 machines |
 |---|--:|--:|--:|

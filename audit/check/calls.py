@@ -1,6 +1,7 @@
 """Holds one player's calls and answers against the logs."""
 
 from collections import Counter, defaultdict
+from math import inf
 
 from . import driftmere, post
 from .record import CLOCK_ERROR_S, Broken
@@ -8,12 +9,13 @@ from .record import CLOCK_ERROR_S, Broken
 REMEMBERED = 1024
 GUEST_CALLS_A_SECOND, GUEST_CALLS_AT_ONCE = 1000, 4096
 BIRTH_AHEAD_S = 30
+TAPE_ERROR_S = 0.0005  # A tape has whole milliseconds.
 
 
 class Calls:
     def __init__(self, history, caller, seen, last):
         self.history, self.caller, self.seen, self.last = history, caller, seen, last
-        self.taken = defaultdict(list)  # By connection: when each call that reached a shard was sent and answered.
+        self.taken = defaultdict(list)  # By connection: each call that ran, and when it was sent and answered.
         self.made = {}  # By session and number.
         self.attempts, self.refusals = Counter(), Counter()
         self.answered, self.awaited, self.settled_below = set(), {}, Counter()
@@ -50,7 +52,7 @@ class Calls:
             if (shard, position) != (answer["shard"], answer["position"]) or cause.get(outcome, ...) != said:
                 raise Broken("durable", f"the answer was {answer}, but the logs have {cause} at {shard}:{position}")
             self.seen["calls answered after a resend"] += self.attempts[id] > 1
-            self.taken[connection].append((sent_s, time_s))
+            self.taken[connection].append((answer["number"], sent_s, time_s))
 
     def fitting_codes(self, call, sent_s, answered_s):
         codes = {"overloaded", "unavailable"}
@@ -63,14 +65,15 @@ class Calls:
         return codes
 
     def check_rate(self):
+        """In every window, by a bucket that gives the gateway the benefit of the time between a call and its answer."""
         for connection, times in self.taken.items():
-            self.seen["guests' floods that ran for more than one burst"] += len(times) > GUEST_CALLS_AT_ONCE
-            first_s = min(sent_s for sent_s, _ in times)
-            for count, (_, answered_s) in enumerate(times, 1):
-                if count > GUEST_CALLS_AT_ONCE + GUEST_CALLS_A_SECOND * (answered_s - first_s):
-                    raise Broken(
-                        "limits", f"{connection}, a guest's, made {count} calls in {answered_s - first_s:.1f} s"
-                    )
+            self.seen["guests' floods of two bursts or more"] += len(times) >= 2 * GUEST_CALLS_AT_ONCE
+            least = inf
+            for count, (_, sent_s, answered_s) in enumerate(sorted(times)):
+                least = min(least, count - GUEST_CALLS_A_SECOND * (sent_s - TAPE_ERROR_S))
+                beyond = count + 1 - GUEST_CALLS_A_SECOND * (answered_s + TAPE_ERROR_S) - least
+                if beyond > GUEST_CALLS_AT_ONCE:
+                    raise Broken("limits", f"{connection}, a guest's, made {beyond:.0f} calls beyond its rate")
 
     def finish(self):
         if self.last.get("is_guest"):

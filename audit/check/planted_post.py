@@ -134,9 +134,9 @@ def a_call_refused_for_a_clock_that_was_right(event):
 
 @plant(IN_STREAMS, "limits")
 def a_flood_let_through(event):
-    """Every call of a guest's flood is answered at the moment that it began."""
-    if event["last"].get("is_guest") and (event.get("sent", {}).get("type") == "call" or got(event, "answer")):
-        return [event | {"time": 0}]
+    """A guest's steady flood takes half the time."""
+    if event["last"].get("is_steady") and (event.get("sent", {}).get("type") == "call" or got(event, "answer")):
+        return [event | {"time": event["time"] / 2}]
 
 
 EVERYWHERE |= {a_cancelled_timer_firing, a_player_seen_off_while_it_plays, a_flood_let_through}

@@ -25,13 +25,14 @@ MUST_SEE_IN = {
     "failover": ["connections ended with their JWTs"],
     "crowd that does not read": ["crowds owed twice the bound on memory"],
     "a row forgets its sessions": ["calls sent again to a row that had forgotten them"],
+    "a guest's flood": ["guests' floods of two bursts or more", "calls refused as limit"],
     "flood": ["calls refused as limit", "calls refused as overloaded"],
     "gateway's clock an hour behind": ["welcomes by a clock that is far wrong"],
     "game published": ["resets for redefined, in mid-stream", "hooks for coming back"],
 }
 # Faults that cannot be planted in a run that lacks their trial.
 ONLY_WITH = {
-    "a flood let through": "guests' floods that ran for more than one burst",
+    "a flood let through": "steady floods of guests",
     "a redefined query going on in silence": "resets for redefined, in mid-stream",
 }
 WORKERS = min(8, len(os.sched_getaffinity(0)))
@@ -111,6 +112,7 @@ def examine(folder, outside_faults):
         seen += case.history.seen
         seen["calls of bots"] = sum(caller not in case.callers for caller, _, _ in case.history.calls)
         seen["forged tokens"] = sum(attempt["how"] != "unaltered" for attempt in case.notes["forged"])
+        seen["steady floods of guests"] = sum("is_steady" in last for last in case.notes["sessions"].values())
         seen["faults"] = len(case.notes["faults"])
     except Broken as broken:
         return seen, longest, [broken]
@@ -124,6 +126,7 @@ def examine(folder, outside_faults):
 
 def must_see(notes):
     kinds = {fault[key] for fault in notes["faults"] for key in ("fault", "cost") if notes["timed"]}
+    kinds |= {"a guest's flood" for last in notes["sessions"].values() if "is_steady" in last}
     return MUST_SEE + [name for kind, names in MUST_SEE_IN.items() if kind in kinds for name in names]
 
 

@@ -13,6 +13,7 @@ FLOODERS = 8
 BURST = 6000  # Of one guest, and of one other.
 WAVES, WAVE, WAVE_EVERY_S, TURNS = 40, 40, 0.1, 300_000  # Of each of the rest.
 SPOT = {"x": 300, "y": 100}
+STEADY_WAVES, STEADY_WAVE, QUIET_SPOT = 100, 300, {"x": 500, "y": 10}
 
 
 async def commits(client, name, **args):
@@ -26,6 +27,29 @@ async def commits(client, name, **args):
         return "committed" in outcomes
 
     return await until(has_committed)
+
+
+async def flood_as_a_guest(cluster):
+    """Three times a guest's rate, of cheap calls in a quiet zone, so that only the limit holds them back."""
+    key, credential = await identity(cluster, "guest", None)
+    client = Client(cluster.urls, credential, Tape(cluster.folder / f"player-{key}.jsonl"), Random(key))
+    running = asyncio.create_task(client.run())
+    await commits(client, "walk", to=QUIET_SPOT)
+    for _ in range(STEADY_WAVES):
+        for _ in range(STEADY_WAVE):
+            client.call("toil", turns=0)
+        await asyncio.sleep(WAVE_EVERY_S)
+    cluster.note("flood", recovered=await commits(client, "unwind"))
+    running.cancel()
+    await asyncio.wait([running])
+    client.tape.file.close()
+    cluster.visitors[key] = client.summary() | {"floods": True, "is_guest": True, "is_steady": True}
+
+
+@asynccontextmanager
+async def flooded_by_a_guest(gateway):
+    yield
+    await flood_as_a_guest(gateway.cluster)
 
 
 @asynccontextmanager

@@ -9,6 +9,7 @@ from .cluster import CannotRun, until
 from .courier import hire, read_dead_letters
 from .door import stay_through_reloads, try_the_door
 from .encodings import Binary, Json
+from .flood import flood_as_a_guest
 from .forger import forge
 from .game import MOST_EDITIONS, publish, try_to_harm
 from .player import Player
@@ -141,12 +142,13 @@ class Run:
 
     async def endure(self, duration_s):
         """The faults come from outside, so the storms and the editions come often enough to meet some."""
+        flooding = self.tasks.create_task(flood_as_a_guest(self.cluster))
         publishing = self.tasks.create_task(self.publish_editions(duration_s - 10))
         for _ in range(0, duration_s, 5):
             self.storm()
             self.tasks.create_task(self.cluster.status())
             await asyncio.sleep(5)
-        await publishing
+        await asyncio.gather(flooding, publishing)
 
     async def settle(self):
         """Waits for calm, within reason. The checker says what is wrong if it does not come."""

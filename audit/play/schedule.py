@@ -22,7 +22,7 @@ from .faults import (
     tempted,
     wiped,
 )
-from .flood import flooded
+from .flood import flooded, flooded_by_a_guest
 from .forgetting import forgotten
 from .reshaping import added, drained, published, published_before, published_during, without_directory
 
@@ -156,6 +156,7 @@ TRIALS = {
     "gateway's clock 9 s ahead": Trial(partial(skewed, 9), Choice.gateway, "nothing", LONG),
     "gateway's clock an hour behind": Trial(partial(skewed, -3600), Choice.gateway, "anything", LONG),
     "a row forgets its sessions": Trial(forgotten, Choice.gateway, "nothing", (0.1,)),
+    "a guest's flood": Trial(flooded_by_a_guest, Choice.gateway, "nothing", (0.1,)),
     "flood": Trial(flooded, Choice.gateway, "anything", (0.1,)),
     "crowd that does not read": Trial(deaf_crowd, Choice.gateway, "nothing", (0.1,)),
     "three nodes tempted to forget": Trial(tempted, Choice.three, "anything"),
