@@ -96,7 +96,7 @@ Single runs of `overload.toml --gateways 9`, on a machine that was busy with bui
 | `922f3e1`, with other work on speed, begun in a lull | 5,091 | 7,506 | 94 to 132 | 90.4 | **0** |
 
 With the changes, latency is back within three seconds to about what it was before the flood, where it took 10 to 17. But on that machine it was seldom under 100 before the flood either,
-so the one pass has no slack, and has not been repeated.
+so that pass had no slack. On a quiet machine, at `796c3e2`, it exited 0 in its one run: a p99 of 1 to 2 s in the flood, and 87 ms from 45 s on.
 
 **What is left.** In the flood's first two seconds the p99 is 3 to 6 s, and then mostly 1 to 3. A gateway rations only once its rounds are late, and what came in until then counts
 towards its usual rate. So it takes about twice the usual, not one and a half times, and the town's node is full throughout.
