@@ -42,10 +42,12 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - A gateway is three-fifths kernel, and the rest is cache misses spread thin ([gateway-cache.md](gateway-cache.md)).
 
 ### Scale
-- The whole world has kept every promise in one run, and missed its seven bounds on latency ([docs/scale.md](../docs/scale.md)).
+- The whole world has kept every promise in one run, on older code, and missed its seven bounds on latency. The largest world to meet them all has 120,000 players, for
+  150 s and at 375 a core, which is 35% fewer than at 30,000 ([docs/scale.md](../docs/scale.md)).
+- A commit takes twice as long among 136 machines as among 23, and we do not know why. Nor have the whole world's drift and slow seconds been traced for certain ([scale.md](scale.md)).
 - A node's bound on pictures is tested in the cores and the simulator, not by a backlog at the whole world's size ([backfills.md](backfills.md)).
 - Every gateway comes to have a connection to every node. Far watchers make the mirrors grow with the world, and the bytes for each player grow a little.
-- A drain slows answers for a second or so. What repair does to them, at sixteen replicas at a time, has not been measured.
+- What repair does to answers, at sixteen replicas at a time, has not been measured.
 - The systemd units in the operations guide have not been run.
 
 ### Security

@@ -152,3 +152,14 @@ stayed level too. So the drift is between gateway and bot. What rose there is th
 which thus comes to talk to all 88 gateways' machines instead of a few, in smaller batches. We take that for the cause, but have not shown it. Short runs see little of it.
 
 In the slow seconds `view_ms` had a p99 of up to 1.3 s and `ack_ms` mostly did not, so streams were held up and calls were not. They were not traced further.
+
+## The last runs, and a wrong forecast
+
+Runs 22 to 24 held the bounds, or nearly, at 577 to 833 players a core, and from them we expected 300,000 players to fit 480 cores. A request for 120 machines was refused. 46 and then 92
+were granted, of which two had bad links and were left out. One attempt never began, since time 0 had passed when its machines got their command.
+
+Run 27 gave a gateway's machine the load of run 24, and a node less than in run 22. Yet the part that is not the tick was 26 ms and not 13. In the node a call took 11 ms instead of 6, and the
+slowest node turned 400 times a second to the quickest's 2,400. So small rehearsals do not foretell a large cluster here, and run 16's slow commits were not just its flag. Run 28 had 5,700 calls a second on each
+node, as run 20 nearly did, and its commit took 8 ms against 5. What differs is the links: 220 a node, and 135 peers for each tunnel. No run separates those from the luck of the hosts. **That is where to look next.**
+
+Compact regions did show. The busiest gateway applied 55,000 transactions a second in run 27, which is about what nine town zones make, and the largest server held 1.2 GB.

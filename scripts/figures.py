@@ -120,8 +120,9 @@ def draw_classes(figure, run):
         for _, [second] in of_run(run, "fault"):
             axes.axvline(second, color="grey", linestyle=":", linewidth=1)
         axes.axhline(50 if stat == "p50" else 100, color="crimson", linestyle="--", linewidth=1)
-        axes.set(xlabel="seconds", title=f"{stat} from call to view by {kind}, ms", yscale="log", ylim=(30, 3000))
+        axes.set(xlabel="seconds", title=f"view {stat} by {kind}, ms", yscale="log", ylim=(10, 5000))
         axes.yaxis.set_major_formatter("{x:.0f}")
+        axes.legend(loc="lower center", ncols=3, fontsize=7, columnspacing=1, handlelength=1)
 
 
 def draw_machines(figure, run):
@@ -145,12 +146,16 @@ def draw():
         "load": draw_load,
         "overload": lambda figure: draw_over_time(figure, "flood", flood),
         "ten-minutes": lambda figure: draw_over_time(figure, "minutes", [("ms, in the worst second", "linear", latency), size]),
+        "duchy": lambda figure: draw_classes(figure, "28"),
+        "duchy-cpu": lambda figure: draw_machines(figure, "28"),
+        "kingdom": lambda figure: draw_classes(figure, "27"),
     }
     for name, plot in plots.items():
         figure = Figure(figsize=(9, 3), layout="constrained")
         plot(figure)
         for axes in figure.axes:
-            axes.legend()
+            if not axes.get_legend():
+                axes.legend()
         figure.savefig(DOCS / f"{name}.svg", metadata={"Date": None, "Creator": None})
 
 
