@@ -37,10 +37,13 @@ from the brief, `docs/` and the game's source alone, in Python. A second reader 
 
 ## The last runs
 
-All are release builds. The one machine has 32 cores, and ran three seeds at once on 24 of them. `704beff` differs from `796c3e2` in how a starting replica hears the others.
+All are release builds. The one machine has 32 cores, and ran three seeds at once on 24 of them. `704beff` differs from `796c3e2` in how a starting replica hears the others, and `3eea7b1` from that in when a JWT expires.
 
 | Commit | Command | Faults | Transactions | Frames | Resumes | Exit |
 |---|---|--:|--:|--:|--:|---|
+| `3eea7b1` | `audit/run --seed 8` | 51 | 719,328 | 812,655 | 11,679 | 0 |
+| `3eea7b1` | `audit/run --seed 7` | 51 | 687,032 | 791,497 | 11,455 | **1: a late `onDisconnect`** |
+| `3eea7b1` | `audit/run --seed 1` | 51 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
 | `704beff` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 13 --duration 430 --faults ...` | 16 | 643,082 | 971,564 | 17,211 | 0 |
 | `704beff` | `audit/run --seed 8` | 50 | 710,544 | 870,582 | 11,826 | 0 |
 | `704beff` | `audit/run --seed 7` | 50 | 675,103 | 838,829 | 12,035 | **1: a JWT was outlasted** |
@@ -50,21 +53,23 @@ All are release builds. The one machine has 32 cores, and ran three seeds at onc
 | `796c3e2` | `audit/run --seed 6` | 50 | 660,574 | 784,669 | 11,218 | 2: a planted fault crashed the check. 0 with that mended |
 | `796c3e2` | `audit/run --seed 1` | 50 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
 
+- **A late `onDisconnect`,** which is open. A player was away for 13.1 s, and came back while its row's writer was paused. That woke 4.8 s later and ran `onDisconnect`, and `onConnect` 0.1 s after it.
+  Both were owed, but the first ran while the player was connected, which the check forbids. Either a writer that wakes should spare leases, as a new one does, or the promise should allow it. Nothing was changed.
 - **A JWT was outlasted.** Three connections began while their gateway's clock was an hour behind. It was put right, and they went on for 7 to 17 s past their
   JWTs, until they happened to be handed over. Fixed in `3eea7b1`.
-- **`zonedb log --follow` lost a shard,** and that is not fixed. A replica left its group just as the directory stopped, and so was not deleted for 13 s. The command printed no more of that shard
+- **`zonedb log --follow` lost a shard,** in two of three runs of seed 1, and that is not fixed. Each time a replica left its group just as the directory stopped, and so was not deleted for 13 s. The command printed no more of that shard
   meanwhile, and then failed, since the retention is 10 s. It seems to have been reading from that replica. The zone's sentinel had a frame every 0.21 s throughout.
 - **A guest's rate** was a wrong guess. The protocol said 1,000 calls a second, and the check allowed a second's worth at once. A gateway allows 4,096 at once: a guest who sent
   3,000 a second had 14,667 taken in 10.85 s. Earlier floods had passed only because they committed slowly. Just allowing the burst left a check that a flood of 6,000 could hardly fail,
   as a reviewer saw. So that steady flood is now a trial, also on separate machines, and every window of it is judged.
 - **The 2 on checking seed 1 again** was a planted fault that moved all of a player's calls in time, so that a refusal for a wrong clock was reported first. It now moves only the first ten.
 
-| At `704beff`, in seconds | Bound | One machine | 13 machines |
+| In seconds | Bound | One machine, `3eea7b1` | 13 machines, `704beff` |
 |---|--:|--:|--:|
-| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 0.88 | 0.91 |
-| A gateway lost | 5 | 1.84 | 1.71 |
-| Other shards stopped | 3 | 0.81 | 0.78 |
-| No fault, or one that should cost nothing, such as the directory's or a clock's | 3 | 0.31 | 0.31 |
+| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 1.31 | 0.91 |
+| A gateway lost | 5 | 1.75 | 1.71 |
+| Other shards stopped | 3 | 0.82 | 0.78 |
+| No fault, or one that should cost nothing, such as the directory's or a clock's | 3 | 0.30 | 0.31 |
 | Slowest refusal by a stopped shard | 2 | 1.55 | 1.55 |
 
 The 13 were virtual machines: seven nodes, two more for the directory, three gateways and one for the clients. A node and a gateway each lost their power and
