@@ -25,7 +25,7 @@ kernel's cache of its log by as much again. A commit that meets such a stall on 
 
 | | Outcome |
 |---|---|
-| Small pages (`MIMALLOC_ALLOW_THP=0`), so that the same cost comes in pieces of 10 µs | Nodes took 2.48 and 2.57 cores against 2.37, and p99 was worse in both runs. On separate machines it changed nothing. The runs with cold memory were lost to a busy host |
+| Small pages (`MIMALLOC_ALLOW_THP=0`), so that the same cost comes in pieces of 10 µs | Nodes took 2.48 and 2.57 cores against 2.37, and p99 was worse in both runs. On separate machines it changed nothing. The runs with cold memory were lost to a busy host, on which old code and new had a p99 of 0.5 to 2.2 s |
 | Reserving and touching memory when a server starts | Not built. A server cannot know what it will need, a thousand of them must fit on one machine, and it would hide what they really use |
 | **Dropping the log's full files and the checkpoints from the kernel's cache** | Kept. They are read only at a start or by the scrub, which bypasses the cache. No cost showed in a warm run: nodes at 2.37 cores against 2.33 |
 | **The bench touches the memory first** | Kept. `--cold` turns it off |
