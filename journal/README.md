@@ -19,7 +19,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - Changes of members have had the most bugs, and a model found four more that the simulator had not. It checks only safety, at small bounds,
   and leaves out snapshots, founding and raft-rs itself ([membership-model.md](membership-model.md)).
 - New faults change what the simulator's old seeds do, so a bug whose only test is its seed is weakly guarded.
-  No seed is busy enough to move a hot shard's replicas.
+  Few seeds reach a window that a row moves into, or a player who is seen off, and none a disk that is nearly full.
 - Dead letters have no bound, by choice: they are kept until an operator clears them. `zonedb status` and a metric warn of them ([moves.md](moves.md#dead-letters-have-no-bound)).
 - Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
   Calls that always overlap inherit such a birth from each other, and are refused until there is a gap between them.
@@ -33,9 +33,9 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 ### Speed
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).
-- `world.toml` has not passed three times running: four of its last nine runs did.
-- In a flood of calls the p99 is 1 to 6 s, and an answer has taken 7.5 s of the 10 allowed. It is back within 3 s afterwards. Since the fix `overload.toml` has run only on a busy machine,
-  and exited 0 in the last of four runs. The others missed 100 ms before the flood as well as after ([overload.md](overload.md)). The simulator does not overload a gateway.
+- `world.toml` has 15 ms of slack, and misses on a busy host. TEN
+- A server's first minute is slower on a machine whose memory is backed on demand ([cold-memory.md](cold-memory.md)).
+- In a flood of calls the p99 is 1 to 6 s, and on a busy machine an answer has taken 7.5 s of the 10 allowed ([overload.md](overload.md)). The simulator does not overload a gateway.
 - Frames made from shared chunks a cell were not built, only two designs on either side of them ([finding-changes.md](finding-changes.md)).
 - Old values rebuilt from a checkpoint were measured in one shard, not in a cluster ([old-values.md](old-values.md)).
 - Short rounds halved the time to an acknowledgement, but cost lightly loaded nodes half as much CPU again, and doubled its p99 in one run of

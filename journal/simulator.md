@@ -28,7 +28,10 @@ It was repeated after joint consensus, rounds and the gateway's second feed: `zo
 and all 89 rare paths were reached. A seed averaged 1,490 calls, 395 moves and 19 faults. The two runs' summaries are alike, so no seed
 seems to reach what differs between them, the close evening out of full gateways.
 
-**It was the third attempt.** The first had 7 failures in about 55,000 seeds, and the second 1 in about 17,000. They were three bugs in the
+At 704beff, after windows, the node's queue of pictures and the fixes that the model led to, none failed either, and all 95 rare paths were reached.
+Only 41 seeds now see a player off, since a new writer spares leases for most of a seed's life.
+
+**The first run was the third attempt.** The first had 7 failures in about 55,000 seeds, and the second 1 in about 17,000. They were three bugs in the
 system and one in the checker, each mended before the next attempt. So up to about seed 66,000 the code had been fitted to these very seeds. The
 rest, and 15,000 more from 1,000,001, were new to it and passed. Bugs that show once in 50,000 seeds may well remain, most likely where members change
 while a machine is lost: four of the last six were there, and each left a shard without a writer rather than with a wrong answer.
