@@ -33,7 +33,8 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 ### Speed
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).
-- `world.toml` has 15 ms of slack, and misses on a busy host. TEN
+- `world.toml` has 15 ms of slack, and misses on a busy host.
+- `ten_minutes.toml` exits 1. Both runs stalled for a moment just before 600 s, and in one a node's disk grew for four minutes without being purged. Neither cause is shown.
 - A server's first minute is slower on a machine whose memory is backed on demand ([cold-memory.md](cold-memory.md)).
 - In a flood of calls the p99 is 1 to 6 s, and on a busy machine an answer has taken 7.5 s of the 10 allowed ([overload.md](overload.md)). The simulator does not overload a gateway.
 - Frames made from shared chunks a cell were not built, only two designs on either side of them ([finding-changes.md](finding-changes.md)).
