@@ -41,10 +41,11 @@ All are release builds. The one machine has 32 cores, and ran three seeds at onc
 
 | Commit | Command | Faults | Transactions | Frames | Resumes | Exit |
 |---|---|--:|--:|--:|--:|---|
+| `3eea7b1` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 14 --duration 430 --faults ...` | 16 | 657,005 | 1,018,923 | 18,145 | 0 |
 | `3eea7b1` | `audit/run --seed 8` | 51 | 719,328 | 812,655 | 11,679 | 0 |
 | `3eea7b1` | `audit/run --seed 7` | 51 | 687,032 | 791,497 | 11,455 | **1: a late `onDisconnect`** |
 | `3eea7b1` | `audit/run --seed 1` | 51 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
-| `704beff` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 13 --duration 430 --faults ...` | 16 | 643,082 | 971,564 | 17,211 | 0 |
+| `704beff` | On 13 machines, with `--seed 13` | 16 | 643,082 | 971,564 | 17,211 | 0 |
 | `704beff` | `audit/run --seed 8` | 50 | 710,544 | 870,582 | 11,826 | 0 |
 | `704beff` | `audit/run --seed 7` | 50 | 675,103 | 838,829 | 12,035 | **1: a JWT was outlasted** |
 | `704beff` | `audit/run --seed 1` | 50 | 731,041 | 875,582 | 11,915 | **1: a guest's rate.** Checked again: 2, and then 0 |
@@ -64,18 +65,18 @@ All are release builds. The one machine has 32 cores, and ran three seeds at onc
   as a reviewer saw. So that steady flood is now a trial, also on separate machines, and every window of it is judged.
 - **The 2 on checking seed 1 again** was a planted fault that moved all of a player's calls in time, so that a refusal for a wrong clock was reported first. It now moves only the first ten.
 
-| In seconds | Bound | One machine, `3eea7b1` | 13 machines, `704beff` |
+| At `3eea7b1`, in seconds | Bound | One machine | 13 machines |
 |---|--:|--:|--:|
-| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 1.31 | 0.91 |
-| A gateway lost | 5 | 1.75 | 1.71 |
-| Other shards stopped | 3 | 0.82 | 0.78 |
-| No fault, or one that should cost nothing, such as the directory's or a clock's | 3 | 0.30 | 0.31 |
+| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 1.31 | 0.81 |
+| A gateway lost | 5 | 1.75 | 1.61 |
+| Other shards stopped | 3 | 0.82 | 0.81 |
+| No fault, or one that should cost nothing, such as the directory's or a clock's | 3 | 0.30 | 0.30 |
 | Slowest refusal by a stopped shard | 2 | 1.55 | 1.55 |
 
 The 13 were virtual machines: seven nodes, two more for the directory, three gateways and one for the clients. A node and a gateway each lost their power and
 were cut off. Nodes were cut off one way in each direction, paused, wiped and added. Two were cut off together. The directory lost its power, and then a node
 too. A node's clock and a gateway's were 9 s wrong. Every server lost its power. A node was drained while another lost its disk, and was then switched off. Last, the clients and one gateway were cut off for a second.
-Power cuts dropped unsynced writes, and an edition was published about every minute. The floods, the crowd and the damage were on one machine only.
+Power cuts dropped unsynced writes, and an edition was published about every minute. A zone's flood, the crowd and the damage were on one machine only.
 At about `4cca960`, `audit/run --short` passed on two busy cores in 170 s, in a debug build.
 
 ## Earlier runs
