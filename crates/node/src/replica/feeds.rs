@@ -91,10 +91,12 @@ impl Replica {
         Job { group: self.group, reader, track: id.track }
     }
 
-    /// A follower on an unwell node would lag, so it leaves its readers to the writer.
+    /// A follower leaves its readers to the writer if its node is unwell, since it would lag. So does one that is
+    /// being replaced: nobody tells it when it has left the group, and to its readers the shard would just be quiet.
     fn may_serve(&self, node: &Commons) -> bool {
         let has_better = self.leading.is_none() && self.leader().is_some();
-        self.caught_up && !(node.health() >= Health::Unwell && has_better)
+        let is_leaving = || node.placement(self.group).leaving.iter().any(|(id, _)| *id == self.id);
+        self.caught_up && !(has_better && (node.health() >= Health::Unwell || is_leaving()))
     }
 
     pub fn close_feed(&mut self, node: &mut Commons, reader: Peer, id: FeedId) {

@@ -3,7 +3,8 @@
 use crate::rig::{Rig, Shape, TEST, ZONE, ms, open};
 use zonedb_model::feed::{Ending, FeedEvent, FeedId, Part, Since, Start};
 use zonedb_model::log::Batch;
-use zonedb_model::{Message, Position};
+use zonedb_model::operator::{DirectoryOrder, Order, Role};
+use zonedb_model::{Message, NodeId, Position, ShardId};
 use zonedb_node::Recovered;
 
 fn read(rig: &mut Rig, node: usize, start: Start) -> Vec<FeedEvent> {
@@ -109,6 +110,36 @@ fn a_replica_that_is_cut_off_says_so_and_one_that_has_restarted_serves_nothing()
     rig.restart(follower);
     let events = read(&mut rig, follower, Start::After(Position(0)));
     assert!(matches!(events[..], [FeedEvent::Ended { why: Ending::NotHere(None), .. }]));
+}
+
+/// It keeps its place until the directory hears that it has left, which may be long after.
+#[test]
+fn a_follower_that_is_being_replaced_sends_its_readers_to_the_writer() {
+    // It keeps no replica of the directory, so maps can be withheld from it.
+    const LEAVER: usize = 5;
+    let mut rig = Rig::new(Shape { nodes: 7, columns: 7, ..Shape::default() });
+    let follows = |shard: &ShardId| rig.replica(LEAVER, *shard).is_some_and(|it| it.role == Role::Follower);
+    let shard = (0..7).map(ShardId).find(follows).unwrap();
+    let ask = |rig: &mut Rig, opening| {
+        rig.ask(LEAVER, open(FeedId { shard, track: 0, opening }, Start::After(rig.auditor.end(shard))))
+    };
+    let is_sent_on = |message: &Message| {
+        matches!(message, Message::FeedEvent(FeedEvent::Ended { why: Ending::NotHere(Some(_)), .. }))
+    };
+    assert!(!ask(&mut rig, 1).iter().any(is_sent_on));
+
+    let node = NodeId(LEAVER as u32);
+    (0..3).for_each(|host| {
+        _ = rig.order(host, Order::Directory(DirectoryOrder::Drain { node, draining: true }))
+    });
+    rig.until("it is leaving", ms(5000), |rig| {
+        !rig.hosts[LEAVER].node.as_ref().unwrap().map().unwrap().placement(shard).leaving.is_empty()
+    });
+    rig.hosts[LEAVER].gets_no_maps = true;
+    rig.run(ms(3000));
+    assert!(rig.received.iter().any(is_sent_on));
+    assert!(rig.replica(LEAVER, shard).unwrap().position < rig.auditor.end(shard), "it has been left behind");
+    assert!(ask(&mut rig, 2).iter().any(is_sent_on));
 }
 
 #[test]
