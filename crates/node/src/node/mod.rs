@@ -18,6 +18,8 @@ use zonedb_model::request::{Ask, Decline, Request};
 use zonedb_model::{FastMap, FastSet, GatewayId, Message, Moment, Peer, Timestamp, codec, rare};
 
 const TICK: Duration = Duration::from_millis(50);
+/// A node whose ticks were this far apart has not been listening.
+const PAUSED_AFTER: Duration = Duration::from_millis(500);
 
 const CATCH_UP_BYTES_PER_TICK: usize = 2 << 20;
 const HANDOVERS_PER_TICK: usize = 8;
@@ -88,9 +90,9 @@ impl Node {
     }
 
     /// Declines a request that the driver has no room to queue.
-    pub fn turn_away(&mut self, from: Peer, ticket: u64) {
+    pub fn turn_away(&mut self, from: Peer, request: &Request) {
         self.commons.metrics.requests += 1;
-        self.decline(from, ticket, Decline::Overloaded);
+        self.decline(from, request, Decline::Overloaded);
     }
 
     /// A node proposes for all its writers together, and no more often than this. So a lone call is proposed at once.
@@ -235,7 +237,12 @@ impl Node {
         self.tick_at = Moment(now.0 - now.0 % TICK.as_micros() as u64) + TICK;
         node.budgets.catch_up_bytes.set(CATCH_UP_BYTES_PER_TICK);
         node.budgets.handovers = HANDOVERS_PER_TICK;
-        node.writes.watch(now, std::mem::replace(&mut self.last_tick, now));
+        let last_tick = std::mem::replace(&mut self.last_tick, now);
+        node.writes.watch(now, last_tick);
+        if now - last_tick > PAUSED_AFTER {
+            rare!("node: woke from a pause");
+            self.replicas.iter_mut().for_each(|replica| replica.spare_leases(node));
+        }
         self.audience.retain(|_, pinged| now - *pinged < AUDIENCE_FOR);
         self.judge_health();
         self.commons.peers.tick(&mut self.commons.effects);

@@ -7,7 +7,7 @@ use crate::parcel::Detail;
 use crate::replica::Replica;
 use crate::wire::{Header, Item, Note};
 use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest};
-use zonedb_model::request::{Ask, Decline, Reply, Request};
+use zonedb_model::request::{Ask, Decline, Presence, Reply, Request};
 use zonedb_model::{Message, NodeId, Peer, ReplicaId, ShardId, codec, rare};
 use zonedb_shard::Envelope;
 
@@ -67,14 +67,19 @@ impl Node {
             None => Err(Decline::NotWriter(self.hint(group))),
         };
         if let Err(decline) = taken {
-            self.decline(from, request.ticket, decline);
+            self.decline(from, request, decline);
         }
     }
 
-    pub(super) fn decline(&mut self, asker: Peer, ticket: u64, why: Decline) {
+    pub(super) fn decline(&mut self, asker: Peer, request: &Request, why: Decline) {
+        if let Ask::Presence(Presence { online: true, .. }) = request.ask
+            && let Some(replica) = Self::group_of(request.shard).and_then(|it| self.replicas.get_mut(it))
+        {
+            replica.spare_leases(&self.commons);
+        }
         self.commons.metrics.declined += 1;
         self.commons.metrics.overloaded += u64::from(why == Decline::Overloaded);
-        self.commons.send(asker, Message::Reply(Reply { ticket, result: Err(why) }));
+        self.commons.send(asker, Message::Reply(Reply { ticket: request.ticket, result: Err(why) }));
     }
 
     fn on_feed_request(&mut self, reader: Peer, request: FeedRequest) {

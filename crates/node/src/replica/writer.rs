@@ -67,6 +67,13 @@ impl Replica {
         if full || node.game.is_none() { Err(Decline::Overloaded) } else { Ok(()) }
     }
 
+    /// It could not take gateways' news just now, so it may not know of a player who has come back.
+    pub fn spare_leases(&mut self, node: &Commons) {
+        if self.writer.is_some() {
+            self.machine.shard().spare_leases(node.wall);
+        }
+    }
+
     pub fn expect(&self, row: RowId) {
         if let Machine::Shard(shard) = &self.machine {
             shard.expect_call(row);
@@ -119,7 +126,7 @@ impl Replica {
             // Whatever is in the way, its end will advance this replica.
             if let Err(decline) = self.admit(node) {
                 if decline != Decline::Overloaded {
-                    self.machine.shard().spare_leases(node.wall);
+                    self.spare_leases(node);
                 }
                 return None;
             }

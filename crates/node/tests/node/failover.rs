@@ -2,8 +2,6 @@
 
 use crate::rig::{Rig, Shape, ZONE, ms};
 use zonedb_model::operator::Role;
-use zonedb_model::request::{Ask, Presence, Request};
-use zonedb_model::{GatewayId, Key, Message, RowId, SessionId, TableId};
 
 fn many_zones(seed: u64) -> Rig {
     Rig::new(Shape { seed, columns: 30, ..Shape::default() })
@@ -125,22 +123,4 @@ fn idle_groups_send_nothing_of_their_own() {
     };
     // Only a line in the nodes' reports to the directory: under ten bytes a replica a second.
     assert!(idle_bytes(103) < idle_bytes(3) + 100 * 2 * 10 * 10);
-}
-
-/// Its player may have come back while the shard could not be told.
-#[test]
-fn a_new_writer_ends_no_lease_until_gateways_have_had_time_to_speak() {
-    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
-    rig.players.active = false;
-    let [writer, ..] = rig.cast();
-    let (row, session, gateway) = (RowId::new(TableId(0), Key(1)), SessionId(1), GatewayId(1));
-    for online in [true, false] {
-        let ask = Ask::Presence(Presence { row, session, connection: 1, gateway, online });
-        rig.ask(writer, Message::Request(Request { ticket: 0, shard: ZONE, awaiting: None, ask }));
-        rig.run(ms(200));
-    }
-    let before = rig.auditor.end(ZONE);
-    rig.hosts[writer].crash();
-    let waited = rig.until("the lease ends", ms(15_000), |rig| rig.auditor.end(ZONE) > before);
-    assert!(waited > ms(10_000), "it ended after {waited:?}");
 }

@@ -4,6 +4,7 @@ mod backfills;
 mod decoding;
 mod failover;
 mod feeds;
+mod leases;
 mod promotions;
 mod publishing;
 mod repair;

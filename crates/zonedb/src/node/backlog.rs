@@ -24,15 +24,15 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    /// Returns false, and drops the request, if there is no room.
-    pub fn push(&mut self, from: Peer, request: Request) -> bool {
+    /// Gives the request back if there is no room.
+    pub fn push(&mut self, from: Peer, request: Request) -> Option<Request> {
         let waited = self.queue.front().map_or(0, |(since, ..)| self.slices - since);
-        let has_room = self.bytes < BYTES_MAX && waited < SLICES_MAX;
-        if has_room {
-            self.bytes += weight(&request);
-            self.queue.push_back((self.slices, from, request));
+        if self.bytes >= BYTES_MAX || waited >= SLICES_MAX {
+            return Some(request);
         }
-        has_room
+        self.bytes += weight(&request);
+        self.queue.push_back((self.slices, from, request));
+        None
     }
 
     pub fn end_slice(&mut self) {
@@ -79,12 +79,12 @@ mod tests {
             ask: Ask::Locate(RowId::default()),
         };
         let (mut backlog, from) = (Backlog::default(), Peer::Operator(1));
-        assert!(backlog.push(from, request(1)));
+        assert!(backlog.push(from, request(1)).is_none());
         (1..SLICES_MAX).for_each(|_| backlog.end_slice());
-        assert!(backlog.push(from, request(2)));
+        assert!(backlog.push(from, request(2)).is_none());
         backlog.end_slice();
-        assert!(!backlog.push(from, request(3)));
+        assert!(backlog.push(from, request(3)).is_some());
         assert_eq!(backlog.pop(), Some((from, request(1))));
-        assert!(backlog.push(from, request(4)));
+        assert!(backlog.push(from, request(4)).is_none());
     }
 }

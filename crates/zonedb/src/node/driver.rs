@@ -183,9 +183,8 @@ impl Driver {
             self.welcome.observe(now, &event);
             match event {
                 Event::Message(from, Message::Request(request)) => {
-                    let ticket = request.ticket;
-                    if !self.backlog.push(from, request) {
-                        self.node.turn_away(from, ticket);
+                    if let Some(request) = self.backlog.push(from, request) {
+                        self.node.turn_away(from, &request);
                     }
                 }
                 Event::Message(from, message) => self.node.on_message(now, from, message),
