@@ -19,6 +19,8 @@ pub const FOLDER: &str = "log";
 const FILE_MIB: u64 = 16;
 /// A log is left alone until it is twice this long.
 const KEPT_BYTES_MIN: usize = 48 << 20;
+/// Each ten of a purge's asks free a fifth of the log, if that is a whole file.
+const ASKS_MAX: usize = 100;
 /// A file begins with raft-engine's header, whose last eight bytes are an alignment. Ours is always 0.
 pub const HEADER_BYTES: usize = 69;
 
@@ -170,17 +172,29 @@ pub struct Purger {
 }
 
 impl Purger {
-    /// Every few times that it is asked, raft-engine copies the old records of busy groups, although they
+    /// Every tenth time that it is asked, raft-engine copies the old records of busy groups, although they
     /// will be trimmed soon. Asking only when the log has doubled finds them trimmed already.
     /// A cramped log will never double, so it is asked once half of it is no longer wanted.
     pub fn purge(&mut self, wanted_bytes: usize) -> Result<()> {
         let used = self.engine.get_used_size();
         if used > self.kept_bytes.max(KEPT_BYTES_MIN) * 2 || wanted_bytes < used / 2 && self.is_cramped() {
-            self.engine.purge_expired_files()?;
-            self.kept_bytes = self.engine.get_used_size();
+            self.shrink_towards(wanted_bytes)?;
         }
         self.forget_full_files();
         Ok(self.medium.check()?)
+    }
+
+    /// A slow group may not be worth a checkpoint for hours, and its oldest record holds every file after it.
+    /// So while a third of the log is not wanted, raft-engine is asked until it copies such records.
+    fn shrink_towards(&mut self, wanted_bytes: usize) -> Result<()> {
+        for _ in 0..ASKS_MAX {
+            self.engine.purge_expired_files()?;
+            self.kept_bytes = self.engine.get_used_size();
+            if self.kept_bytes <= 2 * KEPT_BYTES_MIN || self.kept_bytes / 3 * 2 <= wanted_bytes {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// The room that is left is for what is written until the core has heard, and for the checkpoints that let it

@@ -229,6 +229,31 @@ fn a_trimmed_log_gives_its_room_back_and_keeps_what_is_quiet() {
     assert!(contents(&read(folder.path())) == contents(&model));
 }
 
+/// Each slow group has too many records to be copied at the first asking, and they begin at different times.
+#[test]
+fn slow_groups_that_are_never_trimmed_do_not_hold_the_log() {
+    let (folder, mut model) = (tempfile::tempdir().unwrap(), Recovered::default());
+    let (mut log, _) = Log::open(folder.path(), &Medium::default()).unwrap();
+    let mut purger = log.purger();
+    for id in 1..=400 {
+        let mut ops = append(id, 1 << 20).ops;
+        ops.push(DiskOp::Trim { group: GroupId(0), below: id.saturating_sub(5) });
+        for (group, began) in (1..).map(GroupId).zip((1..=id).step_by(20)) {
+            let records = vec!["slow".into(); 40];
+            ops.push(DiskOp::Append { group, first: 1 + 40 * (id - began), records });
+        }
+        for op in ops {
+            model.apply(op.clone());
+            log.stage(op).unwrap();
+        }
+        log.sync().unwrap();
+        purger.purge(8 << 20).unwrap();
+        assert!(log_files(folder.path()).len() <= 12, "at {id}");
+    }
+    drop((log, purger));
+    assert!(contents(&read(folder.path())) == contents(&model));
+}
+
 #[test]
 fn a_cramped_log_gives_its_room_back_without_having_doubled() {
     let (folder, medium) = (tempfile::tempdir().unwrap(), Medium::default());
