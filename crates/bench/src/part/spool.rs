@@ -78,7 +78,19 @@ impl Pieces {
             section.clear();
             start..*length
         });
+        begin_writing_out(file);
         self.written.push((head, places));
         Ok(())
     }
 }
+
+/// Left to itself the kernel may save up gigabytes and write them at once, to a disk on which nodes are syncing.
+#[cfg(target_os = "linux")]
+fn begin_writing_out(file: &File) {
+    use nix::libc::{SYNC_FILE_RANGE_WRITE, sync_file_range};
+    // SAFETY: the file is open, and no memory is passed.
+    unsafe { sync_file_range(std::os::fd::AsRawFd::as_raw_fd(file), 0, 0, SYNC_FILE_RANGE_WRITE) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn begin_writing_out(_: &File) {}
