@@ -31,6 +31,7 @@ pub struct Disk {
     /// Earlier contents, to be rolled back to.
     copies: Vec<Contents>,
     pub full_until: Moment,
+    pub cramped_until: Moment,
     pub slow: (Moment, Duration),
 }
 

@@ -48,6 +48,8 @@ kinds! {
     /// A node stops, and its log is replaced by one written from its memory.
     RewriteLog: 2,
     FullDisk: 3,
+    /// A disk is nearly full, so its node takes no new entries.
+    CrampedDisk: 2,
     SlowDisk: 3,
     Isolate: 6,
     Partition: 4,
@@ -101,6 +103,7 @@ pub enum What {
     Scrub(usize, ShardId),
     RewriteLog(usize),
     FullDisk(usize),
+    CrampedDisk(usize),
     SlowDisk(usize, Duration),
     /// What is sent on these links is lost.
     Cut(Vec<(Host, Host)>),
@@ -216,6 +219,7 @@ impl Sim {
             Kind::Amnesia => self.draw_amnesia(),
             Kind::Destroy => What::Destroy(self.scenario.nodes_on(machine)),
             Kind::FullDisk => What::FullDisk(node),
+            Kind::CrampedDisk => What::CrampedDisk(node),
             Kind::SlowDisk => What::SlowDisk(node, dice.span(20, 1_500)),
             Kind::Isolate => self.divide(&[host], &others),
             Kind::Partition => {

@@ -84,6 +84,9 @@ impl Sim {
     pub fn poll_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         let Some(core) = &mut node.core else { return };
+        if core.is_cramped() != (self.now < node.disk.cramped_until) {
+            core.set_cramped(node.process.steady(self.now), !core.is_cramped());
+        }
         core.flush();
         let next = core.poll(node.process.steady(self.now), node.process.wall(self.now));
         let effects: Vec<_> = core.effects().collect();

@@ -45,6 +45,7 @@ impl Sim {
                 self.with_node(node, |core, now| core.on_checkpoint_damaged(now, shard.into()))
             }
             What::FullDisk(node) => self.nodes[node].disk.full_until = until,
+            What::CrampedDisk(node) => self.nodes[node].disk.cramped_until = until,
             What::SlowDisk(node, by) => self.nodes[node].disk.slow = (until, by),
             What::Cut(links) => self.on_links(links, |link| link.cut_until = link.cut_until.max(until)),
             What::Stall(links) => {
