@@ -128,8 +128,8 @@ fn function_of(scoping: &Scoping, scope: ScopeId) -> Option<ScopeId> {
     scoping.scope_ancestors(scope).find(|scope| scoping.scope_flags(*scope).is_function())
 }
 
-/// Has `report` evaluated whenever the scope is entered.
-fn on_entry(scope: AstKind, report: &str, edits: &mut Vec<Edit>) -> Result<(), Refusal> {
+/// Has `report` evaluated whenever the scope is entered, or the loop turns.
+pub(crate) fn on_entry(scope: AstKind, report: &str, edits: &mut Vec<Edit>) -> Result<(), Refusal> {
     let first_in = |block: Span| vec![(block.start + 1, format!("{report};"))];
     let before =
         |body: &Statement| vec![(body.span().start, format!("{{{report};")), (body.span().end, "}".into())];
@@ -142,6 +142,8 @@ fn on_entry(scope: AstKind, report: &str, edits: &mut Vec<Edit>) -> Result<(), R
         },
         AstKind::BlockStatement(block) => first_in(block.span),
         AstKind::CatchClause(clause) => first_in(clause.body.span),
+        AstKind::WhileStatement(repeat) => before(&repeat.body),
+        AstKind::DoWhileStatement(repeat) => before(&repeat.body),
         AstKind::ForStatement(repeat) => before(&repeat.body),
         AstKind::ForInStatement(repeat) => before(&repeat.body),
         AstKind::ForOfStatement(repeat) => before(&repeat.body),
