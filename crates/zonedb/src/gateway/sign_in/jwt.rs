@@ -8,7 +8,8 @@ use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::Deserialize;
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
+use zonedb_model::Timestamp;
 use zonedb_protocol::Error;
 
 /// For clocks that disagree.
@@ -28,11 +29,11 @@ pub struct Claims {
 }
 
 impl Claims {
-    /// How long it is until this token would be refused.
-    pub fn lasts(&self) -> Duration {
+    /// How long it is from `wall` until this token would be refused.
+    pub fn lasts(&self, wall: Timestamp) -> Duration {
         // It is taken for all of its last second.
         let end = self.exp.round() + (LEEWAY_SECONDS + 1) as f64;
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        let now = (wall - Timestamp(0)).as_secs_f64();
         Duration::from_secs_f64((end - now).clamp(0.0, u32::MAX.into()))
     }
 }

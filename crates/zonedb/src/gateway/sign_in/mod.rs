@@ -123,7 +123,7 @@ impl SignIn {
                 let claims = self.verifier.claims(credential)?;
                 let admitted =
                     Admitted { caller: key_of_subject(&claims.sub), is_guest: false, credential: None };
-                let lasts = claims.lasts();
+                let lasts = claims.lasts(wall);
                 Ok(Pass { admitted, expires: Some((now + lasts, wall + lasts)) })
             }
             _ if self.args.guests == "off" => Err(unauthorized("guests are not allowed: bring a JWT")),
