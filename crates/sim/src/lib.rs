@@ -5,7 +5,7 @@
 //!
 //! 1. An operator founds the cluster, publishes the game and loads a world.
 //! 2. Bots play while faults strike.
-//! 3. The faults end, and everything must come to rest: see `rest`.
+//! 3. The faults end, and everything must come to rest: see `rest`. Some runs then go on to a `parting`.
 //!
 //! An auditor reads every replica's feed throughout, and the checker that judges real clusters then holds the
 //! bots' transcripts against those logs.
@@ -27,6 +27,7 @@ mod gateways;
 mod network;
 mod nodes;
 mod operator;
+mod parting;
 mod report;
 mod rest;
 mod scenario;

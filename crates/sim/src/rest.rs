@@ -34,6 +34,7 @@ impl Sim {
             }
             Phase::Stormy { until } if self.now >= until => self.heal(),
             Phase::Healed { since } => self.await_rest(self.now - since),
+            Phase::Parting { since } => self.await_parting(self.now - since),
             _ => {}
         }
     }
@@ -43,7 +44,7 @@ impl Sim {
         match self.phase {
             Phase::Founding => Some(Moment(0) + self.scenario.stormy_founding).filter(|&end| self.now < end),
             Phase::Stormy { until } => Some(until),
-            Phase::Healed { .. } | Phase::Over => None,
+            Phase::Healed { .. } | Phase::Parting { .. } | Phase::Over => None,
         }
     }
 
@@ -95,7 +96,12 @@ impl Sim {
         let unrest = self.unrest();
         self.auditor.wants_pictures |= unrest.is_ok();
         match unrest.and_then(|()| self.missing_picture()) {
-            Ok(()) => (self.phase, self.healing_took) = (Phase::Over, waited),
+            Ok(()) => {
+                self.healing_took = self.healing_took.max(waited);
+                if !self.begin_parting() {
+                    self.phase = Phase::Over;
+                }
+            }
             Err(why) if waited > HEALING_LIMIT => {
                 self.fail(format!("{HEALING_LIMIT:?} after the last fault, {why} (L1)"))
             }

@@ -41,6 +41,7 @@ pub enum Phase {
     Founding,
     Stormy { until: Moment },
     Healed { since: Moment },
+    Parting { since: Moment },
     Over,
 }
 
@@ -63,6 +64,7 @@ pub struct Sim {
     pub harmed: Option<usize>,
     /// The times in which groups were certainly without a majority, if the run is to judge C8 and L3.
     pub outages: Vec<Outage>,
+    pub has_parted: bool,
     pub faults: u64,
     pub events: u64,
     pub healing_took: Duration,
@@ -125,6 +127,7 @@ impl Sim {
             auditor: Auditor::new(scenario.grid),
             harmed: None,
             outages: Vec::new(),
+            has_parted: false,
             faults: 0,
             events: 0,
             healing_took: Duration::ZERO,
