@@ -19,8 +19,8 @@ pub const FOLDER: &str = "log";
 const FILE_MIB: u64 = 16;
 /// A log is left alone until it is twice this long.
 const KEPT_BYTES_MIN: usize = 48 << 20;
-/// Each ten of a purge's asks free a fifth of the log, if that is a whole file.
-const ASKS_MAX: usize = 100;
+/// Asked to purge this often, raft-engine copies whatever is still wanted of the oldest fifth of the log.
+const ASKS_TO_COPY: usize = 10;
 /// A file begins with raft-engine's header, whose last eight bytes are an alignment. Ours is always 0.
 pub const HEADER_BYTES: usize = 69;
 
@@ -61,6 +61,8 @@ impl Log {
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize::mb(FILE_MIB),
             purge_threshold: ReadableSize::mb(FILE_MIB),
+            // It counts copied records, not their bytes, and a few large dead ones may lie among many small live ones.
+            purge_rewrite_garbage_ratio: 0.0,
             enable_log_recycle: false,
             ..Config::default()
         };
@@ -185,22 +187,34 @@ impl Purger {
     }
 
     /// A slow group may not be worth a checkpoint for hours, and its oldest record holds every file after it.
-    /// So while a third of the log is not wanted, raft-engine is asked until it copies such records.
+    /// So while a third of the log is not wanted, raft-engine is pressed to copy such records. It copies before
+    /// it deletes, so there must be room for all that is wanted.
     fn shrink_towards(&mut self, wanted_bytes: usize) -> Result<()> {
-        for _ in 0..ASKS_MAX {
-            self.engine.purge_expired_files()?;
-            self.kept_bytes = self.engine.get_used_size();
-            if self.kept_bytes <= 2 * KEPT_BYTES_MIN || self.kept_bytes / 3 * 2 <= wanted_bytes {
-                break;
-            }
+        let mut before = usize::MAX;
+        self.ask(1)?;
+        while self.kept_bytes > (2 * KEPT_BYTES_MIN).max(wanted_bytes.saturating_add(wanted_bytes / 2))
+            && self.kept_bytes < std::mem::replace(&mut before, self.kept_bytes)
+            && self.room() > 2 * wanted_bytes as u64
+        {
+            self.ask(ASKS_TO_COPY)?;
         }
         Ok(())
+    }
+
+    fn ask(&mut self, times: usize) -> Result<()> {
+        (0..times).try_for_each(|_| self.engine.purge_expired_files().map(drop))?;
+        self.kept_bytes = self.engine.get_used_size();
+        Ok(())
+    }
+
+    fn room(&self) -> u64 {
+        self.medium.room(Path::new(self.engine.path()))
     }
 
     /// The room that is left is for what is written until the core has heard, and for the checkpoints that let it
     /// trim. It goes by the log's own size, so that a small log is not stopped for what others have filled.
     pub fn is_cramped(&self) -> bool {
-        self.medium.room(Path::new(self.engine.path())) < self.engine.get_used_size() as u64 / 4
+        self.room() < self.engine.get_used_size() as u64 / 4
     }
 
     /// They are hardly read, and would take as much memory again as the log that the node keeps.

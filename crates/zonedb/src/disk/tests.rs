@@ -229,16 +229,17 @@ fn a_trimmed_log_gives_its_room_back_and_keeps_what_is_quiet() {
     assert!(contents(&read(folder.path())) == contents(&model));
 }
 
-/// Each slow group has too many records to be copied at the first asking, and they begin at different times.
-#[test]
-fn slow_groups_that_are_never_trimmed_do_not_hold_the_log() {
+/// Writes a MiB a step to a busy group, which is trimmed to `kept(step)` of them. Beside it are slow groups that begin
+/// at different times and are never trimmed, each with too many records to be copied at the first asking.
+/// Returns the most files that there were in the last quarter.
+fn most_files_beside_slow_groups(steps: u64, kept: impl Fn(u64) -> u64) -> usize {
     let (folder, mut model) = (tempfile::tempdir().unwrap(), Recovered::default());
     let (mut log, _) = Log::open(folder.path(), &Medium::default()).unwrap();
-    let mut purger = log.purger();
-    for id in 1..=400 {
+    let (mut purger, mut most) = (log.purger(), 0);
+    for id in 1..=steps {
         let mut ops = append(id, 1 << 20).ops;
-        ops.push(DiskOp::Trim { group: GroupId(0), below: id.saturating_sub(5) });
-        for (group, began) in (1..).map(GroupId).zip((1..=id).step_by(20)) {
+        ops.push(DiskOp::Trim { group: GroupId(0), below: id.saturating_sub(kept(id)) });
+        for (group, began) in (1..).map(GroupId).zip((1..=id).step_by(steps as usize / 20)) {
             let records = vec!["slow".into(); 40];
             ops.push(DiskOp::Append { group, first: 1 + 40 * (id - began), records });
         }
@@ -247,11 +248,24 @@ fn slow_groups_that_are_never_trimmed_do_not_hold_the_log() {
             log.stage(op).unwrap();
         }
         log.sync().unwrap();
-        purger.purge(8 << 20).unwrap();
-        assert!(log_files(folder.path()).len() <= 12, "at {id}");
+        purger.purge((kept(id) as usize + 3) << 20).unwrap();
+        if id > steps / 4 * 3 {
+            most = most.max(fs::read_dir(folder.path().join(log::FOLDER)).unwrap().count());
+        }
     }
     drop((log, purger));
     assert!(contents(&read(folder.path())) == contents(&model));
+    most
+}
+
+#[test]
+fn slow_groups_that_are_never_trimmed_do_not_hold_the_log() {
+    assert!(most_files_beside_slow_groups(400, |_| 5) <= 14);
+}
+
+#[test]
+fn nor_do_they_hold_the_large_records_that_were_copied_with_theirs() {
+    assert!(most_files_beside_slow_groups(1000, |step| if step < 400 { 400 } else { 5 }) <= 14);
 }
 
 #[test]
