@@ -91,12 +91,20 @@ impl Replica {
         Job { group: self.group, reader, track: id.track }
     }
 
-    /// A follower leaves its readers to the writer if its node is unwell, since it would lag. So does one that is
-    /// being replaced: nobody tells it when it has left the group, and to its readers the shard would just be quiet.
+    /// A follower on an unwell node would lag, so it leaves its readers to the writer.
     fn may_serve(&self, node: &Commons) -> bool {
         let has_better = self.leading.is_none() && self.leader().is_some();
-        let is_leaving = || node.placement(self.group).leaving.iter().any(|(id, _)| *id == self.id);
-        self.caught_up && !(has_better && (node.health() >= Health::Unwell || is_leaving()))
+        self.caught_up && !(node.health() >= Health::Unwell && has_better)
+    }
+
+    /// Why it may never hear of another commit. Nobody tells a follower that it has left its group, so one that is
+    /// being replaced cannot know whether the shard is quiet.
+    fn why_stranded(&self, node: &Commons) -> Option<Ending> {
+        if self.leaderless_for(node.now) >= LEADERLESS_MAX {
+            return Some(Ending::Leaderless);
+        }
+        let is_leaving = node.placement(self.group).leaving.iter().any(|(id, _)| *id == self.id);
+        (is_leaving && self.leading.is_none()).then(|| Ending::NotHere(self.writer_hint(node)))
     }
 
     pub fn close_feed(&mut self, node: &mut Commons, reader: Peer, id: FeedId) {
@@ -125,12 +133,12 @@ impl Replica {
     pub(super) fn tend_feeds(&mut self, node: &mut Commons) {
         if !self.may_serve(node) {
             self.end_feeds(node);
-        } else if self.leaderless_for(node.now) >= LEADERLESS_MAX {
+        } else if let Some(why) = self.why_stranded(node) {
             let drained =
                 |feed: &mut Feed| matches!(feed.stage, Stage::Batches(Cursor { level: true, due: None, .. }));
             for feed in self.feeds.extract_if(.., drained) {
-                rare!("node: a feed ended for want of a leader");
-                end(node, feed.reader, feed.id, Ending::Leaderless);
+                rare!("node: a stranded replica ended a feed");
+                end(node, feed.reader, feed.id, why);
             }
         }
     }

@@ -120,13 +120,12 @@ fn a_follower_that_is_being_replaced_sends_its_readers_to_the_writer() {
     let mut rig = Rig::new(Shape { nodes: 7, columns: 7, ..Shape::default() });
     let follows = |shard: &ShardId| rig.replica(LEAVER, *shard).is_some_and(|it| it.role == Role::Follower);
     let shard = (0..7).map(ShardId).find(follows).unwrap();
-    let ask = |rig: &mut Rig, opening| {
-        rig.ask(LEAVER, open(FeedId { shard, track: 0, opening }, Start::After(rig.auditor.end(shard))))
-    };
     let is_sent_on = |message: &Message| {
         matches!(message, Message::FeedEvent(FeedEvent::Ended { why: Ending::NotHere(Some(_)), .. }))
     };
-    assert!(!ask(&mut rig, 1).iter().any(is_sent_on));
+    rig.ask(LEAVER, open(FeedId { shard, track: 0, opening: 1 }, Start::After(Position(0))));
+    rig.run(ms(1100));
+    assert!(!rig.received.iter().any(is_sent_on));
 
     let node = NodeId(LEAVER as u32);
     (0..3).for_each(|host| {
@@ -139,7 +138,12 @@ fn a_follower_that_is_being_replaced_sends_its_readers_to_the_writer() {
     rig.run(ms(3000));
     assert!(rig.received.iter().any(is_sent_on));
     assert!(rig.replica(LEAVER, shard).unwrap().position < rig.auditor.end(shard), "it has been left behind");
-    assert!(ask(&mut rig, 2).iter().any(is_sent_on));
+
+    let feed = FeedId { shard, track: 0, opening: 2 };
+    rig.received = rig.ask(LEAVER, open(feed, Start::After(Position(0))));
+    rig.run(ms(1100));
+    assert!(matches!(rig.received[0], Message::FeedEvent(FeedEvent::Batch { .. })), "it gives what it has");
+    assert!(is_sent_on(rig.received.last().unwrap()));
 }
 
 #[test]
