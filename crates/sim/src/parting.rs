@@ -9,10 +9,10 @@ use std::time::Duration;
 use zonedb_model::Key;
 use zonedb_model::log::Cause;
 
-/// By then one who stayed would have been seen off, if its lease were with a gateway that has gone.
-const PARTING_MIN: Duration = Duration::from_secs(25);
-/// A connection that a fault left half open must first be found idle.
-const PARTING_LIMIT: Duration = Duration::from_secs(50);
+/// A lease's ten seconds, the eleven for which a new writer spares it, and a look or two.
+const SEEN_OFF_WITHIN: Duration = Duration::from_secs(25);
+/// A connection that a fault left half open is closed only after a minute's silence, and its lease ends after that.
+const HALF_OPEN_WITHIN: Duration = Duration::from_secs(75);
 
 impl Sim {
     /// Returns whether the run has this ending still to come.
@@ -27,20 +27,21 @@ impl Sim {
     }
 
     pub fn await_parting(&mut self, waited: Duration) {
-        if waited < PARTING_MIN || !(waited.as_millis() / 100).is_multiple_of(50) {
+        // Every five seconds, since it reads all the logs.
+        if waited < SEEN_OFF_WITHIN || !(waited.as_millis() / 100).is_multiple_of(50) {
             return;
         }
-        match self.check_hooks() {
-            Ok(()) => {
+        match self.all_are_seen_off(waited) {
+            Ok(false) => {}
+            Ok(true) => {
                 self.clients.iter_mut().for_each(|client| client.away_until = self.now);
                 self.phase = Phase::Healed { since: self.now };
             }
-            Err(why) if waited >= PARTING_LIMIT => self.fail(why),
-            Err(why) => trace!(self, "not parted: {why}"),
+            Err(why) => self.fail(why),
         }
     }
 
-    fn check_hooks(&self) -> Result<(), String> {
+    fn all_are_seen_off(&self, waited: Duration) -> Result<bool, String> {
         let mut hooks = BTreeMap::<Key, Vec<_>>::new();
         for batch in self.auditor.logs.iter().flat_map(|log| &log.batches) {
             for (txn, story) in batch.txns().flatten().zip(batch.stories().flatten()) {
@@ -49,7 +50,9 @@ impl Sim {
                 }
             }
         }
-        for client in &self.clients {
+        let mut all = true;
+        for (index, client) in self.clients.iter().enumerate() {
+            let was_severed = self.connections.iter().any(|it| it.client == index && it.severed);
             let (caller, mut hooks) = (client.caller, hooks.remove(&client.caller).unwrap_or_default());
             hooks.sort_unstable();
             if hooks.iter().enumerate().any(|(nth, (_, connects))| *connects != nth.is_multiple_of(2)) {
@@ -57,10 +60,11 @@ impl Sim {
             }
             match (hooks.len().is_multiple_of(2), client.away_until == NEVER) {
                 (true, false) => return Err(format!("player {caller} is connected, and not online")),
+                (false, true) if was_severed && waited < HALF_OPEN_WITHIN => all = false,
                 (false, true) => return Err(format!("player {caller} has left, and is still online")),
                 _ => {}
             }
         }
-        Ok(())
+        Ok(all)
     }
 }
