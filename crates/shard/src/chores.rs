@@ -11,10 +11,10 @@ use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
 use zonedb_model::{GatewayId, RowId, Timestamp, rare};
 
-pub fn next_deadline(state: &State, writer: &Writer) -> Option<Timestamp> {
+pub fn next_deadline(state: &State, writer: &Writer, wall: Timestamp) -> Option<Timestamp> {
     let errand = state.books.errands.front().map(|_| Timestamp(0));
     let timer = writer.agenda.first().map(|(due, _)| *due);
-    let leases = (!state.books.leases.is_empty()).then_some(writer.lease_watch.next_check);
+    let leases = (!state.books.leases.is_empty()).then_some(writer.lease_watch.next_check(wall));
     [errand, timer, leases].into_iter().flatten().min()
 }
 

@@ -45,9 +45,11 @@ struct Lease {
 /// What a writer remembers between its looks at the leases.
 #[derive(Default)]
 pub struct LeaseWatch {
-    pub next_check: Timestamp,
+    next_check: Timestamp,
     /// When the shard was last known to be unable to take gateways' news.
     pub deaf_at: Option<Timestamp>,
+    /// Of the rows with leases: when the news of an arrival was last turned away.
+    pub turned_away: FastMap<RowId, Timestamp>,
     /// The gateways that hold leases and are not on the map, and when that was first seen.
     missing: FastMap<GatewayId, Timestamp>,
 }
@@ -106,9 +108,15 @@ impl Transaction<'_> {
 }
 
 impl LeaseWatch {
+    /// At once, if the clock has been set back.
+    pub fn next_check(&self, wall: Timestamp) -> Timestamp {
+        if self.next_check - wall > CHECK_EVERY { wall } else { self.next_check }
+    }
+
     fn is_over(&self, lease: &Lease, wall: Timestamp) -> bool {
         match lease.closed {
-            Some(closed) => wall - closed >= CLOSED_LINGERS,
+            // The clock that closed it may have been hours ahead.
+            Some(closed) => (wall - closed).max(closed - wall) >= CLOSED_LINGERS,
             None => self.missing.get(&lease.gateway).is_some_and(|&since| wall - since >= MAP_LAG),
         }
     }
@@ -121,19 +129,24 @@ pub fn check_leases(
     on_map: &dyn Fn(GatewayId) -> bool,
 ) {
     let (wall, watch) = (context.wall, &mut writer.lease_watch);
-    // The second test is for a clock that has been set back.
-    if wall < watch.next_check && watch.next_check - wall <= CHECK_EVERY {
+    if wall < watch.next_check(wall) {
         return;
     }
     watch.missing.retain(|&gateway, _| !on_map(gateway));
     let mut still_missing = FastMap::default();
     for lease in state.books.leases.values().flat_map(|leases| &leases.held) {
         if lease.closed.is_none() && !on_map(lease.gateway) {
-            still_missing.insert(lease.gateway, watch.missing.get(&lease.gateway).copied().unwrap_or(wall));
+            let since = watch.missing.get(&lease.gateway).map_or(wall, |since| wall.min(*since));
+            still_missing.insert(lease.gateway, since);
         }
     }
     watch.missing = still_missing;
-    watch.deaf_at.take_if(|at| wall < *at || wall - *at >= SPARED_FOR);
+    let is_recent = |at: &mut Timestamp| {
+        *at = wall.min(*at);
+        wall - *at < SPARED_FOR
+    };
+    watch.turned_away.retain(|_, at| is_recent(at));
+    watch.deaf_at.take_if(|at| !is_recent(at));
     if watch.deaf_at.is_some() {
         watch.next_check = wall + CHECK_EVERY;
         return;
@@ -143,6 +156,7 @@ pub fn check_leases(
         .books
         .leases
         .iter()
+        .filter(|(row, _)| !watch.turned_away.contains_key(row))
         .filter(|(_, leases)| leases.held.iter().any(|lease| watch.is_over(lease, wall)));
     let ending: Vec<_> = ending.map(|(&row, _)| row).take(CHORES_PER_TICK).collect();
     watch.next_check = if ending.len() == CHORES_PER_TICK { wall } else { wall + CHECK_EVERY };

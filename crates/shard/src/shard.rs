@@ -234,9 +234,17 @@ impl Shard {
         self.writing().1.lease_watch.deaf_at = Some(wall);
     }
 
+    /// The same for one player, so that whoever can get turned away keeps nobody else online.
+    pub fn spare_leases_of(&mut self, wall: Timestamp, row: RowId) {
+        let (state, writer) = self.writing();
+        if state.books.leases.contains_key(&row) {
+            writer.lease_watch.turned_away.insert(row, wall);
+        }
+    }
+
     /// When `tick` next has work, by the wall clock. It may be in the past, and any input may change it. Cheap.
-    pub fn next_deadline(&self) -> Option<Timestamp> {
-        chores::next_deadline(&self.state, self.writer.as_ref()?)
+    pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
+        chores::next_deadline(&self.state, self.writer.as_ref()?, wall)
     }
 
     /// The next batch to replicate. Call it until it gives `None`: a batch is cut at about 128 KiB.

@@ -72,10 +72,10 @@ impl Node {
     }
 
     pub(super) fn decline(&mut self, asker: Peer, request: &Request, why: Decline) {
-        if let Ask::Presence(Presence { online: true, .. }) = request.ask
+        if let Ask::Presence(Presence { online: true, row, .. }) = request.ask
             && let Some(replica) = Self::group_of(request.shard).and_then(|it| self.replicas.get_mut(it))
         {
-            replica.spare_leases(&self.commons);
+            replica.spare_leases_of(&self.commons, row);
         }
         self.commons.metrics.declined += 1;
         self.commons.metrics.overloaded += u64::from(why == Decline::Overloaded);

@@ -74,6 +74,13 @@ impl Replica {
         }
     }
 
+    /// It has turned away the news that this player has come.
+    pub fn spare_leases_of(&mut self, node: &Commons, row: RowId) {
+        if self.writer.is_some() {
+            self.machine.shard().spare_leases_of(node.wall, row);
+        }
+    }
+
     pub fn expect(&self, row: RowId) {
         if let Machine::Shard(shard) = &self.machine {
             shard.expect_call(row);
@@ -122,7 +129,7 @@ impl Replica {
     }
 
     fn run_timers(&mut self, node: &mut Commons) -> Option<Moment> {
-        if self.machine.shard().next_deadline()? <= node.wall {
+        if self.machine.shard().next_deadline(node.wall)? <= node.wall {
             // Whatever is in the way, its end will advance this replica.
             if let Err(decline) = self.admit(node) {
                 if decline != Decline::Overloaded {
@@ -136,7 +143,7 @@ impl Replica {
                 return None;
             }
         }
-        Some(node.now + (self.machine.shard().next_deadline()? - node.wall))
+        Some(node.now + (self.machine.shard().next_deadline(node.wall)? - node.wall))
     }
 
     /// Its own entries are in the shard already. Their commit lets out what was waiting for them.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use zonedb_model::request::{Ask, Presence, Request};
 use zonedb_model::{GatewayId, Key, Message, RowId, SessionId, TableId};
 
-fn presence(online: bool) -> Request {
-    let (row, session, gateway) = (RowId::new(TableId(0), Key(1)), SessionId(1), GatewayId(1));
+fn presence(player: u64, online: bool) -> Request {
+    let (row, session, gateway) = (RowId::new(TableId(0), Key(player)), SessionId(1), GatewayId(1));
     let ask = Ask::Presence(Presence { row, session, connection: 1, gateway, online });
     Request { ticket: 0, shard: ZONE, awaiting: None, ask }
 }
@@ -19,7 +19,7 @@ fn lease_outlasts(trouble: impl FnOnce(&mut Rig, usize)) -> Duration {
     rig.run(ms(11_000));
     let [writer, ..] = rig.cast();
     for online in [true, false] {
-        rig.ask(writer, Message::Request(presence(online)));
+        rig.ask(writer, Message::Request(presence(1, online)));
         rig.run(ms(200));
     }
     let before = rig.auditor.end(ZONE);
@@ -48,9 +48,11 @@ fn nor_does_one_that_wakes_from_a_pause() {
 }
 
 #[test]
-fn nor_does_one_that_has_turned_a_player_away() {
-    let turn_away = |rig: &mut Rig, writer: usize| {
-        rig.hosts[writer].node.as_mut().unwrap().turn_away(TEST, &presence(true))
+fn one_that_turns_a_player_away_spares_that_player_and_no_other() {
+    let turn_away = |player| {
+        lease_outlasts(|rig, writer| {
+            rig.hosts[writer].node.as_mut().unwrap().turn_away(TEST, &presence(player, true))
+        })
     };
-    assert!(lease_outlasts(turn_away) > ms(10_000));
+    assert!(turn_away(1) > ms(10_000) && turn_away(2) < ms(2000));
 }

@@ -133,7 +133,23 @@ fn a_closed_connection_disconnects_its_player_even_if_its_opening_is_reported_ag
     presence(&mut world, key, 1, 1, true);
     assert_eq!(marks(&world, key), 1);
     world.wait(2);
-    assert_eq!((marks(&world, key), world.zone(A).writer.next_deadline()), (101, None));
+    let wall = world.wall;
+    assert_eq!((marks(&world, key), world.zone(A).writer.next_deadline(wall)), (101, None));
+}
+
+#[test]
+fn players_are_seen_off_though_the_clock_is_set_back() {
+    let mut world = World::default();
+    world.gateways = vec![GatewayId(1), GatewayId(2)];
+    let (leaves, is_lost) = (world.join(A, A), world.join(A, A));
+    presence(&mut world, leaves, 1, 1, true);
+    presence(&mut world, is_lost, 1, 2, true);
+    world.gateways.pop();
+    world.wait(1);
+    presence(&mut world, leaves, 1, 1, false);
+    world.wall.0 -= 7_200_000_000;
+    world.wait(5);
+    assert_eq!((marks(&world, leaves), marks(&world, is_lost)), (101, 101));
 }
 
 #[test]

@@ -201,7 +201,7 @@ impl World {
     pub fn tick(&mut self, shard: ShardId) {
         let gateways = self.gateways.clone();
         self.lend(shard, |writer, context| {
-            if writer.next_deadline().is_some_and(|due| due <= context.wall) {
+            if writer.next_deadline(context.wall).is_some_and(|due| due <= context.wall) {
                 writer.tick(context, &|gateway| gateways.contains(&gateway));
             }
         });
