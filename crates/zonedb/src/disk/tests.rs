@@ -248,7 +248,7 @@ fn most_files_beside_slow_groups(steps: u64, kept: impl Fn(u64) -> u64) -> usize
             log.stage(op).unwrap();
         }
         log.sync().unwrap();
-        purger.purge((kept(id) as usize + 3) << 20).unwrap();
+        purger.purge(8 << 20).unwrap();
         if id > steps / 4 * 3 {
             most = most.max(fs::read_dir(folder.path().join(log::FOLDER)).unwrap().count());
         }
@@ -263,9 +263,10 @@ fn slow_groups_that_are_never_trimmed_do_not_hold_the_log() {
     assert!(most_files_beside_slow_groups(400, |_| 5) <= 14);
 }
 
+/// At first far more is kept than the purger is told, so the busy group is copied too.
 #[test]
 fn nor_do_they_hold_the_large_records_that_were_copied_with_theirs() {
-    assert!(most_files_beside_slow_groups(1000, |step| if step < 400 { 400 } else { 5 }) <= 14);
+    assert!(most_files_beside_slow_groups(1000, |step| if step < 150 { 150 } else { 5 }) <= 14);
 }
 
 #[test]
