@@ -9,15 +9,17 @@ from collections import Counter, defaultdict, deque
 from math import inf
 
 from . import driftmere
-from .post import FIRST_MARK, UNWRITTEN, Post
+from .post import UNWRITTEN, Post
 from .record import CLOCK_ERROR_S, Broken, millimetres, row_of
 
 SAVE_EVERY = 16
 
 
 def named(columns):
-    """For a moment after a publish, the log may give a new column by its number."""
-    return {f"mark_{int(name) - FIRST_MARK + 1}" if name.isdigit() else name: value for name, value in columns.items()}
+    """A log gives columns by name, also just after a publish."""
+    if any(map(str.isdigit, columns)):
+        raise Broken("well formed", f"a log gives a column by its number: {columns}")
+    return columns
 
 
 def whole(row):

@@ -63,6 +63,14 @@ def a_row_missing_from_an_index(transaction):
         return [transaction]
 
 
+@plant(IN_LOGS, "well formed")
+def a_new_column_given_by_number(transaction):
+    for change in transaction["changes"]:
+        if change["op"] == "update" and "mark_1" in change["columns"]:
+            change["columns"]["11"] = change["columns"].pop("mark_1")
+            return [transaction]
+
+
 @plant(IN_LOGS, "timers once")
 def a_cancelled_timer_firing(transaction):
     return make_idle(transaction) if is_call(transaction, "wind") else None
@@ -100,6 +108,13 @@ def a_redefined_query_going_on_in_silence(event):
 def a_reset_for_a_query_that_was_not_redefined(event):
     if ops_of(event, "update"):
         event["got"]["reset"] = "redefined"
+        return [event]
+
+
+@plant(IN_STREAMS, "resumes")
+def a_redefinition_blamed_on_the_token(event):
+    if event["after"] == "frame" and (frame := got(event, "frame", reset="redefined")):
+        frame["reset"] = "bad_token"
         return [event]
 
 

@@ -9,7 +9,6 @@ from .record import Broken, row_of
 
 TABLES = ["courier", "parcel"]
 CALLS = {"walk", "dress", "greet", "stamp", "census", "toil", "mail", "wind", "unwind", "wrap", "label"}
-FIRST_MARK = 11  # The number of the column `mark_1`.
 MOST_STEPS = 1_000_000
 NEW_PARCEL = "parcel", None
 # A row lacks the columns that were added after it was written.

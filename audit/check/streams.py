@@ -173,8 +173,13 @@ class Connection:
             error_s = CLOCK_ERROR_S + self.history.skew_s("node", time_s - 2 * self.history.world.retention_s, time_s)
             if behind_s < self.history.world.retention_s - error_s:
                 raise Broken("resumes", f"expired at {self.held.frontier}, only {behind_s:.1f} s behind")
-        elif not is_redefined and not (reset == "bad_token" and self.dishonest and self.resuming):
-            raise Broken("resumes", f"an honest client got the reset {reset}")
+        elif reset == "bad_token":
+            if not self.resuming:
+                raise Broken("resumes", "a stream that was not starting from a token got the reset bad_token")
+            if not (self.dishonest or is_redefined):
+                raise Broken("resumes", "an honest client got the reset bad_token")
+        elif not (reset == "redefined" and is_redefined):
+            raise Broken("resumes", f"the reset {reset} has no cause, in edition {self.edition}")
 
     def check_snapshot(self, id):
         query, frontier = self.asked.pop(id), self.held.frontier

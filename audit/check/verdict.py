@@ -34,6 +34,7 @@ MUST_SEE_IN = {
 ONLY_WITH = {
     "a flood let through": "steady floods of guests",
     "a redefined query going on in silence": "resets for redefined, in mid-stream",
+    "a redefinition blamed on the token": "resets for redefined, in mid-stream",
 }
 WORKERS = min(8, len(os.sched_getaffinity(0)))
 case = None  # The workers inherit it.
