@@ -15,6 +15,7 @@ def check(history, notes):
     check_missing_rows(history)
     check_dead_letters(history.post, [fact for fact in notes["facts"] if fact["what"] == "dead letters"])
     check_editions(history, notes)
+    check_stays(history, [fact for fact in notes["facts"] if fact["what"] == "stayed"])
     connected = {int(caller) for caller, last in notes["sessions"].items() if "floods" not in last}
     connected |= {fact["key"] for fact in notes["facts"] if fact["what"] == "stays"}
     for (table, key), step in history.last.items():
@@ -75,6 +76,15 @@ def check_editions(history, notes):
             < everywhere.get(edition + 1, inf) + error_s
         ):
             raise Broken("editions", f"{place} ran edition {edition} at {time_s:.1f}, of {published}")
+
+
+def check_stays(history, stays):
+    """Nobody is seen off between a call's answer and a later message on the same connection."""
+    for stay in stays:
+        for key, time_s, place in history.post.partings:
+            error_s = history.clock_error_s(time_s)
+            if key == stay["key"] and stay["began"] + error_s < time_s < stay["time"] - error_s:
+                raise Broken("hooks in turn", f"{place} saw {key} off {time_s - stay['began']:.1f} s into {stay}")
 
 
 def check_leases(history, caller, events):

@@ -191,6 +191,12 @@ def a_player_online_for_ever(_history, notes):
     del notes["sessions"][next(iter(notes["sessions"]))]
 
 
+@plant(IN_ENDING, "hooks in turn")
+def a_player_seen_off_while_it_stays(history, notes):
+    stay = next(fact for fact in notes["facts"] if fact["what"] == "stayed")
+    history.post.partings.append((stay["key"], (stay["began"] + stay["time"]) / 2, "a shard"))
+
+
 @plant(IN_ENDING, "editions")
 def an_edition_running_before_it_is_published(history, _notes):
     _, time_s, place = history.post.editions_run[0]

@@ -28,10 +28,12 @@ MUST_SEE_IN = {
     "a guest's flood": ["guests' floods of two bursts or more", "calls refused as limit"],
     "flood": ["calls refused as limit", "calls refused as overloaded"],
     "gateway's clock an hour behind": ["welcomes by a clock that is far wrong"],
+    "players come back to paused nodes": ["stays after coming back"],
     "game published": ["resets for redefined, in mid-stream", "hooks for coming back"],
 }
 # Faults that cannot be planted in a run that lacks their trial.
 ONLY_WITH = {
+    "a player seen off while it stays": "stays after coming back",
     "a flood let through": "steady floods of guests",
     "a redefined query going on in silence": "resets for redefined, in mid-stream",
     "a redefinition blamed on the token": "resets for redefined, in mid-stream",
@@ -114,6 +116,7 @@ def examine(folder, outside_faults):
         seen["calls of bots"] = sum(caller not in case.callers for caller, _, _ in case.history.calls)
         seen["forged tokens"] = sum(attempt["how"] != "unaltered" for attempt in case.notes["forged"])
         seen["steady floods of guests"] = sum("is_steady" in last for last in case.notes["sessions"].values())
+        seen["stays after coming back"] = sum(fact["what"] == "stayed" for fact in case.notes["facts"])
         seen["faults"] = len(case.notes["faults"])
     except Broken as broken:
         return seen, longest, [broken]

@@ -25,6 +25,7 @@ from .faults import (
 from .flood import flooded, flooded_by_a_guest
 from .forgetting import forgotten
 from .reshaping import added, drained, published, published_before, published_during, without_directory
+from .returning import returning
 
 LONG = (7,)  # Longer than any bound, so that undoing a fault cannot be what meets one.
 
@@ -87,6 +88,9 @@ class Choice:
 
     def directory_and_gateway(self):
         return self.directory() + self.gateway()
+
+    def nodes(self):
+        return list(self.cluster.nodes)
 
     def all(self):
         return list(self.cluster.servers)
@@ -160,6 +164,7 @@ TRIALS = {
     "flood": Trial(flooded, Choice.gateway, "anything", (0.1,)),
     "crowd that does not read": Trial(deaf_crowd, Choice.gateway, "nothing", (0.1,)),
     "three nodes tempted to forget": Trial(tempted, Choice.three, "anything"),
+    "players come back to paused nodes": Trial(returning, Choice.nodes, "anything", (6,)),
     "all powerless": Trial(powerless, Choice.all, "anything"),
     "all powerless, on slow disks": Trial(partial(powerless_after, "slow_disk 300"), Choice.all, "anything"),
     "all powerless, on full disks": Trial(partial(powerless_after, "disk_full on"), Choice.all, "anything"),
