@@ -27,8 +27,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - A run's limit of time is looked at every hundred turns of a loop or calls. Thousands of dear statements in a row, written on purpose, can still stall a node ([game-runtime.md](game-runtime.md)).
 - Clients' budgets are in zones, rows and calls, not CPU. Many guests, or reconnects, add up ([client-budgets.md](client-budgets.md)).
 - A large snapshot is encoded in one go, and holds up the gateway's other clients meanwhile.
-- `zonedb log --follow` can stall on a shard that moves just as the directory stops. That spoiled [two runs of the independent audit](independent-audit.md#the-last-runs).
-- A writer that wakes from a pause can run an overdue `onDisconnect` for a player who has just come back, and then `onConnect`. The independent audit failed once on that.
+- A session that is welcomed while every node is paused, and again afterwards, is seen off while it is connected. [One trial of the independent audit](independent-audit.md#the-last-runs) fails on that.
 - The independent audit does not reach clients' TLS, public keys, `stop-waiting` or clocks that are far ahead: see [its README](../audit/README.md).
 
 ### Speed

@@ -37,11 +37,18 @@ from the brief, `docs/` and the game's source alone, in Python. A second reader 
 
 ## The last runs
 
-All are release builds. The one machine has 32 cores, and ran three seeds at once on 24 of them. `704beff` differs from `796c3e2` in how a starting replica hears the others, and `3eea7b1` from that in when a JWT expires.
+All are release builds. At `f76259d` each seed had a virtual machine of 8 cores to itself. Before that, one machine of 32 cores ran three seeds at once on 24 of them. `704beff` differs from `796c3e2` in how a starting replica hears the others, and `3eea7b1` from that in when a JWT expires.
 
 | Commit | Command | Faults | Transactions | Frames | Resumes | Exit |
 |---|---|--:|--:|--:|--:|---|
-| `3eea7b1` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 14 --duration 430 --faults ...` | 16 | 657,005 | 1,018,923 | 18,145 | 0 |
+| `5fa0b84` | `audit/run --only "players come back to paused nodes"`, on 8 of 32 cores | 1 | | | | **1: connected players seen off** |
+| `f76259d` | The same | 1 | 68,857 | 60,789 | 577 | **1: connected players seen off** |
+| `f76259d` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 15 --duration 430 --faults ...` | 16 | 627,659 | 833,028 | 16,374 | 0 |
+| `f76259d` | `audit/run --seed 1` | 51 | 652,124 | 791,001 | 11,916 | 0 |
+| `f76259d` | `audit/run --seed 7` | 51 | 668,157 | 785,549 | 11,817 | 0 |
+| `f76259d` | `audit/run --seed 8` | 51 | 730,639 | 851,843 | 11,705 | 0 |
+| `f76259d` | `audit/run --seed 21` | 51 | 747,426 | 789,801 | 11,735 | 0 |
+| `3eea7b1` | On 13 machines, with `--seed 14` | 16 | 657,005 | 1,018,923 | 18,145 | 0 |
 | `3eea7b1` | `audit/run --seed 8` | 51 | 719,328 | 812,655 | 11,679 | 0 |
 | `3eea7b1` | `audit/run --seed 7` | 51 | 687,032 | 791,497 | 11,455 | **1: a late `onDisconnect`** |
 | `3eea7b1` | `audit/run --seed 1` | 51 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
@@ -54,24 +61,32 @@ All are release builds. The one machine has 32 cores, and ran three seeds at onc
 | `796c3e2` | `audit/run --seed 6` | 50 | 660,574 | 784,669 | 11,218 | 2: a planted fault crashed the check. 0 with that mended |
 | `796c3e2` | `audit/run --seed 1` | 50 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
 
-- **A late `onDisconnect`,** which is open. A player was away for 13.1 s, and came back while its row's writer was paused. That woke 4.8 s later and ran `onDisconnect`, and `onConnect` 0.1 s after it.
-  Both were owed, but the first ran while the player was connected, which the check forbids. Either a writer that wakes should spare leases, as a new one does, or the promise should allow it. Nothing was changed.
+- **Connected players were seen off,** which is open. The five whole runs missed it. It turned up in trying the next fix on purpose, and is now the 52nd trial, so each seed's order of trials has changed.
+  Every node is paused for 7 s. A gateway welcomes a player 1 s into that, finds itself cut off, and says goodbye. After the pause the same session is welcomed again, on any gateway, and has a call committed.
+  11 s later `onDisconnect` runs, for 12 players of 12. In a longer try they were still connected and offline 34 s after that, and two who changed connections got `onConnect`, and `onDisconnect` again 11.5 s later.
+  It did not happen to a new session, to one that was not welcomed during the pause, or when the directory stayed up. The trial has not yet been seen to pass. With those 12 hooks struck from its record, the check of hooks finds nothing, and catches its planted fault.
+- **A late `onDisconnect`.** A player was away for 13.1 s, and came back while its row's writer was paused. That woke 4.8 s later and ran `onDisconnect`, and `onConnect` 0.1 s after it.
+  Both were owed, but the first ran while the player was connected, which the check forbids. Since `561a905` a writer that wakes spares leases, as a new one does.
+  A seed does not fix the timing, so that was also tried on purpose: with every zone's node paused for 7 s, leases that ran out meanwhile ended 11 s after the pause, and those of 16 players who had come back did not end.
 - **A JWT was outlasted.** Three connections began while their gateway's clock was an hour behind. It was put right, and they went on for 7 to 17 s past their
   JWTs, until they happened to be handed over. Fixed in `3eea7b1`.
-- **`zonedb log --follow` lost a shard,** in two of three runs of seed 1, and that is not fixed. Each time a replica left its group just as the directory stopped, and so was not deleted for 13 s. The command printed no more of that shard
+- **`zonedb log --follow` lost a shard,** in two of three runs of seed 1. Each time a replica left its group just as the directory stopped, and so was not deleted for 13 s. The command printed no more of that shard
   meanwhile, and then failed, since the retention is 10 s. It seems to have been reading from that replica. The zone's sentinel had a frame every 0.21 s throughout.
+  Fixed in `82de6eb`. On purpose, the directory was then stopped for 12 s, about 2 s into a drain. A build from before the fix failed at the first try. In four tries at `f76259d`, no shard was more than 2.3 s behind at the end of the stop.
 - **A guest's rate** was a wrong guess. The protocol said 1,000 calls a second, and the check allowed a second's worth at once. A gateway allows 4,096 at once: a guest who sent
   3,000 a second had 14,667 taken in 10.85 s. Earlier floods had passed only because they committed slowly. Just allowing the burst left a check that a flood of 6,000 could hardly fail,
   as a reviewer saw. So that steady flood is now a trial, also on separate machines, and every window of it is judged.
 - **The 2 on checking seed 1 again** was a planted fault that moved all of a player's calls in time, so that a refusal for a wrong clock was reported first. It now moves only the first ten.
+- **Two checks took too much,** as a reader saw. A log could give a column by its number, and a client whose query was redefined could be reset for any reason. Now a column must have its name, and
+  `BadToken` may answer only a resume, which may still get either that or `Redefined`: both fit the protocol's words. Each has a planted fault, and the runs at `f76259d` were judged so.
 
-| At `3eea7b1`, in seconds | Bound | One machine | 13 machines |
+| At `f76259d`, in seconds | Bound | One machine | 13 machines |
 |---|--:|--:|--:|
-| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 1.31 | 0.81 |
-| A gateway lost | 5 | 1.75 | 1.61 |
-| Other shards stopped | 3 | 0.82 | 0.81 |
-| No fault, or one that should cost nothing, such as the directory's or a clock's | 3 | 0.30 | 0.30 |
-| Slowest refusal by a stopped shard | 2 | 1.55 | 1.55 |
+| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 0.85 | 0.80 |
+| A gateway lost | 5 | 1.92 | 1.66 |
+| Other shards stopped | 3 | 0.82 | 0.72 |
+| No fault, or one that should cost nothing, such as the directory's or a clock's | 3 | 0.30 | 0.31 |
+| Slowest refusal by a stopped shard | 2 | 1.56 | 1.55 |
 
 The 13 were virtual machines: seven nodes, two more for the directory, three gateways and one for the clients. A node and a gateway each lost their power and
 were cut off. Nodes were cut off one way in each direction, paused, wiped and added. Two were cut off together. The directory lost its power, and then a node
