@@ -26,7 +26,7 @@ pub struct Connection {
     pub gateway: usize,
     caller: Key,
     /// The life of the gateway that accepted it.
-    accepted: Option<u64>,
+    pub accepted: Option<u64>,
     latency: Duration,
     /// What is sent comes no sooner than these.
     pub up_at: Moment,
@@ -37,6 +37,8 @@ pub struct Connection {
     blocked: bool,
     /// Nothing more gets through, either way.
     pub severed: bool,
+    /// When it was severed, if its gateway was not told.
+    pub half_open_since: Option<Moment>,
 }
 
 #[derive(Debug)]
@@ -159,6 +161,7 @@ impl Sim {
             room: self.dice.pick(&[2, 16, 64]),
             blocked: false,
             severed: false,
+            half_open_since: None,
         });
         self.send_up(self.connections.len() - 1, Upward::Open);
         self.connections.len() - 1

@@ -1,39 +1,51 @@
-//! An ending for some of the runs whose game has hooks. Once all is at rest, every other client leaves. When leases
-//! have had time to run out, just those who stayed must be online, and each player's hooks must have alternated.
+//! An ending for some of the runs whose game has hooks. Once all is at rest, every other client leaves. Each must be
+//! seen off in its time, nobody else may be, and each player's hooks must have alternated.
 
 use crate::faults::Mishap;
 use crate::game::Edition;
 use crate::sim::{NEVER, Phase, Sim, trace};
-use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::Key;
+use zonedb_model::Moment;
 use zonedb_model::log::Cause;
+use zonedb_model::map::LEASE;
 
 /// A lease's ten seconds, the eleven for which a new writer spares it, and a look or two.
 const SEEN_OFF_WITHIN: Duration = Duration::from_secs(25);
-/// A connection that a fault left half open is closed only after a minute's silence, and its lease ends after that.
+/// A gateway closes a half-open connection only after a minute's silence, and its lease ends after that.
 const HALF_OPEN_WITHIN: Duration = Duration::from_secs(75);
+/// Each look reads all the logs.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+
+pub struct Parting {
+    began: Moment,
+    next_look: Moment,
+    /// By client: how often it had been seen off by then.
+    seen_off: Vec<usize>,
+}
 
 impl Sim {
     /// Returns whether the run has this ending still to come.
     pub fn begin_parting(&mut self) -> bool {
-        if self.scenario.edition != Edition::Extended || self.has_parted || !self.dice.chance(0.25) {
+        if self.scenario.edition != Edition::Extended || self.parting.is_some() || !self.dice.chance(0.25) {
             return false;
         }
         trace!(self, "every other client leaves");
-        (self.phase, self.has_parted) = (Phase::Parting { since: self.now }, true);
+        let seen_off = self.hooks().iter().map(|hooks| hooks.len() / 2).collect();
+        self.parting = Some(Parting { began: self.now, next_look: self.now + LOOK_EVERY, seen_off });
+        self.phase = Phase::Parting;
         (0..self.clients.len()).step_by(2).for_each(|index| self.befall(index, Mishap::Away, NEVER));
         true
     }
 
-    pub fn await_parting(&mut self, waited: Duration) {
-        // Every five seconds, since it reads all the logs.
-        if waited < SEEN_OFF_WITHIN || !(waited.as_millis() / 100).is_multiple_of(50) {
+    pub fn watch_parting(&mut self) {
+        let Some(parting) = self.parting.as_mut().filter(|parting| self.now >= parting.next_look) else {
             return;
-        }
-        match self.all_are_seen_off(waited) {
-            Ok(false) => {}
-            Ok(true) => {
+        };
+        parting.next_look = self.now + LOOK_EVERY;
+        let hooks = self.hooks().into_iter().enumerate();
+        match hooks.map(|(index, hooks)| self.is_settled(index, &hooks)).collect::<Result<Vec<_>, _>>() {
+            Ok(settled) if settled.contains(&false) => {}
+            Ok(_) => {
                 self.clients.iter_mut().for_each(|client| client.away_until = self.now);
                 self.phase = Phase::Healed { since: self.now };
             }
@@ -41,30 +53,42 @@ impl Sim {
         }
     }
 
-    fn all_are_seen_off(&self, waited: Duration) -> Result<bool, String> {
-        let mut hooks = BTreeMap::<Key, Vec<_>>::new();
+    /// Whether no more need be waited for, to know that this client's hooks are right.
+    fn is_settled(&self, index: usize, hooks: &[bool]) -> Result<bool, String> {
+        let (client, parting) = (&self.clients[index], self.parting.as_ref().expect("it has begun"));
+        let (has_left, waited) = (client.away_until == NEVER, self.now - parting.began);
+        let half_open = self.connections.iter().filter(|it| it.client == index);
+        let half_open = half_open.filter(|it| it.accepted == Some(self.gateways[it.gateway].process.life));
+        let is_held =
+            half_open.filter_map(|it| it.half_open_since).any(|since| self.now - since < HALF_OPEN_WITHIN);
+        let wrong = match hooks.last() {
+            _ if hooks.iter().enumerate().any(|(nth, connects)| *connects != nth.is_multiple_of(2)) => {
+                "had hooks that do not alternate"
+            }
+            _ if hooks.len() / 2 > parting.seen_off[index] && (!has_left || waited <= LEASE) => {
+                "was seen off wrongly"
+            }
+            _ if waited < SEEN_OFF_WITHIN => return Ok(false),
+            Some(true) if has_left && is_held => return Ok(false),
+            Some(true) if has_left => "has left, and is still online",
+            Some(false) | None if !has_left => "is connected, and not online",
+            _ => return Ok(true),
+        };
+        Err(format!("player {} {wrong}", client.caller))
+    }
+
+    /// For each client, whether each of its hooks was `onConnect`, in the order that they ran.
+    fn hooks(&self) -> Vec<Vec<bool>> {
+        let mut all = Vec::new();
         for batch in self.auditor.logs.iter().flat_map(|log| &log.batches) {
             for (txn, story) in batch.txns().flatten().zip(batch.stories().flatten()) {
                 if let Cause::Connect(row) | Cause::Disconnect(row) = story.cause {
-                    hooks.entry(row.key()).or_default().push((txn.stamp, story.cause == Cause::Connect(row)));
+                    all.push((txn.stamp, row.key(), story.cause == Cause::Connect(row)));
                 }
             }
         }
-        let mut all = true;
-        for (index, client) in self.clients.iter().enumerate() {
-            let was_severed = self.connections.iter().any(|it| it.client == index && it.severed);
-            let (caller, mut hooks) = (client.caller, hooks.remove(&client.caller).unwrap_or_default());
-            hooks.sort_unstable();
-            if hooks.iter().enumerate().any(|(nth, (_, connects))| *connects != nth.is_multiple_of(2)) {
-                return Err(format!("player {caller}'s hooks do not alternate: {hooks:?}"));
-            }
-            match (hooks.len().is_multiple_of(2), client.away_until == NEVER) {
-                (true, false) => return Err(format!("player {caller} is connected, and not online")),
-                (false, true) if was_severed && waited < HALF_OPEN_WITHIN => all = false,
-                (false, true) => return Err(format!("player {caller} has left, and is still online")),
-                _ => {}
-            }
-        }
-        Ok(all)
+        all.sort_unstable();
+        let of = |caller| all.iter().filter(|hook| hook.1 == caller).map(|hook| hook.2).collect();
+        self.clients.iter().map(|client| of(client.caller)).collect()
     }
 }

@@ -34,7 +34,7 @@ impl Sim {
             }
             Phase::Stormy { until } if self.now >= until => self.heal(),
             Phase::Healed { since } => self.await_rest(self.now - since),
-            Phase::Parting { since } => self.await_parting(self.now - since),
+            Phase::Parting => self.watch_parting(),
             _ => {}
         }
     }
@@ -44,7 +44,7 @@ impl Sim {
         match self.phase {
             Phase::Founding => Some(Moment(0) + self.scenario.stormy_founding).filter(|&end| self.now < end),
             Phase::Stormy { until } => Some(until),
-            Phase::Healed { .. } | Phase::Parting { .. } | Phase::Over => None,
+            Phase::Healed { .. } | Phase::Parting | Phase::Over => None,
         }
     }
 

@@ -8,6 +8,7 @@ use crate::gateways::{Connection, SimGateway};
 use crate::network::Network;
 use crate::nodes::SimNode;
 use crate::operator::Operator;
+use crate::parting::Parting;
 use crate::report::Options;
 use crate::scenario::Scenario;
 use rustc_hash::FxHasher;
@@ -41,7 +42,7 @@ pub enum Phase {
     Founding,
     Stormy { until: Moment },
     Healed { since: Moment },
-    Parting { since: Moment },
+    Parting,
     Over,
 }
 
@@ -64,7 +65,7 @@ pub struct Sim {
     pub harmed: Option<usize>,
     /// The times in which groups were certainly without a majority, if the run is to judge C8 and L3.
     pub outages: Vec<Outage>,
-    pub has_parted: bool,
+    pub parting: Option<Parting>,
     pub faults: u64,
     pub events: u64,
     pub healing_took: Duration,
@@ -127,7 +128,7 @@ impl Sim {
             auditor: Auditor::new(scenario.grid),
             harmed: None,
             outages: Vec::new(),
-            has_parted: false,
+            parting: None,
             faults: 0,
             events: 0,
             healing_took: Duration::ZERO,

@@ -249,6 +249,8 @@ impl Sim {
         }
         if matches!(mishap, Mishap::Reset) && self.gateways[connection.gateway].process.pause.is_none() {
             self.on_upward(id, Upward::Closed);
+        } else {
+            connection.half_open_since.get_or_insert(self.now);
         }
         self.connections[id].severed = true;
         if !matches!(mishap, Mishap::BlackHole) {
