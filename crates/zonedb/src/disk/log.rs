@@ -19,7 +19,7 @@ pub const FOLDER: &str = "log";
 const FILE_MIB: u64 = 16;
 /// A log is left alone until it is twice this long.
 const KEPT_BYTES_MIN: usize = 48 << 20;
-/// Asked to purge this often, raft-engine copies whatever is still wanted of the oldest fifth of the log.
+/// Asked to purge this often, raft-engine copies the older records of each group that has one in the log's oldest fifth.
 const ASKS_TO_COPY: usize = 10;
 /// A file begins with raft-engine's header, whose last eight bytes are an alignment. Ours is always 0.
 pub const HEADER_BYTES: usize = 69;
@@ -190,21 +190,18 @@ impl Purger {
     /// So while a third of the log is not wanted, raft-engine is pressed to copy such records. It copies before
     /// it deletes, so there must be room for all that is wanted.
     fn shrink_towards(&mut self, wanted_bytes: usize) -> Result<()> {
-        let mut before = usize::MAX;
-        self.ask(1)?;
-        while self.kept_bytes > (2 * KEPT_BYTES_MIN).max(wanted_bytes.saturating_add(wanted_bytes / 2))
-            && self.kept_bytes < std::mem::replace(&mut before, self.kept_bytes)
-            && self.room() > 2 * wanted_bytes as u64
-        {
-            self.ask(ASKS_TO_COPY)?;
+        let enough = (2 * KEPT_BYTES_MIN).max(wanted_bytes.saturating_add(wanted_bytes / 2));
+        let (mut least, mut in_vain) = (usize::MAX, 0);
+        loop {
+            self.engine.purge_expired_files()?;
+            self.kept_bytes = self.engine.get_used_size();
+            in_vain = if self.kept_bytes < least { 0 } else { in_vain + 1 };
+            least = least.min(self.kept_bytes);
+            if self.kept_bytes <= enough || in_vain == ASKS_TO_COPY || self.room() / 2 <= wanted_bytes as u64
+            {
+                return Ok(());
+            }
         }
-        Ok(())
-    }
-
-    fn ask(&mut self, times: usize) -> Result<()> {
-        (0..times).try_for_each(|_| self.engine.purge_expired_files().map(drop))?;
-        self.kept_bytes = self.engine.get_used_size();
-        Ok(())
     }
 
     fn room(&self) -> u64 {

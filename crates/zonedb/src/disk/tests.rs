@@ -231,11 +231,11 @@ fn a_trimmed_log_gives_its_room_back_and_keeps_what_is_quiet() {
 
 /// Writes a MiB a step to a busy group, which is trimmed to `kept(step)` of them. Beside it are slow groups that begin
 /// at different times and are never trimmed, each with too many records to be copied at the first asking.
-/// Returns the most files that there were in the last quarter.
-fn most_files_beside_slow_groups(steps: u64, kept: impl Fn(u64) -> u64) -> usize {
+/// Returns after each step how many files there were, and how many of them were of copied records.
+fn files_beside_slow_groups(steps: u64, kept: impl Fn(u64) -> u64) -> Vec<(usize, usize)> {
     let (folder, mut model) = (tempfile::tempdir().unwrap(), Recovered::default());
     let (mut log, _) = Log::open(folder.path(), &Medium::default()).unwrap();
-    let (mut purger, mut most) = (log.purger(), 0);
+    let (mut purger, mut counts) = (log.purger(), Vec::new());
     for id in 1..=steps {
         let mut ops = append(id, 1 << 20).ops;
         ops.push(DiskOp::Trim { group: GroupId(0), below: id.saturating_sub(kept(id)) });
@@ -249,24 +249,25 @@ fn most_files_beside_slow_groups(steps: u64, kept: impl Fn(u64) -> u64) -> usize
         }
         log.sync().unwrap();
         purger.purge(8 << 20).unwrap();
-        if id > steps / 4 * 3 {
-            most = most.max(fs::read_dir(folder.path().join(log::FOLDER)).unwrap().count());
-        }
+        let all = fs::read_dir(folder.path().join(log::FOLDER)).unwrap().count() - 1;
+        counts.push((all, all - log_files(folder.path()).len()));
     }
     drop((log, purger));
     assert!(contents(&read(folder.path())) == contents(&model));
-    most
+    counts
 }
 
 #[test]
 fn slow_groups_that_are_never_trimmed_do_not_hold_the_log() {
-    assert!(most_files_beside_slow_groups(400, |_| 5) <= 14);
+    assert!(files_beside_slow_groups(400, |_| 5).iter().all(|(files, _)| *files <= 13));
 }
 
 /// At first far more is kept than the purger is told, so the busy group is copied too.
 #[test]
 fn nor_do_they_hold_the_large_records_that_were_copied_with_theirs() {
-    assert!(most_files_beside_slow_groups(1000, |step| if step < 150 { 150 } else { 5 }) <= 14);
+    let counts = files_beside_slow_groups(1000, |step| if step < 150 { 150 } else { 5 });
+    assert!(counts.iter().any(|(_, copied)| *copied > 3));
+    assert!(counts[750..].iter().all(|(files, _)| *files <= 13));
 }
 
 #[test]
