@@ -41,7 +41,7 @@ pub struct Hello {
     /// A JWT, or what an earlier `Welcome` gave a guest. Empty asks for a new guest.
     pub credential: String,
     pub session: SessionId,
-    /// Counts this session's connections.
+    /// Counts this session's connections from 1. 0 if the client does not count them.
     pub connection: u64,
     /// The client came here by a `Redirect`, and is not sent on again at once.
     pub redirected: bool,

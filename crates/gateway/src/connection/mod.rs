@@ -155,7 +155,11 @@ impl Connection {
 
     pub fn presence(&self, cx: &Context, online: bool) -> Option<Presence> {
         let row = RowId::new(cx.map().game.schema.presence?, self.caller);
-        Some(Presence { row, session: self.session, connection: self.number, gateway: cx.config.id, online })
+        let gateway = cx.config.id;
+        // Connections that are not counted cannot be put in order, so each has its own lease.
+        let own = SessionId(1 << 63 | gateway.0.rotate_left(32) ^ u64::from(self.client.serial));
+        let session = if self.number == 0 { own } else { self.session };
+        Some(Presence { row, session, connection: self.number, gateway, online })
     }
 
     pub fn stream(&self) -> &Stream {

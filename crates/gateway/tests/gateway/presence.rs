@@ -1,7 +1,7 @@
 //! A gateway whose one shard takes no writes, while players come and go.
 
 use crate::rig::{Rig, goodbye};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_model::request::{Answer, Ask, Decline, Outcome};
 use zonedb_model::schema::Schema;
@@ -9,6 +9,10 @@ use zonedb_model::{Key, Position, ShardId, TableId, Value};
 use zonedb_protocol::ErrorCode;
 
 const LIMIT: usize = 200;
+
+fn done() -> Answer {
+    Answer::Done { shard: ShardId(0), position: Position(1), outcome: Outcome::Committed(Value::Null) }
+}
 
 /// A player connects and leaves. The error is why it was turned away.
 fn visit(rig: &mut Rig, player: u64) -> Result<(), ErrorCode> {
@@ -34,12 +38,24 @@ fn news_that_cannot_be_delivered_is_bounded_and_none_is_lost() {
         } else {
             offline.insert(news.row.key());
         }
-        Ok(Answer::Done {
-            shard: ShardId(0),
-            position: Position(1),
-            outcome: Outcome::Committed(Value::Null),
-        })
+        Ok(done())
     });
     assert_eq!(offline, admitted);
     assert_eq!(visit(&mut rig, 1001), Ok(()));
+}
+
+#[test]
+fn the_end_of_a_connection_that_was_not_counted_does_not_close_the_lease_of_the_next() {
+    let mut rig = Rig::new(Schema { presence: Some(TableId(0)), ..Schema::default() }, |_| {});
+    rig.connection = 0;
+    let first = rig.connect(1, None);
+    rig.gateway.on_disconnect(rig.now, first);
+    rig.connect(1, None);
+    let mut leases = BTreeMap::new();
+    rig.pass(Duration::from_secs(15), |ask| {
+        let Ask::Presence(news) = ask else { return Err(Decline::Overloaded) };
+        leases.insert(news.session, news.online);
+        Ok(done())
+    });
+    assert_eq!((leases.len(), leases.values().filter(|is_open| **is_open).count()), (2, 1));
 }

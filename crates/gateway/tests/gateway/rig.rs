@@ -26,6 +26,8 @@ pub struct Rig {
     servers: Vec<Option<GatewayId>>,
     /// Whether players say that they came by a redirect.
     pub are_redirected: bool,
+    /// What clients say that their connection's number is.
+    pub connection: u64,
 }
 
 impl Rig {
@@ -51,6 +53,7 @@ impl Rig {
             map_version: 0,
             servers,
             are_redirected: false,
+            connection: 1,
         };
         rig.publish(schema);
         rig
@@ -84,7 +87,7 @@ impl Rig {
         let hello = Hello {
             credential: String::new(),
             session: SessionId(player),
-            connection: 1,
+            connection: self.connection,
             redirected: self.are_redirected,
             known: game_version.map(|game_version| Known { history: HISTORY, game_version }),
             floors: Frontier::default(),

@@ -101,7 +101,7 @@ impl Translator {
         Ok(Hello {
             credential: hello.credential.unwrap_or_default(),
             session: hello.session.unwrap_or(self.session),
-            connection: hello.connection.unwrap_or(1),
+            connection: hello.connection.unwrap_or_default(),
             redirected: hello.redirected,
             known,
             floors,
