@@ -34,6 +34,8 @@ pub struct Cluster {
     report_at: Moment,
     /// The node that has not answered the last report.
     awaited: Option<NodeId>,
+    /// The first version of the map that it heard of after its start. The one on its disk may be far older.
+    version_to_reach: Option<u64>,
 }
 
 impl Cluster {
@@ -50,6 +52,7 @@ impl Cluster {
             asked_seeds: 0,
             report_at,
             awaited: None,
+            version_to_reach: None,
         }
     }
 }
@@ -146,11 +149,17 @@ impl Node {
 
     /// `node` has said that it has `version`.
     pub(super) fn ask_for_map(&mut self, node: NodeId, version: u64) {
+        self.cluster.version_to_reach.get_or_insert(version);
         let have = self.commons.atlas.version();
         if version > have && self.commons.now >= self.cluster.ask_at {
             self.cluster.ask_at = self.commons.now + ASK_EVERY;
             self.commons.send(Peer::Node(node), Message::MapWanted { have });
         }
+    }
+
+    /// Until then it may not know of all its replicas.
+    pub(super) fn has_confirmed_map(&self) -> bool {
+        self.cluster.version_to_reach.is_some_and(|version| version <= self.commons.atlas.version())
     }
 
     fn ask_a_seed(&mut self) {
@@ -186,6 +195,7 @@ impl Node {
         let (report, join) = (self.report(), self.join_order());
         if let Some(planner) = self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
             join.into_iter().for_each(|order| planner.on_order(Peer::Node(me), 0, order));
+            self.cluster.version_to_reach.get_or_insert(report.map_version);
             planner.on_node_report(now, report);
             self.cluster.report_at = now + REPORT_EVERY;
             return;

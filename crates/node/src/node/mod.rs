@@ -295,9 +295,10 @@ impl Node {
         self.commons.atlas.map()
     }
 
-    /// It is on the map, and every replica has caught up and knows a writer.
+    /// It is on a map as new as another node's, and every replica has caught up and knows a writer.
     pub fn is_ready(&self) -> bool {
         self.map().is_some_and(|map| map.nodes.contains_key(&self.commons.me()))
+            && self.has_confirmed_map()
             && self.stopping_since.is_none()
             && self.replicas.iter().all(|replica| matches!(replica.role(), Role::Writer | Role::Follower))
     }

@@ -45,6 +45,21 @@ fn a_new_node_needs_only_a_seed_and_is_given_its_share() {
 }
 
 #[test]
+fn a_disk_from_before_a_node_had_replicas_does_not_make_it_ready() {
+    let mut rig = Rig::new(Shape { columns: 16, ..Shape::default() });
+    let new = rig.add_node();
+    rig.until("it has joined", ms(5000), |rig| rig.hosts[new].is_synced() && rig.is_ready());
+    let early = rig.hosts[new].disk.clone();
+    rig.until("it has writers", ms(120_000), |rig| rig.metrics(new).writers >= 3);
+    (rig.hosts[new].disk, rig.hosts[new].deaf) = (early, true);
+    rig.restart(new);
+    rig.run(ms(1000));
+    assert!(rig.metrics(new).replicas == 0 && !rig.hosts[new].node.as_ref().unwrap().is_ready());
+    rig.hosts[new].deaf = false;
+    rig.finish();
+}
+
+#[test]
 fn a_lost_nodes_hundred_replicas_are_rebuilt_within_seconds() {
     let mut rig = Rig::new(Shape { nodes: 12, columns: 400, repair_after: ms(3000), ..Shape::default() });
     rig.run(ms(2000));
