@@ -99,7 +99,7 @@ impl Replica {
 
     /// Why it may never hear of another commit. Nobody tells a follower that it has left its group, so one that is
     /// being replaced cannot know whether the shard is quiet.
-    fn why_stranded(&self, node: &Commons) -> Option<Ending> {
+    pub(super) fn why_stranded(&self, node: &Commons) -> Option<Ending> {
         if self.leaderless_for(node.now) >= LEADERLESS_MAX {
             return Some(Ending::Leaderless);
         }

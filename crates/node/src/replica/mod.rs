@@ -183,7 +183,10 @@ impl Replica {
         let level = self.raft.raft_log.committed >= self.log().end().index.max(self.following.commit);
         let quiet = match &self.leading {
             Some(_) => self.followers_are_settled(node) && self.couriers_are_settled(),
-            None => self.leader().is_some_and(|leader| node.peers.is_up(leader.node)) && self.caught_up,
+            None => {
+                let is_followed = self.leader().is_some_and(|leader| node.peers.is_up(leader.node));
+                is_followed && self.caught_up && (self.feeds.is_empty() || self.why_stranded(node).is_none())
+            }
         };
         level && quiet && !self.snapshots.is_fetching() || node.health() == Health::Gone
     }

@@ -141,9 +141,12 @@ fn a_follower_that_is_being_replaced_sends_its_readers_to_the_writer() {
 
     let feed = FeedId { shard, track: 0, opening: 2 };
     rig.received = rig.ask(LEAVER, open(feed, Start::After(Position(0))));
-    rig.run(ms(1100));
-    assert!(matches!(rig.received[0], Message::FeedEvent(FeedEvent::Batch { .. })), "it gives what it has");
-    assert!(is_sent_on(rig.received.last().unwrap()));
+    rig.run(ms(50));
+    assert!(is_sent_on(&rig.received.pop().unwrap()));
+    let Some(FeedEvent::Batch { batch, .. }) = rig.received.pop().and_then(feed_event) else {
+        panic!("no batch")
+    };
+    assert_eq!(batch.last(), rig.replica(LEAVER, shard).unwrap().position, "it first gives all that it has");
 }
 
 #[test]

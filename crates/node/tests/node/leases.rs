@@ -5,10 +5,18 @@ use std::time::Duration;
 use zonedb_model::request::{Ask, Presence, Request};
 use zonedb_model::{GatewayId, Key, Message, RowId, SessionId, TableId};
 
+fn row_of(player: u64) -> RowId {
+    RowId::new(TableId(0), Key(player))
+}
+
 fn presence(player: u64, online: bool) -> Request {
-    let (row, session, gateway) = (RowId::new(TableId(0), Key(player)), SessionId(1), GatewayId(1));
+    let (row, session, gateway) = (row_of(player), SessionId(1), GatewayId(1));
     let ask = Ask::Presence(Presence { row, session, connection: 1, gateway, online });
     Request { ticket: 0, shard: ZONE, awaiting: None, ask }
+}
+
+fn turn_away(rig: &mut Rig, node: usize, player: u64) {
+    rig.hosts[node].node.as_mut().unwrap().turn_away(TEST, &presence(player, true));
 }
 
 /// How long a lease that has just been closed outlasts `trouble`, which is given the writer's node.
@@ -22,9 +30,8 @@ fn lease_outlasts(trouble: impl FnOnce(&mut Rig, usize)) -> Duration {
         rig.ask(writer, Message::Request(presence(1, online)));
         rig.run(ms(200));
     }
-    let before = rig.auditor.end(ZONE);
     trouble(&mut rig, writer);
-    rig.until("the lease ends", ms(15_000), |rig| rig.auditor.end(ZONE) > before)
+    rig.until("the lease ends", ms(15_000), |rig| rig.auditor.has_seen_off(row_of(1)))
 }
 
 #[test]
@@ -48,11 +55,15 @@ fn nor_does_one_that_wakes_from_a_pause() {
 }
 
 #[test]
-fn one_that_turns_a_player_away_spares_that_player_and_no_other() {
-    let turn_away = |player| {
-        lease_outlasts(|rig, writer| {
-            rig.hosts[writer].node.as_mut().unwrap().turn_away(TEST, &presence(player, true))
-        })
+fn one_that_turns_a_player_away_spares_that_player() {
+    assert!(lease_outlasts(|rig, writer| turn_away(rig, writer, 1)) > ms(10_000));
+}
+
+#[test]
+fn but_no_other() {
+    let another_is_turned_away = |rig: &mut Rig, writer| {
+        rig.ask(writer, Message::Request(presence(2, true)));
+        turn_away(rig, writer, 2);
     };
-    assert!(turn_away(1) > ms(10_000) && turn_away(2) < ms(2000));
+    assert!(lease_outlasts(another_is_turned_away) < ms(2000));
 }

@@ -12,6 +12,7 @@ pub struct Auditor {
     calls: BTreeMap<CallId, (ShardId, Position)>,
     open: BTreeMap<(NodeId, ShardId), FeedId>,
     openings: u64,
+    seen_off: Vec<RowId>,
 }
 
 impl Auditor {
@@ -21,6 +22,10 @@ impl Auditor {
 
     pub fn position_of(&self, call: CallId) -> Option<(ShardId, Position)> {
         self.calls.get(&call).copied()
+    }
+
+    pub fn has_seen_off(&self, row: RowId) -> bool {
+        self.seen_off.contains(&row)
     }
 
     /// Opens the feed, a little in the past so that replicas are compared, or renews it.
@@ -49,8 +54,12 @@ impl Auditor {
         }
         assert_eq!(batch.first, self.end(shard).next(), "shard {shard} has a hole, or two histories");
         for (position, story) in (batch.first.0..).zip(batch.stories()) {
-            if let Cause::Call { id, .. } = story.unwrap().cause {
-                assert_eq!(self.calls.insert(id, (shard, Position(position))), None, "{id:?} ran twice");
+            match story.unwrap().cause {
+                Cause::Call { id, .. } => {
+                    assert_eq!(self.calls.insert(id, (shard, Position(position))), None, "{id:?} ran twice")
+                }
+                Cause::Disconnect(row) => self.seen_off.push(row),
+                _ => {}
             }
         }
         self.ends.insert(shard, batch.last());
