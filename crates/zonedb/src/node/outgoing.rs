@@ -1,7 +1,7 @@
 //! Messages for gateways and operators, which wait when there are many such to write to.
 //!
 //! A node with a few readers writes to them as soon as it has anything. One with hundreds, whose shards commit at
-//! different moments, would spend its core on packets. So each write earns a pause before the next, of three rounds at most.
+//! different moments, would spend its core on packets. So each write earns a pause before the next, of a round at most.
 
 use std::time::Duration;
 use zonedb_model::{Message, Moment, Peer};
@@ -10,9 +10,8 @@ use zonedb_net::Net;
 /// So many writes at once earn no pause, and this many more earn a whole round.
 const WRITES_FREE: u32 = 12;
 const WRITES_PER_ROUND: u32 = 24;
-const ROUNDS_MAX: u32 = 3;
 
-/// It is emptied every few rounds, so it holds no more than their effects.
+/// It is emptied once a round or more, so it holds no more than a round's effects.
 #[derive(Default)]
 pub struct Outgoing {
     waiting: Vec<(Peer, Message)>,
@@ -34,7 +33,7 @@ impl Outgoing {
         }
         self.send_all(net);
         let writes = net.flush().saturating_sub(WRITES_FREE);
-        self.release_at = now + round * writes.min(ROUNDS_MAX * WRITES_PER_ROUND) / WRITES_PER_ROUND;
+        self.release_at = now + round * writes.min(WRITES_PER_ROUND) / WRITES_PER_ROUND;
         None
     }
 
