@@ -3,16 +3,17 @@
 //! A checkpoint is taken only so that entries may be trimmed, or for a replica that needs a snapshot. The log is
 //! never trimmed beyond a durable one.
 
-use super::Replica;
+use super::{Replica, UPKEEP_EVERY};
 use crate::api::Effect;
 use crate::commons::Commons;
 use crate::disk::{CheckpointJob, DiskOp};
 use crate::machine::Cover;
 use bytes::Bytes;
 use rand::Rng;
+use std::collections::VecDeque;
 use std::time::Duration;
 use zonedb_model::feed::RETENTION_SLACK;
-use zonedb_model::rare;
+use zonedb_model::{Moment, rare};
 
 /// The most routine checkpoints that a node has under way. Each holds a frozen copy of a shard.
 const UNDER_WAY_MAX: usize = 16;
@@ -30,15 +31,31 @@ pub struct Checkpoints {
     /// The next is due when the first entry after the last has reached this fraction of the retention.
     /// It is drawn at random, so that shards that started together do not stay in step.
     due: f32,
+    /// What was committed at each upkeep within the retention, and before that. An entry may wait out a long outage,
+    /// and its readers must still have their time after it commits.
+    commits: VecDeque<(Moment, u64)>,
+    committed_long_ago: u64,
 }
 
 impl Checkpoints {
     pub fn new(node: &mut Commons) -> Self {
-        Self { index: 0, bytes: 0, storing: None, due: node.random.random_range(0.3..1.0) }
+        let due = node.random.random_range(0.3..1.0);
+        Self { index: 0, bytes: 0, storing: None, due, commits: VecDeque::new(), committed_long_ago: 0 }
     }
 
     pub fn stored(&mut self, index: u64, bytes: usize) {
         (self.index, self.bytes) = (index, bytes);
+    }
+
+    /// Notes what is committed now, and returns what had been `span` ago.
+    fn committed_before(&mut self, now: Moment, committed: u64, span: Duration) -> u64 {
+        if committed > self.commits.back().map_or(self.committed_long_ago, |(_, index)| *index) {
+            self.commits.push_back((now, committed));
+        }
+        while let Some((_, index)) = self.commits.pop_front_if(|(at, _)| now - *at >= span) {
+            self.committed_long_ago = index;
+        }
+        self.committed_long_ago
     }
 }
 
@@ -94,13 +111,15 @@ impl Replica {
     pub(super) fn trim(&mut self, node: &mut Commons) {
         let keep = node.map().world.retention + RETENTION_SLACK;
         self.end_feeds_before(node, self.log().first_not(|slot| node.now - slot.at > keep + GRACE));
+        let read =
+            self.checkpoints.committed_before(node.now, self.raft.raft_log.committed, keep - UPKEEP_EVERY);
         let log = self.log();
         let expired = |age: Duration| log.first_not(|slot| node.now - slot.at > age) - 1;
         let for_followers = self.oldest_awaited(node).max(expired(keep + GRACE));
         let for_feeds = self.oldest_fed().map_or(u64::MAX, |next| next - 1);
         let durable =
             self.checkpoints.index.min(self.raft.raft_log.committed).min(self.raft.raft_log.persisted);
-        let through = expired(keep).min(durable).min(for_followers).min(for_feeds);
+        let through = expired(keep).min(read).min(durable).min(for_followers).min(for_feeds);
         if through > log.base().id.index {
             rare!("node: a log was trimmed");
             self.raft.mut_store().trim(through);

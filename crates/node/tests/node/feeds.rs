@@ -6,6 +6,7 @@ use zonedb_model::log::Batch;
 use zonedb_model::operator::{DirectoryOrder, Order, Role};
 use zonedb_model::{Message, NodeId, Position, ShardId};
 use zonedb_node::Recovered;
+use zonedb_node::wire::Note;
 
 fn read(rig: &mut Rig, node: usize, start: Start) -> Vec<FeedEvent> {
     rig.received.clear();
@@ -68,6 +69,19 @@ fn a_replica_that_took_a_snapshot_has_the_retained_past_and_no_more() {
     assert!(matches!(&events[0], FeedEvent::Batch { batch, .. } if batch.first == token.next()));
     let events = read(&mut rig, 1, Start::After(Position(1)));
     assert!(matches!(events[..], [FeedEvent::Ended { why: Ending::Trimmed, .. }]));
+}
+
+#[test]
+fn what_commits_after_a_long_outage_is_kept_for_the_whole_retention() {
+    let mut rig = Rig::new(Shape { retention: ms(5000), ..Shape::default() });
+    let [writer, ..] = rig.cast();
+    rig.lose(|_, _, note| matches!(note, Note::Appended { .. }));
+    rig.run(ms(12_000));
+    let token = rig.auditor.end(ZONE);
+    rig.lose_nothing();
+    rig.run(ms(4500));
+    let events = read(&mut rig, writer, Start::After(token));
+    assert!(matches!(&events[0], FeedEvent::Batch { batch, .. } if batch.first == token.next()));
 }
 
 #[test]
