@@ -1,7 +1,7 @@
 //! Reads every shard from every node, through cuts and all, and insists on one history.
 
-use std::collections::BTreeMap;
-use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Start};
+use std::collections::{BTreeMap, BTreeSet};
+use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest, Start};
 use zonedb_model::log::{Batch, Cause};
 use zonedb_model::*;
 
@@ -12,6 +12,8 @@ pub struct Auditor {
     calls: BTreeMap<CallId, (ShardId, Position)>,
     open: BTreeMap<(NodeId, ShardId), FeedId>,
     openings: u64,
+    /// The feeds that last asked for what was trimmed. They ask next for no more than is needed.
+    trimmed: BTreeSet<(NodeId, ShardId)>,
     seen_off: Vec<RowId>,
 }
 
@@ -36,14 +38,18 @@ impl Auditor {
         self.openings += 1;
         let feed = FeedId { shard, track: 0, opening: self.openings };
         self.open.insert((node, shard), feed);
-        let back = if self.openings.is_multiple_of(3) { 20 } else { 0 };
+        let back =
+            if !self.trimmed.remove(&(node, shard)) && self.openings.is_multiple_of(3) { 20 } else { 0 };
         super::open(feed, Start::After(Position(self.end(shard).0.saturating_sub(back))))
     }
 
     pub fn on_event(&mut self, node: NodeId, event: FeedEvent) {
         match event {
             FeedEvent::Batch { feed, batch } => self.on_batch(feed.shard, batch),
-            FeedEvent::Ended { feed, .. } => _ = self.open.remove(&(node, feed.shard)),
+            FeedEvent::Ended { feed, why } => {
+                self.open.remove(&(node, feed.shard));
+                self.trimmed.extend((why == Ending::Trimmed).then_some((node, feed.shard)));
+            }
             FeedEvent::Part { .. } | FeedEvent::Sent(_) => {}
         }
     }
