@@ -22,17 +22,9 @@ pub struct Picture {
 }
 
 impl Picture {
-    /// `applied` is the last entry in the shard's committed state.
-    pub fn take(
-        node: &Commons,
-        shard: &Shard,
-        log: &Log,
-        applied: u64,
-        since: Option<Since>,
-        detail: Detail,
-    ) -> Self {
-        let end = applied + 1;
-        let past = since.map_or(end, |since| start_of_past(node, log, since).min(end))..end;
+    /// `applied` is the last entry in the shard's committed state, and `start` the first of the past to be sent.
+    pub fn take(shard: &Shard, log: &Log, applied: u64, start: u64, detail: Detail) -> Self {
+        let past = start.min(applied + 1)..applied + 1;
         let (mut outline, rows) = shard.picture(detail.sieve);
         outline.stamp_before_past = log.base_at(past.start - 1).expect("the past is within the log").stamp;
         Self { detail, rows, past, outline, parts: 0 }
@@ -83,13 +75,14 @@ impl Picture {
     }
 }
 
-/// What was asked for and about as much again, but only within the retention.
-fn start_of_past(node: &Commons, log: &Log, since: Since) -> u64 {
+/// What was asked for and about as much again, but only within the retention. An entry from `retained` on is within it
+/// however old it is.
+pub fn start_of_past(node: &Commons, log: &Log, since: Since, retained: u64) -> u64 {
     let asked = log.first_not(|slot| match since {
         Since::Position(position) => slot.position <= position,
         Since::Stamp(stamp) => slot.stamp <= stamp,
     });
     let age = log.slot(asked).map_or(Duration::ZERO, |slot| node.now - slot.at);
     let reach = (age + age.max(EXTRA_PAST)).min(node.map().world.retention + RETENTION_SLACK);
-    log.first_not(|slot| node.now - slot.at > reach)
+    log.first_not(|slot| node.now - slot.at > reach).min(asked.max(retained))
 }

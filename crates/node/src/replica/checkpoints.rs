@@ -47,15 +47,18 @@ impl Checkpoints {
         (self.index, self.bytes) = (index, bytes);
     }
 
-    /// Notes what is committed now, and returns what had been `span` ago.
-    fn committed_before(&mut self, now: Moment, committed: u64, span: Duration) -> u64 {
+    /// The first entry that is within the retention, counting from its commit.
+    pub fn first_retained(&self) -> u64 {
+        self.committed_long_ago + 1
+    }
+
+    fn note_commit(&mut self, now: Moment, committed: u64, span: Duration) {
         if committed > self.commits.back().map_or(self.committed_long_ago, |(_, index)| *index) {
             self.commits.push_back((now, committed));
         }
         while let Some((_, index)) = self.commits.pop_front_if(|(at, _)| now - *at >= span) {
             self.committed_long_ago = index;
         }
-        self.committed_long_ago
     }
 }
 
@@ -110,16 +113,19 @@ impl Replica {
 
     pub(super) fn trim(&mut self, node: &mut Commons) {
         let keep = node.map().world.retention + RETENTION_SLACK;
-        self.end_feeds_before(node, self.log().first_not(|slot| node.now - slot.at > keep + GRACE));
-        let read =
-            self.checkpoints.committed_before(node.now, self.raft.raft_log.committed, keep - UPKEEP_EVERY);
+        self.checkpoints.note_commit(node.now, self.raft.raft_log.committed, keep - UPKEEP_EVERY);
+        let retained = self.checkpoints.first_retained();
+        self.end_feeds_before(
+            node,
+            self.log().first_not(|slot| node.now - slot.at > keep + GRACE).min(retained),
+        );
         let log = self.log();
         let expired = |age: Duration| log.first_not(|slot| node.now - slot.at > age) - 1;
         let for_followers = self.oldest_awaited(node).max(expired(keep + GRACE));
         let for_feeds = self.oldest_fed().map_or(u64::MAX, |next| next - 1);
         let durable =
             self.checkpoints.index.min(self.raft.raft_log.committed).min(self.raft.raft_log.persisted);
-        let through = expired(keep).min(read).min(durable).min(for_followers).min(for_feeds);
+        let through = expired(keep).min(retained - 1).min(durable).min(for_followers).min(for_feeds);
         if through > log.base().id.index {
             rare!("node: a log was trimmed");
             self.raft.mut_store().trim(through);

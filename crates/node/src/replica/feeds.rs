@@ -9,7 +9,7 @@ use crate::backfill::{Job, Owed};
 use crate::commons::Commons;
 use crate::log::Log;
 use crate::parcel::{Detail, Digests, Parcel};
-use crate::picture::Picture;
+use crate::picture::{Picture, start_of_past};
 use crate::wire::Health;
 use std::time::Duration;
 use zonedb_model::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, Part, Since, Start};
@@ -191,8 +191,9 @@ impl Replica {
             self.feeds.iter_mut().find(|feed| (feed.reader, feed.id.track) == (job.reader, job.track))?;
         let work = match &mut feed.stage {
             Stage::Queued(since) => {
-                let picture =
-                    Picture::take(node, self.machine.shard(), log, self.applied, *since, feed.detail);
+                let retained = self.checkpoints.first_retained();
+                let start = since.map_or(u64::MAX, |since| start_of_past(node, log, since, retained));
+                let picture = Picture::take(self.machine.shard(), log, self.applied, start, feed.detail);
                 let work = picture.work_to_take();
                 feed.stage = Stage::Picture(Box::new(picture));
                 work

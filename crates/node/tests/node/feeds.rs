@@ -82,6 +82,8 @@ fn what_commits_after_a_long_outage_is_kept_for_the_whole_retention() {
     rig.run(ms(4500));
     let events = read(&mut rig, writer, Start::After(token));
     assert!(matches!(&events[0], FeedEvent::Batch { batch, .. } if batch.first == token.next()));
+    let reaches_back = |event: &FeedEvent| matches!(event, FeedEvent::Part { part: Part::Past(past), .. } if past[0].first <= token.next());
+    assert!(read(&mut rig, writer, Start::Picture(Some(Since::Position(token)))).iter().any(reaches_back));
 }
 
 #[test]
