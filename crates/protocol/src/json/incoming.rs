@@ -101,7 +101,8 @@ impl Translator {
         Ok(Hello {
             credential: hello.credential.unwrap_or_default(),
             session: hello.session.unwrap_or(self.session),
-            connection: hello.connection.unwrap_or_default(),
+            // A session that the gateway made up has just this one.
+            connection: hello.connection.unwrap_or(hello.session.is_none().into()),
             redirected: hello.redirected,
             known,
             floors,
