@@ -179,8 +179,11 @@ impl Gateway {
 
     pub fn on_drained(&mut self, now: Moment, id: ConnectionId) {
         self.cx.now = now;
-        if let Some(connection) = self.clients.named(id) {
-            connection.is_blocked = false;
+        if let Some(client) = self.clients.named(id).map(|connection| connection.client) {
+            self.with(client, |connection, _, _| {
+                connection.on_drained();
+                Ok(())
+            });
         }
     }
 

@@ -22,6 +22,8 @@ pub struct Pace {
     next_upkeep: Moment,
     /// The stream has moved on over changes that do not concern the client, and has not said so yet.
     is_ahead_of_client: bool,
+    /// Its last frame had no room for all that there was.
+    is_cut_short: bool,
     /// From a snapshot until the client has caught up with what happened while it was being sent.
     pins_history: bool,
     /// The shard that a frame is waiting for, since when, and how far its mirror was then.
@@ -38,6 +40,7 @@ impl Pace {
             beat: now,
             next_upkeep: now + UPKEEP_EVERY,
             is_ahead_of_client: false,
+            is_cut_short: false,
             pins_history: false,
             waiting: None,
             asked: Vec::new(),
@@ -56,6 +59,12 @@ impl Pace {
 impl Connection {
     pub fn is_stalled(&self) -> bool {
         !self.pace.stalled.is_empty()
+    }
+
+    /// A client that is catching up goes at the pace of its link, not of the sweep.
+    pub fn on_drained(&mut self) {
+        self.is_blocked = false;
+        self.is_urgent |= self.pace.is_cut_short;
     }
 
     /// For a connection whose turn is long in coming.
@@ -155,6 +164,7 @@ impl Connection {
         let age = oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
         self.pace.pins_history &= age > services.feeds.world().retention / 2;
         self.pace.is_ahead_of_client = frame.is_none();
+        self.pace.is_cut_short = is_cut_short;
         self.is_urgent |= is_cut_short;
         if anchors_travelled {
             self.stream.anchors().for_each(|(row, shard)| services.router.learn(cx.now, row, shard));
