@@ -149,6 +149,8 @@ impl Sim {
     pub fn connect(&mut self, client: usize, caller: Key, to: &str) -> usize {
         let gateway =
             (0..self.gateways.len()).find(|&index| url(index) == to).expect("it is a gateway's address");
+        // Only a good link is judged by its waits, and one that holds a few changes at a time cannot carry a backlog.
+        let least_room = if self.scenario.is_timed { 32 / self.scenario.changes_a_frame } else { 0 };
         self.connections.push(Connection {
             client,
             gateway,
@@ -158,7 +160,7 @@ impl Sim {
             up_at: self.now,
             down_at: self.now,
             unread: 0,
-            room: self.dice.pick(&[2, 16, 64]),
+            room: self.dice.pick(&[2, 16, 64]).max(least_room),
             blocked: false,
             severed: false,
             half_open_since: None,
