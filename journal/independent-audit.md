@@ -30,6 +30,7 @@ from the brief, `docs/` and the game's source alone, in Python. A second reader 
 | | A connection kept the wrong clock that it was welcomed with, and refused calls for an hour after that was put right |
 | | For a few tenths of a second after a publish, `zonedb log --follow` printed a new table with no name. These three were fixed in `4cca960` |
 | | A player who came back while its row's shard was stopped was seen off and welcomed again when the shard returned. Fixed in `e5ab7d4` |
+| | A session that left out `connection` was seen off while it was connected. Fixed in `85e28dd` |
 | In the documents | Nothing said what a line of `zonedb log` holds, what `--testing` takes, or whether a filter matches a table without its column. All three are there now |
 | In the documents, later | C8's "within two seconds" had two readings, and one is false. A gateway holds each call for 1.5 s, so the first refusal comes 1.6 to 2.3 s after a shard's loss. Nor did they say that a call which never ran can be answered *unknown*. Both are said now |
 
@@ -37,17 +38,19 @@ from the brief, `docs/` and the game's source alone, in Python. A second reader 
 
 ## The last runs
 
-All are release builds. At `f76259d` each seed had a virtual machine of 8 cores to itself. Before that, one machine of 32 cores ran three seeds at once on 24 of them. `704beff` differs from `796c3e2` in how a starting replica hears the others, and `3eea7b1` from that in when a JWT expires.
+All are release builds. From `f76259d` on, each seed had a virtual machine of 8 cores to itself. Before that, one machine of 32 cores ran three seeds at once on 24 of them. `704beff` differs from `796c3e2` in how a starting replica hears the others, and `3eea7b1` from that in when a JWT expires.
 
 | Commit | Command | Faults | Transactions | Frames | Resumes | Exit |
 |---|---|--:|--:|--:|--:|---|
+| `3485f01` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 16 --duration 430 --faults ...` | 16 | 656,291 | 979,672 | 17,839 | 0 |
+| `3485f01` | `audit/run --seed 1` | 52 | 712,121 | 858,448 | 12,674 | 0 |
+| `3485f01` | `audit/run --seed 7` | 52 | 707,558 | 857,537 | 11,874 | 0 |
+| `3485f01` | `audit/run --seed 8` | 52 | 764,235 | 881,408 | 12,503 | 0 |
+| `3485f01` | `audit/run --seed 22` | 52 | 770,781 | 912,106 | 12,299 | 0 |
 | `5fa0b84` | `audit/run --only "players come back to paused nodes"`, on 8 of 32 cores | 1 | | | | **1: connected players seen off** |
 | `f76259d` | The same | 1 | 68,857 | 60,789 | 577 | **1: connected players seen off** |
-| `f76259d` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 15 --duration 430 --faults ...` | 16 | 627,659 | 833,028 | 16,374 | 0 |
-| `f76259d` | `audit/run --seed 1` | 51 | 652,124 | 791,001 | 11,916 | 0 |
-| `f76259d` | `audit/run --seed 7` | 51 | 668,157 | 785,549 | 11,817 | 0 |
-| `f76259d` | `audit/run --seed 8` | 51 | 730,639 | 851,843 | 11,705 | 0 |
-| `f76259d` | `audit/run --seed 21` | 51 | 747,426 | 789,801 | 11,735 | 0 |
+| `f76259d` | On 13 machines, with `--seed 15` | 16 | 627,659 | 833,028 | 16,374 | 0 |
+| `f76259d` | `audit/run --seed 1`, `7`, `8` and `21`, in all | 204 | 2,798,346 | 3,218,194 | 47,173 | 0, 0, 0, 0 |
 | `3eea7b1` | On 13 machines, with `--seed 14` | 16 | 657,005 | 1,018,923 | 18,145 | 0 |
 | `3eea7b1` | `audit/run --seed 8` | 51 | 719,328 | 812,655 | 11,679 | 0 |
 | `3eea7b1` | `audit/run --seed 7` | 51 | 687,032 | 791,497 | 11,455 | **1: a late `onDisconnect`** |
@@ -61,10 +64,11 @@ All are release builds. At `f76259d` each seed had a virtual machine of 8 cores 
 | `796c3e2` | `audit/run --seed 6` | 50 | 660,574 | 784,669 | 11,218 | 2: a planted fault crashed the check. 0 with that mended |
 | `796c3e2` | `audit/run --seed 1` | 50 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
 
-- **Connected players were seen off,** which is open. The five whole runs missed it. It turned up in trying the next fix on purpose, and is now the 52nd trial, so each seed's order of trials has changed.
-  Every node is paused for 7 s. A gateway welcomes a player 1 s into that, finds itself cut off, and says goodbye. After the pause the same session is welcomed again, on any gateway, and has a call committed.
-  11 s later `onDisconnect` runs, for 12 players of 12. In a longer try they were still connected and offline 34 s after that, and two who changed connections got `onConnect`, and `onDisconnect` again 11.5 s later.
-  It did not happen to a new session, to one that was not welcomed during the pause, or when the directory stayed up. The trial has not yet been seen to pass. With those 12 hooks struck from its record, the check of hooks finds nothing, and catches its planted fault.
+- **Connected players were seen off.** The five whole runs at `f76259d` missed it. It turned up in trying the next fix on purpose, and is now the 52nd trial, so each seed's order of trials has changed.
+  Every node is paused for 7 s. A gateway welcomes a player meanwhile, and turns it out. After the pause the same session is welcomed again, and 11 s later `onDisconnect` ran, for 12 players of 12.
+  The pause was a wrong guess at the cause: the trial's client keeps its `session` and leaves out `connection`. Fixed in `85e28dd`. The trial is unchanged, and at `3485f01` all 12 stayed in each of the four runs.
+  The protocol now says that such a player is online while any connection is open. No trial keeps two open, so that was tried on purpose: 24 players opened two, on one gateway or on two, and closed the older or the newer at 5 s and the other at 40 s.
+  At `f76259d` all were seen off at 17 s, with no fault at all. At `3485f01` all were seen off once, at 51 or 52 s, also with every zone's node paused from 3 to 10 s.
 - **A late `onDisconnect`.** A player was away for 13.1 s, and came back while its row's writer was paused. That woke 4.8 s later and ran `onDisconnect`, and `onConnect` 0.1 s after it.
   Both were owed, but the first ran while the player was connected, which the check forbids. Since `561a905` a writer that wakes spares leases, as a new one does.
   A seed does not fix the timing, so that was also tried on purpose: with every zone's node paused for 7 s, leases that ran out meanwhile ended 11 s after the pause, and those of 16 players who had come back did not end.
@@ -78,15 +82,15 @@ All are release builds. At `f76259d` each seed had a virtual machine of 8 cores 
   as a reviewer saw. So that steady flood is now a trial, also on separate machines, and every window of it is judged.
 - **The 2 on checking seed 1 again** was a planted fault that moved all of a player's calls in time, so that a refusal for a wrong clock was reported first. It now moves only the first ten.
 - **Two checks took too much,** as a reader saw. A log could give a column by its number, and a client whose query was redefined could be reset for any reason. Now a column must have its name, and
-  `BadToken` may answer only a resume, which may still get either that or `Redefined`: both fit the protocol's words. Each has a planted fault, and the runs at `f76259d` were judged so.
+  `BadToken` may answer only a resume, which may still get either that or `Redefined`: both fit the protocol's words. Each has a planted fault, and the runs from `f76259d` on were judged so.
 
-| At `f76259d`, in seconds | Bound | One machine | 13 machines |
+| At `3485f01`, in seconds | Bound | One machine | 13 machines |
 |---|--:|--:|--:|
-| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 0.85 | 0.80 |
-| A gateway lost | 5 | 1.92 | 1.66 |
-| Other shards stopped | 3 | 0.82 | 0.72 |
-| No fault, or one that should cost nothing, such as the directory's or a clock's | 3 | 0.30 | 0.31 |
-| Slowest refusal by a stopped shard | 2 | 1.56 | 1.55 |
+| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 0.87 | 0.83 |
+| A gateway lost | 5 | 1.87 | 1.66 |
+| Other shards stopped | 3 | 0.83 | 0.74 |
+| No fault, or one that should cost nothing, such as the directory's or a clock's | 3 | 0.29 | 0.30 |
+| Slowest refusal by a stopped shard | 2 | 1.55 | 1.55 |
 
 The 13 were virtual machines: seven nodes, two more for the directory, three gateways and one for the clients. A node and a gateway each lost their power and
 were cut off. Nodes were cut off one way in each direction, paused, wiped and added. Two were cut off together. The directory lost its power, and then a node
