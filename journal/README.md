@@ -11,7 +11,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 | **Gateways** | [One way to make a frame](frames.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [waiting for memory](gateway-cache.md), [far zones](far-zones.md), [sockets](client-sockets.md), [budgets](client-budgets.md) |
 | **Clients** | [The wire format](wire-format.md), [two clients alike](typescript-client.md) |
 | **Checking** | [The checker](checker.md), [the simulator](simulator.md), [the independent audit](independent-audit.md), [test switches](test-switches.md), [faults on separate machines](faults-on-machines.md), [every bug found](bugs.md) |
-| **Measuring** | [How latency is measured](measuring-latency.md), [the baseline](baseline.md), [a machine's first run](cold-memory.md), [many machines](scale.md), [their runs](scale-runs.md) |
+| **Measuring** | [How latency is measured](measuring-latency.md), [the baseline](baseline.md), [a machine's first run](cold-memory.md), [ten minutes](ten-minutes.md), [many machines](scale.md), [their runs](scale-runs.md) |
 
 ## Still missed or unproven
 
@@ -19,15 +19,16 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - Changes of members have had the most bugs, and a model found four more that the simulator had not. It checks only safety, at small bounds,
   and leaves out snapshots, founding and raft-rs itself ([membership-model.md](membership-model.md)).
 - New faults change what the simulator's old seeds do, so a bug whose only test is its seed is weakly guarded.
-  Few seeds reach a window that a row moves into, or a player who is seen off, and none a disk that is nearly full.
+  Few seeds reach a window that a row moves into. The simulator's disk has no files, so it does not purge.
 - Dead letters have no bound, by choice: they are kept until an operator clears them. `zonedb status` and a metric warn of them ([moves.md](moves.md#dead-letters-have-no-bound)).
 - Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
   Calls that always overlap inherit such a birth from each other, and are refused until there is a gap between them.
-- A log stops short of filling its disk, but looks only once a second. A disk that does fill does not free itself ([log-and-sync.md](log-and-sync.md#a-full-disk)).
+- A log stops short of filling its disk, but looks only once a second. Purging copies before it deletes, and can take the last of the room. A disk that does fill does not free itself ([log-and-sync.md](log-and-sync.md#a-full-disk)).
 - A run's limit of time is looked at every hundred turns of a loop or calls. Thousands of dear statements in a row, written on purpose, can still stall a node ([game-runtime.md](game-runtime.md)).
 - Clients' budgets are in zones, rows and calls, not CPU. Many guests, or reconnects, add up ([client-budgets.md](client-budgets.md)).
 - A large snapshot is encoded in one go, and holds up the gateway's other clients meanwhile.
-- A session that is welcomed while every node is paused, and again afterwards, is seen off while it is connected. [One trial of the independent audit](independent-audit.md#the-last-runs) fails on that.
+- If the news of a player's return is held up anywhere but at its own zone's writer, `onDisconnect` can run first, and then `onConnect`.
+- `/ready` goes by the first map that a node hears of, which may be old too. `zonedb status --check` is the one to trust.
 - The independent audit does not reach clients' TLS, public keys, `stop-waiting` or clocks that are far ahead: see [its README](../audit/README.md).
 
 ### Speed
@@ -45,7 +46,8 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ### Scale
 - The whole world has kept every promise in one run, on older code, and missed its seven bounds on latency. The largest world to meet them all has 120,000 players, for
   150 s and at 375 a core, which is 35% fewer than at 30,000 ([docs/scale.md](../docs/scale.md)).
-- A commit takes twice as long among 136 machines as among 23, and we do not know why. Nor have the whole world's drift and slow seconds been traced for certain ([scale.md](scale.md)).
+- A commit takes twice as long among 136 machines as among 23. A node's many links to gateways can do that alone, and pausing for longer did not cure it ([scale.md](scale.md#the-links)).
+  The whole world's drift and slow seconds have not been traced for certain.
 - A node's bound on pictures is tested in the cores and the simulator, not by a backlog at the whole world's size ([backfills.md](backfills.md)).
 - Every gateway comes to have a connection to every node. Far watchers make the mirrors grow with the world, and the bytes for each player grow a little.
 - What repair does to answers, at sixteen replicas at a time, has not been measured.

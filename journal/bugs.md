@@ -73,3 +73,13 @@
 | After an outage, a new writer ran `onDisconnect` for a player who had come back meanwhile, before the gateway could say so | The independent audit | `a_new_writer_ends_no_lease_until_gateways_have_had_time_to_speak` |
 | A voter that had just had a snapshot could tell a wiped replica of its replacement, without a floor that covered that commit | Reasoning, from the like bug with a learner | `a_snapshots_news_of_a_commit_makes_earlier_testimony_too_old` |
 | A connection that was welcomed while its gateway's clock was behind outlived its JWT by as much | The independent audit | `a_jwt_expires_once_by_whichever_clock_gets_there_first`, and the audit |
+| A follower that had left its group went on answering its readers as if the shard were quiet, until the directory heard. `zonedb log --follow` lost the shard | The independent audit | `a_follower_that_is_being_replaced_sends_its_readers_to_the_writer` |
+| A writer that woke from a pause, or had turned an arrival away, saw off a player who was back | The independent audit | `nor_does_one_that_wakes_from_a_pause`, `one_that_turns_a_player_away_spares_that_player` |
+| The first fix for that let anyone who was turned away keep a whole zone online | Review | `but_no_other` |
+| A slow group's oldest record held every later log file, and each purge that it blocked doubled the wait for the next | `ten_minutes.toml` | `slow_groups_that_are_never_trimmed_do_not_hold_the_log` |
+| The first fix for that left large dead records among those that had been copied | Review | `nor_do_they_hold_the_large_records_that_were_copied_with_theirs` |
+| After a writer's clock was set back, nobody was seen off for as long as it had been ahead | The simulator's parting, seed 3494 | `players_are_seen_off_though_the_clock_is_set_back` |
+| A JSON client that kept its session and did not count its connections was seen off while connected, ten seconds after any reconnect | The independent audit | `the_end_of_a_connection_that_was_not_counted_does_not_close_the_lease_of_the_next`, and the audit |
+| A node on a disk from before it had replicas said that it was ready. A test took its word, rolled back a second disk, and lost calls | Random faults on the node's core, seed 8 | `a_disk_from_before_a_node_had_replicas_does_not_make_it_ready` |
+| An entry that waited out an outage longer than the retention could be trimmed as soon as it committed, and was left out of pictures | Reasoning about a failed storm, which had another cause, and review | `what_commits_after_a_long_outage_is_kept_for_the_whole_retention` |
+| A client that was catching up waited for the sweep each time that its socket drained, up to 100 ms | The simulator, seed 96006 | None of its own |

@@ -33,7 +33,7 @@ is one truncation. That is what [the test switches](test-switches.md) and recove
 | Reading | A failed sync panics, so a full disk would stop the process | Our file layer remembers the error, reports success, and fails all that follows. The log asks it before acknowledging |
 | Reading | Its cache of the last block is per thread and keyed by file number, so a reopened log could be read from the old one | Recovery reads on a new thread |
 | Reading | A trim is not kept when its file is purged, so rewritten records can come back | Each group stores its trim point as a value |
-| Reading | Every tenth purge or so copies the old records of busy groups, which are about to be trimmed anyway | Purge only when the log has doubled |
+| Reading | Every tenth purge or so copies the old records of busy groups, which are about to be trimmed anyway | Purge only when the log has doubled, and then [until it has shrunk](ten-minutes.md#the-disk) |
 | Reading | After a kill it reads writes that were never synced, and takes them for durable | Every file is synced as it is opened |
 
 Our first rule for purging also counted a purge that had done nothing, and let a log with 5 MiB wanted grow past 128 MiB.

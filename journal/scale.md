@@ -160,6 +160,36 @@ were granted, of which two had bad links and were left out. One attempt never be
 
 Run 27 gave a gateway's machine the load of run 24, and a node less than in run 22. Yet the part that is not the tick was 26 ms and not 13. In the node a call took 11 ms instead of 6, and the
 slowest node turned 400 times a second to the quickest's 2,400. So small rehearsals do not foretell a large cluster here, and run 16's slow commits were not just its flag. Run 28 had 5,700 calls a second on each
-node, as run 20 nearly did, and its commit took 8 ms against 5. What differs is the links: 220 a node, and 135 peers for each tunnel. No run separates those from the luck of the hosts. **That is where to look next.**
+node, as run 20 nearly did, and its commit took 8 ms against 5. What differs is the links: 220 a node, and 135 peers for each tunnel. Those runs could not separate these from the luck of the hosts, so [the next ones](#the-links) did.
 
 Compact regions did show. The busiest gateway applied 55,000 transactions a second in run 27, which is about what nine town zones make, and the largest server held 1.2 GB.
+
+## The links
+
+The same 22 four-core machines carried the same 30,000 players on eight nodes, and only the number of gateway processes changed. It was `province.toml --scale 0.5` without its events, cut to 34 s,
+with run 25's flags, at `5fa0b84`. *Echo* is a UDP packet between two nodes' machines and back, under the load but outside zonedb. Medians over nodes or gateways, in milliseconds, in the order run:
+
+| Gateways | Links a node | Round | Writes a second, a node | Echo | Commit | Gateway's wait for an answer | View p50 | p99 |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 18 | 42 | 1.5 | 12,700 | 3.1 | 4.9 | 10.6 | | |
+| 90 | 114 | 1.5 | 18,800 | 3.9 | 6.0 | 13.9 | 50 | 88 |
+| 18 | 42 | 2 | 12,000 | 2.4 | 4.5 | 10.5 | 45 | 80 |
+| 198 | 222 | 1.5 | 23,800 | 5.5 | 8.4 | 22.7 | 59 | 114 |
+| 18 | 42 | 1.5 | 11,100 | 2.3 | 4.6 | 10.4 | 44 | 77 |
+| 198 | 222 | 1.5 | 25,400 | 4.9 | 7.3 | 18.9 | 57 | 104 |
+| 198 | 222 | 3.5 | 16,500 | 3.6 | 6.1 | 19.3 | 55 | 96 |
+
+**So links alone can do it:** with 222 the way beside the tick doubles, from 13 to about 27 ms, as it did in run 27. A commit stays 2 to 3 ms longer than an echo throughout. So the time is not
+spent in a node, but in the tunnels, behind our own packets. It is not quite the large cluster's case: a node there had as many links, but a third of the feeds and only 14,000 writes.
+
+The last row suggested that fewer packets would be worth a longer wait. So `7f7f82c` let a node with many readers pause for three rounds instead of one. On 22 other machines, with 198 gateways:
+
+| | Writes a second, a node | Echo | Commit | Gateway's wait for an answer | View p99 |
+|---|--:|--:|--:|--:|--:|
+| As it is, at `2c43382` | 23,700 | 5.3 | 7.9 | 20.1 | |
+| Pauses of three rounds | 15,500 | 3.9 | 6.6 | 20.5 | 105 |
+| As it is, with rounds of 3.5 | 14,700 | 3.5 | 6.6 | 20.0 | |
+| Pauses of three rounds | 14,700 | 3.7 | 7.0 | 21.8 | 111 |
+
+Empty cells were not collected. **The pause costs what the packets did,** and it was removed in `a475803`. What is left is to have fewer links for the same cores: one gateway process for a whole machine,
+whose threads share its feeds and mirrors. That is reasoned, and not built.

@@ -65,6 +65,9 @@ come within 100 ms of the last. Limits are mostly tiny, so that logs are trimmed
 **Three seeds in ten play an extended game.** Driftmere never deletes a player, hands an item on or has a hook, so it could not
 reach obituaries, dead letters or leases. The checker knows no rules for that game, and so does not count its gold.
 
+**A quarter of those end in a parting.** Half the clients leave, and each must be seen off in its time, and nobody else. Before that, 41 seeds in 100,000 saw anyone off, and
+nothing checked it, while the independent audit found one bug in leases after another. The first 6,000 seeds with a parting found one more.
+
 ## What I learnt
 
 - **General faults did not find "an arrival that needs only its source": 0 of 100 seeds.** It takes a row that passes through an
