@@ -57,7 +57,7 @@
 | The cluster tests could record an arrival before its departure, once logs came to auditors less often, and then saw C7 broken | One run of the tests. Of 60 more, the 6 that failed all had such a record, and none of the 50 with a whole one did | `rows_chase_their_owners_at_random_while_messages_are_lost_and_clients_come_and_go` |
 | A replica with many readers paused its pictures along with its batches, so a zone with 350 readers could not be mirrored | The first attempt at `driftmere.toml` | `pictures_do_not_wait_for_the_pauses_of_a_replica_with_many_readers` |
 | A failed gateway's clients stayed wherever they landed, every gateway asked the same nodes for pictures, and a busy node gave them too little. Some streams never caught up | `driftmere.toml` broke L1 and S5 | None of its own. The simulator reaches the new steering, and `driftmere.toml` has passed once |
-| A crowd in a shared zone stayed with the gateway that had it first | `province.toml` on separate machines | None of its own |
+| A crowd in a shared zone stayed with the gateway that had it first | `province.toml` on separate machines | `a_client_that_is_catching_up_is_sent_more_as_soon_as_its_socket_has_room` |
 | A letter for a new handler was sent back, and a timer for one was lost, on a node that had yet to hear of the publish | Reading | `a_letter_waits_for_the_game_that_sent_it`, and two more in `publishing.rs` |
 | A wiped writer did not wait for the nominee, which alone might have its own promotion and the writer's vote. It could vote twice, and give a term two leaders | The model of membership, at its first run with two campaigns | `a_wiped_writer_waits_for_the_nominee_that_it_may_have_promoted` |
 | A candidate whose disk had gone back counted a ballot for a canvass that it had forgotten, and could be elected without a committed entry | The model of membership | `a_ballot_for_a_forgotten_canvass_does_not_count` |

@@ -74,7 +74,7 @@ pub fn read<'h>(history: &'h History, client: &Transcript) -> Vec<CallStory<'h>>
                 slow |= event != Event::Away;
                 calls.values_mut().for_each(|call| call.hindered |= call.answers.is_empty());
             }
-            Event::Skimmed(..) | Event::Holds(..) => {}
+            Event::Skimmed(..) | Event::Holds(..) | Event::LinkFull(..) => {}
         }
     }
     for runs in history.runs_of(client.caller, client.session).chunk_by(|one, other| one.call == other.call) {

@@ -127,6 +127,8 @@ pub struct Stream<'h> {
     pub away: bool,
     /// When its link last became good, or `None` while it is slow.
     pub fast_since: Option<Moment>,
+    /// The times in which the gateway could send it no more.
+    pub link_full: Vec<(Moment, Moment)>,
     failed: Vec<SubscriptionId>,
     schema: Option<Arc<Schema>>,
     /// A game that has come and gone on this connection, since the last frame, redefined one of its queries.
@@ -159,6 +161,7 @@ impl<'h> Stream<'h> {
                 Event::Holds(id, rows) => look(Sight::Holds(id, rows)),
                 Event::Away => stream.away = true,
                 Event::Slow(slow) => stream.fast_since = (!slow).then(|| stream.fast_since.unwrap_or(now)),
+                Event::LinkFull(from, until) => stream.link_full.push((from, until)),
                 Event::Reported { .. } => {}
             }
         }
@@ -180,6 +183,7 @@ impl<'h> Stream<'h> {
             asked: BTreeMap::new(),
             unsubscribed: Vec::new(),
             connected_at: Moment(0),
+            link_full: Vec::new(),
             away: false,
             fast_since: Some(Moment(0)),
             failed: Vec::new(),

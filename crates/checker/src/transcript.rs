@@ -38,6 +38,8 @@ pub enum Event<'a> {
     Slow(bool),
     /// What the client's own cache holds for a subscription, as of the last frame.
     Holds(SubscriptionId, Vec<Row>),
+    /// Its link was too narrow to take more from the first of these moments to the second.
+    LinkFull(Moment, Moment),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

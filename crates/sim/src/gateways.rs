@@ -10,6 +10,9 @@ use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
 use zonedb_model::{GatewayId, Key, Message, Moment, Peer};
 use zonedb_protocol::{ClientMessage, ServerMessage};
 
+/// A link is narrow if it holds fewer changes than this.
+const NARROW_BELOW: usize = 32;
+
 const SEAL_KEY: [u8; 16] = *b"a simulated key.";
 
 #[derive(Default)]
@@ -34,7 +37,7 @@ pub struct Connection {
     /// Messages that the client has yet to read, and how many of them the socket takes.
     unread: usize,
     room: usize,
-    blocked: bool,
+    blocked_since: Option<Moment>,
     /// Nothing more gets through, either way.
     pub severed: bool,
     /// When it was severed, if its gateway was not told.
@@ -130,8 +133,8 @@ impl Sim {
     fn tell_client(&mut self, gateway: usize, id: ConnectionId, message: ServerMessage) {
         let connection = &mut self.connections[id.0 as usize];
         connection.unread += 1;
-        if connection.unread > connection.room && !connection.blocked {
-            connection.blocked = true;
+        if connection.unread > connection.room && connection.blocked_since.is_none() {
+            connection.blocked_since = Some(self.now);
             self.with_gateway(gateway, |core, _| core.on_blocked(id));
         }
         self.send_down(id.0 as usize, Downward::Message(Box::new(message)));
@@ -141,16 +144,20 @@ impl Sim {
     pub fn mark_read(&mut self, id: usize) {
         let connection = &mut self.connections[id];
         connection.unread -= 1;
-        if connection.unread == 0 && std::mem::take(&mut connection.blocked) {
-            self.agenda.add(self.now + connection.latency, Event::Up(id, Box::new(Upward::Drained)));
+        if let Some(since) = connection.blocked_since.take_if(|_| connection.unread == 0) {
+            let drained = self.now + connection.latency;
+            self.agenda.add(drained, Event::Up(id, Box::new(Upward::Drained)));
+            // A backlog takes seconds over such a link, whatever the gateway does.
+            if connection.room * self.scenario.changes_a_frame < NARROW_BELOW {
+                let full = zonedb_checker::Event::LinkFull(since, drained);
+                self.clients[connection.client].transcript.push(self.now, &full);
+            }
         }
     }
 
     pub fn connect(&mut self, client: usize, caller: Key, to: &str) -> usize {
         let gateway =
             (0..self.gateways.len()).find(|&index| url(index) == to).expect("it is a gateway's address");
-        // Only a good link is judged by its waits, and one that holds a few changes at a time cannot carry a backlog.
-        let least_room = if self.scenario.is_timed { 32 / self.scenario.changes_a_frame } else { 0 };
         self.connections.push(Connection {
             client,
             gateway,
@@ -160,8 +167,8 @@ impl Sim {
             up_at: self.now,
             down_at: self.now,
             unread: 0,
-            room: self.dice.pick(&[2, 16, 64]).max(least_room),
-            blocked: false,
+            room: self.dice.pick(&[2, 16, 64]),
+            blocked_since: None,
             severed: false,
             half_open_since: None,
         });

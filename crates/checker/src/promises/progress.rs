@@ -4,6 +4,7 @@ use crate::calls::CallStory;
 use crate::stream::{Step, Stream};
 use crate::truth::{Due, History, Shape};
 use crate::{Promise, Setting, Verdict, Violation};
+use std::time::Duration;
 use zonedb_model::{Frontier, Moment, ShardId, Timestamp};
 
 /// Transactions of this time or earlier are due, whichever way their writers' clocks were off.
@@ -129,7 +130,14 @@ pub fn frame_was_prompt(step: &Step, verdict: &mut Verdict) {
     let dues = step.parts.iter().flat_map(|part| &part.debt).flat_map(|debt| &debt.dues);
     let Some(from) = dues.filter_map(made).min() else { return };
     let touches = |shard| step.end.contains(shard) || stream.frontier.contains(shard);
-    if let Some(promise) = broken_by(setting, &Wait { from, until: step.now, touches: &touches }) {
+    let (mut not_ours, mut counted_to) = (Duration::ZERO, from);
+    for &(since, until) in &stream.link_full {
+        not_ours += until.min(step.now) - since.max(counted_to);
+        counted_to = counted_to.max(until);
+    }
+    let wait = Wait { from, until: step.now, touches: &touches };
+    let is_ours = setting.patience.is_some_and(|patience| step.now - from > patience + not_ours);
+    if let Some(promise) = broken_by(setting, &wait).filter(|_| is_ours) {
         verdict.add(step.breaks(promise, format!("a change took {:?} to come", step.now - from)));
     }
 }

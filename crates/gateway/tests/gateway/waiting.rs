@@ -1,11 +1,12 @@
-//! A stream that has to wait for its mirrors.
+//! A stream that has to wait for its mirrors, or its socket.
 
 use crate::rig::Rig;
 use std::time::Duration;
+use zonedb_gateway::Effect;
 use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part, Start};
-use zonedb_model::log::{Batch, Txn};
+use zonedb_model::log::{Batch, Change, Txn};
 use zonedb_model::request::{Answer, Decline, Outcome};
-use zonedb_model::{Cells, Message, Point, Position, ShardId, Stamp, Value, codec};
+use zonedb_model::{Cells, Key, Message, Point, Position, Row, RowId, ShardId, Stamp, TableId, Value, codec};
 use zonedb_protocol::{ClientMessage, ServerMessage, Subscription, SubscriptionId};
 use zonedb_script::{DRIFTMERE, Sources};
 
@@ -79,4 +80,32 @@ fn redefining_a_query_that_still_waits_for_its_snapshot_cuts_nobody() {
     );
     let is_cut = |message: &_| matches!(message, ServerMessage::Frame(frame) if frame.reset.is_some());
     assert!(!told.iter().any(is_cut), "{told:?}");
+}
+
+#[test]
+fn a_client_that_is_catching_up_is_sent_more_as_soon_as_its_socket_has_room() {
+    let mut rig = Rig::new(zonedb_script::driftmere().schema, |config| config.limits.changes_a_frame = 2);
+    let client = rig.connect(1, None);
+    let args = Cells::numbered([Point { x: 0, y: 0 }, Point { x: 500_000, y: 500_000 }].map(Value::Point));
+    let city = Subscription { id: SubscriptionId(1), query: "city".into(), args };
+    rig.gateway.on_client(rig.now, client, ClientMessage::Subscribe(city));
+    let [feed] = pass(&mut rig, 1).0.try_into().expect("it asks for the zone");
+    rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index: 0, part: Part::End(Outline::default()) }));
+    pass(&mut rig, 1);
+    for at in 1..=40 {
+        let cells = Cells::numbered([Value::Point(Point { x: 1000, y: 1000 })]);
+        let changes = [Change::Insert(Row { id: RowId::new(TableId(0), Key(at)), cells })].into();
+        let txns = codec::encode(&Txn { stamp: Stamp(at), changes, ..Txn::default() }).into();
+        let batch = Batch { first: Position(at), count: 1, stamp: Stamp(at), txns, ..Batch::default() };
+        rig.hear(Message::FeedEvent(FeedEvent::Batch { feed, batch }));
+    }
+    let has_frame = |rig: &mut Rig| {
+        rig.gateway.poll(rig.now);
+        rig.gateway.effects().any(|effect| matches!(effect, Effect::Tell(_, ServerMessage::Frame(_))))
+    };
+    assert!(has_frame(&mut rig));
+    rig.gateway.on_blocked(client);
+    assert!(!has_frame(&mut rig));
+    rig.gateway.on_drained(rig.now, client);
+    assert!(has_frame(&mut rig));
 }
