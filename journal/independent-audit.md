@@ -42,7 +42,12 @@ All are release builds. From `f76259d` on, each seed had a virtual machine of 8 
 
 | Commit | Command | Faults | Transactions | Frames | Resumes | Exit |
 |---|---|--:|--:|--:|--:|---|
-| `3485f01` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 16 --duration 430 --faults ...` | 16 | 656,291 | 979,672 | 17,839 | 0 |
+| `7b455a8` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 17 --duration 430 --faults ...` | 16 | 621,877 | 828,565 | 16,628 | 0 |
+| `7b455a8` | `audit/run --seed 1` | 52 | 693,150 | 813,595 | 12,302 | 0 |
+| `7b455a8` | `audit/run --seed 7` | 52 | 715,343 | 809,785 | 11,851 | 0 |
+| `7b455a8` | `audit/run --seed 23` | 52 | 738,556 | 834,660 | 11,943 | 0 |
+| `7b455a8` | `audit/run --seed 8` | 52 | 926,367 | 1,045,468 | 13,005 | **The check ran out of memory.** Checked again, **1: a new gateway's port was taken** |
+| `3485f01` | On 13 machines, with `--seed 16` | 16 | 656,291 | 979,672 | 17,839 | 0 |
 | `3485f01` | `audit/run --seed 1` | 52 | 712,121 | 858,448 | 12,674 | 0 |
 | `3485f01` | `audit/run --seed 7` | 52 | 707,558 | 857,537 | 11,874 | 0 |
 | `3485f01` | `audit/run --seed 8` | 52 | 764,235 | 881,408 | 12,503 | 0 |
@@ -64,11 +69,14 @@ All are release builds. From `f76259d` on, each seed had a virtual machine of 8 
 | `796c3e2` | `audit/run --seed 6` | 50 | 660,574 | 784,669 | 11,218 | 2: a planted fault crashed the check. 0 with that mended |
 | `796c3e2` | `audit/run --seed 1` | 50 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
 
+- **A new gateway's port was taken,** so it exited at once with "Address already in use", and the check reported `reshapes` and `recovers`. The flaw is the audit's, and is not mended: `free_ports` picks from 10,000 to 32,000,
+  and these machines give outgoing connections 16,384 to 32,767. The port was 16,478, and was free 110 s later. The trial waited 90 s for that gateway, so the record grew, one of the check's eight workers was killed for memory, and the check hung.
+  The same record was checked with six workers, and the seed was not played again. Those two breaches cut the last checks short. Run once without that gateway's two entries, which is no verdict, they found nothing else. Its planted faults were not tried.
 - **Connected players were seen off.** The five whole runs at `f76259d` missed it. It turned up in trying the next fix on purpose, and is now the 52nd trial, so each seed's order of trials has changed.
   Every node is paused for 7 s. A gateway welcomes a player meanwhile, and turns it out. After the pause the same session is welcomed again, and 11 s later `onDisconnect` ran, for 12 players of 12.
   The pause was a wrong guess at the cause: the trial's client keeps its `session` and leaves out `connection`. Fixed in `85e28dd`. The trial is unchanged, and at `3485f01` all 12 stayed in each of the four runs.
   The protocol now says that such a player is online while any connection is open. No trial keeps two open, so that was tried on purpose: 24 players opened two, on one gateway or on two, and closed the older or the newer at 5 s and the other at 40 s.
-  At `f76259d` all were seen off at 17 s, with no fault at all. At `3485f01` all were seen off once, at 51 or 52 s, also with every zone's node paused from 3 to 10 s.
+  At `f76259d` all were seen off at 17 s, with no fault at all. At `3485f01` all were seen off once, at 51 or 52 s, also with every zone's node paused from 3 to 10 s. So they were at `7b455a8`, but for one at 55 s after the pause, which was not explained.
 - **A late `onDisconnect`.** A player was away for 13.1 s, and came back while its row's writer was paused. That woke 4.8 s later and ran `onDisconnect`, and `onConnect` 0.1 s after it.
   Both were owed, but the first ran while the player was connected, which the check forbids. Since `561a905` a writer that wakes spares leases, as a new one does.
   A seed does not fix the timing, so that was also tried on purpose: with every zone's node paused for 7 s, leases that ran out meanwhile ended 11 s after the pause, and those of 16 players who had come back did not end.
@@ -84,12 +92,12 @@ All are release builds. From `f76259d` on, each seed had a virtual machine of 8 
 - **Two checks took too much,** as a reader saw. A log could give a column by its number, and a client whose query was redefined could be reset for any reason. Now a column must have its name, and
   `BadToken` may answer only a resume, which may still get either that or `Redefined`: both fit the protocol's words. Each has a planted fault, and the runs from `f76259d` on were judged so.
 
-| At `3485f01`, in seconds | Bound | One machine | 13 machines |
+| At `7b455a8`, in seconds | Bound | One machine | 13 machines |
 |---|--:|--:|--:|
-| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 0.87 | 0.83 |
-| A gateway lost | 5 | 1.87 | 1.66 |
-| Other shards stopped | 3 | 0.83 | 0.74 |
-| No fault, or one that should cost nothing, such as the directory's or a clock's | 3 | 0.29 | 0.30 |
+| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 0.87 | 0.84 |
+| A gateway lost | 5 | 1.82 | 1.68 |
+| Other shards stopped | 3 | 0.82 | 0.66 |
+| No fault, or one that should cost nothing, such as the directory's or a clock's | 3 | 0.31 | 0.30 |
 | Slowest refusal by a stopped shard | 2 | 1.55 | 1.55 |
 
 The 13 were virtual machines: seven nodes, two more for the directory, three gateways and one for the clients. A node and a gateway each lost their power and
