@@ -83,3 +83,4 @@
 | A node on a disk from before it had replicas said that it was ready. A test took its word, rolled back a second disk, and lost calls | Random faults on the node's core, seed 8 | `a_disk_from_before_a_node_had_replicas_does_not_make_it_ready` |
 | An entry that waited out an outage longer than the retention could be trimmed as soon as it committed, and was left out of pictures | Reasoning about a failed storm, which had another cause, and review | `what_commits_after_a_long_outage_is_kept_for_the_whole_retention` |
 | A client that was catching up waited for the sweep each time that its socket drained, up to 100 ms | The simulator, seed 96006 | None of its own |
+| `zonedb-bench set-up` returned while loaded rows were on their way. Two parts' first pictures straddled a move, and the checker reported an arrival from nowhere. The cause is reasoned from its report | One run of the tests | `machines_that_serve_apply_the_workloads_events_and_the_parts_know_which_they_hit`, by chance |

@@ -126,6 +126,7 @@ pub async fn set_up(workload: WorkloadArgs, access: Access) -> Result<Grade> {
     let (plan, operator) = (workload.plan()?, Operator::new(access.join.clone(), &access.admin_token));
     found_world(&plan, &operator, 1).await?;
     let rows = fill_world(&plan, &operator).await?;
+    part::await_stillness(&operator, &Vec::from_iter(plan.grid.shards())).await?;
     println!("{}: set up on {} nodes, with {rows} rows", plan.workload.name, access.join.len());
     Ok(Grade::Held)
 }

@@ -129,6 +129,37 @@ impl Recorder {
     }
 }
 
+/// Waits until every loaded row has reached its zone, and every replica knows so. Parts take their first pictures at
+/// different moments and from any replica, and a move in between would show as an arrival from nowhere.
+pub async fn await_stillness(operator: &Operator, shards: &[ShardId]) -> Result<()> {
+    let wait = async {
+        let mut sending = shards.to_vec();
+        while !sending.is_empty() {
+            // So that no picture is from before the last load.
+            await_level(operator, shards).await?;
+            let (mut tail, mut left) = (pictures_of(operator, &sending), std::mem::take(&mut sending).len());
+            while left > 0 {
+                if let Tailed::Picture { shard, outline, .. } = tail.next().await? {
+                    sending.extend((!outline.transits.is_empty()).then_some(shard));
+                    left -= 1;
+                }
+            }
+        }
+        await_level(operator, shards).await
+    };
+    timeout(PICTURES_LIMIT, wait).await.context("waiting for the loaded rows to reach their zones")?
+}
+
+async fn await_level(operator: &Operator, shards: &[ShardId]) -> Result<()> {
+    loop {
+        let status = operator.status().await?;
+        if shards.iter().all(|&shard| status.writer(shard).is_some() && status.lag(shard) == 0) {
+            return Ok(());
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
 fn pictures_of(operator: &Operator, shards: &[ShardId]) -> Tail {
     operator.tail(shards.iter().map(|shard| (*shard, TailFrom::Picture)))
 }

@@ -11,7 +11,7 @@ mod spool;
 use answers::Answers;
 pub use crew::work;
 pub use footprint::{Footprint, Trade};
-pub use logs::Recorder;
+pub use logs::{Recorder, await_stillness};
 
 use crate::bots::DUE_AFTER;
 use crate::bots::diary::{Diary, Tally};
