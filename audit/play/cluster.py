@@ -156,9 +156,11 @@ def build_false_clock(folder):
 
 def free_ports(count):
     """Ports below the kernel's own range, so that no outgoing connection takes one while its server is down."""
-    ports = set()
+    ports, kernels = set(), Path("/proc/sys/net/ipv4/ip_local_port_range")
+    lowest = int(kernels.read_text().split()[0]) if kernels.exists() else 32_000
+    end = min(lowest, 32_000) if lowest > 12_000 else 32_000
     while len(ports) < count:
-        port = random.SystemRandom().randrange(10_000, 32_000)
+        port = random.SystemRandom().randrange(10_000, end)
         with socket.socket() as probe:
             if probe.connect_ex(("127.0.0.1", port)) != 0:
                 ports.add(port)
