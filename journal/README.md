@@ -30,11 +30,12 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - If the news of a player's return is held up anywhere but at its own zone's writer, `onDisconnect` can run first, and then `onConnect`.
 - `/ready` goes by the first map that a node hears of, which may be old too. `zonedb status --check` is the one to trust.
 - The independent audit does not reach clients' TLS, public keys, `stop-waiting` or clocks that are far ahead: see [its README](../audit/README.md).
+  Its check hangs if one of its workers is killed for memory.
 
 ### Speed
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).
-- `world.toml` has 15 ms of slack, and misses on a busy host.
-- `ten_minutes.toml` exits 1. Both runs stalled for a moment just before 600 s, and in one a node's disk grew for four minutes without being purged. Neither cause is shown.
+- `world.toml` has 15 to 40 ms of slack on a quiet host, and misses on a busy one.
+- `ten_minutes.toml` has never exited 0. Its stall and its growing disk [are mended](ten-minutes.md), but no run since has had a quiet host for ten minutes.
 - A server's first minute is slower on a machine whose memory is backed on demand ([cold-memory.md](cold-memory.md)).
 - In a flood of calls the p99 is 1 to 6 s, and on a busy machine an answer has taken 7.5 s of the 10 allowed ([overload.md](overload.md)). The simulator does not overload a gateway.
 - Frames made from shared chunks a cell were not built, only two designs on either side of them ([finding-changes.md](finding-changes.md)).

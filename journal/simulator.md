@@ -29,7 +29,10 @@ and all 89 rare paths were reached. A seed averaged 1,490 calls, 395 moves and 1
 seems to reach what differs between them, the close evening out of full gateways.
 
 At 704beff, after windows, the node's queue of pictures and the fixes that the model led to, none failed either, and all 95 rare paths were reached.
-Only 41 seeds now see a player off, since a new writer spares leases for most of a seed's life.
+
+At 6e5960e, with cramped disks and partings, seed 96006 failed: a change took 4.5 s to reach a client that was catching up. A quarter of that was the gateway's, which refilled a drained
+socket only at the next sweep. The rest was the link's, which held six changes at a time. Widening such links passed, but a reviewer saw that it tested less. So they stay, and only the time in which one is full is excused.
+At 2c19b59 none of the 100,000 failed, all 96 rare paths were reached, and 7,672 seeds saw a player off.
 
 **The first run was the third attempt.** The first had 7 failures in about 55,000 seeds, and the second 1 in about 17,000. They were three bugs in the
 system and one in the checker, each mended before the next attempt. So up to about seed 66,000 the code had been fitted to these very seeds. The

@@ -36,7 +36,7 @@ Now any dead one is reason enough. In the test that leaves at most 13 files, aga
 | `ten_minutes.toml --gateways 9` | The disk of each node |
 |---|---|
 | Before, three runs | 0.7 to 1.2 GiB until it stuck. In two it reached 3.1 GiB |
-| After, every run | 0.7 to 1.2 GiB throughout |
+| After, three runs | 0.7 to 1.2 GiB, and up to 1.6 for one cycle when a purge found little to spare |
 
 ## What is left of the tail
 
@@ -48,5 +48,5 @@ We logged every turn of over 5 ms in `world.toml`, and looked at the profile wit
 - **Giving memory back splits huge pages.** After two minutes a quarter of a node's are left, and it takes 2,800 to 3,900 page faults a second. With `MIMALLOC_PURGE_DELAY=-1` all stay, and there are no faults.
   But in two runs that gave a third of the servers each setting, no gain showed in CPU or in long turns, and it takes a tenth more memory. The default stays.
 
-The host matters more than any of these. Within forty minutes one virtual machine gave `world.toml` a p99 of 151, 98, 83, 77 and 68 ms, with nothing changed that bears on speed, and
-its cores hardly waited for the host's. A socket write took from 8 to 15 µs.
+The host matters more than any of these. Within forty minutes one virtual machine gave `world.toml` a p99 of 151, 98, 83, 77 and 68 ms, in runs of 35 to 130 s with nothing changed that bears on speed.
+Its cores need not wait for the host's for that: memory just gets slower. A socket write took from 8 to 15 µs.
