@@ -42,6 +42,7 @@ All are release builds. From `f76259d` on, each seed had a virtual machine of 8 
 
 | Commit | Command | Faults | Transactions | Frames | Resumes | Exit |
 |---|---|--:|--:|--:|--:|---|
+| `7b455a8` | `audit/run --seed 8`, with its choice of ports mended, on 12 of 32 cores | 52 | 804,589 | 955,289 | 13,100 | 0 |
 | `7b455a8` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 17 --duration 430 --faults ...` | 16 | 621,877 | 828,565 | 16,628 | 0 |
 | `7b455a8` | `audit/run --seed 1` | 52 | 693,150 | 813,595 | 12,302 | 0 |
 | `7b455a8` | `audit/run --seed 7` | 52 | 715,343 | 809,785 | 11,851 | 0 |
@@ -69,9 +70,9 @@ All are release builds. From `f76259d` on, each seed had a virtual machine of 8 
 | `796c3e2` | `audit/run --seed 6` | 50 | 660,574 | 784,669 | 11,218 | 2: a planted fault crashed the check. 0 with that mended |
 | `796c3e2` | `audit/run --seed 1` | 50 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
 
-- **A new gateway's port was taken,** so it exited at once with "Address already in use", and the check reported `reshapes` and `recovers`. The flaw is the audit's, and is not mended: `free_ports` picks from 10,000 to 32,000,
+- **A new gateway's port was taken,** so it exited at once with "Address already in use", and the check reported `reshapes` and `recovers`. The flaw was the audit's, and is mended in `14e4b02`: `free_ports` picked from 10,000 to 32,000,
   and these machines give outgoing connections 16,384 to 32,767. The port was 16,478, and was free 110 s later. The trial waited 90 s for that gateway, so the record grew, one of the check's eight workers was killed for memory, and the check hung.
-  The same record was checked with six workers, and the seed was not played again. Those two breaches cut the last checks short. Run once without that gateway's two entries, which is no verdict, they found nothing else. Its planted faults were not tried.
+  The same record was checked with six workers, and the seed was played again only after the mend, on a machine whose range begins at 32,768. Those two breaches cut the last checks short. Run once without that gateway's two entries, which is no verdict, they found nothing else. Its planted faults were not tried.
 - **Connected players were seen off.** The five whole runs at `f76259d` missed it. It turned up in trying the next fix on purpose, and is now the 52nd trial, so each seed's order of trials has changed.
   Every node is paused for 7 s. A gateway welcomes a player meanwhile, and turns it out. After the pause the same session is welcomed again, and 11 s later `onDisconnect` ran, for 12 players of 12.
   The pause was a wrong guess at the cause: the trial's client keeps its `session` and leaves out `connection`. Fixed in `85e28dd`. The trial is unchanged, and at `3485f01` all 12 stayed in each of the four runs.
