@@ -191,5 +191,5 @@ The last row suggested that fewer packets would be worth a longer wait. So `7f7f
 | As it is, with rounds of 3.5 | 14,700 | 3.5 | 6.6 | 20.0 | |
 | Pauses of three rounds | 14,700 | 3.7 | 7.0 | 21.8 | 111 |
 
-Empty cells were not collected. **The pause costs what the packets did,** and it was removed in `a475803`. What is left is to have fewer links for the same cores: one gateway process for a whole machine,
+Empty cells were not collected, and the checker's verdicts on these runs were not read. **The pause costs what the packets did,** and it was removed in `a475803`. What is left is to have fewer links for the same cores: one gateway process for a whole machine,
 whose threads share its feeds and mirrors. That is reasoned, and not built.

@@ -1,0 +1,20 @@
+# Seeing players off
+
+`onDisconnect` runs when a row's last lease has ended. The independent audit found more bugs here than anywhere else, and [bugs.md](bugs.md) lists them.
+Most have one shape: the news that a player is back is late, and the news that it had left is not.
+
+| When a writer may not have heard | Outcome |
+|---|---|
+| After an election or a stall, spare every lease for 11 s | Kept |
+| After a pause, go by how late the shard's own look at its leases is | Not built. The wall clock jumps, and a pause can be a second longer than it seems |
+| **After a pause, go by the node's ticks:** over 500 ms apart | Kept. With every node paused for 7 s, leases ended 11 s afterwards, against 2 s before |
+| After turning an arrival away, spare the whole zone | Built in `561a905`, and wrong: whoever can get turned away every ten seconds keeps everybody online |
+| **Spare only that row** | Kept. It is bounded by the rows that have leases |
+
+**A wrong guess.** One trial saw off 12 connected players of 12 after a pause, and the pause was blamed. Its client kept a session and did not count its connections, so the
+end of the first closed the lease of the second, with no fault at all. Numbering such connections by the gateway's clock would fail with skew (reasoned), so each has a lease of its own.
+
+The simulator now [checks the hooks](simulator.md). 10 of its first 30,000 seeds failed, and none once a look that is due in the far future counted as due now: a clock had been set back.
+We had first blamed only the time kept in a closed lease. Mending that alone left the failures as they were.
+
+News that is held up in another zone, or on its way, can still lose the race. The hooks then still alternate.
