@@ -46,8 +46,8 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 ### Scale
 - The whole world has kept every promise in one run, on older code, and missed its seven bounds on latency. The largest world to meet them all has 120,000 players, for
-  150 s and at 375 a core, which is 35% fewer than at 30,000 ([docs/scale.md](../docs/scale.md)).
-- A commit takes twice as long among 136 machines as among 23. A node's many links to gateways can do that alone, and pausing for longer did not cure it ([scale.md](scale.md#the-links)).
+  150 s and at 375 a core, which is 35% fewer than at 30,000 ([docs/scale.md](../docs/scale.md)). That too is one run, on older code.
+- A commit takes twice as long among 136 machines as among 22. A node's many links to gateways can do that alone, and pausing for longer did not cure it ([scale.md](scale.md#the-links)).
   The whole world's drift and slow seconds have not been traced for certain.
 - A node's bound on pictures is tested in the cores and the simulator, not by a backlog at the whole world's size ([backfills.md](backfills.md)).
 - Every gateway comes to have a connection to every node. Far watchers make the mirrors grow with the world, and the bytes for each player grow a little.

@@ -1,7 +1,7 @@
 # An independent audit
 
 **The problem.** The checker was written with the code and shares its blind spots. [audit/](../audit/README.md) was written
-from the brief, `docs/` and the game's source alone, in Python. A second reader of the documents then extended it to what the first had left out.
+from the project's requirements, `docs/` and the game's source alone, in Python. A second reader of the documents then extended it to what the first had left out.
 
 ## Choices
 
