@@ -84,3 +84,4 @@
 | An entry that waited out an outage longer than the retention could be trimmed as soon as it committed, and was left out of pictures | Reasoning about a failed storm, which had another cause, and review | `what_commits_after_a_long_outage_is_kept_for_the_whole_retention` |
 | A client that was catching up waited for the sweep each time that its socket drained, up to 100 ms | The simulator, seed 96006 | None of its own |
 | `zonedb-bench set-up` returned while loaded rows were on their way. Two parts' first pictures straddled a move, and the checker reported an arrival from nowhere. The cause is reasoned from its report | One run of the tests | `machines_that_serve_apply_the_workloads_events_and_the_parts_know_which_they_hit`, by chance |
+| A new player's first call could overtake the news of its arrival, and run before `onConnect` had made its row | The tutorial's test, once. Then 15 of 360 first calls on fresh clusters, and 59 of 1,000 seeds | `a_newcomer_s_call_waits_for_on_connect_but_not_for_an_answer_that_it_has_had`, and the simulator's `check_arrivals` |

@@ -18,3 +18,18 @@ The simulator now [checks the hooks](simulator.md). 10 of its first 30,000 seeds
 We had first blamed only the time kept in a closed lease. Mending that alone left the failures as they were.
 
 News that is held up in another zone, or on its way, can still lose the race. The hooks then still alternate.
+
+## The first call
+
+The tutorial's test failed once: `zonedb call fly` was rejected because its firefly did not exist. It looked like a flaky test, and was a bug in every game
+that makes its player in `onConnect`. The arrival and the call are separate requests. If the arrival is pausing, for a link that is being opened or a writer
+that has moved, the call goes past it. No check had looked, because no document promised an order that everybody would assume.
+
+| Option | Outcome |
+|---|---|
+| The gateway holds calls until the arrival is answered | Not built. Every resume would wait for one more commit. And a row with all its leases taken refuses arrivals, though it is online |
+| The shard runs no call to an offline player | Not built. A gateway that starts while the directory is down is not on the map, and its leases end: its calls would stop (L3) |
+| The call carries the arrival | Not built. The hook may move the row, and the call would have to follow in mid-request |
+| **Until the arrival is answered, calls to that row say `after_connect`. The shard declines them as early while the row is offline** | Kept. A resume waits for nothing, and the router already retries what is early |
+
+On fresh clusters of `zonedb dev`, 15 of 360 new players' first calls were rejected before, and none of 360 after. The simulator's new check failed 59 of 1,000 seeds before.

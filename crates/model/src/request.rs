@@ -45,6 +45,9 @@ pub struct Call {
     /// The number of this session's previous call to `row`, if that is still unanswered. This one runs
     /// only once a call of that number or higher has.
     pub after: Option<u64>,
+    /// `row` is the caller's own, and the news that the caller has come may not have reached it yet. This call runs
+    /// only while the row is online, and so after the game's `onConnect`.
+    pub after_connect: bool,
     /// The session will never ask again about calls below this number, so their outcomes can go.
     pub settled_below: u64,
     /// When the client first sent it: the same in every attempt. A row that has forgotten a session
@@ -112,7 +115,7 @@ pub enum Decline {
     Elsewhere { shard: ShardId, awaiting: Option<Receipt> },
     /// The awaited envelope has not come.
     NotArrived,
-    /// The call named in `after` has not run.
+    /// The call named in `after` has not run, or the hook that `after_connect` waits for.
     Early,
     /// A queue is full.
     Overloaded,

@@ -34,6 +34,12 @@ pub struct Leases {
     held: Vec<Lease>,
 }
 
+impl Leases {
+    pub fn is_online(&self) -> bool {
+        self.online
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Lease {
     session: SessionId,

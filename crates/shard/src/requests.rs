@@ -5,6 +5,7 @@
 
 use crate::calls::{Called, Calls, Ran};
 use crate::draft::{Draft, Scene};
+use crate::leases::Leases;
 use crate::limits::{DEAD_LETTER_PAGE_BYTES, LOADS_REMEMBERED, shorten};
 use crate::moves::Plan;
 use crate::shard::{Context, Held};
@@ -71,6 +72,10 @@ impl Transaction<'_> {
         let calls = books.calls.get(&call.row).map_or(&none, |calls| calls);
         if let Some(result) = calls.screen(call, self.wall, limits) {
             return self.reply(result);
+        }
+        if call.after_connect && !books.leases.get(&call.row).is_some_and(Leases::is_online) {
+            rare!("shard: call overtook its caller's arrival");
+            return self.reply(Err(Decline::Early));
         }
         let (keep_from, thinned) =
             (calls.keep_from(call, limits), calls.with_room_for(call.id, self.writer.age.long_ago(), limits));

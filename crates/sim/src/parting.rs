@@ -1,13 +1,14 @@
 //! An ending for some of the runs whose game has hooks. Once all is at rest, every other client leaves. Each must be
 //! seen off in its time, nobody else may be, and each player's hooks must have alternated.
+//! In all of those runs, no player's first call may have come before its first `onConnect`.
 
 use crate::faults::Mishap;
 use crate::game::Edition;
 use crate::sim::{NEVER, Phase, Sim, trace};
 use std::time::Duration;
-use zonedb_model::Moment;
 use zonedb_model::log::Cause;
 use zonedb_model::map::LEASE;
+use zonedb_model::{FastSet, Key, Moment};
 
 /// A lease's ten seconds, the eleven for which a new writer spares it, and a look or two.
 const SEEN_OFF_WITHIN: Duration = Duration::from_secs(25);
@@ -21,6 +22,13 @@ pub struct Parting {
     next_look: Moment,
     /// By client: how often it had been seen off by then.
     seen_off: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Deed {
+    Connect,
+    Disconnect,
+    Call,
 }
 
 impl Sim {
@@ -77,18 +85,50 @@ impl Sim {
         Err(format!("player {} {wrong}", client.caller))
     }
 
+    pub fn check_arrivals(&self) -> Result<(), String> {
+        if self.scenario.edition != Edition::Extended {
+            return Ok(());
+        }
+        let mut arrived = FastSet::default();
+        for (player, deed) in self.deeds() {
+            if arrived.insert(player) && deed != Deed::Connect {
+                return Err(format!("player {player} had a {deed:?} before its first onConnect"));
+            }
+        }
+        Ok(())
+    }
+
     /// For each client, whether each of its hooks was `onConnect`, in the order that they ran.
     fn hooks(&self) -> Vec<Vec<bool>> {
+        let hooks: Vec<_> = self.deeds().filter(|(_, deed)| *deed != Deed::Call).collect();
+        let of = |caller| {
+            hooks
+                .iter()
+                .filter(|(player, _)| *player == caller)
+                .map(|(_, deed)| *deed == Deed::Connect)
+                .collect()
+        };
+        self.clients.iter().map(|client| of(client.caller)).collect()
+    }
+
+    /// Every player's hooks and calls to its own row, in the order that they ran.
+    fn deeds(&self) -> impl Iterator<Item = (Key, Deed)> {
+        let players = Edition::Extended.game(1).schema.presence;
         let mut all = Vec::new();
         for batch in self.auditor.logs.iter().flat_map(|log| &log.batches) {
             for (txn, story) in batch.txns().flatten().zip(batch.stories().flatten()) {
-                if let Cause::Connect(row) | Cause::Disconnect(row) = story.cause {
-                    all.push((txn.stamp, row.key(), story.cause == Cause::Connect(row)));
-                }
+                let (row, deed) = match story.cause {
+                    Cause::Connect(row) => (row, Deed::Connect),
+                    Cause::Disconnect(row) => (row, Deed::Disconnect),
+                    Cause::Call { id, row, .. } if (Some(row.table()), row.key()) == (players, id.caller) => {
+                        (row, Deed::Call)
+                    }
+                    _ => continue,
+                };
+                all.push((txn.stamp, row.key(), deed));
             }
         }
-        all.sort_unstable();
-        let of = |caller| all.iter().filter(|hook| hook.1 == caller).map(|hook| hook.2).collect();
-        self.clients.iter().map(|client| of(client.caller)).collect()
+        all.sort_by_key(|(stamp, ..)| *stamp);
+        all.into_iter().map(|(_, player, deed)| (player, deed))
     }
 }

@@ -98,7 +98,9 @@ impl Sim {
         match unrest.and_then(|()| self.missing_picture()) {
             Ok(()) => {
                 self.healing_took = self.healing_took.max(waited);
-                if !self.begin_parting() {
+                if let Err(why) = self.check_arrivals() {
+                    self.fail(why);
+                } else if !self.begin_parting() {
                     self.phase = Phase::Over;
                 }
             }

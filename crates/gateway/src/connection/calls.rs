@@ -61,7 +61,8 @@ impl Connection {
         self.calls.unanswered_bytes += call.args.view().bytes().len();
         let Call { number, name, args, settled_below, born } = call;
         let id = CallId { caller: self.caller, session: self.session, number };
-        let call = request::Call { id, row, name, args, after: None, settled_below, born };
+        let after_connect = self.arriving_at == Some(row);
+        let call = request::Call { id, row, name, args, after: None, after_connect, settled_below, born };
         services.router.start(cx, self.client, row, Ask::Call(call));
         Ok(())
     }
@@ -116,6 +117,9 @@ impl Connection {
                 // A search that was refused is taken up again in the sweep, not in a tight loop.
                 self.is_urgent |= found.is_some();
                 self.stream.end_search(row, found);
+            }
+            (Ask::Presence(news), Ok(request::Answer::Done { .. })) => {
+                self.arriving_at.take_if(|row| *row == news.row);
             }
             (Ask::Presence(_) | Ask::Load(_) | Ask::DeadLetters { .. }, _) => {}
         }

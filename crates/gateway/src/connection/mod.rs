@@ -49,6 +49,9 @@ pub struct Connection {
     /// It has something that should not wait for its turn in the sweep.
     pub is_urgent: bool,
     is_guest: bool,
+    /// The player's row, until its shard has answered the news that the player is here. Calls to it wait for that news
+    /// only so long, since a lease can end under a connection: its gateway may be off the map.
+    arriving_at: Option<RowId>,
     stream: Stream,
     connected: (Moment, Timestamp),
     heard: Moment,
@@ -85,6 +88,7 @@ impl Connection {
             is_blocked: false,
             is_urgent: false,
             is_guest: admitted.is_guest,
+            arriving_at: None,
             stream: Stream::new(trusted(&hello.floors), trusted(&hello.answered)),
             connected: (cx.now, wall),
             heard: cx.now,
@@ -147,8 +151,9 @@ impl Connection {
     }
 
     /// Tells the player's shard that the player is here, if the game cares.
-    pub fn announce(&self, cx: &mut Context, services: &mut Services) {
+    pub fn announce(&mut self, cx: &mut Context, services: &mut Services) {
         if let Some(presence) = self.presence(cx, true) {
+            self.arriving_at = Some(presence.row);
             services.router.start(cx, self.client, presence.row, Ask::Presence(presence));
         }
     }

@@ -4,9 +4,9 @@ use crate::rig::{Rig, goodbye};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_model::request::{Answer, Ask, Decline, Outcome};
-use zonedb_model::schema::Schema;
-use zonedb_model::{Key, Position, ShardId, TableId, Value};
-use zonedb_protocol::ErrorCode;
+use zonedb_model::schema::{CallDef, Schema};
+use zonedb_model::{Cells, Key, Position, ShardId, TableId, Timestamp, Value};
+use zonedb_protocol::{Call, ClientMessage, ErrorCode};
 
 const LIMIT: usize = 200;
 
@@ -58,4 +58,33 @@ fn the_end_of_a_connection_that_was_not_counted_does_not_close_the_lease_of_the_
         Ok(done())
     });
     assert_eq!((leases.len(), leases.values().filter(|is_open| **is_open).count()), (2, 1));
+}
+
+#[test]
+fn calls_to_a_players_own_row_ask_to_follow_its_arrival_until_that_is_answered() {
+    let calls = [("own", 0), ("other", 1)].map(|(name, table)| CallDef {
+        name: name.into(),
+        table: TableId(table),
+        key: None,
+        params: Vec::new(),
+    });
+    let mut rig =
+        Rig::new(Schema { presence: Some(TableId(0)), calls: calls.into(), ..Schema::default() }, |_| {});
+    let id = rig.connect(1, None);
+    let mut waits = Vec::new();
+    for (number, name, is_heard) in
+        [(1, "own", false), (2, "other", false), (3, "own", true), (4, "own", true)]
+    {
+        let call =
+            Call { number, name: name.into(), args: Cells::default(), settled_below: 1, born: Timestamp(0) };
+        rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
+        rig.pass(Duration::from_millis(200), |ask| match ask {
+            Ask::Call(call) => {
+                waits.push(call.after_connect);
+                Ok(done())
+            }
+            _ => is_heard.then(done).ok_or(Decline::Overloaded),
+        });
+    }
+    assert_eq!(waits, [true, false, true, false]);
 }

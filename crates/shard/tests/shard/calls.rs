@@ -107,6 +107,24 @@ fn presence(world: &mut World, key: u64, connection: u64, gateway: u64, online: 
 }
 
 #[test]
+fn a_newcomer_s_call_waits_for_on_connect_but_not_for_an_answer_that_it_has_had() {
+    let mut world = World::default();
+    world.gateways = vec![GatewayId(1)];
+    let key = world.join(A, A);
+    let call = Call { after_connect: true, ..mark(&mut world, key, 1) };
+    assert_eq!(world.ask(A, Ask::Call(call.clone())), Err(Decline::Early));
+    presence(&mut world, key, 1, 1, true);
+    let first = world.send(&call);
+    assert_eq!(marks(&world, key), 2);
+
+    presence(&mut world, key, 1, 1, false);
+    world.wait(5);
+    assert_eq!(world.send(&call), first);
+    let next = Call { after_connect: true, ..mark(&mut world, key, 1) };
+    assert_eq!(world.ask(A, Ask::Call(next)), Err(Decline::Early));
+}
+
+#[test]
 fn a_lease_outlasts_a_resume_a_move_and_late_news_but_not_its_gateway() {
     let mut world = World::default();
     world.gateways = vec![GatewayId(1), GatewayId(2)];

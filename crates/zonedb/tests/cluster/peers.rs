@@ -58,8 +58,16 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
     let id = CallId { caller: Key(1), session: SessionId(round), number: 1 };
     let to = Point { x: cluster.centre(shard).x, y: cluster.centre(shard).y + round as i32 };
     let args = Cells::numbered([Value::Point(to)]);
-    let call =
-        Call { id, row, name: "say".into(), args, after: None, settled_below: 1, born: Timestamp(1 << 50) };
+    let call = Call {
+        id,
+        row,
+        name: "say".into(),
+        args,
+        after: None,
+        after_connect: false,
+        settled_below: 1,
+        born: Timestamp(1 << 50),
+    };
     let said = Cells::numbered([Value::Bytes(vec![1, 2, 3]), Value::Float(0.5)]);
     let presence =
         Presence { row, session: id.session, connection: 1, gateway: GatewayId(round), online: true };
