@@ -10,7 +10,7 @@ use crate::metrics::Metrics;
 use crate::router::Router;
 use crate::stream::Workbench;
 use zonedb_model::map::Map;
-use zonedb_model::{Moment, Point, Rect, ShardId, Timestamp};
+use zonedb_model::{Moment, ShardId, Timestamp};
 
 /// What every part needs.
 pub struct Context {
@@ -48,9 +48,7 @@ impl Context {
     /// Whether a zone is in this gateway's region, or touches it.
     pub fn is_near(&self, zone: ShardId) -> bool {
         let map = self.map();
-        let Rect { min, max } = map.world.grid.area(zone);
-        let around =
-            Rect { min: Point { x: min.x - 1, y: min.y - 1 }, max: Point { x: max.x + 1, y: max.y + 1 } };
+        let around = map.world.grid.area(zone).grown(1);
         !self.has_regions() || map.world.grid.shards_in(around).any(|zone| map.serves(self.config.id, zone))
     }
 

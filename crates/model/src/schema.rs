@@ -61,6 +61,11 @@ impl Table {
     pub fn column_named(&self, name: &str) -> Option<&Field> {
         self.columns.iter().find(|column| column.name == name)
     }
+
+    /// The table whose rows can own this one's.
+    pub fn owner(&self) -> Option<TableId> {
+        if let Type::Place { owner, .. } = self.column(ColumnId::PLACE)?.kind { owner } else { None }
+    }
 }
 
 /// A column or a parameter. Parameters are numbered from 0 in the order declared.

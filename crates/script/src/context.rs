@@ -5,7 +5,6 @@
 
 use crate::budget::Budget;
 use crate::convert::{Converter, Values};
-use crate::declare::owner_of;
 use crate::engine::{Cx, Js, JsObject, JsResult, shortened};
 use crate::glances::TURNS_PER_GLANCE;
 use crate::runtime::{Bindings, BoundTable, Routine};
@@ -249,7 +248,7 @@ fn delete(run: &Run, args: &Args) -> JsResult {
 
 fn owned_by(run: &Run, args: &Args) -> JsResult {
     let (table, id) = run.row(args)?;
-    let Some(owner) = owner_of(&table.table) else {
+    let Some(owner) = table.table.owner() else {
         return run.convert.fail(&format!("a `{}` never has an owner", table.table.name));
     };
     let rows = run.host().owned_by(id.table(), RowId::new(owner, id.key()));

@@ -109,7 +109,7 @@ impl Declared {
         match &export.spec {
             Spec::Table(specs) => {
                 let table = table(ids.get(export.number)?, &name, specs, ids, previous.table_named(&name))?;
-                if owner_of(&table).and_then(|owner| find(schema, owner)).and_then(owner_of).is_some() {
+                if table.owner().and_then(|owner| find(schema, owner)).and_then(Table::owner).is_some() {
                     return Err("its owner may itself be owned, and owners do not nest".into());
                 }
                 schema.tables.push(table);
@@ -143,10 +143,6 @@ impl Declared {
 /// Unlike `Schema::table`, this allows for a table that is missing, which is refused later with its name.
 pub(crate) fn find(schema: &Schema, id: TableId) -> Option<&Table> {
     schema.tables.iter().find(|table| table.id == id)
-}
-
-pub(crate) fn owner_of(table: &Table) -> Option<TableId> {
-    if let Type::Place { owner, .. } = table.column(ColumnId::PLACE)?.kind { owner } else { None }
 }
 
 fn address(params: &[Field], key: &str) -> Result<ColumnId, String> {

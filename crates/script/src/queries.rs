@@ -131,7 +131,7 @@ impl Reader<'_> {
             }
             ScopeSpec::Owned(owner, key) => {
                 let owner = self.table(*owner)?;
-                if let Some(other) = tables.iter().find(|table| declare::owner_of(table) != Some(owner.id)) {
+                if let Some(other) = tables.iter().find(|table| table.owner() != Some(owner.id)) {
                     return Err(format!("a `{}` is never owned by a `{}`", other.name, owner.name));
                 }
                 Scope::OwnedBy { table: owner.id, key: self.required(".ownedBy()", key, &Type::Key)? }

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::log::{Letter, LetterId};
 use zonedb_model::logic::Host;
-use zonedb_model::schema::{Schema, Table, Type};
+use zonedb_model::schema::{Schema, Table};
 use zonedb_model::{
     CallId, Cells, ColumnId, ColumnSet, Key, Place, Point, Rect, Row, RowId, TableId, Timestamp, Value,
 };
@@ -109,7 +109,7 @@ impl<'a> Draft<'a> {
                 let ((x, y), (width, height)) = (point.metres(), self.state.grid.world().max.metres());
                 Err(format!("({x}, {y}) is outside the world, which is {width} by {height} metres"))
             }
-            Place::With(owner) if owner_table(self.table(owner.table())?).is_some() => {
+            Place::With(owner) if self.table(owner.table())?.owner().is_some() => {
                 Err(format!("{} cannot own rows, because it can be owned itself", self.name(owner)))
             }
             _ => Ok(()),
@@ -154,11 +154,6 @@ impl<'a> Draft<'a> {
         self.effects.writes.insert(id, None);
         self.effects.timers.insert(id, Vec::new());
     }
-}
-
-/// The table whose rows can own those of `table`.
-fn owner_table(table: &Table) -> Option<TableId> {
-    if let Type::Place { owner, .. } = table.column(ColumnId::PLACE)?.kind { owner } else { None }
 }
 
 impl Host for Draft<'_> {
@@ -267,7 +262,7 @@ impl Host for Draft<'_> {
             return Err(format!("a transaction may write at most {WRITES_PER_TRANSACTION} rows"));
         }
         let schema = self.schema;
-        for table in schema.tables.iter().filter(|table| owner_table(table) == Some(id.table())) {
+        for table in schema.tables.iter().filter(|table| table.owner() == Some(id.table())) {
             self.owned_by(table.id, id).into_iter().for_each(|owned| self.erase(owned.id));
         }
         self.erase(id);

@@ -110,11 +110,11 @@ impl Connection {
         let (mut waiting_for, mut has_lacked) = (None, false);
         // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs.
         for with_snapshots in [true, false] {
-            if if with_snapshots {
-                !self.stream.has_snapshots_ready()
-            } else {
-                self.stream.awaits_snapshots()
-            } {
+            let is_possible = match with_snapshots {
+                true => self.stream.has_snapshots_ready(),
+                false => !self.stream.awaits_snapshots(),
+            };
+            if !is_possible {
                 continue;
             }
             let sealer = Sealer {
