@@ -69,9 +69,9 @@ impl Stream {
 
         let reaches: SmallVec<[_; 8]> =
             self.live.iter().flat_map(|query| query.reaches.iter().copied()).collect();
-        let mut writer = Writer::new(&survey, &self.anchors, request, workbench);
-        self.live.iter_mut().for_each(|query| writer.live(query));
-        if !writer.too_large.is_empty() && changes > 0 {
+        let mut composer = Composer::new(&survey, &self.anchors, request, workbench);
+        self.live.iter_mut().for_each(|query| composer.live(query));
+        if !composer.too_large.is_empty() && changes > 0 {
             // The rows are so large that fewer changes must go in each frame.
             let moved = self.live.iter_mut().flat_map(|query| &mut query.reaches);
             moved.zip(reaches).for_each(|(reach, old)| *reach = old);
@@ -79,13 +79,13 @@ impl Stream {
         }
         if with_snapshots {
             for mut query in self.starting.drain(..) {
-                writer.fresh(&mut query);
+                composer.fresh(&mut query);
                 let index = self.live.partition_point(|other| other.subscription.id < query.subscription.id);
                 self.live.insert(index, query);
             }
             self.searches.clear();
         }
-        let Writer { sections, too_large, has_turned, has_stray_rows, .. } = writer;
+        let Composer { sections, too_large, has_turned, has_stray_rows, .. } = composer;
 
         let Survey { end, frontier, anchors, may_shrink, .. } = survey;
         let is_news = !sections.is_empty()
@@ -112,7 +112,8 @@ impl Stream {
     }
 }
 
-struct Writer<'a, 'w> {
+/// Puts one frame's sections together.
+struct Composer<'a, 'w> {
     survey: &'w Survey<'a>,
     old_anchors: &'w [Anchor],
     /// If the frontier gains or loses shards: the frame's end over its old ones, and over its new ones.
@@ -128,7 +129,7 @@ struct Writer<'a, 'w> {
     has_stray_rows: bool,
 }
 
-impl<'a, 'w> Writer<'a, 'w> {
+impl<'a, 'w> Composer<'a, 'w> {
     fn new(
         survey: &'w Survey<'a>,
         old_anchors: &'w [Anchor],

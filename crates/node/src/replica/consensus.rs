@@ -114,7 +114,7 @@ impl Replica {
     }
 
     pub(super) fn absorb(&mut self, node: &mut Commons) {
-        self.save_ballot(node);
+        self.save_vote(node);
         self.take_entries(node);
         let commit = self.raft.raft_log.committed;
         if self.raft.mut_store().commit(commit) {

@@ -164,7 +164,7 @@ impl Replica {
 
     fn tend(&mut self, node: &mut Commons) {
         if node.health() == Health::Gone {
-            return self.retire(node);
+            return self.withdraw(node);
         }
         self.tend_inquiry(node);
         if self.standing.is_trusted() {
@@ -207,7 +207,7 @@ impl Replica {
     }
 
     /// The node has stopped, so this replica leads nothing, follows nobody and serves no feed.
-    fn retire(&mut self, node: &mut Commons) {
+    fn withdraw(&mut self, node: &mut Commons) {
         self.end_feeds(node);
         self.caught_up = false;
         if self.raft.leader_id != raft::INVALID_ID {

@@ -36,8 +36,8 @@ struct Saved {
 #[derive(Default)]
 pub struct Storage {
     /// The term and vote that were last written, and in which write.
-    ballot: (u64, u64),
-    ballot_write: WriteId,
+    vote: (u64, u64),
+    vote_write: WriteId,
     last_write: WriteId,
     /// Where the log ends in each write that is not yet durable.
     unsynced: VecDeque<(WriteId, EntryId)>,
@@ -101,7 +101,7 @@ impl Replica {
         log.commit(commit);
         replica.raft = consensus::new_raft(saved.id, log, saved.term, saved.vote);
         replica.raft.raft_log.commit_to(commit);
-        replica.storage.ballot = (saved.term, saved.vote);
+        replica.storage.vote = (saved.term, saved.vote);
         replica.share(node);
         Ok(replica)
     }
@@ -153,11 +153,11 @@ impl Replica {
         std::iter::once(self.state()).chain(appends)
     }
 
-    pub(super) fn save_ballot(&mut self, node: &mut Commons) {
-        let ballot = (self.raft.term, self.raft.vote);
-        if std::mem::replace(&mut self.storage.ballot, ballot) != ballot {
+    pub(super) fn save_vote(&mut self, node: &mut Commons) {
+        let vote = (self.raft.term, self.raft.vote);
+        if std::mem::replace(&mut self.storage.vote, vote) != vote {
             self.save(node);
-            self.storage.ballot_write = self.storage.last_write;
+            self.storage.vote_write = self.storage.last_write;
         }
     }
 
@@ -168,8 +168,8 @@ impl Replica {
     /// Sends a note once what it vouches for is durable.
     pub(super) fn vouch(&mut self, node: &mut Commons, to: Seat, note: Note) {
         let write = match note {
-            Note::Append { .. } | Note::Offer { .. } => self.storage.ballot_write,
-            Note::Appended { .. } if Bug::AcknowledgeBeforeSync.is_planted() => self.storage.ballot_write,
+            Note::Append { .. } | Note::Offer { .. } => self.storage.vote_write,
+            Note::Appended { .. } if Bug::AcknowledgeBeforeSync.is_planted() => self.storage.vote_write,
             _ => self.storage.last_write,
         };
         if node.writes.is_synced(write) {

@@ -69,7 +69,7 @@ impl Operator {
         let feed = |(shard, from)| (shard, Feed { cursor: Cursor::new(from), ..Feed::default() });
         let (operator, feeds) = (self.clone(), shards.into_iter().map(feed).collect());
         tokio::spawn(async move {
-            let follow = async { Follower::new(&operator, feeds).await?.run(&out).await };
+            let follow = async { Task::new(&operator, feeds).await?.run(&out).await };
             tokio::select! {
                 Err(error) = follow => drop(out.send(Err(error)).await),
                 () = out.closed() => {}
@@ -93,7 +93,7 @@ struct Feed {
     resting: bool,
 }
 
-struct Follower {
+struct Task {
     net: Net,
     map: Option<Map>,
     feeds: BTreeMap<ShardId, Feed>,
@@ -103,7 +103,7 @@ struct Follower {
     luck: usize,
 }
 
-impl Follower {
+impl Task {
     async fn new(operator: &Operator, feeds: BTreeMap<ShardId, Feed>) -> Result<Self> {
         let map = Arc::unwrap_or_clone(operator.map().await?);
         if let Some(stray) = feeds.keys().find(|shard| usize::from(shard.0) >= map.placements.len()) {
@@ -148,7 +148,7 @@ impl Follower {
     }
 
     fn map(&self) -> &Map {
-        self.map.as_ref().expect("a follower starts with a map")
+        self.map.as_ref().expect("a tail starts with a map")
     }
 
     fn wake(&mut self) {
@@ -158,7 +158,7 @@ impl Follower {
     }
 
     fn open(&mut self) {
-        let map = self.map.as_ref().expect("a follower starts with a map");
+        let map = self.map.as_ref().expect("a tail starts with a map");
         let mut pictures = FastMap::<NodeId, usize>::default();
         for node in self.feeds.values().filter(|feed| feed.cursor.at().is_none()).filter_map(|feed| feed.node)
         {
