@@ -70,7 +70,7 @@ pub enum FeedEvent {
     },
 }
 
-/// About 256 KiB at most, so that neither end is busy with one for long.
+/// About 32 KiB, or one batch if that is more, so that neither end is busy with one for long.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Part {
     Rows(Vec<Row>),

@@ -34,7 +34,7 @@ pub struct Limits {
     pub unsynced_bytes: usize,
     /// A log is not worth a checkpoint until it has grown by this much.
     pub checkpoint_bytes: usize,
-    /// The size of a snapshot's pieces and a picture's parts.
+    /// The size of a snapshot's pieces. A picture's parts are no larger.
     pub piece_bytes: usize,
     /// A node with this many pictures waiting to be begun refuses gateways more.
     pub pictures_waiting: usize,

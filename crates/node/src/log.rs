@@ -33,7 +33,8 @@ pub struct Base {
 pub struct Slot {
     pub term: u64,
     pub record: Bytes,
-    /// When this replica got it. Retention is counted from here, so no other machine's clock can shorten it.
+    /// When this replica got it. Retention is counted from here or from its commit, whichever is later, so no other
+    /// machine's clock can shorten it.
     pub at: Moment,
     /// Of the last transaction in this entry or before it.
     pub position: Position,

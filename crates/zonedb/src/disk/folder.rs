@@ -5,6 +5,7 @@
 //! identity.toml  the format, the node and the cluster
 //! log/           the shared log
 //! checkpoints/   one file a group
+//! rewritten/     a new log, while it is being made to replace a damaged one
 //! corrupt/       what failed its checksum, kept for an operator to look at and delete
 //! ```
 
