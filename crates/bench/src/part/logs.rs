@@ -150,10 +150,11 @@ pub async fn await_stillness(operator: &Operator, shards: &[ShardId]) -> Result<
     timeout(PICTURES_LIMIT, wait).await.context("waiting for the loaded rows to reach their zones")?
 }
 
+/// A replica that did not answer has no lag to show, so each shard must be whole too.
 async fn await_level(operator: &Operator, shards: &[ShardId]) -> Result<()> {
     loop {
         let status = operator.status().await?;
-        if shards.iter().all(|&shard| status.writer(shard).is_some() && status.lag(shard) == 0) {
+        if shards.iter().all(|&shard| status.is_whole(shard) && status.lag(shard) == 0) {
             return Ok(());
         }
         sleep(Duration::from_millis(100)).await;
