@@ -84,4 +84,7 @@
 | An entry that waited out an outage longer than the retention could be trimmed as soon as it committed, and was left out of pictures | Reasoning about a failed storm, which had another cause, and review | `what_commits_after_a_long_outage_is_kept_for_the_whole_retention` |
 | A client that was catching up waited for the sweep each time that its socket drained, up to 100 ms | The simulator, seed 96006 | None of its own |
 | `zonedb-bench set-up` returned while loaded rows were on their way. Two parts' first pictures straddled a move, and the checker reported an arrival from nowhere. The cause is reasoned from its report | One run of the tests | `machines_that_serve_apply_the_workloads_events_and_the_parts_know_which_they_hit`, by chance |
-| A new player's first call could overtake the news of its arrival, and run before `onConnect` had made its row | The tutorial's test, once. Then 15 of 360 first calls on fresh clusters, and 59 of 1,000 seeds | `a_newcomer_s_call_waits_for_on_connect_but_not_for_an_answer_that_it_has_had`, and the simulator's `check_arrivals` |
+| A new player's first call could overtake the news of its arrival, and run before `onConnect` had made its row | The tutorial's test, once. Then 15 of 360 first calls on fresh clusters, and 59 of 1,000 seeds | `a_call_that_overtakes_its_caller_s_arrival_runs_after_on_connect`, and the simulator's `check_arrivals` |
+| If a gateway had a game's first hooks before a writer did, its players came online without `onConnect` | Review | `an_arrival_waits_for_the_game_that_has_its_hook` |
+| Hooks that were moved to another table did not run for those who were connected. If they were moved or removed, leases stayed open | Review | `hooks_that_are_moved_and_then_removed_leave_no_lease_open` |
+| The players of a gateway that had started while the directory was down were seen off within four seconds, though connected | Review | `a_gateway_that_is_not_on_the_map_keeps_its_players_until_the_directory_is_back` |

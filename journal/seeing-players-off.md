@@ -28,8 +28,12 @@ that has moved, the call goes past it. No check had looked, because no document 
 | Option | Outcome |
 |---|---|
 | The gateway holds calls until the arrival is answered | Not built. Every resume would wait for one more commit. And a row with all its leases taken refuses arrivals, though it is online |
-| The shard runs no call to an offline player | Not built. A gateway that starts while the directory is down is not on the map, and its leases end: its calls would stop (L3) |
-| The call carries the arrival | Not built. The hook may move the row, and the call would have to follow in mid-request |
-| **Until the arrival is answered, calls to that row say `after_connect`. The shard declines them as early while the row is offline** | Kept. A resume waits for nothing, and the router already retries what is early |
+| The shard runs no call to an offline player | Not built. A lease can end under a connection, and its calls would stop |
+| Until the arrival is answered, calls to that row are marked, and the shard declines them while the row is offline | Built in `50c8a80`. Review found that an arrival which fails once joins a queue shared by all shards. So a stopped shard could get newcomers' calls refused in another (L3, reasoned) |
+| **Those calls carry the arrival. An offline row takes that in place of the call, and declines the call as early** | Kept. It depends on no other request, a resume waits for nothing, and the router already retries what is early |
 
 On fresh clusters of `zonedb dev`, 15 of 360 new players' first calls were rejected before, and none of 360 after. The simulator's new check failed 59 of 1,000 seeds before.
+
+Reviewing that turned up three more, all in [bugs.md](bugs.md). In one, a gateway's absence from the map was taken for its death, though there was no directory to put it there.
+A node now believes that only while the directory takes its reports, and has for three seconds. The price is that a dead gateway's players stay online for as long as the directory is down.
+The simulator's games always have the same hooks, so publishing others is tested only in the cores.

@@ -85,15 +85,15 @@ impl Gateway {
 
     fn on_map(&mut self, update: MapUpdate) {
         let id = self.cx.config.id;
-        let gist = |map: &Map| {
-            (map.game_version, map.gateways.contains_key(&id) && map.game.schema.presence.is_some())
-        };
-        let (old_game, had_leases) = self.map().map(gist).unwrap_or_default();
+        let gist = |map: &Map| (map.game_version, map.gateways.contains_key(&id), map.game.schema.presence);
+        let (old_game, was_listed, old_hooks) = self.map().map(gist).unwrap_or_default();
         if !self.cx.cluster.on_map(update) {
             return;
         }
         let map = self.cx.map();
-        let (game, has_leases) = gist(map);
+        let (game, is_listed, hooks) = gist(map);
+        // While the gateway was off the map, its players' leases may have run out.
+        let announces = hooks.is_some() && (hooks != old_hooks || is_listed && !was_listed);
         let schema = (game != old_game).then(|| Arc::new(map.game.schema.clone()));
         self.services.get_or_insert_with(|| Services {
             feeds: Feeds::new(map.world.clone()),
@@ -102,14 +102,13 @@ impl Gateway {
             hand_overs: Allowance::new(HAND_OVERS_A_SECOND, HAND_OVERS_AT_ONCE),
             intake: Intake::default(),
         });
-        if schema.is_none() && (had_leases || !has_leases) {
+        if schema.is_none() && !announces {
             return;
         }
         for client in self.clients.iter().map(|connection| connection.client).collect::<Vec<_>>() {
             self.with(client, |connection, cx, services| {
                 schema.iter().for_each(|schema| connection.on_new_game(cx, schema));
-                // While the gateway was off the map, its players' leases may have run out.
-                if has_leases && !had_leases {
+                if announces {
                     connection.announce(cx, services);
                 }
                 Ok(())
@@ -361,7 +360,7 @@ impl Gateway {
 
     fn forget(&mut self, id: ConnectionId) {
         let Some(connection) = self.clients.remove(id) else { return };
-        if let Some(presence) = connection.presence(&self.cx, false) {
+        for presence in connection.departures(&self.cx) {
             self.presences.leave(self.cx.now, (connection.client, presence));
         }
     }

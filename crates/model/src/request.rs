@@ -45,9 +45,9 @@ pub struct Call {
     /// The number of this session's previous call to `row`, if that is still unanswered. This one runs
     /// only once a call of that number or higher has.
     pub after: Option<u64>,
-    /// `row` is the caller's own, and the news that the caller has come may not have reached it yet. This call runs
-    /// only while the row is online, and so after the game's `onConnect`.
-    pub after_connect: bool,
+    /// The news that the caller has come, if `row` is its own and that news is still unanswered. A row that is offline
+    /// takes it in place of the call, which is then `Early`. So no call overtakes the game's `onConnect`.
+    pub arrival: Option<Box<Presence>>,
     /// The session will never ask again about calls below this number, so their outcomes can go.
     pub settled_below: u64,
     /// When the client first sent it: the same in every attempt. A row that has forgotten a session
@@ -64,6 +64,8 @@ pub struct Presence {
     pub connection: u64,
     pub gateway: GatewayId,
     pub online: bool,
+    /// A game that has hooks for `row`.
+    pub game_version: u64,
 }
 
 /// Many new rows in one transaction, without running the game. It may be sent again safely.
@@ -115,7 +117,7 @@ pub enum Decline {
     Elsewhere { shard: ShardId, awaiting: Option<Receipt> },
     /// The awaited envelope has not come.
     NotArrived,
-    /// The call named in `after` has not run, or the hook that `after_connect` waits for.
+    /// What must come first has not: the call named in `after`, a call's `arrival`, or the game that has the hooks.
     Early,
     /// A queue is full.
     Overloaded,

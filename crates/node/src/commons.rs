@@ -58,6 +58,8 @@ pub struct Commons {
     pub atlas: Atlas,
     /// The map's nodes, placements or game have changed since the node last looked.
     pub map_reshaped: bool,
+    /// Until then a gateway that is not on the map may only have had no directory to put it there.
+    pub map_doubted_until: Moment,
     pub game: Option<Loaded>,
     pub peers: Peers,
     pub writes: Writes,
@@ -91,6 +93,7 @@ impl Commons {
             wall,
             atlas,
             map_reshaped: false,
+            map_doubted_until: now,
             game: None,
             writes: Writes::default(),
             effects: Vec::new(),

@@ -40,7 +40,7 @@ fn request(number: u64, players: u64) -> Request {
         name: "move".into(),
         args: Cells::numbered([Value::Point(Point { x: (number % 999_983) as i32, y: 1 })]),
         after: None,
-        after_connect: false,
+        arrival: None,
         settled_below: number,
         born: Timestamp(1 << 50),
     };

@@ -62,6 +62,10 @@ pub struct LeaseWatch {
 
 impl Transaction<'_> {
     pub fn presence(mut self, context: &mut Context, news: &Presence) -> Held {
+        let lacks_hooks = context.schema.presence != Some(news.row.table());
+        if news.online && lacks_hooks && context.game_version < news.game_version {
+            return self.reply(Err(Decline::Early));
+        }
         let done = Outcome::Committed(Value::Null);
         let mut leases = self.state.books.leases.get(&news.row).cloned().unwrap_or_default();
         let known = |lease: &Lease| {
@@ -81,7 +85,7 @@ impl Transaction<'_> {
             }
             leases.held.remove(leases.held.iter().position(is_alike).expect("there are many"));
         }
-        let Presence { row, session, connection, gateway, online } = *news;
+        let Presence { row, session, connection, gateway, online, .. } = *news;
         leases.held.push(Lease { session, connection, gateway, closed: (!online).then_some(self.wall) });
         let connects = online && !leases.online;
         leases.online |= online;

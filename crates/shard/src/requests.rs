@@ -73,9 +73,13 @@ impl Transaction<'_> {
         if let Some(result) = calls.screen(call, self.wall, limits) {
             return self.reply(result);
         }
-        if call.after_connect && !books.leases.get(&call.row).is_some_and(Leases::is_online) {
+        if let Some(arrival) = call.arrival.as_ref().filter(|arrival| arrival.row == call.row)
+            && !books.leases.get(&call.row).is_some_and(Leases::is_online)
+        {
             rare!("shard: call overtook its caller's arrival");
-            return self.reply(Err(Decline::Early));
+            // The hook may move the row, so the call must come again.
+            self.presence(context, arrival);
+            return Held { until: Position(0), result: Err(Decline::Early) };
         }
         let (keep_from, thinned) =
             (calls.keep_from(call, limits), calls.with_room_for(call.id, self.writer.age.long_ago(), limits));

@@ -61,8 +61,8 @@ impl Connection {
         self.calls.unanswered_bytes += call.args.view().bytes().len();
         let Call { number, name, args, settled_below, born } = call;
         let id = CallId { caller: self.caller, session: self.session, number };
-        let after_connect = self.arriving_at == Some(row);
-        let call = request::Call { id, row, name, args, after: None, after_connect, settled_below, born };
+        let arrival = self.arrival.as_ref().filter(|news| news.row == row).cloned();
+        let call = request::Call { id, row, name, args, after: None, arrival, settled_below, born };
         services.router.start(cx, self.client, row, Ask::Call(call));
         Ok(())
     }
@@ -119,7 +119,7 @@ impl Connection {
                 self.stream.end_search(row, found);
             }
             (Ask::Presence(news), Ok(request::Answer::Done { .. })) => {
-                self.arriving_at.take_if(|row| *row == news.row);
+                self.arrival.take_if(|arrival| arrival.row == news.row);
             }
             (Ask::Presence(_) | Ask::Load(_) | Ask::DeadLetters { .. }, _) => {}
         }

@@ -9,10 +9,11 @@ use crate::allowance::Allowance;
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId};
 use crate::stream::Stream;
+use smallvec::SmallVec;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::request::{Ask, Presence};
-use zonedb_model::{Frontier, Key, Moment, RowId, SessionId, ShardId, Timestamp};
+use zonedb_model::{Frontier, Key, Moment, RowId, SessionId, ShardId, TableId, Timestamp};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, Hello, PING_EVERY, ServerMessage, Welcome};
 
 const IDLE_AFTER: Duration = PING_EVERY.saturating_mul(6);
@@ -49,9 +50,10 @@ pub struct Connection {
     /// It has something that should not wait for its turn in the sweep.
     pub is_urgent: bool,
     is_guest: bool,
-    /// The player's row, until its shard has answered the news that the player is here. Calls to it wait for that news
-    /// only so long, since a lease can end under a connection: its gateway may be off the map.
-    arriving_at: Option<RowId>,
+    /// The news that the player is here, until its shard has answered. Calls to that row carry it meanwhile.
+    arrival: Option<Box<Presence>>,
+    /// The tables in which it has asked for a lease. Publishing can move a game's hooks, or remove them.
+    leased: SmallVec<[TableId; 1]>,
     stream: Stream,
     connected: (Moment, Timestamp),
     heard: Moment,
@@ -88,7 +90,8 @@ impl Connection {
             is_blocked: false,
             is_urgent: false,
             is_guest: admitted.is_guest,
-            arriving_at: None,
+            arrival: None,
+            leased: SmallVec::new(),
             stream: Stream::new(trusted(&hello.floors), trusted(&hello.answered)),
             connected: (cx.now, wall),
             heard: cx.now,
@@ -152,19 +155,27 @@ impl Connection {
 
     /// Tells the player's shard that the player is here, if the game cares.
     pub fn announce(&mut self, cx: &mut Context, services: &mut Services) {
-        if let Some(presence) = self.presence(cx, true) {
-            self.arriving_at = Some(presence.row);
-            services.router.start(cx, self.client, presence.row, Ask::Presence(presence));
+        let Some(table) = cx.map().game.schema.presence else { return };
+        if !self.leased.contains(&table) {
+            self.leased.push(table);
         }
+        let news = self.presence(cx, table, true);
+        self.arrival = Some(news.clone().into());
+        services.router.start(cx, self.client, news.row, Ask::Presence(news));
     }
 
-    pub fn presence(&self, cx: &Context, online: bool) -> Option<Presence> {
-        let row = RowId::new(cx.map().game.schema.presence?, self.caller);
-        let gateway = cx.config.id;
+    /// The news that closes each of its leases.
+    pub fn departures(&self, cx: &Context) -> impl Iterator<Item = Presence> {
+        self.leased.iter().map(|table| self.presence(cx, *table, false))
+    }
+
+    fn presence(&self, cx: &Context, table: TableId, online: bool) -> Presence {
+        let (row, gateway, game_version) =
+            (RowId::new(table, self.caller), cx.config.id, cx.map().game_version);
         // Connections that are not counted cannot be put in order, so each has its own lease.
         let own = SessionId(1 << 63 | gateway.0.rotate_left(32) ^ u64::from(self.client.serial));
         let session = if self.number == 0 { own } else { self.session };
-        Some(Presence { row, session, connection: self.number, gateway, online })
+        Presence { row, session, connection: self.number, gateway, online, game_version }
     }
 
     pub fn stream(&self) -> &Stream {

@@ -61,7 +61,7 @@ fn the_end_of_a_connection_that_was_not_counted_does_not_close_the_lease_of_the_
 }
 
 #[test]
-fn calls_to_a_players_own_row_ask_to_follow_its_arrival_until_that_is_answered() {
+fn calls_to_a_players_own_row_carry_its_arrival_until_that_is_answered() {
     let calls = [("own", 0), ("other", 1)].map(|(name, table)| CallDef {
         name: name.into(),
         table: TableId(table),
@@ -80,11 +80,28 @@ fn calls_to_a_players_own_row_ask_to_follow_its_arrival_until_that_is_answered()
         rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
         rig.pass(Duration::from_millis(200), |ask| match ask {
             Ask::Call(call) => {
-                waits.push(call.after_connect);
+                waits.push(call.arrival.is_some());
                 Ok(done())
             }
             _ => is_heard.then(done).ok_or(Decline::Overloaded),
         });
     }
     assert_eq!(waits, [true, false, true, false]);
+}
+
+#[test]
+fn hooks_that_are_moved_and_then_removed_leave_no_lease_open() {
+    let hooked = |table: Option<u8>| Schema { presence: table.map(TableId), ..Schema::default() };
+    let mut rig = Rig::new(hooked(Some(0)), |_| {});
+    let id = rig.connect(1, None);
+    rig.publish(hooked(Some(1)));
+    rig.publish(hooked(None));
+    rig.gateway.on_disconnect(rig.now, id);
+    let mut told = BTreeSet::new();
+    rig.pass(Duration::from_secs(15), |ask| {
+        let Ask::Presence(news) = ask else { return Err(Decline::Overloaded) };
+        told.insert((news.row.table().0, news.online));
+        Ok(done())
+    });
+    assert_eq!(told, [(0, true), (1, true), (0, false), (1, false)].into());
 }

@@ -20,6 +20,10 @@ const ASK_EVERY: Duration = Duration::from_millis(50);
 const ANSWER_WITHIN: Duration = Duration::from_millis(300);
 /// How long a change that concerns only gateways may go unsaved.
 const SAVE_WITHIN: Duration = Duration::from_secs(5);
+/// A directory that has taken no report for this long may be down. A shard gives a missing gateway longer.
+const DIRECTORY_SILENT_AFTER: Duration = REPORT_EVERY.saturating_mul(2);
+/// Once it is back, by when it has heard from every gateway.
+const DIRECTORY_INFORMED_AFTER: Duration = REPORT_EVERY.saturating_mul(3);
 
 pub struct Cluster {
     load: LoadLogic,
@@ -32,6 +36,7 @@ pub struct Cluster {
     ask_at: Moment,
     asked_seeds: u16,
     report_at: Moment,
+    report_taken_at: Moment,
     /// The node that has not answered the last report.
     awaited: Option<NodeId>,
     /// The first version of the map that it heard of after its start. The one on its disk may be far older.
@@ -51,9 +56,14 @@ impl Cluster {
             ask_at,
             asked_seeds: 0,
             report_at,
+            report_taken_at: never,
             awaited: None,
             version_to_reach: None,
         }
+    }
+
+    fn note_report_taken(&mut self, now: Moment) {
+        (self.report_taken_at, self.report_at) = (now, now + REPORT_EVERY);
     }
 }
 
@@ -176,6 +186,9 @@ impl Node {
         if self.map().is_some() && now - self.cluster.saved_at >= SAVE_WITHIN {
             self.save_map();
         }
+        if now - self.cluster.report_taken_at > DIRECTORY_SILENT_AFTER {
+            self.commons.map_doubted_until = now + DIRECTORY_INFORMED_AFTER;
+        }
         if now < self.cluster.report_at {
             return;
         }
@@ -197,7 +210,7 @@ impl Node {
             join.into_iter().for_each(|order| planner.on_order(Peer::Node(me), 0, order));
             self.cluster.version_to_reach.get_or_insert(report.map_version);
             planner.on_node_report(now, report);
-            self.cluster.report_at = now + REPORT_EVERY;
+            self.cluster.note_report_taken(now);
             return;
         }
         let writer = self.directory_writer().expect("the directory is on the map");
@@ -243,7 +256,7 @@ impl Node {
 
     pub(super) fn on_report_taken(&mut self, from: NodeId, map_version: u64) {
         if self.cluster.awaited.take_if(|awaited| *awaited == from).is_some() {
-            self.cluster.report_at = self.commons.now + REPORT_EVERY;
+            self.cluster.note_report_taken(self.commons.now);
         }
         self.ask_for_map(from, map_version);
     }

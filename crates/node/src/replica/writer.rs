@@ -137,9 +137,13 @@ impl Replica {
                 }
                 return None;
             }
-            let gateways = &node.atlas.map()?.gateways;
+            let (gateways, is_doubted) = (&node.atlas.map()?.gateways, node.now < node.map_doubted_until);
             let mut context = node.game.as_mut()?.context(node.wall);
-            if !self.machine.shard().tick(&mut context, &|gateway| gateways.contains_key(&gateway)) {
+            if !self
+                .machine
+                .shard()
+                .tick(&mut context, &|gateway| is_doubted || gateways.contains_key(&gateway))
+            {
                 return None;
             }
         }

@@ -2,8 +2,8 @@
 
 use crate::rig::{Rig, Shape, TEST, ZONE, ms};
 use std::time::Duration;
-use zonedb_model::request::{Ask, Presence, Request};
-use zonedb_model::{GatewayId, Key, Message, RowId, SessionId, TableId};
+use zonedb_model::request::{Ask, Decline, Presence, Request};
+use zonedb_model::{GatewayId, Key, Message, RowId, SessionId, ShardId, TableId};
 
 fn row_of(player: u64) -> RowId {
     RowId::new(TableId(0), Key(player))
@@ -11,7 +11,7 @@ fn row_of(player: u64) -> RowId {
 
 fn presence(player: u64, online: bool) -> Request {
     let (row, session, gateway) = (row_of(player), SessionId(1), GatewayId(1));
-    let ask = Ask::Presence(Presence { row, session, connection: 1, gateway, online });
+    let ask = Ask::Presence(Presence { row, session, connection: 1, gateway, online, game_version: 1 });
     Request { ticket: 0, shard: ZONE, awaiting: None, ask }
 }
 
@@ -66,4 +66,44 @@ fn but_no_other() {
         turn_away(rig, writer, 2);
     };
     assert!(lease_outlasts(another_is_turned_away) < ms(2000));
+}
+
+#[test]
+fn an_arrival_waits_for_the_game_that_has_its_hook() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [writer, ..] = rig.cast();
+    let mut request = presence(1, true);
+    let Ask::Presence(news) = &mut request.ask else { unreachable!() };
+    news.game_version = 2;
+    let replies = rig.ask(writer, Message::Request(request));
+    assert!(
+        matches!(&replies[..], [Message::Reply(reply)] if reply.result == Err(Decline::Early)),
+        "{replies:?}"
+    );
+}
+
+/// The gateway may have started while the directory was down.
+#[test]
+fn a_gateway_that_is_not_on_the_map_keeps_its_players_until_the_directory_is_back() {
+    let mut rig = Rig::new(Shape { nodes: 12, columns: 12, ..Shape::default() });
+    rig.players.active = false;
+    rig.run(ms(11_000));
+    let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+    let keepers: Vec<_> = map.directory.nodes().collect();
+    let placement = |shard: ShardId| map.placement_of(shard.into()).unwrap();
+    let is_apart = |shard| placement(shard).nodes().all(|node| !keepers.contains(&node));
+    // One of which the rig knows nothing, and so is at its home.
+    let player = (1000..).find(|player| is_apart(map.world.grid.home(Key(*player)))).unwrap();
+    let shard = map.world.grid.home(Key(player));
+
+    keepers.iter().for_each(|keeper| rig.hosts[keeper.0 as usize].crash());
+    rig.ask(
+        placement(shard).writer.0 as usize,
+        Message::Request(Request { shard, ..presence(player, true) }),
+    );
+    rig.run(ms(15_000));
+    keepers.iter().for_each(|keeper| rig.restart(keeper.0 as usize));
+    rig.run(ms(4000));
+    assert!(!rig.auditor.has_seen_off(row_of(player)));
+    rig.until("the lease ends", ms(20_000), |rig| rig.auditor.has_seen_off(row_of(player)));
 }

@@ -87,7 +87,7 @@ impl Story {
             name: name.into(),
             args: Cells::numbered([argument]),
             after: None,
-            after_connect: false,
+            arrival: None,
             settled_below: 0,
             born: Timestamp(1_800_000_000_000_000 + self.rig.now.0),
         };

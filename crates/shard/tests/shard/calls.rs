@@ -103,25 +103,28 @@ fn a_call_whose_record_was_pruned_while_the_row_was_absent_does_not_run_on_the_k
 
 fn presence(world: &mut World, key: u64, connection: u64, gateway: u64, online: bool) {
     let (row, gateway) = (player(key), GatewayId(gateway));
-    world.pursue(row, Ask::Presence(Presence { row, session: SessionId(1), connection, gateway, online }));
+    world.pursue(
+        row,
+        Ask::Presence(Presence { row, session: SessionId(1), connection, gateway, online, game_version: 1 }),
+    );
 }
 
 #[test]
-fn a_newcomer_s_call_waits_for_on_connect_but_not_for_an_answer_that_it_has_had() {
+fn a_call_that_overtakes_its_caller_s_arrival_runs_after_on_connect() {
     let mut world = World::default();
     world.gateways = vec![GatewayId(1)];
     let key = world.join(A, A);
-    let call = Call { after_connect: true, ..mark(&mut world, key, 1) };
-    assert_eq!(world.ask(A, Ask::Call(call.clone())), Err(Decline::Early));
-    presence(&mut world, key, 1, 1, true);
+    let (row, session, gateway) = (player(key), SessionId(1), GatewayId(1));
+    let news = Presence { row, session, connection: 1, gateway, online: true, game_version: 1 };
+    let call = Call { arrival: Some(news.into()), ..mark(&mut world, key, 1) };
+    assert_eq!((world.ask(A, Ask::Call(call.clone())), marks(&world, key)), (Err(Decline::Early), 1));
     let first = world.send(&call);
+    presence(&mut world, key, 1, 1, true);
     assert_eq!(marks(&world, key), 2);
 
     presence(&mut world, key, 1, 1, false);
     world.wait(5);
-    assert_eq!(world.send(&call), first);
-    let next = Call { after_connect: true, ..mark(&mut world, key, 1) };
-    assert_eq!(world.ask(A, Ask::Call(next)), Err(Decline::Early));
+    assert_eq!((world.send(&call), marks(&world, key)), (first, 102), "an old call brings nobody back");
 }
 
 #[test]
@@ -177,7 +180,9 @@ fn a_player_stays_online_however_many_other_sessions_come_and_go() {
     let key = world.join(A, A);
     let tell = |world: &mut World, session, online| {
         let (row, session, gateway) = (player(key), SessionId(session), GatewayId(1));
-        world.ask(A, Ask::Presence(Presence { row, session, connection: 1, gateway, online })).is_ok()
+        world
+            .ask(A, Ask::Presence(Presence { row, session, connection: 1, gateway, online, game_version: 1 }))
+            .is_ok()
     };
     (1..=50).for_each(|session| _ = tell(&mut world, session, true));
     assert!((2..=50).all(|session| tell(&mut world, session, false)), "leaving never waits");

@@ -130,7 +130,7 @@ impl World {
             name: name.into(),
             args: Cells::numbered(args.iter().cloned()),
             after: None,
-            after_connect: false,
+            arrival: None,
             settled_below: 0,
             born: self.wall,
         }

@@ -64,13 +64,19 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
         name: "say".into(),
         args,
         after: None,
-        after_connect: false,
+        arrival: None,
         settled_below: 1,
         born: Timestamp(1 << 50),
     };
     let said = Cells::numbered([Value::Bytes(vec![1, 2, 3]), Value::Float(0.5)]);
-    let presence =
-        Presence { row, session: id.session, connection: 1, gateway: GatewayId(round), online: true };
+    let presence = Presence {
+        row,
+        session: id.session,
+        connection: 1,
+        gateway: GatewayId(round),
+        online: true,
+        game_version: 1,
+    };
     let ask = |awaiting, ask| Message::Request(Request { ticket: round, shard, awaiting, ask });
     let feed = |n| FeedId { shard, track: 0, opening: round * 4 + n };
     let open = |n, start| {

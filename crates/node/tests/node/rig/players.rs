@@ -125,7 +125,7 @@ impl Player {
             name: if self.id.number == 1 { "join" } else { "move" }.into(),
             args: Cells::numbered([Value::Point(self.to)]),
             after: None,
-            after_connect: false,
+            arrival: None,
             settled_below: self.id.number,
             born: Timestamp(1_800_000_000_000_000 + self.began.unwrap().0),
         };
