@@ -3,6 +3,7 @@
 
     scripts/figures.py line REPORT.json           a run's figures, from `commits` on
     scripts/figures.py slices REPORT.json STEP    the same for every STEP seconds of it, from `second` on
+    scripts/figures.py bounds REPORT.json RUN     each expectation and its figure, for docs/bounds.csv
     scripts/figures.py classes REPORT.json RUN    each class's latency over time, for docs/scale.csv
     scripts/figures.py draw                       needs matplotlib
 
@@ -50,6 +51,12 @@ def slices(report, step):
         worst = lambda metric, stat: max(float(second[metric][stat] or 0) for second in seconds)
         show([start, mean("commits"), mean("calls"), worst("view", "p50"), worst("view", "p99"), worst("ack", "p99")]
              + sizes(report, span))
+
+
+def bounds(report, run):
+    for one in report["expectations"]:
+        figures = ("" if one[name] is None else f"{round(one[name], 3):.10g}" for name in ["value", "min", "max"])
+        csv.writer(sys.stdout, lineterminator="\n").writerow([run, one["what"], *figures, "met" if one["met"] else "MISSED"])
 
 
 def classes(report, run):
@@ -165,6 +172,8 @@ if __name__ == "__main__":
             line(json.loads(Path(path).read_text()))
         case ["slices", path, step]:
             slices(json.loads(Path(path).read_text()), int(step))
+        case ["bounds", path, run]:
+            bounds(json.loads(Path(path).read_text()), run)
         case ["classes", path, run]:
             classes(json.loads(Path(path).read_text()), run)
         case ["draw"]:
