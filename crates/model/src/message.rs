@@ -40,8 +40,13 @@ pub enum Message {
     /// A hint from a node to the gateways that ping it: it has just become the writer of these shards.
     Writing(Vec<ShardId>),
     GatewayReport(GatewayReport),
-    /// To the directory's writer, which answers `Pong`.
+    /// To the directory's writer, which answers `ReportTaken`.
     NodeReport(NodeReport),
+    ReportTaken {
+        map_version: u64,
+        /// The directory cannot commit its changes to the map.
+        is_stalled: bool,
+    },
     Order {
         ticket: u64,
         order: Order,

@@ -107,7 +107,7 @@ pub enum Outcome {
     Rejected(String),
 }
 
-/// This attempt did nothing, and never will. A writer that is deposed with an attempt in its
+/// This attempt did nothing of what it asked, and never will. A writer that is deposed with an attempt in its
 /// uncommitted tail must not decline it: it says nothing, and the asker tries again.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Decline {

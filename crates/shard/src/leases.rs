@@ -142,7 +142,6 @@ pub fn check_leases(
     if wall < watch.next_check(wall) {
         return;
     }
-    watch.missing.retain(|&gateway, _| !on_map(gateway));
     let mut still_missing = FastMap::default();
     for lease in state.books.leases.values().flat_map(|leases| &leases.held) {
         if lease.closed.is_none() && !on_map(lease.gateway) {

@@ -97,11 +97,12 @@ fn hooks_that_are_moved_and_then_removed_leave_no_lease_open() {
     rig.publish(hooked(Some(1)));
     rig.publish(hooked(None));
     rig.gateway.on_disconnect(rig.now, id);
-    let mut told = BTreeSet::new();
+    let mut told = Vec::new();
     rig.pass(Duration::from_secs(15), |ask| {
         let Ask::Presence(news) = ask else { return Err(Decline::Overloaded) };
-        told.insert((news.row.table().0, news.online));
+        told.push((news.row.table().0, news.online.then_some(news.game_version)));
         Ok(done())
     });
-    assert_eq!(told, [(0, true), (1, true), (0, false), (1, false)].into());
+    told[..2].sort_unstable();
+    assert_eq!(told, [(0, Some(1)), (1, Some(2)), (0, None), (1, None)]);
 }

@@ -61,10 +61,6 @@ impl Cluster {
             version_to_reach: None,
         }
     }
-
-    fn note_report_taken(&mut self, now: Moment) {
-        (self.report_taken_at, self.report_at) = (now, now + REPORT_EVERY);
-    }
 }
 
 impl Node {
@@ -187,7 +183,7 @@ impl Node {
             self.save_map();
         }
         if now - self.cluster.report_taken_at > DIRECTORY_SILENT_AFTER {
-            self.commons.map_doubted_until = now + DIRECTORY_INFORMED_AFTER;
+            self.doubt_map();
         }
         if now < self.cluster.report_at {
             return;
@@ -210,8 +206,8 @@ impl Node {
             join.into_iter().for_each(|order| planner.on_order(Peer::Node(me), 0, order));
             self.cluster.version_to_reach.get_or_insert(report.map_version);
             planner.on_node_report(now, report);
-            self.cluster.note_report_taken(now);
-            return;
+            self.cluster.report_at = now + REPORT_EVERY;
+            return self.hear_directory(self.is_directory_stalled());
         }
         let writer = self.directory_writer().expect("the directory is on the map");
         self.cluster.awaited = Some(writer);
@@ -254,11 +250,28 @@ impl Node {
         }
     }
 
-    pub(super) fn on_report_taken(&mut self, from: NodeId, map_version: u64) {
+    pub(super) fn on_report_taken(&mut self, from: NodeId, map_version: u64, is_stalled: bool) {
         if self.cluster.awaited.take_if(|awaited| *awaited == from).is_some() {
-            self.cluster.note_report_taken(self.commons.now);
+            self.cluster.report_at = self.commons.now + REPORT_EVERY;
         }
+        // An answer that comes too late to be awaited counts too, or a far node would doubt the map for ever.
+        self.hear_directory(is_stalled);
         self.ask_for_map(from, map_version);
+    }
+
+    fn hear_directory(&mut self, is_stalled: bool) {
+        self.cluster.report_taken_at = self.commons.now;
+        if is_stalled {
+            self.doubt_map();
+        }
+    }
+
+    fn doubt_map(&mut self) {
+        self.commons.map_doubted_until = self.commons.now + DIRECTORY_INFORMED_AFTER;
+    }
+
+    fn is_directory_stalled(&self) -> bool {
+        self.replicas.get(GroupId::DIRECTORY).is_some_and(|replica| replica.is_stalled(self.commons.now))
     }
 
     pub(super) fn on_response(&mut self, from: NodeId, response: Response) {
@@ -277,7 +290,10 @@ impl Node {
         let answer = match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
             Some(planner) => {
                 planner.on_node_report(self.commons.now, report);
-                Message::Pong { map_version: self.commons.atlas.version() }
+                Message::ReportTaken {
+                    map_version: self.commons.atlas.version(),
+                    is_stalled: self.is_directory_stalled(),
+                }
             }
             None => {
                 Message::Response { ticket: 0, response: Response::NotWriter(self.hint(GroupId::DIRECTORY)) }

@@ -32,7 +32,10 @@ impl Node {
                 self.commons.learn(update);
                 self.follow_map();
             }
-            (Message::Pong { map_version }, Peer::Node(from)) => self.on_report_taken(from, map_version),
+            (Message::Pong { map_version }, Peer::Node(from)) => self.ask_for_map(from, map_version),
+            (Message::ReportTaken { map_version, is_stalled }, Peer::Node(from)) => {
+                self.on_report_taken(from, map_version, is_stalled)
+            }
             (Message::Response { response, .. }, Peer::Node(from)) => self.on_response(from, response),
             (Message::NodeReport(report), Peer::Node(from)) => self.on_node_report(from, report),
             (Message::GatewayReport(report), _) => self.on_gateway_report(from, report),

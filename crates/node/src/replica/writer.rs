@@ -51,13 +51,17 @@ impl Replica {
         }
     }
 
+    pub fn is_stalled(&self, now: Moment) -> bool {
+        let oldest = self.log().slot(self.raft.raft_log.committed + 1);
+        oldest.is_some_and(|slot| now - slot.at > STALLED_AFTER)
+    }
+
     /// Whether it may begin a transaction now.
     pub(super) fn admit(&mut self, node: &Commons) -> Result<(), Decline> {
         if self.writer.is_none() || self.is_handing_over() || node.writes.has_failed() {
             return Err(Decline::NotWriter(self.writer_hint(node)));
         }
-        let oldest = self.log().slot(self.raft.raft_log.committed + 1);
-        if oldest.is_some_and(|slot| node.now - slot.at > STALLED_AFTER) {
+        if self.is_stalled(node.now) {
             rare!("node: a stalled writer declined");
             return Err(Decline::NotWriter(None));
         }

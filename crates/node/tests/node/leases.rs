@@ -2,8 +2,9 @@
 
 use crate::rig::{Rig, Shape, TEST, ZONE, ms};
 use std::time::Duration;
+use zonedb_model::map::GatewayReport;
 use zonedb_model::request::{Ask, Decline, Presence, Request};
-use zonedb_model::{GatewayId, Key, Message, RowId, SessionId, ShardId, TableId};
+use zonedb_model::{GatewayId, Key, Message, NodeId, Peer, RowId, SessionId, ShardId, TableId};
 
 fn row_of(player: u64) -> RowId {
     RowId::new(TableId(0), Key(player))
@@ -82,28 +83,85 @@ fn an_arrival_waits_for_the_game_that_has_its_hook() {
     );
 }
 
+/// A cluster at rest, and a shard that has no replica beside the directory's.
+struct Apart {
+    rig: Rig,
+    /// The directory's hosts, its writer's first.
+    keepers: Vec<usize>,
+    writer: usize,
+    shard: ShardId,
+    player: u64,
+}
+
+impl Apart {
+    fn new() -> Self {
+        let mut rig = Rig::new(Shape { nodes: 12, columns: 12, ..Shape::default() });
+        rig.players.active = false;
+        rig.run(ms(11_000));
+        let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+        let mut keepers: Vec<_> = map.directory.nodes().map(|node| node.0 as usize).collect();
+        keepers.sort_by_key(|keeper| *keeper != map.directory.writer.0 as usize);
+        let placement = |shard: ShardId| map.placement_of(shard.into()).unwrap();
+        let is_apart = |shard| placement(shard).nodes().all(|node| !keepers.contains(&(node.0 as usize)));
+        // One of which the rig knows nothing, and so is at its home.
+        let player = (1000..).find(|player| is_apart(map.world.grid.home(Key(*player)))).unwrap();
+        let shard = map.world.grid.home(Key(player));
+        Self { rig, keepers, writer: placement(shard).writer.0 as usize, shard, player }
+    }
+
+    /// By a gateway that is not on the map.
+    fn arrive(&mut self) {
+        self.rig
+            .ask(self.writer, Message::Request(Request { shard: self.shard, ..presence(self.player, true) }));
+    }
+
+    fn stays_for(&mut self, span: Duration) -> bool {
+        self.rig.run(span);
+        !self.rig.auditor.has_seen_off(row_of(self.player))
+    }
+}
+
 /// The gateway may have started while the directory was down.
 #[test]
 fn a_gateway_that_is_not_on_the_map_keeps_its_players_until_the_directory_is_back() {
-    let mut rig = Rig::new(Shape { nodes: 12, columns: 12, ..Shape::default() });
-    rig.players.active = false;
-    rig.run(ms(11_000));
-    let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
-    let keepers: Vec<_> = map.directory.nodes().collect();
-    let placement = |shard: ShardId| map.placement_of(shard.into()).unwrap();
-    let is_apart = |shard| placement(shard).nodes().all(|node| !keepers.contains(&node));
-    // One of which the rig knows nothing, and so is at its home.
-    let player = (1000..).find(|player| is_apart(map.world.grid.home(Key(*player)))).unwrap();
-    let shard = map.world.grid.home(Key(player));
+    let mut apart = Apart::new();
+    apart.keepers.iter().for_each(|keeper| apart.rig.hosts[*keeper].crash());
+    apart.arrive();
+    assert!(apart.stays_for(ms(15_000)));
+    apart.keepers.iter().for_each(|keeper| apart.rig.restart(*keeper));
+    assert!(apart.stays_for(ms(4000)));
+    assert!(!apart.stays_for(ms(20_000)));
+}
 
-    keepers.iter().for_each(|keeper| rig.hosts[keeper.0 as usize].crash());
-    rig.ask(
-        placement(shard).writer.0 as usize,
-        Message::Request(Request { shard, ..presence(player, true) }),
-    );
-    rig.run(ms(15_000));
-    keepers.iter().for_each(|keeper| rig.restart(keeper.0 as usize));
-    rig.run(ms(4000));
-    assert!(!rig.auditor.has_seen_off(row_of(player)));
-    rig.until("the lease ends", ms(20_000), |rig| rig.auditor.has_seen_off(row_of(player)));
+#[test]
+fn and_while_the_directory_answers_but_cannot_commit() {
+    let mut apart = Apart::new();
+    apart.keepers[1..].iter().for_each(|keeper| apart.rig.hosts[*keeper].sync_time = ms(60_000));
+    let (id, url) = (GatewayId(1), "ws://gateway".into());
+    let report = GatewayReport {
+        id,
+        url,
+        clients: 1,
+        mirrors: 0,
+        client_cost: None,
+        is_full: false,
+        crowds: Vec::new(),
+    };
+    apart.rig.ask(apart.keepers[0], Message::GatewayReport(report));
+    apart.arrive();
+    assert!(apart.stays_for(ms(15_000)));
+}
+
+#[test]
+fn but_not_because_the_directory_s_answers_are_late() {
+    let mut apart = Apart::new();
+    apart.keepers.iter().for_each(|keeper| apart.rig.hosts[*keeper].crash());
+    apart.arrive();
+    for _ in 0..10 {
+        // From a node that it cannot be waiting for.
+        let (host, late) = (&mut apart.rig.hosts[apart.writer], Peer::Node(NodeId(99)));
+        host.inbox.push((late, Message::ReportTaken { map_version: 1, is_stalled: false }));
+        apart.rig.run(ms(900));
+    }
+    assert!(!apart.stays_for(ms(0)));
 }

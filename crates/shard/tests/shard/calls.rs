@@ -116,7 +116,7 @@ fn a_call_that_overtakes_its_caller_s_arrival_runs_after_on_connect() {
     let key = world.join(A, A);
     let (row, session, gateway) = (player(key), SessionId(1), GatewayId(1));
     let news = Presence { row, session, connection: 1, gateway, online: true, game_version: 1 };
-    let call = Call { arrival: Some(news.into()), ..mark(&mut world, key, 1) };
+    let call = Call { arrival: Some(news.clone().into()), ..mark(&mut world, key, 1) };
     assert_eq!((world.ask(A, Ask::Call(call.clone())), marks(&world, key)), (Err(Decline::Early), 1));
     let first = world.send(&call);
     presence(&mut world, key, 1, 1, true);
@@ -124,7 +124,25 @@ fn a_call_that_overtakes_its_caller_s_arrival_runs_after_on_connect() {
 
     presence(&mut world, key, 1, 1, false);
     world.wait(5);
-    assert_eq!((world.send(&call), marks(&world, key)), (first, 102), "an old call brings nobody back");
+    assert_eq!(
+        (world.send(&call), marks(&world, key)),
+        (first, 102),
+        "a call that has run brings nobody back"
+    );
+    let back = Call { arrival: Some(Presence { connection: 2, ..news }.into()), ..mark(&mut world, key, 1) };
+    assert_eq!((world.ask(A, Ask::Call(back)), marks(&world, key)), (Err(Decline::Early), 103));
+}
+
+#[test]
+fn an_arrival_does_not_wait_for_a_newer_game_if_this_one_has_its_hook() {
+    let mut world = World::default();
+    let key = world.join(A, A);
+    let (row, session, gateway) = (player(key), SessionId(1), GatewayId(1));
+    world.pursue(
+        row,
+        Ask::Presence(Presence { row, session, connection: 1, gateway, online: true, game_version: 2 }),
+    );
+    assert_eq!(marks(&world, key), 1);
 }
 
 #[test]

@@ -87,6 +87,14 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
         ask(None, Ask::Call(Call { args: said, ..call.clone() })),
         ask(
             None,
+            Ask::Call(Call {
+                id: CallId { number: 3, ..id },
+                arrival: Some(presence.clone().into()),
+                ..call.clone()
+            }),
+        ),
+        ask(
+            None,
             Ask::Call(Call { id: CallId { number: 2, ..id }, name: "move".into(), after: Some(1), ..call }),
         ),
         ask(Some(Receipt { from: ShardId(1), seq: Seq(1) }), Ask::Locate(row)),
