@@ -64,13 +64,13 @@ async def record(args, folder):
 
 def main():
     args = options()
-    if args.check:
-        return judge(args.check, args.faults)
     if args.folder:
         args.folder.mkdir(parents=True)
-    folder = args.folder or Path(tempfile.mkdtemp(prefix="zonedb-audit-"))
+    kept = args.check or args.folder
+    folder = kept or Path(tempfile.mkdtemp(prefix="zonedb-audit-"))
     try:
-        asyncio.run(record(args, folder))
+        if not args.check:
+            asyncio.run(record(args, folder))
         code = judge(folder, args.faults)
     except CannotRun as trouble:
         print(f"The audit could not be done: {trouble}")
@@ -78,7 +78,7 @@ def main():
     except Exception:
         traceback.print_exc()
         code = 2
-    if code == 0 and not args.folder:
+    if code == 0 and not kept:
         shutil.rmtree(folder)
     else:
         print(f"The record is in {folder}")

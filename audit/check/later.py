@@ -4,9 +4,9 @@ import json
 from collections import Counter
 from math import inf
 
-from .record import Broken
+from . import newcomers
+from .record import LEASE_S, Broken
 
-LEASE_S = 10
 SPREAD_S = 5  # No document says how soon an edition is everywhere. This is the longest that any allows for anything.
 
 
@@ -21,6 +21,7 @@ def check(history, notes):
     for (table, key), step in history.last.items():
         if table == "courier" and step.value["came"] - step.value["went"] != (key in connected):
             raise Broken("hooks in turn", f"{key} is {'' if key in connected else 'not '}connected, but {step.value}")
+    newcomers.check(history, notes)
 
 
 def check_timers(history):

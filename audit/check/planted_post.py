@@ -3,9 +3,11 @@
 from copy import copy, deepcopy
 from math import inf
 
-from . import later
+from . import later, newcomers
 from .planted import EVERYWHERE, IN_LOGS, IN_STREAMS, got, is_call, ops_of, plant
-from .record import GUESTS, Broken
+from .record import CLOCK_ERROR_S, GUESTS, Broken
+
+NEVER_CAME = 999_998
 
 
 def is_letter(transaction, fate):
@@ -87,6 +89,14 @@ def a_timer_firing_early(transaction):
 def a_player_coming_twice(transaction):
     if is_a(transaction, "disconnect"):
         transaction["cause"]["kind"] = "connect"
+        return [transaction]
+
+
+@plant(IN_LOGS, "hook first")
+def a_call_before_its_player_has_come(transaction):
+    if transaction["cause"]["kind"] == "upkeep" and not transaction["changes"]:
+        id, row = {"caller": NEVER_CAME, "session": 1, "number": 1}, {"table": "courier", "key": NEVER_CAME}
+        transaction["cause"] = {"kind": "call", "id": id, "name": "stamp", "args": {}, "row": row, "rejected": "no row"}
         return [transaction]
 
 
@@ -195,6 +205,40 @@ def a_player_online_for_ever(_history, notes):
 def a_player_seen_off_while_it_stays(history, notes):
     stay = next(fact for fact in notes["facts"] if fact["what"] == "stayed")
     history.post.partings.append((stay["key"], (stay["began"] + stay["time"]) / 2, "a shard"))
+
+
+@plant(IN_ENDING, "hook first")
+def a_call_before_its_player_has_come_back(history, notes):
+    """It was seen off a moment after it had connected again, as may happen, but its call did not wait."""
+    id, attempt = next(
+        each for each in newcomers.attempts(notes) if history.clock_error_s(each[1]["opened"] + 0.1) == CLOCK_ERROR_S
+    )
+    history.post.offline_calls.append((id, attempt["opened"] + 0.1, "a shard"))
+
+
+@plant(IN_ENDING, "refusals")
+def a_newcomer_refused_for_a_call_that_ran(_history, notes):
+    notes["visits"][0]["attempts"][-1]["got"] = {"outcome": "refused", "error": {"code": "unavailable"}}
+
+
+@plant(IN_ENDING, "recovers")
+def a_newcomer_never_served(_history, notes):
+    del notes["visits"][0]["ended"]
+
+
+@plant(IN_ENDING, "no call fails")
+def a_newcomer_refused_while_the_directory_is_stopped(_history, notes):
+    stop = next(fault for fault in notes["faults"] if fault["fault"] == "directory stopped")
+    visit = next(visit for visit in notes["visits"] if newcomers.faults_of(visit, notes["faults"]) == [stop])
+    refusal = {"outcome": "refused", "error": {"code": "unavailable"}}
+    visit["attempts"].append({"number": 0, "opened": visit["began"], "got": refusal})
+
+
+@plant(IN_ENDING, "refuses in time")
+def a_newcomer_kept_waiting_by_a_stopped_shard(_history, notes):
+    attempts = (attempt for _, attempt in newcomers.attempts(notes) if newcomers.in_an_outage(attempt, notes["faults"]))
+    attempt = next(attempt for attempt in attempts if attempt["got"].get("outcome") == "refused")
+    attempt["answered"] = attempt["sent"] + newcomers.REFUSAL_S + 0.1
 
 
 @plant(IN_ENDING, "editions")

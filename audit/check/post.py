@@ -89,6 +89,9 @@ class Post:
         self.timers = {}  # By row: when it was set, when it is due, where it was set, and its argument.
         self.rings, self.partings, self.dead = [], [], []
         self.editions_run = []  # Each with its time and place.
+        self.parted, self.just_came = {}, {}  # By key: when it was last seen off, and how it came if it has not called.
+        self.first_calls = {}  # By id: how its player had just come.
+        self.offline_calls = []  # Those to a player's own row that found it offline: id, last parting and place.
 
     @staticmethod
     def rules(cause):
@@ -116,6 +119,8 @@ class Post:
         run = Run(held, row_of(cause["row"]), edition or 1)
         if name not in CALLS or (name != "greet" and run.row != ("courier", cause["id"]["caller"])):
             raise Broken("identity", f"{self.place} ran {cause}")
+        if run.row == ("courier", cause["id"]["caller"]):
+            self.own_call(run, (cause["id"]["caller"], cause["id"]["session"], cause["id"]["number"]))
         try:
             value = getattr(run, name)(**cause["args"])
         except Rejected:
@@ -133,6 +138,13 @@ class Post:
             if timer:
                 self.timers[row] = self.time_s, self.time_s + timer[0] / 1000, self.shard, timer[1]
         return "committed", run.written, run.sent
+
+    def own_call(self, run, id):
+        row = run.get(run.row)
+        if not row or row["came"] == row["went"]:
+            self.offline_calls.append((id, self.parted.get(id[0]) if row else None, self.place))
+        elif id[0] in self.just_came:
+            self.first_calls[id] = self.just_came.pop(id[0])
 
     def timer(self, run):
         if run.row not in self.timers or run.row not in run.held:
@@ -153,6 +165,9 @@ class Post:
         self.seen[f"hooks for {'coming back' if row['went'] and kind == 'connect' else kind}"] += 1
         if kind == "disconnect":
             self.partings.append((run.row[1], self.time_s, self.place))
+            self.parted[run.row[1]] = self.time_s
+        else:
+            self.just_came[run.row[1]] = "had been seen off" if row["went"] else "were new"
 
     def message(self, cause, held):
         """Its fate, its writes and its messages. Whether a row that is not here exists at all is for later.py."""

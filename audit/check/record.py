@@ -6,6 +6,7 @@ from functools import cache
 from typing import NamedTuple
 
 CLOCK_ERROR_S = 1
+LEASE_S = 10
 GUESTS = range(2**51 + 2**50, 2**52)
 
 

@@ -3,7 +3,7 @@
 from collections import Counter
 from math import inf
 
-from . import frames, later, queries
+from . import frames, later, newcomers, queries
 from .calls import Calls
 from .frames import Held
 from .record import CLOCK_ERROR_S, GUESTS, Broken, positions
@@ -35,6 +35,7 @@ def check(history, caller, events, last):
     check_caught_up(history, caller, newest.held, last["wanted"])
     if newest.stalled:
         raise Broken("stalls are told", f"the stream was left waiting for {newest.stalled}")
+    newcomers.check_tape(history, caller, events)
     return seen + later.check_leases(history, caller, events)
 
 

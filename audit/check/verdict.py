@@ -5,8 +5,10 @@ import json
 import multiprocessing
 import os
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 
-from . import ending, operations, planted, planted_post, planted_trials, streams, waits
+from . import ending, newcomers, operations, planted, planted_post, planted_trials, streams, waits
 from .history import History
 from .record import Broken, World, lines
 
@@ -18,10 +20,12 @@ MUST_SEE = [
     "forged tokens", "hand-overs", "teleports of players", "frames with changes far from their player",
     "frames in binary", "binary messages in pieces", "welcomes of guests", "messages dead", "dead letters cleared",
     "timers that fired in another shard", "timers replaced or cancelled", "hooks for disconnect",
-    "partings held against their players' records", "rows found by an index",
+    "partings held against their players' records", "rows found by an index", "first calls of players who were new",
 ]  # fmt: skip
 MUST_SEE_IN = {
     "outage": ["calls refused by a stopped shard", "calls beside a stopped shard"],
+    "directory stopped": ["newcomers while the directory was stopped", "first calls of players who had been seen off"],
+    "gateway killed": ["newcomers served by a gateway that had been down"],
     "failover": ["connections ended with their JWTs"],
     "crowd that does not read": ["crowds owed twice the bound on memory"],
     "a row forgets its sessions": ["calls sent again to a row that had forgotten them"],
@@ -34,11 +38,14 @@ MUST_SEE_IN = {
 # Faults that cannot be planted in a run that lacks their trial.
 ONLY_WITH = {
     "a player seen off while it stays": "stays after coming back",
+    "a newcomer refused while the directory is stopped": "newcomers while the directory was stopped",
+    "a newcomer kept waiting by a stopped shard": "newcomers refused by a stopped shard",
     "a flood let through": "steady floods of guests",
     "a redefined query going on in silence": "resets for redefined, in mid-stream",
     "a redefinition blamed on the token": "resets for redefined, in mid-stream",
 }
-WORKERS = min(8, len(os.sched_getaffinity(0)))
+MOST_WORKERS = min(8, len(os.sched_getaffinity(0)))
+WORKER_GROWTH = 0.7  # What a worker comes to hold, in sizes of this process. Eight were seen to take 0.6 each.
 case = None  # The workers inherit it.
 
 
@@ -98,9 +105,15 @@ def is_caught(name):
     return planted.is_caught(name, case.history, case.transactions, tapes, case.notes)
 
 
+def kilobytes(path, name):
+    return next(int(line.split()[1]) for line in Path(path).read_text().splitlines() if line.startswith(name))
+
+
 def in_workers(function, items):
-    with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
-        return pool.map(function, items, chunksize=1)
+    """As many as memory has room for. If one is killed all the same, this raises an error."""
+    room = kilobytes("/proc/meminfo", "MemAvailable") / (WORKER_GROWTH * kilobytes("/proc/self/status", "VmRSS"))
+    with ProcessPoolExecutor(max(1, min(MOST_WORKERS, int(room))), multiprocessing.get_context("fork")) as pool:
+        return list(pool.map(function, items))
 
 
 def examine(folder, outside_faults):
@@ -112,7 +125,8 @@ def examine(folder, outside_faults):
         gc.freeze()
         for its_seen, its_longest, its_breaches in in_workers(check_player, case.callers):
             seen, longest, breaches = seen + its_seen, longest | its_longest, breaches + its_breaches
-        seen += case.history.seen
+        its_seen, its_longest = newcomers.count(case.history, case.notes)
+        seen, longest = seen + its_seen + case.history.seen, longest | its_longest
         seen["calls of bots"] = sum(caller not in case.callers for caller, _, _ in case.history.calls)
         seen["forged tokens"] = sum(attempt["how"] != "unaltered" for attempt in case.notes["forged"])
         seen["steady floods of guests"] = sum("is_steady" in last for last in case.notes["sessions"].values())

@@ -14,6 +14,7 @@ from .player import jwt
 
 FIRST_KEY = 5_000_000
 RELOADER, RELOADS = FIRST_KEY - 1, 40
+PAIRED = range(RELOADER - 4, RELOADER)  # On one gateway or on two, and the older or the newer is closed.
 WORLD = {"min": {"x": 0, "y": 0}, "max": {"x": 512, "y": 256}, "kinds": []}
 
 
@@ -92,6 +93,23 @@ async def stay_through_reloads(cluster, reloaded):
         reloaded.set()
         while True:
             await socket.send('{"type":"ping"}')
+            await asyncio.sleep(1)
+
+
+async def stay_on_one_of_two(cluster, key, closed):
+    """Opens two connections of a session that does not count them, closes one, and keeps the other until cancelled."""
+    credential = jwt(cluster.env["ZONEDB_JWT_SECRET"], key)
+    async with AsyncExitStack() as stack:
+        sockets = []
+        for number, url in enumerate([cluster.urls[0], cluster.urls[-1 if key & 2 else 0]], 1):
+            socket, _ = await stack.enter_async_context(knock(url, credential, session=1))
+            await verdict(socket, call(number=number))
+            sockets.append(socket)
+        await sockets.pop(key & 1).close()
+        cluster.note("stays", key=key)
+        closed.set()
+        while True:
+            await sockets[0].send('{"type":"ping"}')
             await asyncio.sleep(1)
 
 

@@ -7,11 +7,12 @@ from random import Random
 
 from .cluster import CannotRun, until
 from .courier import hire, read_dead_letters
-from .door import stay_through_reloads, try_the_door
+from .door import PAIRED, stay_on_one_of_two, stay_through_reloads, try_the_door
 from .encodings import Binary, Json
 from .flood import flood_as_a_guest
 from .forger import forge
 from .game import MOST_EDITIONS, publish, try_to_harm
+from .newcomers import throng
 from .player import Player
 from .schedule import TRIALS, Choice
 from .sentinels import Sentinels
@@ -52,6 +53,7 @@ class Run:
         self.sentinels = Sentinels(self.cluster, self.world, self.seed, period_s=0.2 if self.notes["timed"] else 1)
         await self.sentinels.take_posts()
         await asyncio.gather(try_the_door(self.cluster), try_to_harm(self.cluster))
+        self.thronging = await throng(self.cluster, self.random_for("throng"))
         self.couriers = await hire(self.vacancies, self.world, self.cluster, self.random_for)
         self.everybody = self.players + self.couriers
         async with asyncio.TaskGroup() as self.tasks:
@@ -70,6 +72,9 @@ class Run:
             self.notes["bots_gave_up"] = bots.poll() is not None
             for task in playing:
                 task.cancel()
+            for key in PAIRED:
+                clients.append(self.tasks.create_task(stay_on_one_of_two(self.cluster, key, closed := asyncio.Event())))
+                await closed.wait()
             clients.append(self.tasks.create_task(stay_through_reloads(self.cluster, reloaded := asyncio.Event())))
             await reloaded.wait()
             bots.kill()  # Their leases end after the reloads' do.
@@ -171,7 +176,8 @@ class Run:
             """The bots and the visitors have gone offline."""
             rows = [line["row"] for line in await self.picture() if line.get("row", {}).get("table") == "courier"]
             online = sum(row["columns"]["came"] != row["columns"]["went"] for row in rows)
-            return online == len(clients) + len(self.world.zones()) + 1  # The sentinels, and the one who reloaded.
+            staying = sum(fact["what"] == "stays" for fact in self.cluster.facts)
+            return online == len(clients) + len(self.world.zones()) + staying  # A sentinel stands in each zone.
 
         async def answered():
             return not any(client.unanswered for client in clients)
@@ -187,7 +193,7 @@ class Run:
         self.notes["picture"] = await self.picture()
         notes, sessions = await self.sentinels.finish()
         sessions = {player.key: player.client.summary() for player in self.everybody} | sessions
-        self.notes |= notes | {"sessions": sessions | self.cluster.visitors}
+        self.notes |= notes | {"sessions": sessions | self.cluster.visitors, "visits": self.thronging + notes["visits"]}
 
     async def picture(self):
         return [json.loads(line) for line in (await self.cluster.tool("zonedb", "log", "--picture") or "").splitlines()]

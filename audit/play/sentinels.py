@@ -1,6 +1,6 @@
 """A player in the middle of each zone, who calls at a steady rate and behaves well, so that its waits can be judged.
 
-They have a process of their own, where no storm of reconnections makes them late.
+They have a process of their own, where no storm of reconnections makes them late. The newcomers share it.
 """
 
 import asyncio
@@ -11,12 +11,14 @@ from random import Random
 
 from .client import Client, Tape
 from .cluster import CannotRun, until
+from .newcomers import keep_coming
 from .player import jwt
 
 FIRST_KEY = 2_000_000
 SILENCE_S = 1.5
 LEEWAY_S = 30
 SHORT_LIFE_S = 20
+CALLS_TO_A_NEWCOMER = 5  # A new player comes once in so many of a sentinel's periods.
 
 
 class Sentinel:
@@ -67,9 +69,14 @@ async def stand(pipe, world, period_s, *setting):
 
     pipe.send(await until(at_their_posts))
     pacing.append(asyncio.create_task(time_own_delays(notes)))
+    _, urls, secret, seed = setting
+    random, over = Random(f"{seed} newcomers"), asyncio.Event()
+    coming = asyncio.create_task(keep_coming(urls, secret, random, CALLS_TO_A_NEWCOMER * period_s, over))
     await asyncio.to_thread(pipe.recv)
+    over.set()
     for task in pacing:
         task.cancel()
+    notes["visits"] = await coming
     while (ends := await asyncio.to_thread(pipe.recv)) is not None:
         pipe.send(all(not s.client.unanswered and s.client.has_reached(ends) for s in sentinels))
     for task in clients:
