@@ -33,6 +33,7 @@ MUST_SEE_IN = {
     "flood": ["calls refused as limit", "calls refused as overloaded"],
     "gateway's clock an hour behind": ["welcomes by a clock that is far wrong"],
     "players come back to paused nodes": ["stays after coming back"],
+    "gateway started, with no directory": ["stays at a gateway that started with no directory"],
     "game published": ["resets for redefined, in mid-stream", "hooks for coming back"],
 }
 # Faults that cannot be planted in a run that lacks their trial.
@@ -116,6 +117,17 @@ def in_workers(function, items):
         return list(pool.map(function, items))
 
 
+def count_stays(notes):
+    alone = [fault for fault in notes["faults"] if fault["fault"] == "gateway started, with no directory"]
+    return Counter(
+        "stays at a gateway that started with no directory"
+        if any(fault["from"] < fact["began"] < fault["held"] for fault in alone)
+        else "stays after coming back"
+        for fact in notes["facts"]
+        if fact["what"] == "stayed"
+    )
+
+
 def examine(folder, outside_faults):
     """What was seen, the longest waits, and the promises that were broken."""
     global case
@@ -130,7 +142,7 @@ def examine(folder, outside_faults):
         seen["calls of bots"] = sum(caller not in case.callers for caller, _, _ in case.history.calls)
         seen["forged tokens"] = sum(attempt["how"] != "unaltered" for attempt in case.notes["forged"])
         seen["steady floods of guests"] = sum("is_steady" in last for last in case.notes["sessions"].values())
-        seen["stays after coming back"] = sum(fact["what"] == "stayed" for fact in case.notes["facts"])
+        seen += count_stays(case.notes)
         seen["faults"] = len(case.notes["faults"])
     except Broken as broken:
         return seen, longest, [broken]

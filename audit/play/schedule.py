@@ -25,7 +25,7 @@ from .faults import (
 from .flood import flooded, flooded_by_a_guest
 from .forgetting import forgotten
 from .reshaping import added, drained, published, published_before, published_during, without_directory
-from .returning import returning
+from .returning import returning, started_alone
 
 LONG = (7,)  # Longer than any bound, so that undoing a fault cannot be what meets one.
 
@@ -143,6 +143,7 @@ TRIALS = {
     "gateway killed, with no directory": Trial(
         partial(without_directory, killed), Choice.directory_and_gateway, "resume", LONG
     ),
+    "gateway started, with no directory": Trial(started_alone, Choice.directory_and_gateway, "resume", (14,)),
     "node added": Trial(added, Choice.writer, "failover"),
     "gateway added": Trial(added, Choice.gateway, "nothing"),
     "node drained": Trial(drained, Choice.writer, "failover"),
