@@ -88,3 +88,4 @@
 | If a gateway had a game's first hooks before a writer did, its players came online without `onConnect` | Review | `an_arrival_waits_for_the_game_that_has_its_hook` |
 | Hooks that were moved to another table did not run for those who were connected. If they were moved or removed, leases stayed open | Review | `hooks_that_are_moved_and_then_removed_leave_no_lease_open` |
 | The players of a gateway that had started while the directory was down were seen off within four seconds, though connected | Review | `a_gateway_that_is_not_on_the_map_keeps_its_players_until_the_directory_is_back` |
+| After a bad token, both clients blamed the gateway if one of that token's shards joined later at an older position, and dropped the connection | The simulator, seed 68868 | `and_so_may_a_shard_of_that_token_that_joins_later_but_only_on_that_connection`, and a vector |

@@ -37,6 +37,8 @@ export class Stream {
   frontier: Frontier = new Map();
   /** The highest position seen of each shard outside the frontier. */
   floors = new Map<number, number>();
+  /** The shards of a token that this gateway did not believe. It cannot be held to the floors that came of that. */
+  private disbelieved = new Set<number>();
   /** By id. */
   private entries: Entry[] = [];
   private lastId = 0;
@@ -84,6 +86,7 @@ export class Stream {
 
   /** For a new connection: what leads from the token's subscriptions to those that are wanted. */
   reconcile(): ClientMessage[] {
+    this.disbelieved.clear();
     this.entries = this.entries.filter((entry) => entry.intent === "wanted" || entry.result);
     if (!this.token) this.discard();
     const unwanted = this.entries.filter((entry) => entry.intent !== "wanted");
@@ -182,9 +185,13 @@ export class Stream {
 
   private checkEnd({ frontier, left, reset }: Frame): void {
     // A gateway that cannot believe a token does not know how far the client had got.
-    if (reset === "bad_token") return;
+    if (reset === "bad_token") {
+      this.disbelieved = new Set(this.frontier.keys());
+      return;
+    }
     for (const [shard, to] of [...frontier, ...left]) {
-      const from = this.frontier.get(shard) ?? this.floors.get(shard) ?? 0;
+      const floor = this.disbelieved.has(shard) ? undefined : this.floors.get(shard);
+      const from = this.frontier.get(shard) ?? floor ?? 0;
       if (to < from) throw new Violation(`S1: shard ${shard} went back from ${from} to ${to}`);
     }
     const dropped = [...this.frontier.keys()].find((shard) => !frontier.has(shard) && !left.has(shard));
@@ -194,7 +201,10 @@ export class Stream {
 
   private advance({ frontier, left, seal }: Pick<Frame, "frontier" | "left" | "seal">): void {
     for (const [shard, position] of [...this.frontier, ...left]) raise(this.floors, shard, position);
-    for (const shard of frontier.keys()) this.floors.delete(shard);
+    for (const shard of frontier.keys()) {
+      this.floors.delete(shard);
+      this.disbelieved.delete(shard);
+    }
     [this.frontier, this.seal] = [frontier, seal];
   }
 

@@ -317,6 +317,21 @@ fn the_snapshot_for_a_bad_token_may_be_older_than_the_token() {
 }
 
 #[test]
+fn and_so_may_a_shard_of_that_token_that_joins_later_but_only_on_that_connection() {
+    for reconnects in [false, true] {
+        let mut rig = Rig::watching();
+        rig.reconnect();
+        rig.hear(frame_with(&[(1, 1)], true, &[], |frame| frame.reset = Some(Reset::BadToken)));
+        if reconnects {
+            rig.reconnect();
+        }
+        rig.events();
+        rig.hear(frame_with(&[(0, 9), (1, 1)], false, &[], |_| {}));
+        assert_eq!(rig.events().iter().any(|event| matches!(event, Event::Violation(_))), reconnects);
+    }
+}
+
+#[test]
 fn a_token_that_is_restored_in_another_history_brings_no_positions() {
     let mut rig = Rig::watching();
     rig.hear(frame_with(&[(1, 5)], false, &[], |frame| frame.left = positions(&[(0, 11)])));

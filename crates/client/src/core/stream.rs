@@ -19,6 +19,8 @@ pub(super) struct Stream {
     history: Option<HistoryId>,
     frontier: Frontier,
     floors: Frontier,
+    /// The frontier of a token that this gateway did not believe. It cannot be held to the floors that came of that.
+    disbelieved: Frontier,
     seal: Vec<u8>,
 }
 
@@ -107,6 +109,7 @@ impl Stream {
 
     /// For a new connection: what leads from the token's subscriptions to those that are wanted.
     pub fn reconcile(&mut self) -> Vec<ClientMessage> {
+        self.disbelieved = Frontier::default();
         self.entries.retain(|entry| entry.intent == Intent::Wanted || entry.rows.is_some());
         if self.results().next().is_none() {
             self.discard();
@@ -172,6 +175,10 @@ impl Stream {
         events: &mut VecDeque<Event>,
     ) -> Result<(), Violation> {
         self.check_end(frame)?;
+        if frame.reset == Some(Reset::BadToken) {
+            self.disbelieved.clone_from(&self.frontier);
+        }
+        self.disbelieved.retain(|shard| !frame.frontier.contains(shard));
         if frame.reset.is_some() {
             self.drop_results(observer);
         }
@@ -203,7 +210,8 @@ impl Stream {
             return Ok(());
         }
         for (shard, to) in frame.frontier.iter().chain(frame.left.iter()) {
-            let from = self.frontier.get(shard).or_else(|| self.floors.get(shard)).unwrap_or_default();
+            let floor = || self.floors.get(shard).filter(|_| !self.disbelieved.contains(shard));
+            let from = self.frontier.get(shard).or_else(floor).unwrap_or_default();
             if to < from {
                 return Err(Violation::WentBack { shard, from, to });
             }

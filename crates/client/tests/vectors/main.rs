@@ -127,6 +127,19 @@ fn changes() -> Scene {
     scene
 }
 
+fn a_disbelieved_token() -> Scene {
+    let mut scene = watching("a bad token's positions bind only the next gateway");
+    for reconnects in [false, true] {
+        scene.frame(frame(&[(0, 90), (1, 1)], [])).step("closed").reconnect();
+        scene.frame(Frame { reset: Some(Reset::BadToken), ..frame(&[(1, 1)], [snapshot(1, 3)]) });
+        if reconnects {
+            scene.step("closed").reconnect();
+        }
+        scene.frame(frame(&[(0, 60), (1, 1)], []));
+    }
+    scene
+}
+
 fn resets() -> Scene {
     let mut scene = watching("resets, failed subscriptions, a new game and another world");
     for reset in [Reset::Expired, Reset::Redefined] {
@@ -220,14 +233,15 @@ fn violations() -> impl Iterator<Item = Scene> {
 
 #[test]
 fn the_shared_vectors_are_what_this_client_does() {
-    let scenes = [values(), changes(), resets(), calls(true), calls(false), connections()]
-        .into_iter()
-        .chain([
-            births("pending", None),
-            births("unknown", Some(answer(1, Answer::Unknown))),
-            births("committed", Some(committed(1, Value::Null))),
-        ])
-        .chain(violations());
+    let scenes =
+        [values(), changes(), resets(), a_disbelieved_token(), calls(true), calls(false), connections()]
+            .into_iter()
+            .chain([
+                births("pending", None),
+                births("unknown", Some(answer(1, Answer::Unknown))),
+                births("committed", Some(committed(1, Value::Null))),
+            ])
+            .chain(violations());
     let scenes: Vec<_> = scenes.map(|scene| scene.finish()).collect();
     let text = format!("[\n{}\n]\n", scenes.join(",\n"));
     serde_json::from_str::<Json>(&text).unwrap();
