@@ -244,7 +244,7 @@ impl<'h> Stream<'h> {
             return;
         };
         let Some(index) = self.marks.iter().rposition(|mark| self.is_for(mark, &token)) else {
-            self.go_back_to(Frontier::default(), &[], Frontier::default());
+            self.go_back_to(Frontier::default(), &[], hello.floors);
             token.subscriptions.into_iter().for_each(|subscription| self.ask(now, subscription));
             self.presented = Presented::Bad;
             return;

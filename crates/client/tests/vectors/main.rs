@@ -127,17 +127,24 @@ fn changes() -> Scene {
     scene
 }
 
-fn a_disbelieved_token() -> Scene {
-    let mut scene = watching("a bad token's positions bind only the next gateway");
-    for reconnects in [false, true] {
-        scene.frame(frame(&[(0, 90), (1, 1)], [])).step("closed").reconnect();
+/// Each ends with the only violation in it.
+fn disbelieved_tokens() -> [Scene; 3] {
+    let left = |frontier, left| Frame { left: frame(left, []).frontier, ..frame(frontier, []) };
+    let disbelieved = |name| {
+        let mut scene = watching(name);
+        scene.frame(left(&[(0, 90), (1, 5)], &[(2, 7)])).step("closed").reconnect();
         scene.frame(Frame { reset: Some(Reset::BadToken), ..frame(&[(1, 1)], [snapshot(1, 3)]) });
-        if reconnects {
-            scene.step("closed").reconnect();
-        }
-        scene.frame(frame(&[(0, 60), (1, 1)], []));
-    }
-    scene
+        scene
+    };
+    let mut rejoins = disbelieved("a bad token's shard may join lower, but only once");
+    rejoins.frame(frame(&[(0, 60), (1, 1)], [])).frame(left(&[(1, 1)], &[(0, 60)]));
+    rejoins.frame(frame(&[(0, 59), (1, 1)], []));
+    let mut reconnects = disbelieved("a bad token's positions bind the next gateway");
+    reconnects.step("closed").reconnect();
+    reconnects.frame(frame(&[(0, 60), (1, 1)], []));
+    let mut floored = disbelieved("the floors that went with a bad token bind this one");
+    floored.frame(frame(&[(1, 1), (2, 6)], []));
+    [rejoins, reconnects, floored]
 }
 
 fn resets() -> Scene {
@@ -233,15 +240,15 @@ fn violations() -> impl Iterator<Item = Scene> {
 
 #[test]
 fn the_shared_vectors_are_what_this_client_does() {
-    let scenes =
-        [values(), changes(), resets(), a_disbelieved_token(), calls(true), calls(false), connections()]
-            .into_iter()
-            .chain([
-                births("pending", None),
-                births("unknown", Some(answer(1, Answer::Unknown))),
-                births("committed", Some(committed(1, Value::Null))),
-            ])
-            .chain(violations());
+    let scenes = [values(), changes(), resets(), calls(true), calls(false), connections()]
+        .into_iter()
+        .chain([
+            births("pending", None),
+            births("unknown", Some(answer(1, Answer::Unknown))),
+            births("committed", Some(committed(1, Value::Null))),
+        ])
+        .chain(disbelieved_tokens())
+        .chain(violations());
     let scenes: Vec<_> = scenes.map(|scene| scene.finish()).collect();
     let text = format!("[\n{}\n]\n", scenes.join(",\n"));
     serde_json::from_str::<Json>(&text).unwrap();
