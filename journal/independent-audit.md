@@ -18,6 +18,8 @@ from the project's requirements, `docs/` and the game's source alone, in Python.
 - **The crowd is owed five times the bound on memory,** 2,500 MiB, which the check counts from the log. Its gateway grew by 21 to 52 MiB.
 - **A game of its own, inside the same run.** Driftmere has no hooks, no dead letters and one trivial timer. A second scenario would have needed its own faults. So
   `post.ts` is published on top of Driftmere, and meets every trial, also on separate machines. Its hooks run for every bot and sentinel too.
+- **Newcomers wait at the door.** A first call that ran before `onConnect` was found by hand, not here: every player of the audit's had a row long before. One newcomer a second did not find it at `7b455a8` either,
+  in 46 first calls, nor did 560 in bursts on gateways that were warm. On one that had just restarted, 33 of 300 were rejected for want of a row, and none of 300 with the fix. So twenty wait for each gateway that dies.
 - **Binary is recorded as JSON.** One translator keeps a binary client's books, and no check had to be written twice. Section 9 of the protocol was enough: it worked at the first try.
 - **Clocks are put wrong from outside,** by twenty lines of C that are preloaded, since the servers have no switch for it.
 
@@ -38,10 +40,19 @@ from the project's requirements, `docs/` and the game's source alone, in Python.
 
 ## The last runs
 
-All are release builds. From `f76259d` on, each seed had a virtual machine of 8 cores to itself. Before that, one machine of 32 cores ran three seeds at once on 24 of them. `704beff` differs from `796c3e2` in how a starting replica hears the others, and `3eea7b1` from that in when a JWT expires.
+All are release builds. From `f76259d` on, each seed had a virtual machine of 8 cores to itself, unless its row says otherwise. The 53rd trial changed each seed's order of trials. Before that, one machine of 32 cores ran three seeds at once on 24 of them. `704beff` differs from `796c3e2` in how a starting replica hears the others, and `3eea7b1` from that in when a JWT expires.
 
 | Commit | Command | Faults | Transactions | Frames | Resumes | Exit |
 |---|---|--:|--:|--:|--:|---|
+| `e6909ec` | On 13 machines, with `--seed 18` | 16 | 666,209 | 962,805 | 16,180 | **1: a connected player seen off** |
+| `e6909ec` | `audit/run --seed 1` | 53 | 797,570 | 919,730 | 13,110 | 0 |
+| `e6909ec` | `audit/run --seed 25` | 53 | 767,069 | 877,175 | 12,456 | 0 |
+| `e6909ec` | `audit/run --seed 8`, on 10 of 32 cores | 53 | 792,169 | 874,053 | 12,467 | 0 |
+| `e6909ec` | `audit/run --seed 24`, on 10 others at the same time | 53 | 750,756 | 834,880 | 11,845 | 0 |
+| `50c8a80` | `audit/run --seed 2`, on 10 of 32 cores, while the newcomers were being written | 52 | 783,025 | | | 0 |
+| `7b455a8` | `audit/run --only "gateway started, with no directory"` | 1 | | | | **1: connected players seen off.** 0 at `e6909ec` |
+| `7b455a8` | `audit/run` with five trials and the newcomers, twice | 10 | | | | **1, 1: one call and then four ran before `onConnect`** |
+| `f76259d` | `audit/run --only "node killed"`, with two uncounted connections of a session | 1 | | | | **1: a connected player seen off** |
 | `7b455a8` | `audit/run --seed 8`, with its choice of ports mended, on 12 of 32 cores | 52 | 804,589 | 955,289 | 13,100 | 0 |
 | `7b455a8` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 17 --duration 430 --faults ...` | 16 | 621,877 | 828,565 | 16,628 | 0 |
 | `7b455a8` | `audit/run --seed 1` | 52 | 693,150 | 813,595 | 12,302 | 0 |
@@ -70,13 +81,20 @@ All are release builds. From `f76259d` on, each seed had a virtual machine of 8 
 | `796c3e2` | `audit/run --seed 6` | 50 | 660,574 | 784,669 | 11,218 | 2: a planted fault crashed the check. 0 with that mended |
 | `796c3e2` | `audit/run --seed 1` | 50 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
 
+- **A connected player was seen off, at `e6909ec`.** Every server lost its power for 4 s, and every zone committed steadily from 0.5 s after that. The player's session then went from gateway to gateway, in a dozen connections.
+  The last had been open for 3.4 s, and had had a call committed 0.4 s before, when `onDisconnect` ran. That was 14.0 s after its zone came back, and in the same instant as for a player who had left before the cut.
+  `onConnect` ran 40 ms later, before the player's next connection. No fault was in force that could have held the news up. The cause is not known to the audit. The check found nothing else, but tries no planted faults after a breach.
+- **No first call ran before `onConnect` at `e6909ec`:** 3,927 were of new players, and 1,733 of players who had been seen off. 1,408 newcomers were served by a gateway that they had found down.
+  With no fault or no directory none was refused, and the slowest had its commit 0.09 s after it began to connect, counting the player with 190 connections. In a failover the slowest took 0.81 s, and the slowest refusal by a stopped shard 1.55 s.
+- **Two runs of a few trials exited with 2** while the newcomers were being written, each for one older planted fault that so short a record had no place for: a slow resume that ran into the next power cut, and a parting that fell while a clock was wrong.
 - **A new gateway's port was taken,** so it exited at once with "Address already in use", and the check reported `reshapes` and `recovers`. The flaw was the audit's, and is mended in `14e4b02`: `free_ports` picked from 10,000 to 32,000,
   and these machines give outgoing connections 16,384 to 32,767. The port was 16,478, and was free 110 s later. The trial waited 90 s for that gateway, so the record grew, one of the check's eight workers was killed for memory, and the check hung.
   The same record was checked with six workers, and the seed was played again only after the mend, on a machine whose range begins at 32,768. Those two breaches cut the last checks short. Run once without that gateway's two entries, which is no verdict, they found nothing else. Its planted faults were not tried.
+  The check now takes only as many workers as memory has room for, and exits with 2 if one is killed, which was tried.
 - **Connected players were seen off.** The five whole runs at `f76259d` missed it. It turned up in trying the next fix on purpose, and is now the 52nd trial, so each seed's order of trials has changed.
   Every node is paused for 7 s. A gateway welcomes a player meanwhile, and turns it out. After the pause the same session is welcomed again, and 11 s later `onDisconnect` ran, for 12 players of 12.
   The pause was a wrong guess at the cause: the trial's client keeps its `session` and leaves out `connection`. Fixed in `85e28dd`. The trial is unchanged, and at `3485f01` all 12 stayed in each of the four runs.
-  The protocol now says that such a player is online while any connection is open. No trial keeps two open, so that was tried on purpose: 24 players opened two, on one gateway or on two, and closed the older or the newer at 5 s and the other at 40 s.
+  The protocol now says that such a player is online while any connection is open. Every run now ends with four such pairs. At first it was tried by hand: 24 players opened two, on one gateway or on two, and closed the older or the newer at 5 s and the other at 40 s.
   At `f76259d` all were seen off at 17 s, with no fault at all. At `3485f01` all were seen off once, at 51 or 52 s, also with every zone's node paused from 3 to 10 s. So they were at `7b455a8`, but for one at 55 s after the pause, which was not explained.
 - **A late `onDisconnect`.** A player was away for 13.1 s, and came back while its row's writer was paused. That woke 4.8 s later and ran `onDisconnect`, and `onConnect` 0.1 s after it.
   Both were owed, but the first ran while the player was connected, which the check forbids. Since `561a905` a writer that wakes spares leases, as a new one does.
@@ -105,7 +123,7 @@ The 13 were virtual machines: seven nodes, two more for the directory, three gat
 were cut off. Nodes were cut off one way in each direction, paused, wiped and added. Two were cut off together. The directory lost its power, and then a node
 too. A node's clock and a gateway's were 9 s wrong. Every server lost its power. A node was drained while another lost its disk, and was then switched off. Last, the clients and one gateway were cut off for a second.
 Power cuts dropped unsynced writes, and an edition was published about every minute. A zone's flood, the crowd and the damage were on one machine only.
-At about `4cca960`, `audit/run --short` passed on two busy cores in 170 s, in a debug build.
+With the newcomers, `audit/run --short` passed three times of three on two cores in a debug build, in 132, 155 and 209 s. Without them it took 164 s.
 
 ## Earlier runs
 
