@@ -89,3 +89,4 @@
 | Hooks that were moved to another table did not run for those who were connected. If they were moved or removed, leases stayed open | Review | `hooks_that_are_moved_and_then_removed_leave_no_lease_open` |
 | The players of a gateway that had started while the directory was down were seen off within four seconds, though connected | Review | `a_gateway_that_is_not_on_the_map_keeps_its_players_until_the_directory_is_back` |
 | After a bad token, both clients blamed the gateway if one of that token's shards joined later at an older position, and dropped the connection | The simulator, seed 68868 | `and_so_may_a_shard_of_that_token_that_joins_later_but_only_on_that_connection`, and a vector |
+| After a power cut, dead gateways held all 16 of a player's leases. Its arrival had no place, and it was seen off when they ended, though connected | The independent audit, on 13 machines | `a_player_whose_places_are_all_held_by_a_dead_gateway_is_not_seen_off_while_it_waits_for_one` |

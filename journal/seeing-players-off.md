@@ -38,3 +38,11 @@ Reviewing that turned up three more, all in [bugs.md](bugs.md). In one, a gatewa
 A node now believes that only while the directory takes its reports and can commit, and has for three seconds.
 The first version (`c512560`) missed a directory that answers with its disks stalled, and never believed one that answers later than 300 ms. The price is that a dead gateway's players stay online for as long as the directory is down.
 The simulator's games always have the same hooks, so publishing others is tested only in the cores.
+
+## A full row
+
+A row has room for 16 open leases. The audit's players have many short-lived twins, and after two restarts of a gateway and a power cut, one had all 16 held by the dead
+(reasoned from its connections and the timing: leases are not in the printed log). Its arrivals were turned away for 14 s, and then all 16 ended at once. `onDisconnect` ran, and `onConnect` 40 ms later.
+We had spared a row whose arrival the *node* turned away, and forgotten that the shard turns some away too.
+
+Sparing alone would keep the dead leases, and the gateway asking, for as long as the player stayed. So an arrival also takes the place of a lease whose gateway has left the map.

@@ -79,14 +79,22 @@ impl Transaction<'_> {
         leases.held.retain(|lease| lease.session != news.session);
         let is_alike = |lease: &Lease| lease.closed.is_none() == news.online;
         if leases.held.iter().filter(|lease| is_alike(lease)).count() >= LEASES_PER_ROW {
-            if news.online {
-                // Any of them may be the one that stays. The gateway asks again for as long as this one does.
+            // Any open one may be the one that stays, unless its gateway has gone.
+            let watch = &mut self.writer.lease_watch;
+            let can_go = |lease: &Lease| !news.online || watch.missing.contains_key(&lease.gateway);
+            let Some(place) = leases.held.iter().position(|lease| is_alike(lease) && can_go(lease)) else {
+                // The gateway asks again for as long as this one stays. Meanwhile all the others may end.
+                watch.turned_away.insert(news.row, self.wall);
                 return self.reply(Err(Decline::Overloaded));
-            }
-            leases.held.remove(leases.held.iter().position(is_alike).expect("there are many"));
+            };
+            leases.held.remove(place);
         }
         let Presence { row, session, connection, gateway, online, .. } = *news;
         leases.held.push(Lease { session, connection, gateway, closed: (!online).then_some(self.wall) });
+        if online {
+            // This lease will last as long as the sparing would have.
+            self.writer.lease_watch.turned_away.remove(&row);
+        }
         let connects = online && !leases.online;
         leases.online |= online;
         self.note(Note::Leases(row, Some(leases)));

@@ -211,3 +211,26 @@ fn a_player_stays_online_however_many_other_sessions_come_and_go() {
     world.wait(5);
     assert_eq!(marks(&world, key), 101);
 }
+
+#[test]
+fn a_player_whose_places_are_all_held_by_a_dead_gateway_is_not_seen_off_while_it_waits_for_one() {
+    let mut world = World::default();
+    world.gateways = vec![GatewayId(1), GatewayId(2)];
+    let key = world.join(A, A);
+    let arrive = |world: &mut World, session, gateway| {
+        let (row, session, gateway) = (player(key), SessionId(session), GatewayId(gateway));
+        let news = Presence { row, session, connection: 1, gateway, online: true, game_version: 1 };
+        world.ask(A, Ask::Presence(news)).is_ok()
+    };
+    (1..=50).for_each(|session| _ = arrive(&mut world, session, 1));
+    assert!(!arrive(&mut world, 51, 2));
+    world.gateways.remove(0);
+    world.wait(8);
+    assert_eq!(marks(&world, key), 1, "its gateway may be slow to ask again");
+    assert!(arrive(&mut world, 51, 2));
+    world.wait(30);
+    assert_eq!(marks(&world, key), 1);
+    world.gateways.clear();
+    world.wait(5);
+    assert_eq!(marks(&world, key), 101);
+}
