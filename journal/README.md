@@ -28,6 +28,8 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - Clients' budgets are in zones, rows and calls, not CPU. Many guests, or reconnects, add up ([client-budgets.md](client-budgets.md)).
 - A large snapshot is encoded in one go, and holds up the gateway's other clients meanwhile.
 - If the news of a player's return is held up anywhere but at its own zone's writer, `onDisconnect` can run first, and then `onConnect`.
+- Two gaps in leases are known from reading, and have no test. A row with 16 open leases that moves just after turning a session away forgets that, and may be seen off early.
+  A row that timers move to another zone more often than every 3 s keeps a dead gateway's lease until it rests ([seeing-players-off.md](seeing-players-off.md)).
 - `/ready` goes by the first map that a node hears of, which may be old too. `zonedb status --check` is the one to trust.
 - The independent audit does not reach clients' TLS, public keys, `stop-waiting` or clocks that are far ahead: see [its README](../audit/README.md).
   Its check hangs if one of its workers is killed for memory.

@@ -45,4 +45,5 @@ A row has room for 16 open leases. The audit's players have many short-lived twi
 (reasoned from its connections and the timing: leases are not in the printed log). Its arrivals were turned away for 14 s, and then all 16 ended at once. `onDisconnect` ran, and `onConnect` 40 ms later.
 We had spared a row whose arrival the *node* turned away, and forgotten that the shard turns some away too.
 
-Sparing alone would keep the dead leases, and the gateway asking, for as long as the player stayed. So an arrival also takes the place of a lease whose gateway has left the map.
+Sparing alone would keep the dead leases, and the gateway asking, for as long as the player stayed. So an arrival also takes the place of a lease that would have ended.
+The first version (`c988045`) took that of any gateway not on the map, which could be a new one with the player's only lasting connection.

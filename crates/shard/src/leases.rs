@@ -66,6 +66,10 @@ impl Transaction<'_> {
         if news.online && lacks_hooks && context.game_version < news.game_version {
             return self.reply(Err(Decline::Early));
         }
+        if news.online {
+            // It is alive, and may be back on the map since the last look.
+            self.writer.lease_watch.missing.remove(&news.gateway);
+        }
         let done = Outcome::Committed(Value::Null);
         let mut leases = self.state.books.leases.get(&news.row).cloned().unwrap_or_default();
         let known = |lease: &Lease| {
@@ -81,7 +85,7 @@ impl Transaction<'_> {
         if leases.held.iter().filter(|lease| is_alike(lease)).count() >= LEASES_PER_ROW {
             // Any open one may be the one that stays, unless its gateway has gone.
             let watch = &mut self.writer.lease_watch;
-            let can_go = |lease: &Lease| !news.online || watch.missing.contains_key(&lease.gateway);
+            let can_go = |lease: &Lease| !news.online || watch.is_over(lease, self.wall);
             let Some(place) = leases.held.iter().position(|lease| is_alike(lease) && can_go(lease)) else {
                 // The gateway asks again for as long as this one stays. Meanwhile all the others may end.
                 watch.turned_away.insert(news.row, self.wall);
@@ -92,7 +96,7 @@ impl Transaction<'_> {
         let Presence { row, session, connection, gateway, online, .. } = *news;
         leases.held.push(Lease { session, connection, gateway, closed: (!online).then_some(self.wall) });
         if online {
-            // This lease will last as long as the sparing would have.
+            // This lease lasts about as long as the sparing would have.
             self.writer.lease_watch.turned_away.remove(&row);
         }
         let connects = online && !leases.online;

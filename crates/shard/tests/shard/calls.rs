@@ -234,3 +234,19 @@ fn a_player_whose_places_are_all_held_by_a_dead_gateway_is_not_seen_off_while_it
     world.wait(5);
     assert_eq!(marks(&world, key), 101);
 }
+
+#[test]
+fn a_new_gateway_s_lease_does_not_lose_its_place_before_that_gateway_is_on_the_map() {
+    let mut world = World::default();
+    world.gateways = vec![GatewayId(1)];
+    let key = world.join(A, A);
+    let arrive = |world: &mut World, session, gateway| {
+        let (row, session, gateway) = (player(key), SessionId(session), GatewayId(gateway));
+        let news = Presence { row, session, connection: 1, gateway, online: true, game_version: 1 };
+        world.ask(A, Ask::Presence(news)).is_ok()
+    };
+    assert!(arrive(&mut world, 1, 2));
+    (2..=50).for_each(|session| _ = arrive(&mut world, session, 1));
+    world.wait(2);
+    assert!(!arrive(&mut world, 51, 1));
+}
