@@ -44,6 +44,9 @@ All are release builds. From `f76259d` on, each seed had a virtual machine of 8 
 
 | Commit | Command | Faults | Transactions | Frames | Resumes | Exit |
 |---|---|--:|--:|--:|--:|---|
+| `077a67e` | On 13 machines, with `--seed 18` | 16 | 652,478 | 915,810 | 16,738 | 0 |
+| `077a67e` | `audit/run --seed 8` | 53 | 790,609 | 904,104 | 12,711 | 0 |
+| `077a67e` | `audit/run --seed 26` | 53 | 813,484 | 919,088 | 12,787 | 0 |
 | `e6909ec` | On 13 machines, with `--seed 18` | 16 | 666,209 | 962,805 | 16,180 | **1: a connected player seen off** |
 | `e6909ec` | `audit/run --seed 1` | 53 | 797,570 | 919,730 | 13,110 | 0 |
 | `e6909ec` | `audit/run --seed 25` | 53 | 767,069 | 877,175 | 12,456 | 0 |
@@ -83,7 +86,11 @@ All are release builds. From `f76259d` on, each seed had a virtual machine of 8 
 
 - **A connected player was seen off, at `e6909ec`.** Every server lost its power for 4 s, and every zone committed steadily from 0.5 s after that. The player's session then went from gateway to gateway, in a dozen connections.
   The last had been open for 3.4 s, and had had a call committed 0.4 s before, when `onDisconnect` ran. That was 14.0 s after its zone came back, and in the same instant as for a player who had left before the cut.
-  `onConnect` ran 40 ms later, before the player's next connection. No fault was in force that could have held the news up. The cause is not known to the audit. The check found nothing else, but tries no planted faults after a breach.
+  `onConnect` ran 40 ms later, before the player's next connection. No fault was in force that could have held the news up. The check found nothing else, but tries no planted faults after a breach.
+  The cause was given as all sixteen of the row's leases being held by dead gateways. Fixed in `c988045` and `077a67e`, where the same seed and faults were run once, and passed.
+  A seed does not fix the timing, so it was also tried on purpose, on one machine. 54 players each opened 8, 16 or 24 sessions on one gateway, which was then killed. They came to another 0.3, 3 or 6 s later, and stayed until 45 s, half of them calling.
+  At `e6909ec` all 36 with 16 or 24 sessions were seen off at 13 or 14 s and came online again at once, and none of the 18 with 8. With every node killed for 3 s as well it was the same, at 16 or 17 s.
+  At `077a67e` none was, either way, and each was seen off once, 11 to 12 s after it left. This is not among the trials.
 - **No first call ran before `onConnect` at `e6909ec`:** 3,927 were of new players, and 1,733 of players who had been seen off. 1,408 newcomers were served by a gateway that they had found down.
   With no fault or no directory none was refused, and the slowest had its commit 0.09 s after it began to connect, counting the player with 190 connections. In a failover the slowest took 0.81 s, and the slowest refusal by a stopped shard 1.55 s.
 - **Two runs of a few trials exited with 2** while the newcomers were being written, each for one older planted fault that so short a record had no place for: a slow resume that ran into the next power cut, and a parting that fell while a clock was wrong.
@@ -111,12 +118,12 @@ All are release builds. From `f76259d` on, each seed had a virtual machine of 8 
 - **Two checks took too much,** as a reader saw. A log could give a column by its number, and a client whose query was redefined could be reset for any reason. Now a column must have its name, and
   `BadToken` may answer only a resume, which may still get either that or `Redefined`: both fit the protocol's words. Each has a planted fault, and the runs from `f76259d` on were judged so.
 
-| At `7b455a8`, in seconds | Bound | One machine | 13 machines |
+| At `077a67e`, in seconds | Bound | One machine | 13 machines |
 |---|--:|--:|--:|
-| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 0.87 | 0.84 |
-| A gateway lost | 5 | 1.82 | 1.68 |
-| Other shards stopped | 3 | 0.82 | 0.66 |
-| No fault, or one that should cost nothing, such as the directory's or a clock's | 3 | 0.31 | 0.30 |
+| Longest gap between a zone's commits, called every 0.2 s: a machine lost, added or drained | 3 | 0.84 | 0.80 |
+| A gateway lost | 5 | 1.60 | 1.68 |
+| Other shards stopped | 3 | 0.80 | 0.78 |
+| No fault, or one that should cost nothing, such as the directory's or a clock's | 3 | 0.30 | 0.31 |
 | Slowest refusal by a stopped shard | 2 | 1.55 | 1.55 |
 
 The 13 were virtual machines: seven nodes, two more for the directory, three gateways and one for the clients. A node and a gateway each lost their power and
