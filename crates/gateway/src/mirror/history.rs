@@ -6,7 +6,6 @@
 use super::index::{BLOCK, Block, Clue, Stripes};
 use super::reel::Reel;
 use smallvec::SmallVec;
-use std::collections::VecDeque;
 use std::num::NonZeroU8;
 use std::ops::Range;
 use zonedb_model::{
@@ -135,7 +134,7 @@ pub struct History {
     events: Reel<Event>,
     trimmed_events: usize,
     /// The first is that of the first mark, and may begin with some that are trimmed.
-    blocks: VecDeque<Block>,
+    blocks: Reel<Block, 16>,
     stripes: Stripes,
     /// By table.
     last_changes: SmallVec<[Position; 8]>,
@@ -151,7 +150,7 @@ impl History {
             marks: Reel::new(),
             events: Reel::new(),
             trimmed_events: 0,
-            blocks: VecDeque::new(),
+            blocks: Reel::new(),
             stripes: Stripes::for_blocks(zone),
             last_changes: SmallVec::new(),
         }
@@ -205,7 +204,7 @@ impl History {
         let events = self.span(self.oldest, position).end;
         self.marks.drop_front(events);
         self.events.drop_front(events);
-        self.blocks.drain(..(self.trimmed_events % BLOCK + events) / BLOCK);
+        self.blocks.drop_front((self.trimmed_events % BLOCK + events) / BLOCK);
         self.trimmed_events += events;
         self.boundaries.drop_front((position.0 - self.oldest.0) as usize);
         self.oldest = position;

@@ -6,9 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Index;
 
-const CHUNK: usize = 256;
-
-pub struct Reel<T> {
+pub struct Reel<T, const CHUNK: usize = 256> {
     /// All but the last are full.
     chunks: VecDeque<Vec<T>>,
     /// How many items at the start of the first chunk no longer count.
@@ -16,7 +14,7 @@ pub struct Reel<T> {
     len: usize,
 }
 
-impl<T> Reel<T> {
+impl<T, const CHUNK: usize> Reel<T, CHUNK> {
     pub fn new() -> Self {
         Self { chunks: VecDeque::new(), skipped: 0, len: 0 }
     }
@@ -36,6 +34,11 @@ impl<T> Reel<T> {
         self.len += 1;
     }
 
+    #[inline]
+    pub fn back_mut(&mut self) -> Option<&mut T> {
+        self.chunks.back_mut().filter(|_| self.len > 0)?.last_mut()
+    }
+
     pub fn drop_front(&mut self, count: usize) {
         self.len = self.len.checked_sub(count).expect("only what is there is dropped");
         self.chunks.drain(..(self.skipped + count) / CHUNK);
@@ -53,7 +56,7 @@ impl<T> Reel<T> {
     }
 }
 
-impl<T> Index<usize> for Reel<T> {
+impl<T, const CHUNK: usize> Index<usize> for Reel<T, CHUNK> {
     type Output = T;
 
     #[inline]
@@ -67,9 +70,11 @@ impl<T> Index<usize> for Reel<T> {
 mod tests {
     use super::*;
 
+    const CHUNK: usize = 256;
+
     #[test]
     fn it_agrees_with_a_plain_queue_across_the_edges_of_chunks() {
-        let (mut reel, mut plain, mut numbers) = (Reel::new(), VecDeque::new(), 0..);
+        let (mut reel, mut plain, mut numbers) = (Reel::<_, CHUNK>::new(), VecDeque::new(), 0..);
         for (pushed, dropped) in [(3, 3), (CHUNK - 3, CHUNK - 3), (CHUNK + 1, 1), (3 * CHUNK, 2 * CHUNK + 7)]
         {
             for number in numbers.by_ref().take(pushed) {
@@ -78,6 +83,7 @@ mod tests {
             }
             reel.drop_front(dropped);
             plain.drain(..dropped);
+            assert_eq!(reel.back_mut(), plain.back_mut());
             assert!((0..reel.len()).map(|at| &reel[at]).eq(&plain));
             assert_eq!(reel.partition_point(|it| *it < 1000), plain.partition_point(|it| *it < 1000));
         }
