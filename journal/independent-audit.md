@@ -44,6 +44,8 @@ All are release builds. From `f76259d` on, each seed had a virtual machine of 8 
 
 | Commit | Command | Faults | Transactions | Frames | Resumes | Exit |
 |---|---|--:|--:|--:|--:|---|
+| `547f7fa` | On 13 machines, with `--seed 19` | 16 | 665,259 | 973,038 | 17,439 | 0 |
+| `547f7fa` | `audit/run --seed 27` | 53 | 811,774 | 934,651 | 12,749 | 0 |
 | `077a67e` | On 13 machines, with `--seed 18` | 16 | 652,478 | 915,810 | 16,738 | 0 |
 | `077a67e` | `audit/run --seed 8` | 53 | 790,609 | 904,104 | 12,711 | 0 |
 | `077a67e` | `audit/run --seed 26` | 53 | 813,484 | 919,088 | 12,787 | 0 |
