@@ -19,7 +19,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - Changes of members have had the most bugs, and a model found four more that the simulator had not. It checks only safety, at small bounds,
   and leaves out snapshots, founding and raft-rs itself ([membership-model.md](membership-model.md)).
 - New faults change what the simulator's old seeds do, so a bug whose only test is its seed is weakly guarded.
-  Few seeds reach a window that a row moves into. The simulator's disk has no files, so it does not purge.
+  Few seeds reach a window that a row moves into. The simulator's disk has no files, so it does not purge. Its games never change their hooks, and its rows never have 16 leases.
 - Dead letters have no bound, by choice: they are kept until an operator clears them. `zonedb status` and a metric warn of them ([moves.md](moves.md#dead-letters-have-no-bound)).
 - Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
   Calls that always overlap inherit such a birth from each other, and are refused until there is a gap between them.
@@ -32,11 +32,11 @@ on a machine that was busy with other work, and say so. The ones to quote are in
   A row that timers move to another zone more often than every 3 s keeps a dead gateway's lease until it rests ([seeing-players-off.md](seeing-players-off.md)).
 - `/ready` goes by the first map that a node hears of, which may be old too. `zonedb status --check` is the one to trust.
 - The independent audit does not reach clients' TLS, public keys, `stop-waiting` or clocks that are far ahead: see [its README](../audit/README.md).
-  Its check hangs if one of its workers is killed for memory.
+  It meets a row that is full of leases only by chance.
 
 ### Speed
-- The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md).
-- `world.toml` has 15 to 40 ms of slack on a quiet host, and misses on a busy one.
+- The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md#what-is-missed).
+- `world.toml` has 15 to 48 ms of slack on a quiet host, and misses on a busy one, as does `overload.toml` once its flood is over. The newest commit has had only a busy one.
 - `ten_minutes.toml` has never exited 0. Its stall and its growing disk [are mended](ten-minutes.md), but no run since has had a quiet host for ten minutes.
 - A server's first minute is slower on a machine whose memory is backed on demand ([cold-memory.md](cold-memory.md)).
 - In a flood of calls the p99 is 1 to 6 s, and on a busy machine an answer has taken 7.5 s of the 10 allowed ([overload.md](overload.md)). The simulator does not overload a gateway.

@@ -62,6 +62,19 @@ round. With no change at all the five shares came within 1.6% of each other. `wo
 
 The two that gain take 2 ms off a round, and add about as much to each call. None was kept.
 
+## The last queue that doubled
+
+`one_zone.toml` missed its bound on acknowledgements once, on a busy host, and the host was the easy thing to blame. But in all three runs the p99 jumped in the same
+seconds, 7, 14 and 29, each time about twice as high: 48, 94 and 141 ms in one. So did the gateways' memory. A mirror's events already grew in chunks, but the index
+over them was still a `VecDeque`, 13 bytes an event, and every gateway copied it into fresh memory at the same moment.
+
+| Three runs each, on one busy host, but not by turns | Ack p99 | View p99 |
+|---|---|---|
+| A `VecDeque`, `077a67e` | 54, 35, 45 | 63, 44, 54 |
+| **Chunks of 16 blocks,** `547f7fa` | 22, 21, 24 | 29, 27, 31 |
+
+The three jumps are gone from the one run that we looked at by the second. `world.toml`'s zones are too quiet to gain. An older report had the same jumps, and passed, so nobody had looked.
+
 ## Reasoned, and not built
 
 - **A deadline for each client**, counted from its first unsent change, in place of a turn. At 80 changes a second it would save a fifth of the frames

@@ -33,6 +33,7 @@ At 704beff, after windows, the node's queue of pictures and the fixes that the m
 At 6e5960e, with cramped disks and partings, seed 96006 failed: a change took 4.5 s to reach a client that was catching up. A quarter of that was the gateway's, which refilled a drained
 socket only at the next sweep. The rest was the link's, which held six changes at a time. Widening such links passed, but a reviewer saw that it tested less. So they stay, and only the time in which one is full is excused.
 At 2c19b59 none of the 100,000 failed, all 96 rare paths were reached, and 7,672 seeds saw a player off.
+At e6909ec seed 68868 failed, by [a bug in the clients](bugs.md). At 077a67e and at 547f7fa none failed, and all 97 rare paths were reached.
 
 **The first run was the third attempt.** The first had 7 failures in about 55,000 seeds, and the second 1 in about 17,000. They were three bugs in the
 system and one in the checker, each mended before the next attempt. So up to about seed 66,000 the code had been fitted to these very seeds. The

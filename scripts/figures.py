@@ -3,7 +3,7 @@
 
     scripts/figures.py line REPORT.json           a run's figures, from `commits` on
     scripts/figures.py slices REPORT.json STEP    the same for every STEP seconds of it, from `second` on
-    scripts/figures.py bounds REPORT.json RUN     each expectation and its figure, for docs/bounds.csv
+    scripts/figures.py bounds REPORT.json RUN     each expectation and its figure, as in docs/bounds.csv
     scripts/figures.py classes REPORT.json RUN    each class's latency over time, for docs/scale.csv
     scripts/figures.py draw                       needs matplotlib
 
@@ -87,12 +87,14 @@ def draw_runs(figure):
         runs = [(number, float(row["view_p99"])) for number, row in enumerate(rows, 1) if row["commit"] == commit]
         axes.bar_label(axes.bar(*zip(*runs), label=commit), fmt="%.0f")
     bound(axes, 100)
-    axes.set(xlabel="run, in order", xticks=range(1, len(rows) + 1), ylabel="p99 from call to view, ms")
+    axes.set(xlabel="run, in order", xticks=[], ylabel="p99 from call to view, ms", yscale="log", ylim=(30, 2000))
+    axes.yaxis.set_major_formatter("{x:.0f}")
+    axes.legend(loc="upper left", ncols=4, fontsize=8)
 
 
 def draw_load(figure):
     axes, rows = figure.subplots(), read("load")
-    rows += [row for row in read("world") if row["commit"] == rows[0]["commit"]][:3]
+    rows += [row for row in read("world") if row["commit"] == rows[0]["commit"]][-3:]
     rows.sort(key=lambda row: float(row["scale"]))
     players = [scale * 2500 for scale in column(rows, "scale")]
     for name in ["view_p99", "view_p50", "ack_p99"]:
