@@ -25,12 +25,14 @@ impl Image {
         let books = &self.0.books;
         let mut checkpoint = codec::encode(&(&self.0, books.game_version));
         // The later additions are left out for as long as they are empty.
-        if !books.parked.is_empty() || !books.archives.is_empty() {
+        let notes = books.later_notes();
+        if !books.parked.is_empty() || !books.archives.is_empty() || !notes.is_empty() {
             codec::append(&books.parked, &mut checkpoint);
         }
-        if !books.archives.is_empty() {
+        if !books.archives.is_empty() || !notes.is_empty() {
             codec::append(&books.archives, &mut checkpoint);
         }
+        notes.iter().for_each(|note| codec::append(note, &mut checkpoint));
         checkpoint
     }
 

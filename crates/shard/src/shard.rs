@@ -94,7 +94,10 @@ impl Shard {
             state.books.parked = codec::take(&mut checkpoint)?;
         }
         if !checkpoint.is_empty() {
-            state.books.archives = codec::decode(checkpoint)?;
+            state.books.archives = codec::take(&mut checkpoint)?;
+        }
+        for note in codec::each(checkpoint) {
+            state.books.take(note?)?;
         }
         if state.id == id && state.grid == grid { Ok(Self { state, writer: None }) } else { Err(Malformed) }
     }

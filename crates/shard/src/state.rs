@@ -59,7 +59,7 @@ pub struct Books {
     /// A checkpoint has these after `game_version`.
     #[serde(skip)]
     pub parked: Parked,
-    /// The call records of rows that have left, oldest first. A checkpoint has them last of all, if there are any.
+    /// The call records of rows that have left, oldest first. A checkpoint has them after `parked`.
     #[serde(skip)]
     pub archives: FastMap<RowId, VecDeque<Archive>>,
 }
@@ -288,6 +288,12 @@ impl State {
 }
 
 impl Books {
+    /// The notes that rebuild, from nothing, every part of the books that was added after `archives`. A checkpoint
+    /// ends with them, so a new part needs no place of its own in that format.
+    pub fn later_notes(&self) -> Vec<Note> {
+        Vec::new()
+    }
+
     pub fn take(&mut self, note: Note) -> Result<Undo, Malformed> {
         Ok(match note {
             Note::Called(row, called) => self.take_call(row, called),
