@@ -5,7 +5,7 @@
 
 use crate::codec::{self, Malformed, take_bytes, take_varint};
 use crate::request::Outcome;
-use crate::{CallId, Cells, CellsRef, Position, Row, RowId, Seq, ShardId, Stamp, Timestamp};
+use crate::{CallId, Cells, CellsRef, Frontier, Position, Row, RowId, Seq, ShardId, Stamp, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
@@ -139,7 +139,7 @@ pub struct Transit {
 }
 
 /// Why a transaction ran, what it sent, and which timers it asked for.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Story {
     pub time: Timestamp,
     pub cause: Cause,
@@ -147,6 +147,8 @@ pub struct Story {
     pub sent: Vec<Sent>,
     /// What the game's logic asked of each row's timers, in order. Only auditors read this.
     pub timers: Vec<(RowId, TimerRequest)>,
+    /// The other shards whose rows it read from a copy, each with the position of that copy. Only auditors read this.
+    pub reads: Frontier,
 }
 
 /// A request by a game's logic to change a row's timers. Deleting a row cancels them without one.
@@ -177,12 +179,16 @@ impl TimerRequest {
 /// A story is encoded as its time, cause and messages, as it was before stories had timers. One that has timers is
 /// preceded by this value, which is no time that a writer's clock shows, and by the timers.
 const TIMERS_FOLLOW: Timestamp = Timestamp(0);
+/// In the same way, a story that has reads is preceded by this value, its reads and its timers.
+const READS_FOLLOW: Timestamp = Timestamp(1);
 
 impl Serialize for Story {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { time, cause, sent, timers } = self;
-        if timers.is_empty() && *time != TIMERS_FOLLOW {
+        let Self { time, cause, sent, timers, reads } = self;
+        if !reads.is_empty() || *time == READS_FOLLOW {
+            (READS_FOLLOW, (reads, timers), time, cause, sent).serialize(serializer)
+        } else if timers.is_empty() && *time != TIMERS_FOLLOW {
             (time, cause, sent).serialize(serializer)
         } else {
             (TIMERS_FOLLOW, timers, time, cause, sent).serialize(serializer)
@@ -207,18 +213,22 @@ impl<'de> de::Visitor<'de> for StoryVisitor {
 
     fn visit_seq<A: de::SeqAccess<'de>>(self, mut fields: A) -> Result<Story, A::Error> {
         let short = || de::Error::custom("a story is cut short");
-        let (timers, time) = match fields.next_element()?.ok_or_else(short)? {
+        let ((reads, timers), time) = match fields.next_element()?.ok_or_else(short)? {
             TIMERS_FOLLOW => {
+                let timers = fields.next_element()?.ok_or_else(short)?;
+                ((Frontier::default(), timers), fields.next_element()?.ok_or_else(short)?)
+            }
+            READS_FOLLOW => {
                 (fields.next_element()?.ok_or_else(short)?, fields.next_element()?.ok_or_else(short)?)
             }
-            time => (Vec::new(), time),
+            time => (Default::default(), time),
         };
         let cause = fields.next_element()?.ok_or_else(short)?;
-        Ok(Story { time, cause, sent: fields.next_element()?.ok_or_else(short)?, timers })
+        Ok(Story { time, cause, sent: fields.next_element()?.ok_or_else(short)?, timers, reads })
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Cause {
     Call {
         id: CallId,
@@ -244,6 +254,7 @@ pub enum Cause {
     Disconnect(RowId),
     Load,
     /// Bookkeeping that changes no row.
+    #[default]
     Upkeep,
     /// Rows are deleted whose owner, in an earlier transaction, was deleted with too many to take along.
     Cascade {
@@ -317,15 +328,16 @@ mod tests {
     fn stories_with_timers_are_read_among_stories_in_the_first_format() {
         // The time 300, `Cause::Upkeep` and no messages, as logs had them before stories had timers.
         const OLD: &[u8] = &[0xac, 0x02, 8, 0];
-        let plain =
-            Story { time: Timestamp(300), cause: Cause::Upkeep, sent: Vec::new(), timers: Vec::new() };
+        let plain = Story { time: Timestamp(300), ..Story::default() };
         let request = TimerRequest::Set { handler: "fade".into(), delay_micros: 7 };
         let timed = Story { timers: vec![(RowId::default(), request)], ..plain.clone() };
         let at_zero = Story { time: Timestamp(0), ..plain.clone() };
+        let reader = Story { reads: [(ShardId(3), Position(9))].into_iter().collect(), ..timed.clone() };
         assert_eq!(codec::encode(&plain), OLD);
-        let bytes = [OLD, &codec::encode(&timed), &codec::encode(&at_zero), OLD].concat();
+        let bytes =
+            [OLD, &codec::encode(&timed), &codec::encode(&at_zero), &codec::encode(&reader), OLD].concat();
         let read: Result<Vec<Story>, _> = codec::each(&bytes).collect();
-        assert_eq!(read, Ok(vec![plain.clone(), timed, at_zero, plain]));
+        assert_eq!(read, Ok(vec![plain.clone(), timed, at_zero, reader, plain]));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use crate::state::{Note, State, Undo, put};
 use std::sync::Arc;
 use zonedb_model::log::{Cause, Letter, Need, Receipt, Sent, Story, TimerRequest, Txn};
 use zonedb_model::logic::{Entry, without_numbers};
-use zonedb_model::{Cells, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value};
+use zonedb_model::{Cells, Frontier, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value};
 
 pub struct Transaction<'a> {
     pub state: &'a mut State,
@@ -26,12 +26,23 @@ pub struct Transaction<'a> {
     sent: Vec<Sent>,
     /// For the story.
     pub timer_requests: Vec<(RowId, TimerRequest)>,
+    /// For the story: the positions of the other shards that it has read.
+    pub reads: Frontier,
 }
 
 impl<'a> Transaction<'a> {
     pub fn new(state: &'a mut State, writer: &'a mut Writer, wall: Timestamp) -> Self {
         let txn = Txn { stamp: Stamp(wall.0.max(state.stamp.0 + 1)), ..Txn::default() };
-        Self { state, writer, wall, txn, carried_call_bytes: 0, sent: Vec::new(), timer_requests: Vec::new() }
+        Self {
+            state,
+            writer,
+            wall,
+            txn,
+            carried_call_bytes: 0,
+            sent: Vec::new(),
+            timer_requests: Vec::new(),
+            reads: Frontier::default(),
+        }
     }
 
     pub fn position(&self) -> Position {
@@ -160,13 +171,13 @@ impl<'a> Transaction<'a> {
 
     pub fn finish(mut self, cause: Cause) -> Position {
         self.prune_if_due();
-        let Self { state, writer, wall, txn, sent, timer_requests: timers, .. } = self;
+        let Self { state, writer, wall, txn, sent, timer_requests: timers, reads, .. } = self;
         (state.position, state.stamp) = (state.position.next(), txn.stamp);
         if let Some(receipt) = txn.received {
             writer.tail.keep(state.take_receipt(receipt));
             writer.tail.announce_ack(state.inbox[&receipt.from]);
         }
-        writer.tail.append(state, &txn, &Story { time: wall, cause, sent, timers });
+        writer.tail.append(state, &txn, &Story { time: wall, cause, sent, timers, reads });
         state.position
     }
 }

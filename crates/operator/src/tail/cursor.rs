@@ -102,7 +102,7 @@ mod tests {
         for at in positions.clone() {
             codec::append(&Txn { stamp: Stamp(at), ..Txn::default() }, &mut txns);
             codec::append(
-                &Story { time: Timestamp(at), cause: Cause::Upkeep, sent: Vec::new(), timers: Vec::new() },
+                &Story { time: Timestamp(at), cause: Cause::Upkeep, ..Story::default() },
                 &mut stories,
             );
         }

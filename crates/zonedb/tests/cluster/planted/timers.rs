@@ -31,7 +31,7 @@ impl Forgery {
         let log = self.log(A);
         let (txn, story) = log.last().unwrap().clone();
         let cause = Cause::Timer { row, handler: handler.into() };
-        let story = Story { time: story.time, cause, sent: Vec::new(), timers: Vec::new() };
+        let story = Story { time: story.time, cause, ..Story::default() };
         log.push((Txn { stamp: Stamp(txn.stamp.0 + 1), ..Txn::default() }, story));
     }
 }
