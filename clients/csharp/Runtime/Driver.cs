@@ -8,7 +8,8 @@ namespace ZoneDb
     /// <summary>Gives a core its sockets, its credentials and the time. All of it runs on the game's thread.</summary>
     internal sealed class Driver
     {
-        const string Subprotocol = "zonedb.v1.binary";
+        // Version 2 only adds to version 1, so this client can also use a server that has only that.
+        const string Subprotocols = "zonedb.v2.binary, zonedb.v1.binary";
         /// <summary>A gap this long between updates, in milliseconds, means that the game was busy or asleep.</summary>
         const double LateAfter = 250;
         /// <summary>A token function that has not answered is asked again this often. The first answer to come is used.</summary>
@@ -132,7 +133,7 @@ namespace ZoneDb
             try
             {
                 if ((!dial.NeedsCredential || TryRenewCredential()) && dials.Contains(dial))
-                    dial.Socket = options.Transport.Open(dial.Url, Subprotocol);
+                    dial.Socket = options.Transport.Open(dial.Url, Subprotocols);
                 return true;
             }
             catch (Exception error)

@@ -150,7 +150,19 @@ namespace ZoneDb
                 }
                 queries.Add(query);
             }
-            if (reader.Bool()) reader.Byte(); // The table of the connect hooks.
+            const int Presence = 1, Extended = 2;
+            int trailer = reader.Choice(3);
+            if (trailer == Presence || (trailer == Extended && reader.Bool())) reader.Byte(); // The table of the connect hooks.
+            for (int left = trailer == Extended ? reader.Count() : 0; left > 0; left--) Extend(new Reader(reader.Bytes()));
+        }
+
+        /// <summary>Applies one of the schema's extensions, or skips it if this client has no use for it.</summary>
+        void Extend(Reader reader)
+        {
+            switch (reader.Unsigned())
+            {
+                default: break;
+            }
         }
 
         internal Signature Query(string name) => Find(queries, name);

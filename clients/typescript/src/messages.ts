@@ -4,7 +4,8 @@ import { Malformed, Reader, Writer } from "./bytes.js";
 import { readSchema, type Schema } from "./schema.js";
 import { type Key, readValue, type Value } from "./values.js";
 
-export const SUBPROTOCOL = "zonedb.v1.binary";
+/** Version 2 only adds to version 1, so this client can also use a server that has only that. */
+export const SUBPROTOCOLS = ["zonedb.v2.binary", "zonedb.v1.binary"];
 
 /** A position in the log of each of some shards. */
 export type Frontier = ReadonlyMap<number, number>;

@@ -65,8 +65,24 @@ export function readSchema(reader: Reader): Schema {
     params: fields(),
     tables: reader.list(() => readSelect(reader, tables)).flat(),
   }));
-  reader.option(reader.byte); // The table of the connect hooks.
-  return { tables, calls, queries };
+  const schema = { tables, calls, queries };
+  for (const bytes of readTrailer(reader)) {
+    const extension = new Reader(bytes);
+    EXTENSIONS[extension.varint()]?.(extension, schema);
+  }
+  return schema;
+}
+
+/** How each extension that this client uses changes the schema, by its number. The others are skipped. */
+const EXTENSIONS: Record<number, (reader: Reader, schema: Schema) => void> = {};
+
+/** Passes over the table of the connect hooks, and returns the extensions. */
+function readTrailer(reader: Reader): Uint8Array[] {
+  const form = reader.oneOf(["plain", "presence", "extended"]);
+  if (form === "presence") reader.byte();
+  if (form !== "extended") return [];
+  reader.option(reader.byte);
+  return reader.list(reader.bytes);
 }
 
 function readField(reader: Reader): Field {

@@ -60,9 +60,9 @@ async function slowWebSocket(t: TestContext) {
   await once(relay.listen(0, "127.0.0.1"), "listening");
   t.after(() => (relay.close(), sockets.forEach((socket) => socket.destroy())));
   return class extends WebSocket {
-    constructor(url: string, protocol: string) {
+    constructor(url: string, protocols: string[]) {
       port = Number(new URL(url).port);
-      super(`ws://127.0.0.1:${(relay.address() as AddressInfo).port}`, protocol);
+      super(`ws://127.0.0.1:${(relay.address() as AddressInfo).port}`, protocols);
     }
   };
 }

@@ -31,8 +31,8 @@ test("when a server fails", async (t) => {
     const sockets: WebSocket[] = [];
     let opening = Promise.resolve();
     class Held extends WebSocket {
-      constructor(url: string, protocol: string) {
-        super(url, protocol);
+      constructor(url: string, protocols: string[]) {
+        super(url, protocols);
         sockets.push(this);
       }
       emit(event: string, ...args: unknown[]): boolean {

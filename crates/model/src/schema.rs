@@ -1,5 +1,11 @@
 //! What a game declares. It is plain data, so gateways and clients use it without running the script.
 
+mod encoding;
+mod extension;
+mod version;
+
+pub use extension::Extension;
+
 use crate::query::QueryDef;
 use crate::{Cells, ColumnId, Key, Point, Row, RowId, TableId, Value};
 use serde::{Deserialize, Serialize};
@@ -12,7 +18,7 @@ pub struct Game {
     pub program: bytes::Bytes,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Schema {
     /// A table's id is its index here. Publishing only ever appends.
     pub tables: Vec<Table>,
@@ -21,6 +27,8 @@ pub struct Schema {
     pub queries: Vec<QueryDef>,
     /// If the game has connect or disconnect hooks: the table whose row, of the caller's key, they run on.
     pub presence: Option<TableId>,
+    /// All other declarations.
+    pub extensions: Vec<Extension>,
 }
 
 impl Schema {

@@ -4,7 +4,9 @@ pub mod binary;
 pub mod json;
 mod messages;
 mod ops;
+mod version;
 pub mod websocket;
 
 pub use messages::*;
 pub use ops::{At, Op, Ops};
+pub use version::{Subprotocol, Version};

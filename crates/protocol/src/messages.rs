@@ -3,7 +3,7 @@
 use crate::Ops;
 use bytes::Bytes;
 use serde::de::{self, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
@@ -149,6 +149,7 @@ pub enum ServerMessage {
     /// The game was published again.
     Game {
         version: u64,
+        #[serde(serialize_with = "schema_for_clients")]
         schema: Arc<Schema>,
     },
     /// The subscription is over, or never began.
@@ -181,7 +182,19 @@ pub struct Welcome {
     pub time: Timestamp,
     pub game_version: u64,
     /// Left out if the client has this version.
+    #[serde(serialize_with = "any_schema_for_clients")]
     pub schema: Option<Arc<Schema>>,
+}
+
+fn schema_for_clients<S: Serializer>(schema: &Schema, serializer: S) -> Result<S::Ok, S::Error> {
+    schema.for_clients().serialize(serializer)
+}
+
+fn any_schema_for_clients<S: Serializer>(
+    schema: &Option<Arc<Schema>>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    schema.as_deref().map(Schema::for_clients).serialize(serializer)
 }
 
 /// The step from one frontier to the next. A client applies it whole.

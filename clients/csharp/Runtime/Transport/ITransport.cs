@@ -5,8 +5,8 @@ namespace ZoneDb
     /// <summary>Opens WebSockets. The client polls them from the game's thread, so an implementation needs no threads or callbacks.</summary>
     public interface ITransport
     {
-        /// <summary>Begins to connect, and returns without waiting.</summary>
-        ISocket Open(string url, string subprotocol);
+        /// <summary>Begins to connect, and returns without waiting. The subprotocols to offer are separated by commas, the preferred one first.</summary>
+        ISocket Open(string url, string subprotocols);
     }
 
     /// <summary>A socket goes through these states in order, though it may never be open.</summary>

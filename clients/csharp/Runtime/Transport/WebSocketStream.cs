@@ -33,19 +33,20 @@ namespace ZoneDb
             this.onPing = onPing;
         }
 
-        public void Handshake(Uri address, string subprotocol)
+        public void Handshake(Uri address, string subprotocols)
         {
             string key = Convert.ToBase64String(RandomBytes(16)), accept;
             using (var sha1 = SHA1.Create()) accept = Convert.ToBase64String(sha1.ComputeHash(Encoding.ASCII.GetBytes(key + AcceptSuffix)));
             byte[] request = Encoding.UTF8.GetBytes(
                 $"GET {address.PathAndQuery} HTTP/1.1\r\nHost: {address.Authority}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n" +
-                $"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\nSec-WebSocket-Protocol: {subprotocol}\r\n\r\n");
+                $"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\nSec-WebSocket-Protocol: {subprotocols}\r\n\r\n");
             stream.Write(request, 0, request.Length);
 
             string[] lines = ReadResponse();
             if (!lines[0].StartsWith("HTTP/1.1 101", StringComparison.Ordinal)) throw new IOException($"the server answered {lines[0]}");
-            if (Header(lines, "Sec-WebSocket-Accept") != accept || Header(lines, "Sec-WebSocket-Protocol") != subprotocol)
-                throw new IOException($"the server does not speak {subprotocol}");
+            bool isOffered = Array.Exists(subprotocols.Split(','), offer => offer.Trim() == Header(lines, "Sec-WebSocket-Protocol"));
+            if (Header(lines, "Sec-WebSocket-Accept") != accept || !isOffered)
+                throw new IOException($"the server does not speak {subprotocols}");
         }
 
         /// <summary>Waits for a whole message, whose memory is valid until the next call. Returns false if the server has closed.</summary>

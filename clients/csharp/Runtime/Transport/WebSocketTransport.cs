@@ -20,11 +20,11 @@ namespace ZoneDb
         /// <summary>Each socket begins with the next IP address of its host, so that a dead one does not hold up every attempt.</summary>
         int turn;
 
-        public ISocket Open(string url, string subprotocol)
+        public ISocket Open(string url, string subprotocols)
         {
             var address = new Uri(url);
             if (address.Scheme != "ws" && address.Scheme != "wss") throw new ArgumentException($"{url} does not begin with ws:// or wss://");
-            return new ThreadedSocket(address, subprotocol, ValidateCertificate, Interlocked.Increment(ref turn) - 1);
+            return new ThreadedSocket(address, subprotocols, ValidateCertificate, Interlocked.Increment(ref turn) - 1);
         }
 
         sealed class ThreadedSocket : ISocket
@@ -40,9 +40,9 @@ namespace ZoneDb
             readonly CancellationTokenSource closing = new CancellationTokenSource();
             volatile SocketState state;
 
-            public ThreadedSocket(Uri address, string subprotocol, RemoteCertificateValidationCallback validate, int turn)
+            public ThreadedSocket(Uri address, string subprotocols, RemoteCertificateValidationCallback validate, int turn)
             {
-                Start("zonedb reader", () => Run(address, subprotocol, validate, turn));
+                Start("zonedb reader", () => Run(address, subprotocols, validate, turn));
             }
 
             public SocketState State => state;
@@ -60,7 +60,7 @@ namespace ZoneDb
 
             static void Start(string name, ThreadStart work) => new Thread(work) { Name = name, IsBackground = true }.Start();
 
-            void Run(Uri address, string subprotocol, RemoteCertificateValidationCallback validate, int turn)
+            void Run(Uri address, string subprotocols, RemoteCertificateValidationCallback validate, int turn)
             {
                 try
                 {
@@ -72,7 +72,7 @@ namespace ZoneDb
                         stream = encrypted;
                     }
                     var socket = new WebSocketStream(stream, ping => outbox.Add(new Outgoing { Opcode = WebSocketStream.Pong, Payload = ping }));
-                    socket.Handshake(address, subprotocol);
+                    socket.Handshake(address, subprotocols);
                     Start("zonedb writer", () => WriteAll(socket));
                     state = SocketState.Open;
                     ArraySegment<byte> message;

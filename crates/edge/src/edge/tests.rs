@@ -48,7 +48,11 @@ impl Rig {
             answered: Frontier::default(),
             token: None,
         };
-        let client = Client { address: Ipv4Addr::LOCALHOST.into(), always_needs_schema: false };
+        let client = Client {
+            address: Ipv4Addr::LOCALHOST.into(),
+            always_needs_schema: false,
+            version: zonedb_protocol::Version::V2,
+        };
         rig.edge.on_connect(rig.now, CLIENT, client, hello);
         rig.run(Duration::from_millis(10));
         assert_eq!(rig.hellos.len(), 1);

@@ -323,7 +323,8 @@ impl Session {
                 *answer = told;
                 return self.reply(message, out);
             }
-            ServerMessage::Game { version, .. } => {
+            ServerMessage::Game { version, schema } => {
+                self.client.version.admit(schema)?;
                 self.known.iter_mut().for_each(|it| it.game_version = *version)
             }
             ServerMessage::SubscriptionFailed { id, .. } => {
@@ -356,6 +357,7 @@ impl Session {
         schema: Arc<Schema>,
         out: &mut Output,
     ) -> Result<(), Error> {
+        self.client.version.admit(&schema)?;
         // A gateway may welcome a client and only then find that it cannot make its frames.
         if self.stream.is_empty() {
             self.forget_declines();

@@ -72,6 +72,7 @@ pub fn schema() -> Schema {
             selects: vec![select],
         }],
         presence: Some(HERO),
+        extensions: Vec::new(),
     }
 }
 

@@ -45,6 +45,7 @@ pub fn schema() -> Schema {
             .collect(),
         queries: vec![],
         presence: Some(PLAYER),
+        extensions: Vec::new(),
     }
 }
 

@@ -94,7 +94,8 @@ impl Clients {
         match input {
             Input::Hello(id, address, hello) => {
                 self.core.on_worked(HANDSHAKE_COST);
-                let client = Client { address, always_needs_schema: self.sockets.speaks_json(id) };
+                let version = self.sockets.version(id);
+                let client = Client { address, always_needs_schema: self.sockets.speaks_json(id), version };
                 self.core.on_connect(now, id, client, *hello);
             }
             Input::Message(id, message) => self.core.on_client(now, id, message),

@@ -7,6 +7,7 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
+use zonedb_protocol::Subprotocol;
 
 /// Never the id of a connection.
 const WAKER: Token = Token(usize::MAX);
@@ -23,7 +24,7 @@ pub struct Inlet {
 pub struct Arrival {
     pub transport: Transport,
     pub address: IpAddr,
-    pub json: bool,
+    pub subprotocol: Subprotocol,
     /// The HTTP response, which the worker sends.
     pub response: String,
     /// What the client sent behind its request.

@@ -48,6 +48,7 @@ use transport::Transport;
 use zonedb_gateway::ConnectionId;
 use zonedb_model::schema::Game;
 use zonedb_model::{Key, Moment, SessionId, Timestamp};
+use zonedb_protocol::Version;
 use zonedb_protocol::json::Translator;
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, Hello, SLOWEST_LINK_BYTES_A_SECOND, websocket};
 
@@ -131,6 +132,7 @@ struct Connection {
     pulse: pulse::Pulse,
     in_to_write: bool,
     json: Option<Box<Translator>>,
+    version: Version,
     _load: Load,
 }
 
@@ -183,6 +185,11 @@ impl Sockets {
     /// Whether a client uses the JSON encoding.
     pub fn speaks_json(&mut self, id: ConnectionId) -> bool {
         self.connections.get(id).is_some_and(|connection| connection.json.is_some())
+    }
+
+    /// The version of the protocol that a client asked for.
+    pub fn version(&mut self, id: ConnectionId) -> Version {
+        self.connections.get(id).map_or(Version::V1, |connection| connection.version)
     }
 
     pub fn counts(&self) -> Counts {
@@ -272,11 +279,13 @@ impl Sockets {
             self.counts.dismissed += 1;
             return;
         }
-        let Arrival { transport, address, json, response, mut early_bytes } = arrival;
+        let Arrival { transport, address, subprotocol, response, mut early_bytes } = arrival;
         let (id, connection) =
             self.connections.insert(Connection::new(transport, address, now + PATIENCE, load));
-        connection.json =
-            json.then(|| Box::new(Translator::new(SessionId(zonedb_net::random() % Key::LIMIT))));
+        connection.version = subprotocol.version;
+        connection.json = subprotocol
+            .is_json
+            .then(|| Box::new(Translator::new(SessionId(zonedb_net::random() % Key::LIMIT))));
         self.deadlines.push_back((now + PATIENCE, id));
         // TLS may already hold bytes that no event will announce.
         connection.reading = Reading::Queued;
@@ -336,6 +345,7 @@ impl Connection {
             pulse: pulse::Pulse::default(),
             in_to_write: false,
             json: None,
+            version: Version::V1,
             _load: load,
         }
     }

@@ -55,9 +55,9 @@ impl Opener {
         };
         let (mut stream, mut bytes, request) = self.as_handshake(address, handshake).await?;
         match request {
-            Request::WebSocket { response, json, length } => {
+            Request::WebSocket { response, subprotocol, length } => {
                 let (transport, early_bytes) = (stream.into_transport(), bytes.split_off(length));
-                self.hand_over(Arrival { transport, address, json, response, early_bytes }, source);
+                self.hand_over(Arrival { transport, address, subprotocol, response, early_bytes }, source);
                 Ok(())
             }
             Request::Http => {

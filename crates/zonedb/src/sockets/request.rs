@@ -2,7 +2,7 @@
 
 use axum::http::Uri;
 use std::net::{IpAddr, SocketAddr};
-use zonedb_protocol::{binary, json, websocket};
+use zonedb_protocol::{Subprotocol, websocket};
 
 const REQUEST_BYTES_MAX: usize = 16 << 10;
 const HEADERS_MAX: usize = 64;
@@ -12,7 +12,7 @@ pub enum Request {
     /// It took the first `length` bytes.
     WebSocket {
         response: String,
-        json: bool,
+        subprotocol: Subprotocol,
         length: usize,
     },
     Http,
@@ -52,12 +52,12 @@ fn classify(request: &httparse::Request, length: usize, origins: &Origins) -> Re
     let (Some(key), (Some("GET"), Some("13"))) = (first("sec-websocket-key"), version) else {
         return refuse("400 Bad Request", "this is not a handshake of WebSocket version 13");
     };
-    let mut offered = all("sec-websocket-protocol").flat_map(|list| list.split(',')).map(str::trim);
-    let Some(name) = offered.find(|name| [binary::SUBPROTOCOL, json::SUBPROTOCOL].contains(name)) else {
-        let why = format!("ask for the subprotocol {} or {}", binary::SUBPROTOCOL, json::SUBPROTOCOL);
+    let offered = all("sec-websocket-protocol").flat_map(|list| list.split(',')).map(str::trim);
+    let Some(subprotocol) = Subprotocol::choose(offered) else {
+        let why = format!("ask for the subprotocol {}", Subprotocol::ALL.map(|it| it.name).join(" or "));
         return refuse("400 Bad Request", &why);
     };
-    Request::WebSocket { response: websocket::response(key, name), json: name == json::SUBPROTOCOL, length }
+    Request::WebSocket { response: websocket::response(key, subprotocol.name), subprotocol, length }
 }
 
 fn refuse(status: &str, why: &str) -> Request {
