@@ -17,12 +17,6 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ## Still missed or unproven
 
 ### Safety and staying up
-- C8 is broken in two ways, in about 3 of 100,000 seeds. No call is lost or run twice by either.
-  - A gateway sends a newcomer on to its region's gateway even while it has calls under way (`bounce` in `steering.rs`). The edge must assume that those may have run,
-    so if their shard is stopped they are answered *unknown* within two seconds, and not refused (seed 20064). Keeping such a newcomer would
-    make gateways mirror other regions after every failover. A cheaper cure is to decide at the `Hello`, and to report the last call that the core started, not the last that the link read.
-  - If a gateway that some node does not know gives up on a `Welcome`, and no other gateway is left, the edge closes the connection and drops the refusals that it held back,
-    since nothing may come before a `Welcome`. A client that then waits before it reconnects has no refusal after two seconds (seed 76023).
 - Changes of members have had the most bugs, and a model found four more that the simulator had not. It checks only safety, at small bounds,
   and leaves out snapshots, founding and raft-rs itself ([membership-model.md](membership-model.md)).
 - Which of two processes with one id stops is decided by a 2 s probe, so a copy can replace a node that is only cut off. No call is lost by that.

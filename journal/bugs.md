@@ -230,3 +230,6 @@
 | A link that broke about four times a second brought a client back to one gateway again and again. The subscriptions that still waited for a snapshot were charged to the player's rate each time, until one failed for good | The simulator, seed 25437 | `a_subscription_that_is_repeated_after_a_move_counts_against_the_rates_once` |
 | After a publish had redefined a client's query while it was away, its edge forgot the positions in its token. A later move could then show an older position of one of those shards (S1) | The simulator, seed 75462 | `the_positions_of_a_bad_token_become_floors_only_if_a_gateway_vouches_for_them` |
 | Frames that waited behind a client's answers counted against no window, so a slow edge could fall over ten seconds behind. It is the likely cause of a run that broke L1 and S5 | `internet.toml --edges 0`, and reading the code | `a_client_whose_frame_waits_for_the_link_gets_no_other_until_it_has_gone` |
+| A gateway sent a newcomer on while it had calls under way. If their shard had stopped, the edge had to report them as unknown, and not as refused (C8) | The simulator, seeds 9791, 20064 and 46851 | `a_newcomer_is_not_sent_on_while_it_has_a_call_under_way` |
+| An edge that closed a connection before its `Welcome` dropped the refusals that it had held back (C8) | The simulator, seed 76023 | `a_client_that_is_closed_without_a_welcome_still_gets_its_refusals` |
+| When an edge moved several sessions of one player at once, only the last was excused from paying for its repeated subscriptions again | The simulator, seed 9784 | `each_of_a_players_sessions_may_repeat_its_subscriptions_after_a_move` |

@@ -37,6 +37,10 @@ A connection's number at a gateway is the client's own number followed by 20 bit
 The edge gives a new client to any gateway, chosen by hashing its session. That gateway finds the player's row and names the right one. Giving edges the regions would
 save this one hop on a LAN, but they would then need the map, and a way to locate a player before its first frame.
 
+A client that brings a token is sent on at its `Hello`, before the gateway starts any of its calls. One without a token is sent on once its row is found and its calls are answered.
+At first a gateway sent it on with calls under way, and the edge then had to turn their refusals into *unknown*, which broke C8 in 3 of 100,000 seeds. Keeping every newcomer that has a call
+under way would have been simpler, but after a failover most have one, so every gateway would have mirrored the dead one's whole region.
+
 Each edge tells the gateways which of them it can use. That replaced a guess: a gateway used to infer from a returning client that its gateway was dead, and kept one such client in 32 in case the neighbours were dead too.
 Now the stand-in is simply the nearest gateway that the client's edge can reach.
 

@@ -67,7 +67,6 @@ struct Client {
     sent_bytes: u64,
     credit: u64,
     is_blocked: bool,
-    last_call: u64,
 }
 
 impl Client {
@@ -238,10 +237,6 @@ impl EdgeLinks {
         match record {
             Up::Message(route, message) => {
                 let Some(&id) = link.routes.get(&route) else { return };
-                let client = self.clients.get_mut(&id).expect("a route has a client");
-                if let ClientMessage::Call(call) = &message {
-                    client.last_call = call.number;
-                }
                 self.inputs.push_back(Input::Message(id, message));
             }
             Up::Credit(route, credit) => {
@@ -267,8 +262,7 @@ impl EdgeLinks {
         let id = ConnectionId(self.last_client);
         self.links.get_mut(&edge).expect("its channel has just been read").routes.insert(route, id);
         let credit = self.limits.client_credit_bytes;
-        self.clients
-            .insert(id, Client { edge, route, sent_bytes: 0, credit, is_blocked: false, last_call: 0 });
+        self.clients.insert(id, Client { edge, route, sent_bytes: 0, credit, is_blocked: false });
         self.inputs.push_back(Input::Hello(id, edge, open.address, Box::new(open.hello)));
         let ends = open.unsubscribed.into_iter().map(ClientMessage::Unsubscribe);
         self.inputs.extend(ends.map(|end| Input::Message(id, end)));
@@ -316,7 +310,7 @@ impl EdgeLinks {
             }
             // The edge keeps its clients' connections alive, also while they have no gateway.
             ServerMessage::Heartbeat => {}
-            ServerMessage::Goodbye(_) => return self.end(id, |route, _| Down::Message(route, message)),
+            ServerMessage::Goodbye(_) => return self.end(id, |route| Down::Message(route, message)),
             message => link.channel.sender.send_in_turn(route, &Down::Message(route, message)),
         }
         link.note_congestion(&mut self.inputs);
@@ -331,16 +325,23 @@ impl EdgeLinks {
     }
 
     /// Ends a connection, and asks its edge to resume it on the given gateway, or after an error on any other.
-    /// `has_belonged` says whether the client has ever stood in this gateway's region.
-    pub fn hand_over(&mut self, id: ConnectionId, to: Result<GatewayId, Error>, has_belonged: bool) {
-        self.end(id, |route, last_call| Down::HandOver { route, to, last_call, has_belonged });
+    /// The gateway has started no call above `last_call`. `has_belonged` says whether the client has ever stood in
+    /// this gateway's region.
+    pub fn hand_over(
+        &mut self,
+        id: ConnectionId,
+        to: Result<GatewayId, Error>,
+        last_call: u64,
+        has_belonged: bool,
+    ) {
+        self.end(id, |route| Down::HandOver { route, to, last_call, has_belonged });
     }
 
-    fn end(&mut self, id: ConnectionId, last_record: impl FnOnce(Route, u64) -> Down) {
-        let Some(Client { edge, route, last_call, .. }) = self.clients.remove(&id) else { return };
+    fn end(&mut self, id: ConnectionId, last_record: impl FnOnce(Route) -> Down) {
+        let Some(Client { edge, route, .. }) = self.clients.remove(&id) else { return };
         let link = self.links.get_mut(&edge).expect("a client has a link");
         link.routes.remove(&route);
-        link.channel.sender.send(route, &last_record(route, last_call));
+        link.channel.sender.send(route, &last_record(route));
         self.inputs.push_back(Input::Gone(id));
     }
 

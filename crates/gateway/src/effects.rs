@@ -28,6 +28,8 @@ pub enum Effect {
     HandOver {
         id: ConnectionId,
         to: Result<GatewayId, Error>,
+        /// The core has not started, and never will start, any call with a higher number.
+        last_call: u64,
         /// Whether the client has ever stood in this gateway's region.
         has_belonged: bool,
     },

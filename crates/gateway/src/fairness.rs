@@ -47,9 +47,17 @@ pub struct Rates {
     pub subscriptions: Allowance,
     pub anchors: Allowance,
     pub zones: Allowance,
-    /// The subscriptions that its last connection to close was charged for, and got no snapshot of. An edge repeats
-    /// them when it brings the client back, and they are not charged again.
+    /// The subscriptions that its closed connections were charged for, and got no snapshot of. An edge repeats them
+    /// when it brings a client back, and they are not charged again.
     pub interrupted: Vec<Subscription>,
+}
+
+impl Rates {
+    /// Remembers a closed connection's subscriptions. The identity can have paid for no more than one burst at once.
+    pub fn note_interrupted<'a>(&mut self, paid: impl Iterator<Item = &'a Subscription>, limits: &Limits) {
+        self.interrupted.extend(paid.cloned());
+        self.interrupted.drain(..self.interrupted.len().saturating_sub(2 * limits.subscriptions));
+    }
 }
 
 /// The signed-in players, or the guests.

@@ -495,14 +495,14 @@ impl Gateway {
 
     fn close(&mut self, id: ConnectionId, farewell: Farewell) {
         self.cx.metrics.redirects += u64::from(matches!(farewell, Farewell::HandOver(Ok(_))));
-        let mut has_belonged = false;
+        let (mut last_call, mut has_belonged) = (0, false);
         if let Some(connection) = self.clients.named(id) {
             connection.tell_answers(&mut self.cx);
-            has_belonged = connection.has_belonged();
+            (last_call, has_belonged) = (connection.last_call(), connection.has_belonged());
         }
         self.cx.effects.0.push(match farewell {
             Farewell::Goodbye(error) => Effect::Tell(id, ServerMessage::Goodbye(error)),
-            Farewell::HandOver(to) => Effect::HandOver { id, to, has_belonged },
+            Farewell::HandOver(to) => Effect::HandOver { id, to, last_call, has_belonged },
         });
         self.forget(id);
     }
@@ -539,7 +539,9 @@ impl Gateway {
                 Effect::Send(to, message) => send(to, message),
                 Effect::Tell(id, message) => edges.tell(id, message),
                 Effect::VouchForToken(id) => edges.vouch_for_token(id),
-                Effect::HandOver { id, to, has_belonged } => edges.hand_over(id, to, has_belonged),
+                Effect::HandOver { id, to, last_call, has_belonged } => {
+                    edges.hand_over(id, to, last_call, has_belonged)
+                }
             }
         }
     }

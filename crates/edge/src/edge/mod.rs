@@ -347,6 +347,9 @@ impl Edge {
     }
 
     fn close(&mut self, slot: Slot, last_message: ServerMessage) {
+        if let Some(session) = self.sessions.get(slot) {
+            session.release_refusals(&mut self.effects);
+        }
         let closed = self.remove(slot).map(|id| Effect::Close(id, last_message));
         self.effects.extend(closed);
     }

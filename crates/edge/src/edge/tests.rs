@@ -4,7 +4,7 @@ use super::*;
 use crate::{EdgeLinks, Input};
 use std::net::Ipv4Addr;
 use zonedb_model::{Frontier, Grid, HistoryId, Key, SessionId, Timestamp};
-use zonedb_protocol::{Frame, Welcome};
+use zonedb_protocol::{Answer, Frame, Welcome};
 
 const CLIENT: ConnectionId = ConnectionId(1);
 
@@ -17,6 +17,8 @@ struct Rig {
     hellos: Vec<(usize, ConnectionId, bool)>,
     /// The clients whose frames a gateway was told may go on.
     drained: Vec<ConnectionId>,
+    /// The answers that the client has been told.
+    answers: Vec<Answer>,
     /// The last message of its connection.
     closed: Option<ServerMessage>,
 }
@@ -34,6 +36,7 @@ impl Rig {
             links,
             hellos: Vec::new(),
             drained: Vec::new(),
+            answers: Vec::new(),
             closed: None,
         };
         rig.links.iter_mut().for_each(|links| links.set_state(None, true));
@@ -69,6 +72,7 @@ impl Rig {
                     Effect::Send(_, message) => {
                         self.links.iter_mut().for_each(|links| links.on_message(message.clone()))
                     }
+                    Effect::Tell(_, ServerMessage::Answer { answer, .. }) => self.answers.push(answer),
                     Effect::Close(_, message) => self.closed = Some(message),
                     _ => {}
                 }
@@ -91,7 +95,7 @@ impl Rig {
     /// Has the client's gateway hand it over, and returns where it goes and whether it was sent there.
     fn hand_over(&mut self, to: Result<usize, Error>) -> (usize, bool) {
         let (from, id, _) = *self.hellos.last().unwrap();
-        self.links[from].hand_over(id, to.map(|to| GatewayId(to as u64)), true);
+        self.links[from].hand_over(id, to.map(|to| GatewayId(to as u64)), u64::MAX, true);
         self.run(Duration::from_millis(5));
         self.hellos.last().map(|&(gateway, _, was_sent)| (gateway, was_sent)).unwrap()
     }
@@ -201,4 +205,17 @@ fn while_its_gateway_takes_nothing_only_a_client_with_many_waiting_calls_is_refu
         call(&mut rig, window + waiting + 1);
         assert_eq!(rig.edge.sessions.get(0).unwrap().has_early_replies(), is_refused);
     }
+}
+
+#[test]
+fn a_client_that_is_closed_without_a_welcome_still_gets_its_refusals() {
+    let mut rig = Rig::new(1);
+    let (name, args, born) = Default::default();
+    let call = zonedb_protocol::Call { number: 1, name, args, settled_below: 1, born };
+    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Call(call));
+    let answer = Answer::Refused(unavailable("the player's zone has stopped"));
+    rig.links[0].tell(rig.hellos[0].1, ServerMessage::Answer { number: 1, answer: answer.clone() });
+    rig.hand_over(Err(unavailable("it cannot welcome the client")));
+    assert!(rig.closed.is_some());
+    assert_eq!(rig.answers, [answer]);
 }

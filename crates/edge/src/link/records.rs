@@ -69,7 +69,7 @@ pub enum Down {
     HandOver {
         route: Route,
         to: Result<GatewayId, Error>,
-        /// The gateway has not seen, and never will see, any call with a higher number.
+        /// The gateway has not started, and never will start, any call with a higher number.
         last_call: u64,
         /// Whether the client has ever stood in this gateway's region.
         has_belonged: bool,

@@ -269,7 +269,7 @@ impl Session {
         self.reply(ServerMessage::Answer { number: call.number, answer: Answer::Refused(refusal) }, out)
     }
 
-    /// Tells the client something, or keeps it until the `Welcome`, before which nothing may come.
+    /// Tells the client something, or keeps it until the `Welcome`.
     pub fn reply(&mut self, message: ServerMessage, out: &mut Output) -> Result<(), Error> {
         if self.is_welcomed() {
             self.tell(message, out);
@@ -279,6 +279,12 @@ impl Session {
             return Err(Error::new(ErrorCode::Overloaded, "too many requests came before the welcome"));
         }
         Ok(())
+    }
+
+    /// The connection is about to be closed. Refusals that were waiting for a `Welcome` go out without one (C8).
+    pub fn release_refusals(&mut self, effects: &mut Vec<Effect>) {
+        let answers = self.early_replies.drain(..).filter(|it| matches!(it, ServerMessage::Answer { .. }));
+        effects.extend(answers.map(|answer| Effect::Tell(self.id, answer)));
     }
 
     fn send(&self, message: ClientMessage, out: &mut Output) {

@@ -38,6 +38,11 @@ impl Connection {
         self.calls.unanswered > 0
     }
 
+    /// The number of the last call that this connection has taken up, or 0.
+    pub fn last_call(&self) -> u64 {
+        self.calls.last_number
+    }
+
     pub(super) fn call(
         &mut self,
         cx: &mut Context,

@@ -186,8 +186,8 @@ impl Connection {
                 }
                 Err(lack) => {
                     has_lacked = true;
-                    if matches!(lack, Lack::Shards(_) | Lack::Past(..)) {
-                        self.bounce(cx)?;
+                    if matches!(lack, Lack::Shards(_) | Lack::Past(..)) && self.bounce(cx)? {
+                        break;
                     }
                     waiting_for = self.mend(cx, services, lack).or(waiting_for);
                 }

@@ -88,7 +88,7 @@ impl Connection {
         cx: &mut Context,
         services: &mut Services,
         greeting: Greeting,
-    ) -> Result<(), Error> {
+    ) -> Result<(), Farewell> {
         let map = cx.map();
         let time = self.connected.1 + (cx.now - self.connected.0);
         let welcome = Welcome {
@@ -102,6 +102,10 @@ impl Connection {
         };
         cx.effects.tell(self.id, ServerMessage::Welcome(Box::new(welcome)));
         greeting.token.map_or(Ok(()), |token| self.resume(cx, services, token))?;
-        greeting.early.into_iter().try_for_each(|message| self.on_message(cx, services, message))
+        // The token says where the client is. If it belongs elsewhere, it goes before any of its calls is started.
+        if self.stream.frontier().shards().any(|shard| services.feeds.mirror(shard).is_none()) {
+            self.bounce(cx)?;
+        }
+        Ok(greeting.early.into_iter().try_for_each(|message| self.on_message(cx, services, message))?)
     }
 }

@@ -2,8 +2,11 @@
 //!
 //! Any gateway can serve any client, so this is about cost alone: without it every gateway would mirror
 //! every zone. A newcomer is sent on at once only if serving it would take new mirrors. Anyone else is
-//! handed over at leisure, straight after a frame, when it has a fresh token and no call in the air. That goes
-//! for a zone that this gateway shares, too, or a crowd would stay with whichever gateway had it first.
+//! handed over at leisure, straight after a frame, when it has a fresh token. That goes for a zone that this
+//! gateway shares, too, or a crowd would stay with whichever gateway had it first.
+//!
+//! No client is ever handed over while it has a call under way. Its edge would have to assume that the call has run,
+//! and could no longer pass on a refusal (C1, C8).
 
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
@@ -16,6 +19,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_WITH_THE_MAP: Duration = Duration::from_millis(200);
 /// A client that was sent here, and seems to belong elsewhere, may have been sent by a gateway with a newer map.
 const PATIENCE_WITH_THE_SENT: Duration = Duration::from_secs(12);
+/// A newcomer that belongs elsewhere waits this long for its answers, and is then served here. Only a shard that has
+/// stopped takes longer, and that must not stall the client's queries (L3).
+const PATIENCE_WITH_ANSWERS: Duration = Duration::from_millis(400);
 /// The distances at which a stand-in is looked for. The threads of a dead process may have served a large area.
 const STAND_INS_WITHIN_ZONES: [i32; 6] = [1, 2, 3, 5, 8, 13];
 
@@ -28,11 +34,13 @@ pub struct Steering {
     belonged_in: Option<ShardId>,
     /// When to hand it over.
     due: Option<Moment>,
+    /// Until when it may wait for its answers, as a newcomer that belongs elsewhere.
+    answers_due: Option<Moment>,
 }
 
 impl Steering {
     pub fn new(redirected: bool) -> Self {
-        Self { may_bounce: true, was_sent: redirected, belonged_in: None, due: None }
+        Self { may_bounce: true, was_sent: redirected, belonged_in: None, due: None, answers_due: None }
     }
 
     pub fn note_frame(&mut self) {
@@ -53,11 +61,16 @@ impl Connection {
         gateway.filter(|gateway| *gateway != me).map(|gateway| Farewell::HandOver(Ok(gateway)))
     }
 
-    /// For a client whose stream needs mirrors that this gateway does not have.
-    pub(super) fn bounce(&self, cx: &Context) -> Result<(), Farewell> {
+    /// Sends on a newcomer whose stream needs mirrors that this gateway does not have. Returns whether it is only
+    /// waiting for its answers before it goes, in which case no mirror should be opened for it.
+    pub(super) fn bounce(&mut self, cx: &Context) -> Result<bool, Farewell> {
         let may_bounce = self.steering.may_bounce && !self.steering.was_sent;
         let zone = self.zone().filter(|zone| may_bounce && !cx.map().serves(cx.config.id, *zone));
-        let Some(farewell) = zone.and_then(|zone| self.better_gateway(cx, zone)) else { return Ok(()) };
+        let Some(farewell) = zone.and_then(|zone| self.better_gateway(cx, zone)) else { return Ok(false) };
+        if self.has_unanswered_calls() {
+            rare!("gateway: a newcomer waits for its answers before it is sent on");
+            return Ok(cx.now < *self.steering.answers_due.get_or_insert(cx.now + PATIENCE_WITH_ANSWERS));
+        }
         rare!("gateway: a newcomer is sent on");
         Err(farewell)
     }

@@ -62,8 +62,8 @@ impl Connection {
     /// The connection is closing. If its edge brings the client back, it will repeat what is still starting.
     pub fn note_interrupted(&self, cx: &Context, services: &mut Services) {
         if self.stream.is_starting() {
-            let rates = services.fairness.rates(self.caller, cx.config.limits_of(self.is_guest));
-            rates.interrupted = self.stream.starting().cloned().collect();
+            let limits = cx.config.limits_of(self.is_guest);
+            services.fairness.rates(self.caller, limits).note_interrupted(self.stream.starting(), limits);
         }
     }
 

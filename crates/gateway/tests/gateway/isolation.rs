@@ -438,3 +438,18 @@ fn a_subscription_that_is_repeated_after_a_move_counts_against_the_rates_once() 
     assert_eq!(failures(|_| 1), 0);
     assert_eq!(failures(|moves| 100 * moves), 64, "new subscriptions are still counted");
 }
+
+#[test]
+fn each_of_a_players_sessions_may_repeat_its_subscriptions_after_a_move() {
+    let mut world = World::new(2, |_| {});
+    for moves in 1..=3 {
+        world.rig.connection = 1 << 20 | moves;
+        let clients = [10, 11].map(|session| world.rig.connect_session(10, session, None));
+        for (first_id, client) in [100, 200].into_iter().zip(clients) {
+            (0..64).for_each(|id| world.subscribe(client, city(first_id + id, 1)));
+        }
+        clients.into_iter().for_each(|client| world.rig.gateway.on_disconnect(world.rig.now, client));
+    }
+    world.play(1);
+    assert!(!world.told.iter().any(|it| matches!(it, ServerMessage::SubscriptionFailed { .. })));
+}

@@ -96,11 +96,16 @@ impl Rig {
 
     /// `game_version` is that of the game which the player has met before, if any.
     pub fn connect(&mut self, player: u64, game_version: Option<u64>) -> ConnectionId {
+        self.connect_session(player, player, game_version)
+    }
+
+    /// The same, for one of several sessions of a player. The connection has the session's number.
+    pub fn connect_session(&mut self, player: u64, session: u64, game_version: Option<u64>) -> ConnectionId {
         let admitted =
             Admitted { caller: Key(player), is_guest: self.are_guests, credential: None, edge: EDGE };
         let hello = Hello {
             credential: String::new(),
-            session: SessionId(player),
+            session: SessionId(session),
             connection: self.connection,
             redirected: self.are_redirected,
             known: game_version.map(|game_version| Known { history: HISTORY, game_version }),
@@ -108,8 +113,8 @@ impl Rig {
             answered: Frontier::default(),
             token: self.token.take(),
         };
-        self.gateway.on_connect(self.now, Timestamp(self.now.0), ConnectionId(player), admitted, hello);
-        ConnectionId(player)
+        self.gateway.on_connect(self.now, Timestamp(self.now.0), ConnectionId(session), admitted, hello);
+        ConnectionId(session)
     }
 
     /// Plays the node, and returns what clients are told.

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_edge::Input;
 use zonedb_model::query::{Operand, QueryDef, Scope, Select, Source};
-use zonedb_model::request::{Answer, Outcome};
-use zonedb_model::schema::{Schema, Table};
-use zonedb_model::{Cells, ColumnSet, GatewayId, Position, ShardId, TableId, Value};
-use zonedb_protocol::{ClientMessage, ServerMessage, Subscription, SubscriptionId};
+use zonedb_model::request::{Answer, Ask, Decline, Outcome};
+use zonedb_model::schema::{CallDef, Schema, Table};
+use zonedb_model::{Cells, ColumnSet, GatewayId, Position, ShardId, TableId, Timestamp, Value};
+use zonedb_protocol::{Call, ClientMessage, ServerMessage, Subscription, SubscriptionId};
 
 const PLAYERS: usize = 640;
 
@@ -64,4 +64,39 @@ fn those_whose_own_gateway_has_failed_go_to_its_nearest_neighbour_that_has_not()
 fn the_neighbour_keeps_them() {
     assert_eq!(sent_on(2, &[]), [(2, PLAYERS)].into());
     assert_eq!(sent_on(2, &[2]), [].into());
+}
+
+/// Its edge could only report such a call as unknown, however the next gateway answered (C8).
+#[test]
+fn a_newcomer_is_not_sent_on_while_it_has_a_call_under_way() {
+    for is_shard_stopped in [false, true] {
+        let join = CallDef { name: "join".into(), table: TableId(0), key: None, params: Vec::new() };
+        let servers = (0..40).map(|zone| Some(GatewayId(1 + zone / 2))).collect();
+        let mut rig = Rig::among(servers, Schema { calls: vec![join], ..schema() }, |_| {});
+        rig.gateway.on_edge_input(rig.now, Input::Usable(EDGE, (1..=20).map(GatewayId).collect()));
+        let id = rig.connect(1, None);
+        let subscription = Subscription { id: SubscriptionId(1), query: "me".into(), args: Cells::default() };
+        rig.gateway.on_client(rig.now, id, ClientMessage::Subscribe(subscription));
+        let (name, args) = ("join".into(), Cells::default());
+        let call = Call { number: 1, name, args, settled_below: 1, born: Timestamp(0) };
+        rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
+
+        let serve = |takes_calls: bool| {
+            move |ask: &Ask| match ask {
+                Ask::Call(_) if !takes_calls => Err(Decline::NotWriter(None)),
+                _ => {
+                    let outcome = Outcome::Committed(Value::Bool(true));
+                    Ok(Answer::Done { shard: ShardId(20), position: Position(1), outcome })
+                }
+            }
+        };
+        let mut told = rig.pass(Duration::from_millis(50), serve(false));
+        told.extend(rig.pass(Duration::from_secs(2), serve(!is_shard_stopped)));
+        let first = told
+            .iter()
+            .find(|it| matches!(it, ServerMessage::Answer { .. } | ServerMessage::Redirect { .. }));
+        assert!(matches!(first, Some(ServerMessage::Answer { .. })), "{told:?}");
+        assert_eq!(told.iter().any(|it| matches!(it, ServerMessage::Redirect { .. })), !is_shard_stopped);
+        assert_eq!(!rig.feed_requests.is_empty(), is_shard_stopped, "only a long wait is worth a mirror");
+    }
 }
