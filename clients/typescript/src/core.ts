@@ -217,7 +217,7 @@ export class Core {
     const isFinal =
       error.code === "limit"
         ? this.link.isWelcomed && this.link.isEvictedAgain(now)
-        : error.code === "protocol" || error.code === "unauthorized";
+        : ["protocol", "unauthorized", "forbidden"].includes(error.code);
     if (!isFinal) return this.fail(now, "goodbye");
     this.stop(error, "goodbye");
     this.events.push({ type: "stopped", error });

@@ -59,6 +59,7 @@ const CODES = [
   "idle",
   "clock",
   "expired",
+  "forbidden",
 ] as const;
 
 export type Reset = (typeof RESETS)[number];

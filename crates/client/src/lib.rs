@@ -30,5 +30,5 @@ pub use crate::core::{
     Config, Core, Disconnect, Effect, Event, Observer, Rows, Saved, SocketId, TooManyCalls, Violation,
 };
 pub use client::{Builder, Change, Client, Committed, Error, Row, Snapshot, Subscription, Traffic};
-pub use jwt::sign_jwt;
+pub use jwt::{sign_jwt, sign_jwt_with};
 pub use serde_json::json;

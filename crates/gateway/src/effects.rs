@@ -1,5 +1,7 @@
 //! What a gateway asks of its driver.
 
+use std::sync::Arc;
+use zonedb_model::access::Claims;
 use zonedb_model::{EdgeId, GatewayId, Key, Message, NodeId, Peer};
 pub use zonedb_protocol::ConnectionId;
 use zonedb_protocol::{Error, ServerMessage};
@@ -12,6 +14,8 @@ pub struct Admitted {
     pub is_guest: bool,
     /// For a new guest: the credential to present from now on.
     pub credential: Option<String>,
+    /// What its JWT says about it.
+    pub claims: Arc<Claims>,
     /// The edge that holds its connection.
     pub edge: EdgeId,
 }

@@ -18,10 +18,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_edge::{EdgeLinks, Input};
+use zonedb_model::access::Kick;
 use zonedb_model::map::{GatewayReport, Map, MapUpdate};
 use zonedb_model::request::Ask;
+use zonedb_model::schema::Schema;
 use zonedb_model::usage::Cost;
-use zonedb_model::{FastMap, Message, Moment, NodeId, Peer, Timestamp, rare};
+use zonedb_model::{FastMap, Key, Message, Moment, NodeId, Peer, Timestamp, rare};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, Hello, ServerMessage};
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(50);
@@ -46,6 +48,8 @@ pub struct Gateway {
     /// The size of each frame that is being written.
     drafts: FastMap<ClientId, usize>,
     presences: Presences,
+    /// Each player's latest kick since the last upkeep.
+    kicks: FastMap<Key, Kick>,
     next_upkeep: Moment,
     next_report: Moment,
     stopping_since: Option<Moment>,
@@ -59,6 +63,7 @@ impl Gateway {
             clients: Clients::default(),
             drafts: FastMap::default(),
             presences: Presences::default(),
+            kicks: FastMap::default(),
             next_upkeep: now,
             next_report: now,
             stopping_since: None,
@@ -90,6 +95,7 @@ impl Gateway {
             (Message::RowsFound(found), Some(services)) => services.router.on_rows_found(now, &found),
             (Message::Pong { map_version }, _) => cx.cluster.on_pong(now, node, map_version, &mut cx.effects),
             (Message::NodeTime(time), _) => self.presences.on_node_time(node, time),
+            (Message::Kicks(kicks), _) => self.on_kicks(node, kicks),
             (Message::Map(update), _) => self.on_map(update),
             (Message::Writing(shards), _) => {
                 shards.into_iter().for_each(|shard| cx.cluster.learn_writer(shard, node));
@@ -115,9 +121,29 @@ impl Gateway {
         self.cx.cluster.on_link_down(node);
     }
 
+    fn on_kicks(&mut self, node: NodeId, kicks: Vec<Kick>) {
+        let taken = kicks.iter().map(|kick| kick.id).collect();
+        self.cx.effects.send(node, Message::KicksTaken { gateway: self.cx.config.id, kicks: taken });
+        for kick in kicks {
+            if self.kicks.get(&kick.id.player).is_none_or(|other| other.id < kick.id) {
+                self.kicks.insert(kick.id.player, kick);
+            }
+        }
+    }
+
+    /// Connections are not indexed by player. Kicks wait for the upkeep, so that any number of them cost one scan.
+    fn carry_out_kicks(&mut self) {
+        let kicks = std::mem::take(&mut self.kicks);
+        let kicked = self.clients.iter().filter_map(|it| Some((it.client, kicks.get(&it.caller)?)));
+        for (client, kick) in kicked.collect::<Vec<_>>() {
+            self.with(client, |connection, cx, _| connection.on_kick(cx, kick));
+        }
+    }
+
     fn on_map(&mut self, update: MapUpdate) {
         let id = self.cx.config.id;
-        let gist = |map: &Map| (map.game_version, map.gateways.contains_key(&id), map.game.schema.presence);
+        let hooks = |schema: &Schema| schema.presence.map(|table| (table, schema.access().has_admit_hook));
+        let gist = |map: &Map| (map.game_version, map.gateways.contains_key(&id), hooks(&map.game.schema));
         let (old_game, was_listed, old_hooks) = self.map().map(gist).unwrap_or_default();
         if !self.cx.cluster.on_map(update) {
             return;
@@ -146,6 +172,7 @@ impl Gateway {
         }
         for client in self.clients.iter().map(|connection| connection.client).collect::<Vec<_>>() {
             self.with(client, |connection, cx, services| {
+                connection.update_readable_claims(cx);
                 if let Some(schema) = schema.as_ref().filter(|_| connection.is_welcomed()) {
                     connection.on_new_game(cx, schema);
                 }
@@ -352,6 +379,9 @@ impl Gateway {
     }
 
     fn upkeep(&mut self) {
+        if !self.kicks.is_empty() {
+            self.carry_out_kicks();
+        }
         let (cx, services) = (&mut self.cx, self.services.as_mut().expect("it has a map"));
         let now = cx.now;
         self.next_upkeep = now + UPKEEP_EVERY;
@@ -436,7 +466,7 @@ impl Gateway {
                 self.presences.retry((finished.client, presence.clone()));
             }
             self.with(finished.client, |connection, cx, services| {
-                connection.on_finished(cx, finished);
+                connection.on_finished(cx, finished)?;
                 connection.welcome_if_due(cx, services)
             });
         }

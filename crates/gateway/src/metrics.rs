@@ -26,6 +26,10 @@ pub struct Metrics {
     pub resumes: u64,
     pub resets: u64,
     pub redirects: u64,
+    /// Connections that the game's `onAdmit` hook refused.
+    pub refused_connections: u64,
+    /// Connections that a kick ended.
+    pub kicks: u64,
     pub mirrored_txns: u64,
     pub pictures: u64,
     pub feeds_reopened: u64,
@@ -49,7 +53,7 @@ impl AddAssign<&Self> for Metrics {
         add! {
             connections, mirrors, unanswered_calls, stalled_connections, calls, refusals, answer_time, answers,
             frames, frame_bytes, frame_wait, holds, resumes, resets, redirects, mirrored_txns, pictures,
-            feeds_reopened, work_nanos, heavy_work_nanos
+            feeds_reopened, refused_connections, kicks, work_nanos, heavy_work_nanos
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Only data lives here, with the few pure functions that everyone must compute alike.
 
+pub mod access;
 mod cells;
 pub mod codec;
 pub mod edge;

@@ -1,5 +1,6 @@
 //! The line between a shard and the runtime of a game's logic. Neither knows the other.
 
+use crate::access::Claims;
 use crate::schema::Game;
 use crate::{Cells, ColumnId, Key, Point, Row, RowId, TableId, Timestamp, Value};
 use std::time::Duration;
@@ -33,6 +34,8 @@ pub enum Entry<'a> {
     Returned(&'a str),
     Connect,
     Disconnect,
+    /// Decides whether a connection may go on. It only reads.
+    Admit,
 }
 
 /// One transaction's view of its shard, with its own writes. A row that it has placed in another
@@ -71,6 +74,14 @@ pub trait Host {
     /// Fails if the row may be in another shard, where its timer would still fire. It does nothing if the row has no
     /// such timer, or is known not to exist.
     fn cancel_timer(&mut self, on: RowId, handler: &str) -> Result<(), String>;
+    /// The claims of the caller of a call, or of the player of `onAdmit` or `onConnect`.
+    fn claims(&self) -> &Claims {
+        Claims::NONE
+    }
+    /// Ends the connections of the player whose row this run is addressed to.
+    fn kick(&mut self, _reason: &str) -> Result<(), String> {
+        Err("this host has no connections".into())
+    }
     fn log(&mut self, line: &str);
     /// Logs the full text of an error that a caller is told only in part. Any client can cause these, so a host may drop some.
     fn log_details(&mut self, details: &str);

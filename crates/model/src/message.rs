@@ -1,5 +1,6 @@
 //! Everything that servers say to each other. Any message may be lost or late.
 
+use crate::access::{Kick, KickId};
 use crate::edge::EdgeMessage;
 use crate::feed::{FeedEvent, FeedRequest};
 use crate::fencing::Fencing;
@@ -77,4 +78,11 @@ pub enum Message {
     Busy,
     /// Between an edge and a gateway, on a network of their own.
     Edge(EdgeMessage),
+    /// From a shard's writer to every gateway process. Each of its threads answers `KicksTaken`.
+    Kicks(Vec<Kick>),
+    KicksTaken {
+        /// The thread that answers.
+        gateway: GatewayId,
+        kicks: Vec<KickId>,
+    },
 }

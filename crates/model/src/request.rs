@@ -3,12 +3,14 @@
 //! A writer queues nothing and forwards nothing for an asker: it runs a request now, or declines it
 //! and says why. The asker keeps the order and tries again.
 
+use crate::access::Claims;
 use crate::log::Receipt;
 use crate::{
     CallId, Cells, Frontier, GatewayId, Key, NodeId, Position, RowId, SessionId, ShardId, TableId, Timestamp,
     Value,
 };
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// One attempt. The network may lose or delay it, but like TCP it never delivers it twice.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,6 +72,8 @@ pub struct Call {
     pub born: Timestamp,
     /// The archives that the gateway has searched for this call without finding it, if any.
     pub searched: Option<Box<Searched>>,
+    /// The caller's roles and the claims that the game reads, if it has any.
+    pub claims: Option<Arc<Claims>>,
 }
 
 /// Looks for a call in the records that a shard archived when the call's row left it.
@@ -102,6 +106,11 @@ pub struct Presence {
     pub online: bool,
     /// A game that has hooks for `row`.
     pub game_version: u64,
+    /// The player's roles and the claims that the game reads, if it has any.
+    pub claims: Option<Arc<Claims>>,
+    /// The game has an `onAdmit` hook, which must run first. The outcome is then the hook's rejection, or the
+    /// logical timestamp of the admission as an integer.
+    pub needs_admission: bool,
 }
 
 /// The players that a gateway has let in and whose shards may not know of it. No writer runs `onDisconnect`

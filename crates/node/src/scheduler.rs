@@ -186,6 +186,7 @@ fn function_of(entry: Entry<'_>) -> &str {
     match entry {
         Entry::Call(name) | Entry::Handler(name) | Entry::Returned(name) => name,
         Entry::Connect => "onConnect()",
+        Entry::Admit => "onAdmit()",
         Entry::Disconnect => "onDisconnect()",
     }
 }

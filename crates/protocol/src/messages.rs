@@ -282,4 +282,7 @@ pub enum ErrorCode {
     Clock,
     /// The connection has outlasted its JWT. Resume with a new one.
     Expired,
+    /// The game has refused this connection, or has kicked its player. The message is the game's reason.
+    /// Only in version 2.
+    Forbidden,
 }

@@ -111,6 +111,17 @@ declare module "zonedb" {
     /** The row must be in this zone, or the transaction fails. To reach any other, send it a message. */
     cancelTimer<F extends Fields>(table: AnyTable, key: Key, handler: Handler<F>): void;
 
+    /** The roles in the caller's JWT. A guest has none. Only calls, `onAdmit` and `onConnect` know them. */
+    readonly roles: string[];
+    hasRole(role: string): boolean;
+    /** A claim of the caller's JWT that the game declares with `claims`, or undefined if the JWT lacks it. */
+    claim<T = unknown>(name: string): T | undefined;
+    /**
+     * Once this transaction has committed, ends every connection of the player whose row it is addressed to, and
+     * tells the clients why. The game needs an `onAdmit` hook on that table, which can keep the player out.
+     */
+    kick(reason: string): void;
+
     /** Ends the transaction, undoes it, and tells the caller why. It cannot be caught. */
     reject(reason: string): never;
     /** Writes to the node's log, as `console.log` does. */
@@ -122,6 +133,12 @@ declare module "zonedb" {
   export interface Call<F extends Fields> {
     /** Runs the call where the row with this argument's key is, rather than the caller's. */
     addressedTo(param: keyof F): Call<F>;
+    /** Refuses every caller whose JWT has none of these roles. */
+    requires(...roles: [string, ...string[]]): Call<F>;
+  }
+  export interface Query {
+    /** Refuses every subscriber whose JWT has none of these roles, also when it resumes. */
+    requires(...roles: [string, ...string[]]): Query;
   }
   export interface Handler<F extends Fields> {
     /** Runs on the sender's row if the message is rejected, or its row does not exist. */
@@ -144,6 +161,13 @@ declare module "zonedb" {
   /** Runs on the caller's row of `table` when a player comes online, and not when it merely reconnects. */
   export function onConnect(table: AnyTable, run: (ctx: Context) => void): unknown;
   export function onDisconnect(table: AnyTable, run: (ctx: Context) => void): unknown;
+  /**
+   * Runs on the caller's row of `table` for every connection and every resume, before anything else. It may only
+   * read. `ctx.reject` refuses the connection, and so does an exception.
+   */
+  export function onAdmit(table: AnyTable, run: (ctx: Context) => void): unknown;
+  /** The claims of players' JWTs that `ctx.claim` may read. Export it under any name. */
+  export function claims(...names: [string, ...string[]]): unknown;
 
   /** Stands for a value that is known only when a client subscribes. Pass it on, without testing or reading it. */
   export interface Argument<T> {
@@ -183,5 +207,5 @@ declare module "zonedb" {
   export function query<F extends Fields>(
     params: F,
     build: (q: QueryBuilder, args: { [K in keyof F]: Argument<F[K]["__value"]> }) => Scoped | Scoped[],
-  ): unknown;
+  ): Query;
 }

@@ -103,9 +103,32 @@ function numberOf(table) {
   return table.number;
 }
 
+function namesOf(names, example) {
+  const areNames = names.length > 0 && names.every((name) => typeof name === "string" && name !== "");
+  need(areNames, `expected one or more names, as in ${example}`);
+  return names;
+}
+
+function rolesFor(spec, roles) {
+  need(
+    !spec.roles,
+    '.requires() may be used once: give it every role that is enough, as in .requires("gm", "admin")',
+  );
+  return namesOf(roles, '.requires("gm")');
+}
+
 class Call extends Declaration {
   addressedTo(key) {
     return new Call({ call: { ...this.spec.call, key } }, this.run);
+  }
+  requires(...roles) {
+    return new Call({ call: { ...this.spec.call, roles: rolesFor(this.spec.call, roles) } }, this.run);
+  }
+}
+
+class Query extends Declaration {
+  requires(...roles) {
+    return new Query({ query: { ...this.spec.query, roles: rolesFor(this.spec.query, roles) } });
   }
 }
 
@@ -121,6 +144,8 @@ export const call = (on, params, run) =>
 export const handler = (params, run) => new Handler({ handler: fieldsOf(params) }, runnable(run));
 export const onConnect = (on, run) => new Declaration({ connect: numberOf(on) }, runnable(run));
 export const onDisconnect = (on, run) => new Declaration({ disconnect: numberOf(on) }, runnable(run));
+export const onAdmit = (on, run) => new Declaration({ admit: numberOf(on) }, runnable(run));
+export const claims = (...names) => new Declaration({ claims: namesOf(names, 'claims("name")') });
 
 class Operand {
   constructor(spec) {
@@ -202,7 +227,7 @@ export function query(types, build) {
       return select.spec;
     });
   globalThis.__zonedb_probe?.(selectsFor, builder, params, args); // See `probe.js`.
-  return new Declaration({ query: { params, selects: selectsFor(builder, args) } });
+  return new Query({ query: { params, selects: selectsFor(builder, args) } });
 }
 
 /** For the runtime: what a game exports, in the order declared. */

@@ -3,6 +3,8 @@
 //! Reading an argument can run the game's own code, by a getter, so the host is borrowed only once all
 //! arguments have been read.
 
+mod access;
+
 use crate::budget::Budget;
 use crate::convert::{Converter, Values};
 use crate::copies::excerpt;
@@ -35,6 +37,7 @@ thread_local! {
 pub(crate) struct Run<'a> {
     game: &'a Bindings,
     convert: &'a Converter,
+    entry: Entry<'a>,
     host: RefCell<&'a mut dyn Host>,
     pub rejection: Cell<Option<String>>,
     /// The stack at the last `throw` of something that is not an `Error`.
@@ -86,25 +89,29 @@ fn object_of(cx: &Cx, functions: impl IntoIterator<Item = (&'static str, Native)
 pub(crate) fn for_game(cx: &Cx) -> JsResult<JsObject> {
     let methods = [
         ("get", Native(get)),
-        ("insert", Native(insert)),
-        ("update", Native(update)),
-        ("delete", Native(delete)),
+        ("insert", Native(|run, args| insert(run.for_writing()?, args))),
+        ("update", Native(|run, args| update(run.for_writing()?, args))),
+        ("delete", Native(|run, args| delete(run.for_writing()?, args))),
         ("ownedBy", Native(owned_by)),
         ("within", Native(within)),
         ("find", Native(|run, args| between(run, args, 2))),
         ("between", Native(|run, args| between(run, args, 3))),
-        ("send", Native(send)),
-        ("setTimer", Native(set_timer)),
-        ("cancelTimer", Native(cancel_timer)),
+        ("send", Native(|run, args| send(run.for_writing()?, args))),
+        ("setTimer", Native(|run, args| set_timer(run.for_writing()?, args))),
+        ("cancelTimer", Native(|run, args| cancel_timer(run.for_writing()?, args))),
         ("random", Native(random)),
         ("reject", Native(reject)),
         ("log", Native(log)),
+        ("hasRole", Native(access::has_role)),
+        ("claim", Native(access::claim)),
+        ("kick", Native(|run, args| access::kick(run.for_writing()?, args))),
     ];
     let getters = [
         ("caller", Native(|run, _| run.key(run.host().caller()))),
         ("key", Native(|run, _| run.key(Some(run.host().row().key())))),
         ("sender", Native(|run, _| run.key(run.host().sender().map(RowId::key)))),
         ("now", Native(now)),
+        ("roles", Native(access::roles)),
     ];
     let assemble: Function = cx.eval(include_str!("../js/context.js"))?;
     assemble.call((object_of(cx, methods)?, object_of(cx, getters)?))
@@ -152,10 +159,10 @@ fn pay(cx: &Cx, budget: &Budget, steps: i64) -> JsResult<()> {
 }
 
 impl<'a> Run<'a> {
-    pub fn new(game: &'a Bindings, host: &'a mut dyn Host) -> Self {
+    pub fn new(game: &'a Bindings, entry: Entry<'a>, host: &'a mut dyn Host) -> Self {
         game.convert.reset();
         let (rejection, thrown_at, found) = Default::default();
-        Self { game, convert: &game.convert, host: RefCell::new(host), rejection, thrown_at, found }
+        Self { game, convert: &game.convert, entry, host: RefCell::new(host), rejection, thrown_at, found }
     }
 
     /// Makes this the run that the game's `ctx` means, while `act` lasts.
@@ -186,11 +193,15 @@ impl<'a> Run<'a> {
             .or_else(|details| self.convert.fail_with(Failure { public: without_numbers(&details), details }))
     }
 
-    /// The rejection for a failed run. A call's goes to its caller, so its details are logged instead.
-    pub fn rejection_for(&self, entry: Entry, failure: Failure) -> String {
-        let Entry::Call(name) = entry else { return failure.details };
+    /// The rejection for a failed run. If that goes to a client, its details are logged instead.
+    pub fn rejection_for(&self, failure: Failure) -> String {
+        let what = match self.entry {
+            Entry::Call(name) => format!("the call `{name}`"),
+            Entry::Admit => "`onAdmit`".into(),
+            _ => return failure.details,
+        };
         if failure.details != failure.public {
-            self.host().log_details(&format!("the call `{name}` failed: {}", failure.details));
+            self.host().log_details(&format!("{what} failed: {}", failure.details));
         }
         failure.public
     }

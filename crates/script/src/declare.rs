@@ -5,7 +5,8 @@ use crate::rounding::ExactDefault;
 use crate::signatures::{Role, Signatures};
 use serde::Deserialize;
 use serde_json::Value as Json;
-use zonedb_model::schema::{CallDef, Field, Schema, Table, Type};
+use zonedb_model::access::{Requirement, Rules};
+use zonedb_model::schema::{CallDef, Extension, Field, Schema, Table, Type};
 use zonedb_model::{ColumnId, FastMap, Point, TableId, Value};
 
 const TABLES_LIMIT: usize = 256;
@@ -18,6 +19,8 @@ pub(crate) struct Declared {
     /// The names under which the hooks are exported.
     pub connect: Option<String>,
     pub disconnect: Option<String>,
+    pub admit: Option<String>,
+    access: Rules,
     /// Those of the earlier games, with this game's added.
     pub signatures: Signatures,
     pub exact_defaults: Vec<ExactDefault>,
@@ -50,11 +53,13 @@ pub(crate) type Number = u32;
 #[serde(rename_all = "lowercase")]
 enum Spec {
     Table(Vec<FieldSpec>),
-    Call { table: Number, params: Vec<FieldSpec>, key: Option<String> },
+    Call { table: Number, params: Vec<FieldSpec>, key: Option<String>, roles: Option<Vec<String>> },
     Handler(Vec<FieldSpec>),
-    Query { params: Vec<FieldSpec>, selects: Vec<queries::SelectSpec> },
+    Query { params: Vec<FieldSpec>, selects: Vec<queries::SelectSpec>, roles: Option<Vec<String>> },
     Connect(Number),
     Disconnect(Number),
+    Admit(Number),
+    Claims(Vec<String>),
 }
 
 #[derive(Deserialize)]
@@ -125,6 +130,10 @@ pub(crate) fn read(
     for export in &exports {
         declared.add(export, &reading, previous).map_err(|reason| format!("`{}`: {reason}", export.name))?;
     }
+    declared.access.has_admit_hook = declared.admit.is_some();
+    if declared.access != *Rules::NONE {
+        declared.schema.extensions.push(Extension::Access(declared.access.clone()));
+    }
     Ok(declared)
 }
 
@@ -132,6 +141,8 @@ impl Declared {
     fn add(&mut self, export: &Export, reading: &Reading, previous: &Schema) -> Result<(), String> {
         let (name, schema) = (export.name.clone(), &mut self.schema);
         let mut params = |role, specs| params(&mut self.signatures, role, &export.name, specs, reading);
+        let required =
+            |roles: &Option<_>| roles.clone().map(|roles| Requirement { name: export.name.clone(), roles });
         match &export.spec {
             Spec::Table(specs) => {
                 let table = table(
@@ -147,7 +158,8 @@ impl Declared {
                 schema.tables.push(table);
                 schema.tables.sort_by_key(|table| table.id);
             }
-            Spec::Call { table, params: specs, key } => {
+            Spec::Call { table, params: specs, key, roles } => {
+                self.access.calls.extend(required(roles));
                 let params = by_id(params(Role::Call, specs)?);
                 let key = key.as_deref().map(|key| address(&params, key)).transpose()?;
                 let call = CallDef { name, params, table: reading.ids.get(*table)?, key };
@@ -155,17 +167,22 @@ impl Declared {
                 schema.calls.push(call);
             }
             Spec::Handler(specs) => self.handlers.push((name, by_id(params(Role::Handler, specs)?))),
-            Spec::Query { params: specs, selects } => {
+            Spec::Query { params: specs, selects, roles } => {
+                self.access.queries.extend(required(roles));
                 let query = queries::read(name, params(Role::Query, specs)?, selects, schema, reading)?;
                 schema.queries.push(query);
             }
-            Spec::Connect(table) | Spec::Disconnect(table) => {
+            Spec::Claims(names) => self.access.claims.extend_from_slice(names),
+            Spec::Connect(table) | Spec::Disconnect(table) | Spec::Admit(table) => {
                 let table = reading.ids.get(*table)?;
-                let hook =
-                    if let Spec::Connect(_) = export.spec { &mut self.connect } else { &mut self.disconnect };
+                let hook = match export.spec {
+                    Spec::Connect(_) => &mut self.connect,
+                    Spec::Disconnect(_) => &mut self.disconnect,
+                    _ => &mut self.admit,
+                };
                 if hook.replace(name).is_some() || *schema.presence.get_or_insert(table) != table {
                     return Err(
-                        "a game has at most one onConnect and one onDisconnect, on the same table".into()
+                        "a game has at most one onAdmit, one onConnect and one onDisconnect, on the same table".into()
                     );
                 }
             }

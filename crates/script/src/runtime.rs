@@ -38,6 +38,9 @@ pub(crate) struct Bindings {
     calls: FastMap<String, Routine>,
     connect: Option<Routine>,
     disconnect: Option<Routine>,
+    admit: Option<Routine>,
+    /// The names of the claims that the game declares.
+    pub claims: Vec<String>,
     /// Thrown to end a run that has been rejected. Made once, since a new error records the stack.
     pub stop: Js,
 }
@@ -86,7 +89,7 @@ impl Logic for Runtime {
             let returned: Js = function.call((ctx.clone(), convert.arguments(&routine.params, args)?))?;
             if let Entry::Call(_) = entry { convert.outcome(&returned) } else { Ok(Value::Null) }
         };
-        let run = Run::new(bindings, host);
+        let run = Run::new(bindings, entry, host);
         let attempt = || {
             let result = invoke();
             let result = match (run.rejection.take(), result, engine.budget.spent()) {
@@ -96,7 +99,7 @@ impl Logic for Runtime {
                 }
                 (None, Err(error), _) => {
                     let failure = engine.explain(&error, run.thrown_at.take(), &bindings.convert.vetted);
-                    Err(run.rejection_for(entry, failure))
+                    Err(run.rejection_for(failure))
                 }
                 (None, Ok(_), Some(spent)) => Err(format!("`{}`: {}", routine.params.title, spent.reason())),
                 (None, Ok(value), None) => Ok(value),
@@ -147,6 +150,8 @@ impl Bindings {
             calls: calls.collect::<JsResult<_>>()?,
             connect: hook(&declared.connect)?,
             disconnect: hook(&declared.disconnect)?,
+            admit: hook(&declared.admit)?,
+            claims: schema.access().claims.clone(),
             stop: context::uncatchable(cx, "rejected")?,
         })
     }
@@ -163,6 +168,7 @@ impl Bindings {
             }
             Entry::Connect => Ok(self.connect.as_ref()),
             Entry::Disconnect => Ok(self.disconnect.as_ref()),
+            Entry::Admit => Ok(self.admit.as_ref()),
         }
     }
 }

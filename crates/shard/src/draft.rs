@@ -14,6 +14,7 @@ use crate::state::State;
 use rand::RngCore;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use zonedb_model::access::Claims;
 use zonedb_model::log::{Letter, LetterId, TimerRequest};
 use zonedb_model::logic::Host;
 use zonedb_model::planted::Bug;
@@ -44,6 +45,8 @@ pub struct Effects {
     pub minted: u64,
     /// The large owners that were deleted. Their rows count as deleted too, unless they are in `writes`.
     pub emptied: BTreeSet<RowId>,
+    /// The row of a player who is kicked, and the reason.
+    pub kick: Option<(RowId, String)>,
 }
 
 pub struct Draft<'a> {
@@ -55,6 +58,7 @@ pub struct Draft<'a> {
     bytes: usize,
     /// How many of the writes only delete a row along with its owner. They do not count towards the limit.
     cascaded: usize,
+    pub claims: Option<&'a Claims>,
     pub effects: Effects,
 }
 
@@ -66,7 +70,17 @@ impl<'a> Draft<'a> {
         wall: Timestamp,
         scene: Scene,
     ) -> Self {
-        Self { state, writer, schema, wall, scene, bytes: 0, cascaded: 0, effects: Effects::default() }
+        Self {
+            state,
+            writer,
+            schema,
+            wall,
+            scene,
+            bytes: 0,
+            cascaded: 0,
+            claims: None,
+            effects: Effects::default(),
+        }
     }
 
     pub fn table(&self, id: TableId) -> Result<&'a Table, String> {
@@ -198,6 +212,26 @@ impl Host for Draft<'_> {
 
     fn sender(&self) -> Option<RowId> {
         self.scene.sender
+    }
+
+    fn claims(&self) -> &Claims {
+        self.claims.unwrap_or(Claims::NONE)
+    }
+
+    fn kick(&mut self, reason: &str) -> Result<(), String> {
+        let Some(table) = self.schema.presence.filter(|_| self.schema.access().has_admit_hook) else {
+            return Err(
+                "ctx.kick needs an `onAdmit` hook, which decides whether the player may come back".into()
+            );
+        };
+        if table != self.scene.row.table() {
+            let table = &self.table(table)?.name;
+            return Err(format!(
+                "ctx.kick works only in a run that is addressed to a `{table}`: send that row a message"
+            ));
+        }
+        self.effects.kick = Some((self.scene.row, shorten(reason.to_owned())));
+        Ok(())
     }
 
     fn now(&self) -> Timestamp {

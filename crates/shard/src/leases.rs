@@ -9,6 +9,7 @@
 //! confirmed. So it does not matter where that news is delayed, or why. All the times that the rule needs are in
 //! the lease, which moves with its row, so a new writer and a new zone carry on where the last one stopped.
 
+use crate::admission::PendingKick;
 use crate::draft::Scene;
 use crate::limits::{CHORES_PER_TICK, LEASES_PER_ROW};
 use crate::shard::{Context, Held, Writer};
@@ -17,6 +18,7 @@ use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
+use zonedb_model::access::KickId;
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
@@ -39,14 +41,47 @@ pub trait Gateways {
 
     /// Whether any gateway's last report has a connection of this player that no shard had confirmed.
     fn is_unconfirmed(&self, row: RowId) -> bool;
+
+    /// Whether every running gateway has told this node that it has taken this kick.
+    fn have_all_acknowledged(&self, kick: KickId) -> bool;
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredLeases", into = "StoredLeases")]
 pub struct Leases {
     /// The last hook was the connect hook.
     online: bool,
-    /// Never empty. The latest news is last.
+    /// The latest news is last. It is empty only while there is a kick.
     held: Vec<Lease>,
+    pub kick: Option<Box<PendingKick>>,
+}
+
+/// Older data has `(online, held)` here, which is encoded like the first two variants.
+#[derive(Serialize, Deserialize)]
+enum StoredLeases {
+    Offline(Vec<Lease>),
+    Online(Vec<Lease>),
+    Kicked { online: bool, held: Vec<Lease>, kick: Box<PendingKick> },
+}
+
+impl From<StoredLeases> for Leases {
+    fn from(stored: StoredLeases) -> Self {
+        match stored {
+            StoredLeases::Offline(held) => Self { online: false, held, kick: None },
+            StoredLeases::Online(held) => Self { online: true, held, kick: None },
+            StoredLeases::Kicked { online, held, kick } => Self { online, held, kick: Some(kick) },
+        }
+    }
+}
+
+impl From<Leases> for StoredLeases {
+    fn from(Leases { online, held, kick }: Leases) -> Self {
+        match kick {
+            Some(kick) => Self::Kicked { online, held, kick },
+            None if online => Self::Online(held),
+            None => Self::Offline(held),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,6 +105,15 @@ enum Status {
 impl Leases {
     pub fn is_online(&self) -> bool {
         self.online
+    }
+
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.held.iter().map(|lease| lease.session)
+    }
+
+    fn needs_review(&self, row: RowId, wall: Timestamp, gateways: &dyn Gateways) -> bool {
+        self.kick.as_ref().is_some_and(|kick| kick.is_undelivered(gateways) || kick.is_over(wall, gateways))
+            || self.reviewed(row, wall, gateways).is_some()
     }
 
     /// The leases that are left at `wall`, if they are not the same as these.
@@ -143,10 +187,21 @@ impl LeaseWatch {
 impl Transaction<'_> {
     pub fn presence(mut self, context: &mut Context, news: &Presence) -> Held {
         let lacks_hooks = context.schema.presence != Some(news.row.table());
-        if news.online && lacks_hooks && context.game_version < news.game_version {
+        if news.online && (lacks_hooks || news.needs_admission) && context.game_version < news.game_version {
             return self.reply(Err(Decline::Early));
         }
-        let done = Outcome::Committed(Value::Null);
+        self.claims.clone_from(&news.claims);
+        let mut done = Outcome::Committed(Value::Null);
+        if news.needs_admission {
+            if context.must_wait(self.state, Entry::Admit) {
+                return self.reply(Err(Decline::Early));
+            }
+            if let Err(reason) = self.admit(context, news) {
+                rare!("shard: a connection was refused");
+                return self.answer(Cause::Upkeep, Outcome::Rejected(reason));
+            }
+            done = Outcome::Committed(Value::Int(self.txn.stamp.0 as i64));
+        }
         let mut leases = self.state.books.leases.get(&news.row).cloned().unwrap_or_default();
         // Within one connection, an opening says more than a presumed death, and a closing more than either.
         let rank = |status| match status {
@@ -160,6 +215,10 @@ impl Transaction<'_> {
             lease.session == session && (lease.connection, rank(lease.status)) >= (connection, rank(status))
         };
         if leases.held.iter().any(known) || !online && Bug::NeverCloseLeases.is_planted() {
+            // Without a transaction of its own, a deposed writer could admit a player whom its successor has banned.
+            if news.needs_admission {
+                return self.answer(Cause::Upkeep, done);
+            }
             let (shard, position) = (self.state.id, self.state.position);
             return self.reply(Ok(Answer::Done { shard, position, outcome: done }));
         }
@@ -197,10 +256,17 @@ impl Transaction<'_> {
 
     /// Makes no transaction if nothing has changed, or if the row has moved on.
     fn review_leases(mut self, context: &mut Context, row: RowId, gateways: &dyn Gateways) {
-        let Some(leases) = self.state.books.leases.get(&row) else { return };
-        let Some(held) = leases.reviewed(row, self.wall, gateways) else { return };
-        let (online, disconnects) = (leases.online, leases.online && held.is_empty());
-        self.note(Note::Leases(row, (!held.is_empty()).then_some(Leases { online, held })));
+        let leases = self.state.books.leases.get(&row);
+        let Some(leases) = leases.filter(|it| it.needs_review(row, self.wall, gateways)) else { return };
+        let held = leases.reviewed(row, self.wall, gateways).unwrap_or_else(|| leases.held.clone());
+        let kick = leases.kick.clone().filter(|kick| !kick.is_over(self.wall, gateways));
+        if let Some(pending) = kick.as_ref().filter(|kick| kick.is_undelivered(gateways)) {
+            rare!("shard: a kick is repeated");
+            self.writer.tail.announce_kick(pending.kick.clone());
+        }
+        let (online, disconnects) = (leases.online && !held.is_empty(), leases.online && held.is_empty());
+        let is_kept = !held.is_empty() || kick.is_some();
+        self.note(Note::Leases(row, is_kept.then_some(Leases { online, held, kick })));
         if disconnects {
             rare!("shard: last lease expired");
             self.hook(context, Entry::Disconnect, row);
@@ -214,8 +280,7 @@ pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Contex
     let (wall, watch) = (context.wall, &mut writer.lease_watch);
     if wall >= watch.next_scan || watch.next_scan - wall > CHECK_EVERY {
         watch.next_scan = wall + CHECK_EVERY;
-        let changed =
-            state.books.leases.iter().filter(|(row, it)| it.reviewed(**row, wall, gateways).is_some());
+        let changed = state.books.leases.iter().filter(|(row, it)| it.needs_review(**row, wall, gateways));
         watch.due = changed.map(|(&row, _)| row).collect();
     }
     for _ in 0..CHORES_PER_TICK {

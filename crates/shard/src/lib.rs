@@ -12,6 +12,7 @@
 //! Nothing leaves a shard before it has committed: replies are [`Held`], and envelopes and acknowledgements
 //! are listed only up to [`Shard::committed`]. So a deposed writer can undo its tail and owe nobody a word.
 
+mod admission;
 mod age;
 mod archives;
 mod calls;

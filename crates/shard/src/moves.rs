@@ -120,7 +120,9 @@ impl Transaction<'_> {
     }
 
     pub fn carry_out(&mut self, plan: Plan, schema: &Schema) {
-        let Effects { writes, timers, timer_requests, letters, minted, emptied: _ } = plan.effects;
+        let Effects { writes, timers, timer_requests, letters, minted, emptied: _, kick } = plan.effects;
+        // This comes first, so that the kick goes along if its row moves or is deleted.
+        kick.into_iter().for_each(|(row, reason)| self.kick(row, reason));
         for (row, requests) in timer_requests {
             self.timer_requests.extend(requests.into_iter().map(|request| (row, request)));
         }

@@ -12,6 +12,7 @@ use crate::sessions::Ran;
 use crate::shard::{Context, Held};
 use crate::state::{Loaded, Note};
 use crate::transaction::Transaction;
+use zonedb_model::access::Claims;
 use zonedb_model::log::{Cause, Receipt};
 use zonedb_model::logic::{Entry, Host};
 use zonedb_model::request::{Answer, Ask, Call, Decline, Limit, Load, Outcome, Request};
@@ -128,6 +129,9 @@ impl Transaction<'_> {
         if context.schema.call_named(&call.name).is_none_or(|declared| declared.table != call.row.table()) {
             return Err(format!("the game has no call named `{}`", call.name));
         }
+        // The gateway has checked this too, but perhaps against an older game.
+        context.schema.access().check_call(&call.name, call.claims.as_deref().unwrap_or(Claims::NONE))?;
+        self.claims.clone_from(&call.claims);
         let scene =
             Scene { row: call.row, caller: Some(call.id.caller), sender: None, origin: Some(call.id) };
         self.run(context, Entry::Call(&call.name), &call.args, scene)

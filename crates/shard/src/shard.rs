@@ -17,6 +17,7 @@ use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_model::Sieve;
+use zonedb_model::access::Kick;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::feed::Outline;
 use zonedb_model::log::{Batch, Letter, LoneUpdate};
@@ -50,6 +51,8 @@ pub struct News {
     pub posted: Vec<ShardId>,
     /// At most one for each source.
     pub acks: Vec<Ack>,
+    /// For every gateway.
+    pub kicks: Vec<Kick>,
 }
 
 pub struct Shard {

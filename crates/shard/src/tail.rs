@@ -7,6 +7,7 @@ use crate::state::{Note, State, Undo};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;
+use zonedb_model::access::Kick;
 use zonedb_model::log::{Batch, Story, Txn};
 use zonedb_model::{Position, ShardId, Sieve, Stamp, codec};
 
@@ -84,6 +85,10 @@ impl Tail {
         self.open.news.acks.push(ack);
     }
 
+    pub fn announce_kick(&mut self, kick: Kick) {
+        self.open.news.kicks.push(kick);
+    }
+
     /// Logs the transaction that has brought `state` to its position.
     pub fn append(&mut self, state: &State, txn: &Txn, story: &Story) {
         codec::append(txn, &mut self.open.txns);
@@ -136,6 +141,7 @@ impl Tail {
             self.undos.drain(..batch.undos);
             news.posted.append(&mut batch.news.posted);
             news.acks.append(&mut batch.news.acks);
+            news.kicks.append(&mut batch.news.kicks);
         }
         assert!(self.committed() >= position, "position {position} does not end a sealed batch");
         // Otherwise each of a node's shards would keep the room that its part of a bulk load took.

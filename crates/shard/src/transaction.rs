@@ -12,6 +12,7 @@ use crate::sessions::value_bytes;
 use crate::shard::{Context, Writer};
 use crate::state::{Note, State, Undo, put};
 use std::sync::Arc;
+use zonedb_model::access::Claims;
 use zonedb_model::log::{Cause, Letter, Need, Receipt, Sent, Story, TimerRequest, Txn};
 use zonedb_model::logic::{Entry, without_numbers};
 use zonedb_model::{Cells, Frontier, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value};
@@ -23,6 +24,8 @@ pub struct Transaction<'a> {
     pub txn: Txn,
     /// How much of call records it has sent along with rows.
     pub carried_call_bytes: usize,
+    /// Those of the caller whose request it serves.
+    pub claims: Option<Arc<Claims>>,
     sent: Vec<Sent>,
     /// For the story.
     pub timer_requests: Vec<(RowId, TimerRequest)>,
@@ -39,6 +42,7 @@ impl<'a> Transaction<'a> {
             wall,
             txn,
             carried_call_bytes: 0,
+            claims: None,
             sent: Vec::new(),
             timer_requests: Vec::new(),
             reads: Frontier::default(),
@@ -65,6 +69,7 @@ impl<'a> Transaction<'a> {
         // Counting a large shard's rows could use up the time of the first run that deletes one.
         self.writer.indexes.bytes_owned_by(self.state, scene.row);
         let mut draft = Draft::new(self.state, self.writer, context.schema, self.wall, scene);
+        draft.claims = self.claims.as_deref();
         let value = context.logic.run(entry, args, &mut draft).map_err(shorten)?;
         if value_bytes(&value) > RESULT_BYTES {
             return Err(format!("a result may take at most {RESULT_BYTES} bytes"));

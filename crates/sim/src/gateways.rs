@@ -183,7 +183,13 @@ impl turn::Driver for Driver<'_> {
             match input {
                 Input::Hello(id, edge, _, hello) => {
                     let caller = Key(hello.credential.parse().expect("a credential is the player's key"));
-                    let admitted = Admitted { caller, is_guest: false, credential: None, edge };
+                    let admitted = Admitted {
+                        caller,
+                        is_guest: false,
+                        credential: None,
+                        claims: Default::default(),
+                        edge,
+                    };
                     let wall = self.sim.server(self.host).process.wall(self.sim.now);
                     self.core().on_connect(now, wall, id, admitted, *hello);
                 }

@@ -7,7 +7,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 use tokio::sync::mpsc;
-use zonedb_client::{Builder, Client, Event, Traffic, sign_jwt};
+use zonedb_client::{Builder, Client, Event, Traffic, sign_jwt_with};
 use zonedb_model::schema::Schema;
 use zonedb_protocol::{Frame, ServerMessage, json};
 
@@ -47,6 +47,9 @@ struct Player {
     /// Be this player, by a JWT that is signed with --jwt-secret [default: a new guest].
     #[arg(long = "as", value_name = "SUBJECT", conflicts_with = "credential")]
     subject: Option<String>,
+    /// Give that player this role. It may be repeated.
+    #[arg(long, requires = "subject")]
+    role: Vec<String>,
     /// The gateways' secret for JWTs.
     #[arg(long, env = "ZONEDB_JWT_SECRET", hide_env_values = true, value_name = "SECRET")]
     jwt_secret: Option<String>,
@@ -61,7 +64,9 @@ struct Player {
 impl Player {
     async fn connect(self, prepare: impl FnOnce(Builder) -> Builder) -> Result<Client> {
         let credential = match (self.subject, self.jwt_secret) {
-            (Some(subject), Some(secret)) => sign_jwt(&secret, &subject, JWT_LIFETIME),
+            (Some(subject), Some(secret)) => {
+                sign_jwt_with(&secret, &subject, JWT_LIFETIME, json!({ "roles": self.role }))
+            }
             (Some(_), None) => bail!(
                 "--as needs the gateways' --jwt-secret: give it, or run this in the folder where `zonedb dev` runs"
             ),

@@ -224,7 +224,7 @@ namespace ZoneDb
             if (error.Code == ErrorCode.Unavailable && Link.BeginMove(now)) return;
             bool isFinal = error.Code == ErrorCode.Limit
                 ? Link.IsWelcomed && Link.IsEvictedAgain(now)
-                : error.Code == ErrorCode.Protocol || error.Code == ErrorCode.Unauthorized;
+                : error.Code == ErrorCode.Protocol || error.Code == ErrorCode.Unauthorized || error.Code == ErrorCode.Forbidden;
             if (isFinal)
             {
                 Stop(error, Disconnect.Goodbye);

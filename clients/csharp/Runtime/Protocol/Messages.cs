@@ -196,6 +196,6 @@ namespace ZoneDb
             return answer;
         }
 
-        static Refusal ReadRefusal(ref Reader reader) => new Refusal((ErrorCode)reader.Choice(10), reader.Text());
+        static Refusal ReadRefusal(ref Reader reader) => new Refusal((ErrorCode)reader.Choice(11), reader.Text());
     }
 }

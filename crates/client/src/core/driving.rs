@@ -195,7 +195,7 @@ impl Core {
 
     fn on_goodbye(&mut self, now: Moment, error: Error) {
         let is_final = match error.code {
-            ErrorCode::Protocol | ErrorCode::Unauthorized => true,
+            ErrorCode::Protocol | ErrorCode::Unauthorized | ErrorCode::Forbidden => true,
             ErrorCode::Limit => self.link.is_welcomed() && self.link.is_evicted_again(now),
             _ => false,
         };

@@ -276,7 +276,7 @@ fn publishes() -> [Scene; 2] {
     [revealed, dropped]
 }
 
-fn stops() -> [Scene; 2] {
+fn stops() -> [Scene; 3] {
     let mut stopped = watching("a stop fails the subscriptions that have never been ready, and new ones");
     stopped.subscribe("mine", json!({})).receive(ServerMessage::Goodbye(error(ErrorCode::Unauthorized)));
     stopped.subscribe("mine", json!({})).step("online").subscribe("mine", json!({})).step("open");
@@ -285,7 +285,10 @@ fn stops() -> [Scene; 2] {
     let mut evicted = watching("a client that is evicted twice within a minute stops");
     evicted.receive(limit()).wait(0).step("open").receive(limit()).wait(60_000).step("open").welcome(7);
     evicted.receive(limit()).wait(59_999).step("open").welcome(7).receive(limit()).wait(5000);
-    [stopped, evicted]
+
+    let mut kicked = watching("a client that the game has kicked does not come back");
+    kicked.receive(ServerMessage::Goodbye(error(ErrorCode::Forbidden))).wait(5000);
+    [stopped, evicted, kicked]
 }
 
 fn slow_starts() -> [Scene; 2] {

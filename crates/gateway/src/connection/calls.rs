@@ -1,6 +1,6 @@
 //! A client's calls: which are let in, and what they are answered.
 
-use super::{Connection, SEARCHES_AT_ONCE};
+use super::{Connection, Farewell, SEARCHES_AT_ONCE};
 use crate::Limits;
 use crate::allowance::Allowance;
 use crate::context::{Context, Services};
@@ -70,8 +70,19 @@ impl Connection {
         let Call { number, name, args, settled_below, born } = call;
         let id = CallId { caller: self.caller, session: self.session, number };
         let arrival = self.arrival.as_ref().filter(|news| news.row == row).cloned();
-        let call =
-            request::Call { id, row, name, args, after: None, arrival, settled_below, born, searched: None };
+        let claims = self.access.readable.clone();
+        let call = request::Call {
+            id,
+            row,
+            name,
+            args,
+            after: None,
+            arrival,
+            settled_below,
+            born,
+            searched: None,
+            claims,
+        };
         services.router.start(cx, self.client, row, Ask::Call(call));
         Ok(())
     }
@@ -95,6 +106,8 @@ impl Connection {
         let unknown =
             || Error::new(ErrorCode::UnknownName, format!("the game has no call `{:.64}`", call.name));
         let declared = cx.map().game.schema.call_named(&call.name).ok_or_else(unknown)?;
+        let allowed = cx.schema.access().check_call(&call.name, self.access.claims());
+        allowed.map_err(|why| Error::new(ErrorCode::Unauthorized, why))?;
         schema::check(&declared.params, &call.args)
             .map_err(|why| Error::new(ErrorCode::BadArguments, why))?;
         // The client goes by the time that it was welcomed with, or by a better one.
@@ -107,7 +120,8 @@ impl Connection {
         row.ok_or_else(|| Error::new(ErrorCode::BadArguments, "a key is a whole number below 2^53"))
     }
 
-    pub fn on_finished(&mut self, cx: &mut Context, finished: Finished) {
+    /// On `Err` the connection is to be closed.
+    pub fn on_finished(&mut self, cx: &mut Context, finished: Finished) -> Result<(), Farewell> {
         match (finished.ask, finished.result) {
             (Ask::Call(call), result) => {
                 self.calls.unanswered -= 1;
@@ -129,11 +143,18 @@ impl Connection {
                     found.is_some() && self.searches_under_way.is_multiple_of(SEARCHES_AT_ONCE / 2);
                 self.stream.end_search(row, found);
             }
-            (Ask::Presence(news), Ok(request::Answer::Done { .. })) => {
-                self.arrival.take_if(|arrival| arrival.row == news.row);
+            (Ask::Presence(news), Ok(request::Answer::Done { outcome, .. })) => {
+                // A publish can change the hooks while earlier news is under way.
+                let is_latest = |arrival: &mut Box<request::Presence>| {
+                    (arrival.row, arrival.needs_admission) == (news.row, news.needs_admission)
+                };
+                if self.arrival.take_if(is_latest).is_some() {
+                    return self.on_verdict(cx, outcome);
+                }
             }
             (Ask::Presence(_) | Ask::SearchArchives(_) | Ask::Load(_) | Ask::DeadLetters { .. }, _) => {}
         }
+        Ok(())
     }
 
     fn answer(&mut self, cx: &mut Context, number: u64, answer: Answer) {

@@ -2,7 +2,8 @@
 //!
 //! A node waits for the reports of every gateway that it knows before it takes a player offline. A gateway that some
 //! node may not know has no such protection. So it welcomes a player only once the player's shard has confirmed the
-//! connection, and sends the client elsewhere if that takes too long.
+//! connection, and sends the client elsewhere if that takes too long. Every gateway does the same in a game whose
+//! `onAdmit` hook can refuse the connection.
 
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
@@ -49,7 +50,7 @@ impl Connection {
     ) -> Result<(), Farewell> {
         services.feeds.work.add(Step::Opening, 1);
         let greeting = Greeting { credential, token, early: Vec::new(), early_bytes: 0 };
-        if cx.is_known_to_nodes || cx.map().game.schema.presence.is_none() {
+        if self.access.is_admitted() && (cx.is_known_to_nodes || cx.map().game.schema.presence.is_none()) {
             self.welcome(cx, services, greeting)?;
         } else {
             rare!("gateway: a welcome waits for the player's shard");
@@ -66,21 +67,29 @@ impl Connection {
 
     /// Welcomes a waiting client if that has become safe. On `Err` the connection is to be closed.
     pub fn welcome_if_due(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
-        if let Some(greeting) = self.greeting.take_if(|_| self.arrival.is_none() || cx.is_known_to_nodes) {
+        let is_safe = || self.access.is_admitted() && (self.arrival.is_none() || cx.is_known_to_nodes);
+        if let Some(greeting) = self.greeting.take_if(|_| is_safe()) {
             self.welcome(cx, services, *greeting)?;
-        } else if let Some(greeting) = self.greeting.as_ref().filter(|_| cx.now - self.connected.0 > WAIT_MAX)
-        {
-            let why = "this gateway is not yet known to every node, and cannot reach this player's zone";
+        } else if self.greeting.is_some() && cx.now - self.connected.0 > WAIT_MAX {
+            let why = match self.access.is_admitted() {
+                true => "this gateway is not yet known to every node, and cannot reach this player's zone",
+                false => "this gateway cannot reach this player's zone, where the game's `onAdmit` must run",
+            };
             let error = Error::new(ErrorCode::Unavailable, why);
-            for message in &greeting.early {
-                if let ClientMessage::Call(call) = message {
-                    let answer = Answer::Refused(error.clone());
-                    cx.effects.tell(self.id, ServerMessage::Answer { number: call.number, answer });
-                }
-            }
+            self.refuse_early_calls(cx, &error);
             return Err(Farewell::HandOver(Err(error)));
         }
         Ok(())
+    }
+
+    /// Refuses the calls that are waiting for the `Welcome`, because the connection is being closed without one.
+    pub(super) fn refuse_early_calls(&self, cx: &mut Context, error: &Error) {
+        for message in self.greeting.iter().flat_map(|greeting| &greeting.early) {
+            if let ClientMessage::Call(call) = message {
+                let answer = Answer::Refused(error.clone());
+                cx.effects.tell(self.id, ServerMessage::Answer { number: call.number, answer });
+            }
+        }
     }
 
     fn welcome(

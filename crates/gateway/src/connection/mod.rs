@@ -1,5 +1,6 @@
 //! One client: what it may ask for, and what it is told.
 
+mod admission;
 mod billing;
 mod calls;
 mod frames;
@@ -57,6 +58,7 @@ pub struct Connection {
     /// Its turn came while its edge's window was full, and it gets another as soon as there is room.
     pub is_postponed: bool,
     is_guest: bool,
+    access: admission::Access,
     /// It is set while the `Welcome` is held back.
     greeting: Option<Box<greeting::Greeting>>,
     /// The news that the player is here, until its shard has answered. Calls to that row carry it meanwhile.
@@ -100,6 +102,7 @@ impl Connection {
             is_blocked: false,
             is_urgent: false,
             is_guest: admitted.is_guest,
+            access: admission::Access::new(cx, admitted.claims.clone()),
             greeting: None,
             arrival: None,
             leased: SmallVec::new(),
@@ -169,7 +172,18 @@ impl Connection {
         // Connections that are not counted cannot be put in order, so each has its own lease.
         let own = SessionId(1 << 63 | gateway.0.rotate_left(32) ^ u64::from(self.client.serial));
         let session = if self.number == 0 { own } else { self.session };
-        Presence { row, session, connection: self.number, gateway, online, game_version }
+        let claims = self.access.readable.clone().filter(|_| online);
+        let needs_admission = online && cx.schema.access().has_admit_hook;
+        Presence {
+            row,
+            session,
+            connection: self.number,
+            gateway,
+            online,
+            game_version,
+            claims,
+            needs_admission,
+        }
     }
 
     pub fn stream(&self) -> &Stream {

@@ -165,6 +165,8 @@ impl Connection {
         others: impl Iterator<Item = &'a Plan>,
     ) -> Result<Plan, Error> {
         let (limits, map) = (cx.config.limits_of(self.is_guest), cx.map());
+        let allowed = map.game.schema.access().check_query(&subscription.query, self.access.claims());
+        allowed.map_err(|why| Error::new(ErrorCode::Unauthorized, why))?;
         let planner =
             Planner { schema: &map.game.schema, limits, seal_key: &cx.config.seal_key, caller: self.caller };
         let plan = planner.plan(subscription)?;

@@ -101,8 +101,13 @@ impl Rig {
 
     /// The same, for one of several sessions of a player. The connection has the session's number.
     pub fn connect_session(&mut self, player: u64, session: u64, game_version: Option<u64>) -> ConnectionId {
-        let admitted =
-            Admitted { caller: Key(player), is_guest: self.are_guests, credential: None, edge: EDGE };
+        let admitted = Admitted {
+            caller: Key(player),
+            is_guest: self.are_guests,
+            credential: None,
+            claims: Default::default(),
+            edge: EDGE,
+        };
         let hello = Hello {
             credential: String::new(),
             session: SessionId(session),

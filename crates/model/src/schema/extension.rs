@@ -4,18 +4,24 @@
 //! break old clients. A new kind of declaration is therefore a variant of [`Extension`], and a game that uses none is
 //! encoded exactly as before.
 
+use crate::access;
 use serde::{Deserialize, Serialize};
 
 /// One declaration that version 1 of the schema has no field for.
 ///
 /// Variants are stored by number, so add new ones at the end. Name a table by its id, and a call or query by its name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Extension {}
+pub enum Extension {
+    /// The roles that calls and queries require, the claims that the game reads, and its `onAdmit` hook.
+    Access(access::Rules),
+}
 
 impl Extension {
     /// The name of this feature for an error message, if clients must be sent the declaration. The game then needs
     /// version 2 of the client protocol. `None` keeps the declaration on the servers, so clients of version 1 still work.
     pub fn client_feature(&self) -> Option<&'static str> {
-        match *self {}
+        match self {
+            Self::Access(_) => None,
+        }
     }
 }

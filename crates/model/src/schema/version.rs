@@ -8,7 +8,8 @@ impl Schema {
     ///
     /// This is the only place that decides it. Every feature that can put something new on the wire must be listed here.
     pub fn version_2_feature(&self) -> Option<&'static str> {
-        self.extensions.iter().find_map(Extension::client_feature)
+        let declared = self.extensions.iter().find_map(Extension::client_feature);
+        declared.or(self.access().has_admit_hook.then_some("an `onAdmit` hook"))
     }
 
     /// This schema without the extensions that only servers read.

@@ -49,6 +49,9 @@ impl Node {
                 self.commons.gateways.record(self.commons.now, report);
                 self.commons.send(from, Message::NodeTime(self.commons.wall));
             }
+            (Message::KicksTaken { gateway, kicks }, Peer::Gateway(_)) => {
+                self.commons.gateways.on_kicks_taken(gateway, &kicks)
+            }
             (Message::Order { ticket, order }, _) => self.on_order(from, ticket, order),
             (Message::Fencing(message), _) => self.on_fencing(from, message),
             _ => {}

@@ -224,6 +224,11 @@ impl Replica {
             node.metrics.answer_time += node.now - taken;
             node.send(to, Message::Reply(reply));
         }
+        if let Some(map) = node.atlas.map().filter(|_| !news.kicks.is_empty()) {
+            for (gateway, kicks) in node.gateways.address_kicks(node.now, map, &news.kicks) {
+                node.send(Peer::Gateway(gateway), Message::Kicks(kicks));
+            }
+        }
         news.acks.into_iter().for_each(|ack| Self::send_ack(node, ack));
         news.posted.into_iter().for_each(|to| self.dispatch(node, to));
     }

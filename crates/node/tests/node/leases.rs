@@ -12,7 +12,16 @@ fn row_of(player: u64) -> RowId {
 
 fn presence(player: u64, online: bool) -> Request {
     let (row, session, gateway) = (row_of(player), SessionId(1), GatewayId(1));
-    let ask = Ask::Presence(Presence { row, session, connection: 1, gateway, online, game_version: 1 });
+    let ask = Ask::Presence(Presence {
+        row,
+        session,
+        connection: 1,
+        gateway,
+        online,
+        game_version: 1,
+        claims: None,
+        needs_admission: false,
+    });
     Request { ticket: 0, shard: ZONE, awaiting: None, ask }
 }
 

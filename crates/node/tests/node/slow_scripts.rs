@@ -82,6 +82,7 @@ impl World {
             settled_below: 0,
             born: Timestamp(1_800_000_000_000_000 + self.rig.now.0),
             searched: None,
+            claims: None,
         };
         Request { ticket: self.calls, shard, awaiting: None, ask: Ask::Call(call) }
     }
@@ -194,7 +195,16 @@ fn slow_hooks_take_a_quarter_of_the_thread() {
     // Their gateway is not on the map, so their leases end by themselves.
     let arrival = |key: Key| {
         let (row, session, gateway) = (RowId::new(TableId(0), key), SessionId(key.0), GatewayId(99));
-        let presence = Presence { row, session, connection: 1, gateway, online: true, game_version: 1 };
+        let presence = Presence {
+            row,
+            session,
+            connection: 1,
+            gateway,
+            online: true,
+            game_version: 1,
+            claims: None,
+            needs_admission: false,
+        };
         Request { ticket: key.0, shard: ZONE, awaiting: None, ask: Ask::Presence(presence) }
     };
     world.ask_until_answered(writer, world.keys(ZONE).take(100).map(arrival).collect());

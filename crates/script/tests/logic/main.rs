@@ -1,5 +1,6 @@
 //! Games as their developers write them, good and bad, through the crate's public functions.
 
+mod access;
 mod bad_logic;
 mod context;
 mod dates;

@@ -107,7 +107,16 @@ fn presence(world: &mut World, key: u64, connection: u64, gateway: u64, online: 
     let (row, gateway) = (player(key), GatewayId(gateway));
     world.pursue(
         row,
-        Ask::Presence(Presence { row, session: SessionId(1), connection, gateway, online, game_version: 1 }),
+        Ask::Presence(Presence {
+            row,
+            session: SessionId(1),
+            connection,
+            gateway,
+            online,
+            game_version: 1,
+            claims: None,
+            needs_admission: false,
+        }),
     );
 }
 
@@ -117,7 +126,16 @@ fn a_call_that_overtakes_its_caller_s_arrival_runs_after_on_connect() {
     world.gateways = vec![GatewayId(1)];
     let key = world.join(A, A);
     let (row, session, gateway) = (player(key), SessionId(1), GatewayId(1));
-    let news = Presence { row, session, connection: 1, gateway, online: true, game_version: 1 };
+    let news = Presence {
+        row,
+        session,
+        connection: 1,
+        gateway,
+        online: true,
+        game_version: 1,
+        claims: None,
+        needs_admission: false,
+    };
     let call = Call { arrival: Some(news.clone().into()), ..mark(&mut world, key, 1) };
     assert_eq!((world.ask(A, Ask::Call(call.clone())), marks(&world, key)), (Err(Decline::Early), 1));
     let first = world.send(&call);
@@ -142,7 +160,16 @@ fn an_arrival_does_not_wait_for_a_newer_game_if_this_one_has_its_hook() {
     let (row, session, gateway) = (player(key), SessionId(1), GatewayId(1));
     world.pursue(
         row,
-        Ask::Presence(Presence { row, session, connection: 1, gateway, online: true, game_version: 2 }),
+        Ask::Presence(Presence {
+            row,
+            session,
+            connection: 1,
+            gateway,
+            online: true,
+            game_version: 2,
+            claims: None,
+            needs_admission: false,
+        }),
     );
     assert_eq!(marks(&world, key), 1);
 }
@@ -201,7 +228,19 @@ fn a_player_stays_online_however_many_other_sessions_come_and_go() {
     let tell = |world: &mut World, session, online| {
         let (row, session, gateway) = (player(key), SessionId(session), GatewayId(1));
         world
-            .ask(A, Ask::Presence(Presence { row, session, connection: 1, gateway, online, game_version: 1 }))
+            .ask(
+                A,
+                Ask::Presence(Presence {
+                    row,
+                    session,
+                    connection: 1,
+                    gateway,
+                    online,
+                    game_version: 1,
+                    claims: None,
+                    needs_admission: false,
+                }),
+            )
             .is_ok()
     };
     (1..=50).for_each(|session| _ = tell(&mut world, session, true));
@@ -221,7 +260,16 @@ fn a_player_whose_places_are_all_held_by_a_dead_gateway_is_not_seen_off_while_it
     let key = world.join(A, A);
     let arrive = |world: &mut World, session, gateway| {
         let (row, session, gateway) = (player(key), SessionId(session), GatewayId(gateway));
-        let news = Presence { row, session, connection: 1, gateway, online: true, game_version: 1 };
+        let news = Presence {
+            row,
+            session,
+            connection: 1,
+            gateway,
+            online: true,
+            game_version: 1,
+            claims: None,
+            needs_admission: false,
+        };
         world.ask(A, Ask::Presence(news)).is_ok()
     };
     (1..=50).for_each(|session| _ = arrive(&mut world, session, 1));
@@ -244,7 +292,16 @@ fn a_new_gateway_s_lease_does_not_lose_its_place_before_that_gateway_is_on_the_m
     let key = world.join(A, A);
     let arrive = |world: &mut World, session, gateway| {
         let (row, session, gateway) = (player(key), SessionId(session), GatewayId(gateway));
-        let news = Presence { row, session, connection: 1, gateway, online: true, game_version: 1 };
+        let news = Presence {
+            row,
+            session,
+            connection: 1,
+            gateway,
+            online: true,
+            game_version: 1,
+            claims: None,
+            needs_admission: false,
+        };
         world.ask(A, Ask::Presence(news)).is_ok()
     };
     assert!(arrive(&mut world, 1, 2));

@@ -12,7 +12,16 @@ const B: ShardId = SHARDS[1];
 /// Returns whether the shard took the news.
 fn tell(world: &mut World, key: u64, session: u64, gateway: u64, online: bool) -> bool {
     let (row, session, gateway) = (player(key), SessionId(session), GatewayId(gateway));
-    let news = Presence { row, session, connection: 1, gateway, online, game_version: 1 };
+    let news = Presence {
+        row,
+        session,
+        connection: 1,
+        gateway,
+        online,
+        game_version: 1,
+        claims: None,
+        needs_admission: false,
+    };
     let shard = world.holder(row).unwrap();
     world.ask(shard, Ask::Presence(news)).is_ok()
 }

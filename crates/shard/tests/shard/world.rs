@@ -52,6 +52,10 @@ struct Reports {
 }
 
 impl Gateways for Reports {
+    fn have_all_acknowledged(&self, _: zonedb_model::access::KickId) -> bool {
+        true
+    }
+
     fn may_be_running(&self, gateway: GatewayId) -> bool {
         self.running.contains(&gateway)
     }
@@ -191,6 +195,7 @@ impl World {
             settled_below: 0,
             born: self.wall,
             searched: None,
+            claims: None,
         }
     }
 

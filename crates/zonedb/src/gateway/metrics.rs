@@ -105,6 +105,8 @@ impl Metrics {
             ("gateway_limited_total", "Sockets closed by a limit on their address, on handshakes or on HTTP requests", listener.limited),
             ("gateway_dismissed_total", "Clients closed for bad input, silence or a limit", sockets.dismissed + listener.refused),
             ("gateway_refused_sign_ins_total", "Credentials refused", all.refused_sign_ins),
+            ("gateway_refused_connections_total", "Connections that the game's onAdmit hook refused", core.refused_connections),
+            ("gateway_kicks_total", "Connections that a kick ended", core.kicks),
             ("gateway_writes_total", "Writes to clients' sockets", sockets.writes),
             ("gateway_blocked_total", "Those that a socket did not take whole", sockets.blocked),
             ("gateway_client_sent_bytes_total", "Sent to clients", sockets.sent_bytes),

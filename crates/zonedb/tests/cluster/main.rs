@@ -1,6 +1,7 @@
 //! Tests of real processes, sockets and files. They share one binary, since each would take long to link.
 
 mod absent_rows;
+mod access;
 mod bad_input;
 mod containment;
 mod crashes;

@@ -68,6 +68,7 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
         settled_below: 1,
         born: Timestamp(1 << 50),
         searched: None,
+        claims: None,
     };
     let said = Cells::numbered([Value::Bytes(vec![1, 2, 3]), Value::Float(0.5)]);
     let presence = Presence {
@@ -77,6 +78,8 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
         gateway: GatewayId(round),
         online: true,
         game_version: 1,
+        claims: None,
+        needs_admission: false,
     };
     let ask = |awaiting, ask| Message::Request(Request { ticket: round, shard, awaiting, ask });
     let feed = |n| FeedId { shard, track: 0, opening: round * 4 + n };

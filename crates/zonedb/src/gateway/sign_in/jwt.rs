@@ -7,13 +7,16 @@ use anyhow::{Context, Result};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::Deserialize;
+use serde_json::{Map, Value};
 use std::path::Path;
 use std::time::Duration;
-use zonedb_model::Timestamp;
+use zonedb_model::{Timestamp, access};
 use zonedb_protocol::Error;
 
 /// For clocks that disagree.
 const LEEWAY_SECONDS: u64 = 30;
+/// A gateway keeps each connection's claims, and may send them along with every call.
+const CLAIMS_BYTES_MAX: usize = 16 << 10;
 
 pub struct Verifier {
     secret: Option<DecodingKey>,
@@ -33,6 +36,9 @@ pub struct Claims {
     nbf: Option<f64>,
     #[serde(rename = "aud")]
     _audience: Option<Audience>,
+    /// The rest, which are for the game.
+    #[serde(flatten)]
+    others: Map<String, Value>,
 }
 
 #[derive(Deserialize)]
@@ -44,6 +50,28 @@ enum Audience {
 }
 
 impl Claims {
+    /// What the game may learn. `roles_claim` is the name of a claim or, failing that, a path with dots into one.
+    /// Its value is a list of roles, or a string of them with spaces between.
+    pub fn for_game(&self, roles_claim: &str) -> Result<access::Claims, Error> {
+        let nested = || {
+            let (name, path) = roles_claim.split_once('.')?;
+            path.split('.').try_fold(self.others.get(name)?, |value, name| value.get(name))
+        };
+        let roles = match self.others.get(roles_claim).or_else(nested) {
+            Some(Value::String(roles)) => roles.split_whitespace().map(String::from).collect(),
+            Some(Value::Array(roles)) => roles.iter().filter_map(Value::as_str).map(String::from).collect(),
+            _ => Vec::new(),
+        };
+        let subject = Value::from(self.sub.as_str());
+        let values =
+            self.others.iter().map(|(name, value)| (name.as_str(), value)).chain([("sub", &subject)]);
+        let values: Vec<(String, _)> = values.map(|(name, value)| (name.into(), value.to_string())).collect();
+        if values.iter().map(|(name, json)| name.len() + json.len()).sum::<usize>() > CLAIMS_BYTES_MAX {
+            return Err(unauthorized(format!("the JWT's claims take more than {CLAIMS_BYTES_MAX} bytes")));
+        }
+        Ok(access::Claims { roles, values })
+    }
+
     /// How long it is from `wall` until this token would be refused.
     pub fn lasts(&self, wall: Timestamp) -> Duration {
         // It is taken for all of its last second.

@@ -54,6 +54,9 @@ pub struct Args {
     /// What a JWT's `iss` must be.
     #[arg(long, env = "ZONEDB_JWT_ISSUER", value_name = "ISS")]
     jwt_issuer: Option<String>,
+    /// The claim that lists a player's roles. It may be a path, such as realm_access.roles.
+    #[arg(long, env = "ZONEDB_JWT_ROLES_CLAIM", default_value = "roles", value_name = "NAME")]
+    jwt_roles_claim: String,
     /// One more connection of an identity closes its oldest. A guest has at most 4.
     #[arg(long, env = "ZONEDB_CONNECTIONS_EACH", default_value_t = 32, value_name = "COUNT")]
     connections_each: usize,
@@ -82,7 +85,13 @@ pub struct Pass {
 impl Pass {
     fn guest(caller: Key, credential: Option<String>) -> Self {
         Self {
-            admitted: Admitted { caller, is_guest: true, credential, edge: EdgeId::default() },
+            admitted: Admitted {
+                caller,
+                is_guest: true,
+                credential,
+                claims: Arc::default(),
+                edge: EdgeId::default(),
+            },
             expires: None,
         }
     }
@@ -155,6 +164,7 @@ impl SignIn {
                     caller: key_of_subject(&claims.sub),
                     is_guest: false,
                     credential: None,
+                    claims: claims.for_game(&self.shared.args.jwt_roles_claim)?.into(),
                     edge: EdgeId::default(),
                 };
                 let lasts = claims.lasts(wall);

@@ -27,6 +27,8 @@ pub enum Hold {
     Replication(NodeId),
     /// Gateways' requests that tell a shard that a player has connected.
     ConnectNotices,
+    /// Nodes' news that a player has been kicked.
+    Kicks,
     /// Every message of more than this many bytes.
     LargerThan(usize),
     /// Loses nothing, but passes on no more than this many bytes a second on each connection.
@@ -174,6 +176,7 @@ fn sift(holds: &[Hold], ends: [Peer; 2], message: Message) -> Option<Message> {
         (_, Message::Request(Request { ask: Ask::Presence(Presence { online: true, .. }), .. })) => {
             (!holds.contains(&Hold::ConnectNotices)).then_some(message)
         }
+        (_, Message::Kicks(_)) if holds.contains(&Hold::Kicks) => None,
         (_, Message::Replication(packet)) => {
             let passes = |item: &Item| match item {
                 Item::Envelopes { to, .. } => !holds.contains(&Hold::EnvelopesTo(*to)),

@@ -1,0 +1,82 @@
+//! What a connection's player may do: its claims, the verdict of the game's `onAdmit` hook, and kicks.
+//!
+//! The hook's verdict and a kick come from the same row, but may arrive in either order. Each has the logical
+//! timestamp of its transaction, and a kick ends the connection if that is later than the admission's.
+
+use super::{Connection, Farewell};
+use crate::context::Context;
+use std::sync::Arc;
+use zonedb_model::access::{Claims, Kick};
+use zonedb_model::request::Outcome;
+use zonedb_model::{Stamp, rare};
+use zonedb_protocol::{Error, ErrorCode};
+
+pub struct Access {
+    /// All that the credential says.
+    claims: Arc<Claims>,
+    /// The part of it that shards are sent.
+    pub readable: Option<Arc<Claims>>,
+    /// When `onAdmit` let the connection in: zero if the game had no such hook, and `None` until it has answered.
+    admitted: Option<Stamp>,
+    /// The latest kick that came before that answer.
+    early_kick: Option<Box<Kick>>,
+}
+
+impl Access {
+    pub fn new(cx: &Context, claims: Arc<Claims>) -> Self {
+        let rules = cx.schema.access();
+        let admitted = (!rules.has_admit_hook).then_some(Stamp(0));
+        Self { readable: rules.readable(&claims), claims, admitted, early_kick: None }
+    }
+
+    pub fn claims(&self) -> &Claims {
+        &self.claims
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.admitted.is_some()
+    }
+}
+
+impl Connection {
+    /// A new game may read other claims.
+    pub fn update_readable_claims(&mut self, cx: &Context) {
+        self.access.readable = cx.schema.access().readable(&self.access.claims);
+    }
+
+    /// Takes the verdict of `onAdmit`. On `Err` the connection is to be closed.
+    pub(super) fn on_verdict(&mut self, cx: &mut Context, verdict: Outcome) -> Result<(), Farewell> {
+        match verdict {
+            Outcome::Rejected(reason) => {
+                cx.metrics.refused_connections += 1;
+                Err(self.forbid(cx, reason))
+            }
+            Outcome::Committed(stamp) => {
+                self.access.admitted.get_or_insert(Stamp(stamp.as_int().unwrap_or_default() as u64));
+                self.access.early_kick.take().map_or(Ok(()), |kick| self.on_kick(cx, &kick))
+            }
+        }
+    }
+
+    /// Takes a kick of this connection's player. On `Err` the connection is to be closed.
+    pub fn on_kick(&mut self, cx: &mut Context, kick: &Kick) -> Result<(), Farewell> {
+        match self.access.admitted {
+            Some(admitted) if admitted <= kick.id.stamp => {
+                cx.metrics.kicks += 1;
+                return Err(self.forbid(cx, kick.reason.clone()));
+            }
+            None if self.access.early_kick.as_ref().is_none_or(|earlier| earlier.id < kick.id) => {
+                rare!("gateway: a kick came before a connection's admission");
+                self.access.early_kick = Some(kick.clone().into());
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn forbid(&self, cx: &mut Context, reason: String) -> Farewell {
+        let error = Error::new(ErrorCode::Forbidden, reason);
+        self.refuse_early_calls(cx, &error);
+        error.into()
+    }
+}

@@ -1,0 +1,57 @@
+//! What a game is told when it misuses roles, claims, `onAdmit` or `ctx.kick`.
+
+use super::{World, assert_says, compile};
+use zonedb_model::logic::Entry;
+use zonedb_model::{Cells, RowId};
+
+const IMPORTS: &str = "import { claims, onAdmit } from 'zonedb'; ";
+
+#[test]
+fn a_requirement_names_its_roles_once() {
+    for roles in [".requires()", ".requires(['gm'])", ".requires('')"] {
+        let game = compile(&format!("export const f = call(hero, {{}}, () => {{}}){roles};"), None);
+        assert_says(game, &["index.ts:2", ".requires(\"gm\")"]);
+    }
+    let twice = "export const f = query({}, (q) => q.from(hero).keys(1)).requires('a').requires('b');";
+    assert_says(compile(twice, None), &["index.ts:2", "may be used once"]);
+}
+
+#[test]
+fn clients_learn_no_rule_and_need_version_2_only_for_the_hook() {
+    let roles = "export const f = call(hero, { on: t.key() }, () => {}).requires('gm').addressedTo('on');";
+    let schema = compile(roles, None).unwrap().schema;
+    assert_eq!(schema.access().calls[0].roles, ["gm"]);
+    assert_eq!((schema.version_2_feature(), schema.for_clients().extensions.len()), (None, 0));
+    let hook = compile(&format!("{IMPORTS}export const door = onAdmit(hero, () => {{}});"), None).unwrap();
+    assert!(hook.schema.version_2_feature().is_some());
+}
+
+#[test]
+fn claims_must_be_declared_and_are_unknown_in_handlers() {
+    let mut world = World::new(&format!(
+        "{IMPORTS}export const used = claims('name');
+        export const known = call(hero, {{}}, (ctx) => ctx.claim('name') === undefined);
+        export const other = call(hero, {{}}, (ctx) => ctx.claim('email'));
+        export const later = handler({{}}, (ctx) => {{ ctx.hasRole('gm') }});
+        export const boot = call(hero, {{}}, (ctx) => ctx.kick(7, 'spam'));"
+    ));
+    assert_eq!(world.call("known", []), Ok(zonedb_model::Value::Bool(true)));
+    assert_says(world.call("other", []), &["index.ts:4", "claims(\"name\")"]);
+    let handled = world.run(RowId::default(), Entry::Handler("later"), &Cells::default());
+    assert_says(handled, &["index.ts:5", "as an argument"]);
+    assert_says(world.call("boot", []), &["index.ts:6", ".addressedTo()"]);
+}
+
+#[test]
+fn the_admit_hook_may_only_read_and_shows_the_client_no_hidden_value() {
+    let admit = |body: &str| {
+        let mut world =
+            World::new(&format!("{IMPORTS}export const door = onAdmit(hero, (ctx) => {{ {body} }});"));
+        world.logic.run(Entry::Admit, &Cells::default(), &mut world.zone).unwrap_err()
+    };
+    assert!(
+        admit("ctx.insert(hero, { at: { x: 1, y: 1 } })")
+            .contains("index.ts:2: `onAdmit` runs at every resume")
+    );
+    assert!(!admit("ctx.get(hero, 'hidden')").contains("hidden"));
+}

@@ -1,0 +1,223 @@
+//! Roles, claims, `onAdmit` and kicks, with the game of `docs/guides/access.md`.
+
+use crate::front_door::{Wire, hello};
+use crate::harness::relay::{Hold, Relays};
+use crate::harness::{Cluster, JWT_SECRET, PATIENCE, Shape, eventually};
+use serde_json::{Value as Json, json};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use zonedb_client::{Builder, Client, Error, Event, sign_jwt_with};
+use zonedb_model::schema::Game;
+use zonedb_model::{Key, SessionId, ShardId, Value};
+use zonedb_protocol::{ClientMessage, ErrorCode, Hello, ServerMessage, binary};
+use zonedb_script::Sources;
+
+const MORE_CALLS: &str = r#"
+export const boot = call(player, { who: t.key() }, (ctx) => ctx.kick("idle")).addressedTo("who");
+export const boot_in_vain = call(player, {}, (ctx) => {
+  ctx.kick("in vain");
+  ctx.reject("no");
+});
+export const whoami = call(player, {}, (ctx) => [...ctx.roles, ctx.hasRole("gm"), ctx.claim("name") ?? null]);
+"#;
+
+fn source() -> String {
+    let guide = include_str!("../../../../docs/guides/access.md");
+    let (code, _) = guide.split_once("```ts\n").unwrap().1.split_once("```").unwrap();
+    code.to_owned() + MORE_CALLS
+}
+
+fn compile(source: &str, previous: Option<&Game>) -> Game {
+    zonedb_script::compile(&Sources::single(source), previous).unwrap()
+}
+
+/// Two edges before two gateways.
+pub fn shape() -> Shape {
+    Shape { game: Some(compile(&source(), None)), gateways: 2, edges: 2, ..Shape::default() }
+}
+
+pub fn jwt(player: u64, claims: Json) -> String {
+    sign_jwt_with(JWT_SECRET, &player.to_string(), Duration::from_secs(3600), claims)
+}
+
+pub async fn client(cluster: &Cluster, player: u64, claims: Json) -> Client {
+    cluster.client_builder(Key(player)).credential(jwt(player, claims)).connect().await.unwrap()
+}
+
+/// A client, and the error with which it has stopped.
+struct Watched {
+    client: Client,
+    stopped: Arc<Mutex<Option<zonedb_protocol::Error>>>,
+}
+
+impl Watched {
+    async fn connect(builder: Builder) -> Self {
+        let stopped = Arc::new(Mutex::new(None));
+        let seen = stopped.clone();
+        let builder = builder.patience(PATIENCE).on_event(move |event| {
+            if let Event::Stopped(error) = event {
+                *seen.lock().unwrap() = Some(error.clone());
+            }
+        });
+        Self { client: builder.connect().await.unwrap(), stopped }
+    }
+
+    async fn assert_forbidden(&self, reason: &str) {
+        let error = eventually("the client to stop", async || self.stopped.lock().unwrap().clone()).await;
+        assert_eq!((error.code, error.message.as_str()), (ErrorCode::Forbidden, reason));
+    }
+}
+
+fn code_of<T>(result: Result<T, Error>) -> Option<ErrorCode> {
+    match result {
+        Err(Error::Refused(error)) => Some(error.code),
+        _ => None,
+    }
+}
+
+async fn ban(cluster: &Cluster, who: u64) {
+    let (who, words) = (format!("who={who}"), ["reason=spam", "--as", "ada", "--role", "gm"]);
+    let output = cluster.cli(&[&["call", "ban", &who][..], &words].concat()).await;
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[tokio::test]
+async fn calls_and_queries_that_require_a_role_refuse_all_who_lack_it() {
+    let cluster = Cluster::start(shape()).await;
+    let master = client(&cluster, 1, json!({ "roles": ["gm", "tester"], "name": "Ada" })).await;
+    let support = client(&cluster, 2, json!({ "roles": "tester support" })).await;
+    let guest = Client::builder(cluster.urls().iter()).patience(PATIENCE).connect().await.unwrap();
+
+    let text = |text: &str| Value::Text(text.into());
+    let whoami = async |client: &Client| client.call("whoami", json!({})).await.unwrap().value;
+    assert_eq!(
+        whoami(&master).await,
+        Value::List(vec![text("gm"), text("tester"), Value::Bool(true), text("Ada")])
+    );
+    assert_eq!(whoami(&guest).await, Value::List(vec![Value::Bool(false), Value::Null]));
+
+    master.call("pardon", json!({ "who": 2 })).await.unwrap();
+    for client in [&support, &guest] {
+        assert_eq!(code_of(client.call("pardon", json!({ "who": 2 })).await), Some(ErrorCode::Unauthorized));
+    }
+    assert_eq!(code_of(guest.subscribe("inspect", json!({ "who": 1 })).await), Some(ErrorCode::Unauthorized));
+    let inspected = support.subscribe("inspect", json!({ "who": 1 })).await.unwrap();
+    assert_eq!(inspected.row("player", Key(1)).unwrap().get("name"), Some(text("Ada")));
+}
+
+#[tokio::test]
+async fn a_token_does_not_resume_a_query_whose_role_the_player_has_lost() {
+    let cluster = Cluster::start(shape()).await;
+    let greet = async |hello: Hello| {
+        let mut wire = Wire::open(&cluster.edges[0], binary::SUBPROTOCOL).await;
+        wire.send(ClientMessage::Hello(hello.into())).await;
+        wire
+    };
+    let subscription = zonedb_protocol::Subscription {
+        id: zonedb_protocol::SubscriptionId(1),
+        query: "inspect".into(),
+        args: zonedb_model::Cells::numbered([Value::Int(1)]),
+    };
+    let mut wire = greet(hello(jwt(1, json!({ "roles": ["gm"] })))).await;
+    wire.send(ClientMessage::Subscribe(subscription.clone())).await;
+    let frame = wire.find(|it| if let ServerMessage::Frame(frame) = it { Some(frame) } else { None }).await;
+    let token = zonedb_protocol::Token {
+        subscriptions: vec![subscription],
+        frontier: frame.frontier,
+        seal: frame.seal,
+    };
+
+    let mut wire = greet(Hello { token: Some(token), ..hello(jwt(1, json!({}))) }).await;
+    let first_news = wire.find(|message| match message {
+        ServerMessage::SubscriptionFailed { error, .. } => Some(Some(error.code)),
+        ServerMessage::Frame(_) => Some(None),
+        _ => None,
+    });
+    assert_eq!(first_news.await, Some(ErrorCode::Unauthorized));
+}
+
+#[tokio::test]
+async fn a_ban_ends_every_connection_of_a_player_and_refuses_new_ones() {
+    let cluster = Cluster::start(shape()).await;
+    let mut tabs = Vec::new();
+    for server in cluster.edges.iter().chain(&cluster.gateways) {
+        let builder = Client::builder([format!("ws://{}/", server.address)]).credential(cluster.jwt(Key(7)));
+        let tab = Watched::connect(builder).await;
+        tabs.push((tab.client.subscribe("nearby", json!({})).await.unwrap(), tab));
+    }
+    let bystander = cluster.client(Key(8)).await;
+    tabs[0].1.client.call("walk", json!({ "to": { "x": 150, "y": 150 } })).await.unwrap();
+
+    ban(&cluster, 7).await;
+    for (_, tab) in &tabs {
+        tab.assert_forbidden("banned: spam").await;
+    }
+    assert_eq!(code_of(cluster.client_builder(Key(7)).connect().await), Some(ErrorCode::Forbidden));
+    bystander.call("walk", json!({ "to": { "x": 1, "y": 1 } })).await.unwrap();
+
+    client(&cluster, 1, json!({ "roles": ["gm"] })).await.call("pardon", json!({ "who": 7 })).await.unwrap();
+    cluster.client(Key(7)).await.call("walk", json!({ "to": { "x": 1, "y": 1 } })).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_kick_ends_sessions_and_lets_the_player_come_back() {
+    let cluster = Cluster::start(shape()).await;
+    let here = Watched::connect(cluster.client_builder(Key(7))).await;
+    let away = hello(cluster.jwt(Key(7)));
+    drop(Wire::greet(&cluster.edges[0], away.clone()).await.unwrap());
+    assert!(here.client.call("boot_in_vain", json!({})).await.is_err());
+    here.client.call("boot", json!({ "who": 7 })).await.unwrap();
+    let resumed = Wire::greet(&cluster.edges[1], Hello { connection: 2, ..away }).await;
+    assert_eq!(resumed.err(), Some(ErrorCode::Forbidden));
+    let back = cluster.client(Key(7)).await;
+    here.assert_forbidden("idle").await;
+    back.call("whoami", json!({})).await.unwrap();
+}
+
+/// Only the connection with the highest number holds the session's lease, so leases do not say where a player is.
+#[tokio::test]
+async fn a_client_cannot_hide_from_a_kick_behind_an_old_connection_number() {
+    let cluster = Cluster::start(shape()).await;
+    let mut wires = Vec::new();
+    for (gateway, connection) in cluster.gateways.iter().zip([9, 1]) {
+        let hello = Hello { session: SessionId(5), connection, ..hello(cluster.jwt(Key(7))) };
+        wires.push(Wire::greet(gateway, hello).await.unwrap().0);
+    }
+    ban(&cluster, 7).await;
+    for mut wire in wires {
+        assert_eq!(wire.goodbye().await, ErrorCode::Forbidden);
+    }
+}
+
+#[tokio::test]
+async fn a_publish_that_adds_the_hook_applies_it_to_those_who_are_connected() {
+    let open = compile(&source().replace("export const door", "const door"), None);
+    let cluster = Cluster::start(Shape { game: Some(open), ..shape() }).await;
+    let (banned, other) =
+        (Watched::connect(cluster.client_builder(Key(7))).await, cluster.client(Key(8)).await);
+    let Err(Error::Rejected { reason, .. }) = banned.client.call("boot", json!({ "who": 7 })).await else {
+        panic!("a game without the hook cannot kick")
+    };
+    assert!(reason.contains("index.ts:") && reason.contains("needs an `onAdmit` hook"), "{reason}");
+
+    let strict = source().replace("if (reason)", "if (ctx.key === 7) ctx.reject(\"not you\"); if (reason)");
+    cluster.operator.publish(compile(&strict, Some(cluster.game())), 1).await.unwrap();
+    banned.assert_forbidden("not you").await;
+    other.call("whoami", json!({})).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_kick_that_no_gateway_has_heard_of_outlives_its_writer_and_a_move_of_its_row() {
+    let relays = Relays::default();
+    let mut cluster = Cluster::start(Shape { relays: Some(relays.clone()), ..shape() }).await;
+    let player = Watched::connect(cluster.client_builder(Key(7))).await;
+    relays.hold(Hold::Kicks);
+    ban(&cluster, 7).await;
+    player.client.call("walk", json!({ "to": { "x": 150, "y": 10 } })).await.unwrap();
+    let landed = player.client.call("whoami", json!({})).await.unwrap();
+    assert_eq!(landed.shard, ShardId(1));
+    let writer = cluster.writer(landed.shard).await;
+    cluster.nodes[writer].kill();
+    relays.release();
+    player.assert_forbidden("banned: spam").await;
+}
