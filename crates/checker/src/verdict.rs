@@ -17,6 +17,7 @@ pub enum Promise {
     S1, S2, S3, S4, S5, S6, S7,
     R1, R2, R3, R4, R5,
     L1, L2, L3,
+    T1, T2, T3,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,6 +97,8 @@ counts! {
     letters,
     /// Timers that fired.
     timers,
+    /// Runs of ticks that changed something.
+    ticks,
     clients,
     /// Those whose every row was checked in every frame.
     clients_in_full,

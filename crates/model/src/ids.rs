@@ -131,6 +131,17 @@ impl RowId {
         Self((key.0 % Key::LIMIT) << 8 | u64::from(table.0))
     }
 
+    /// Stands for a zone in a run that is addressed to no row, such as a tick. Its home is that zone, and its key is the
+    /// last that the zone could mint.
+    pub fn of_zone(shard: ShardId) -> Self {
+        Self::new(TableId(0), Key(Key::LIMIT - ShardId::LIMIT as u64 + u64::from(shard.0)))
+    }
+
+    /// Whether it is from [`RowId::of_zone`].
+    pub fn is_zone(self) -> bool {
+        self.key().0 >= Key::LIMIT - ShardId::LIMIT as u64
+    }
+
     #[inline]
     pub fn table(self) -> TableId {
         TableId(self.0 as u8)

@@ -25,6 +25,7 @@ mod row;
 pub mod schema;
 mod sieve;
 pub mod sifting;
+pub mod ticks;
 mod time;
 pub mod usage;
 mod value;

@@ -5,6 +5,7 @@
 
 use crate::codec::{self, Malformed, take_bytes, take_varint};
 use crate::request::Outcome;
+use crate::ticks::TickRun;
 use crate::{CallId, Cells, CellsRef, Frontier, Position, Row, RowId, Seq, ShardId, Stamp, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -164,13 +165,20 @@ pub enum TimerRequest {
     },
     /// The row was deleted and created again, which the transaction's changes show as an update.
     CancelAll,
+    /// The same as `Set`, for a timer that is due again after every such interval.
+    Repeat {
+        handler: String,
+        interval_micros: u64,
+    },
 }
 
 impl TimerRequest {
     /// The handler whose timer it changes, unless it changes them all.
     pub fn handler(&self) -> Option<&str> {
         match self {
-            Self::Set { handler, .. } | Self::Cancel { handler } => Some(handler),
+            Self::Set { handler, .. } | Self::Cancel { handler } | Self::Repeat { handler, .. } => {
+                Some(handler)
+            }
             Self::CancelAll => None,
         }
     }
@@ -260,6 +268,12 @@ pub enum Cause {
     Cascade {
         owner: RowId,
     },
+    /// The start hook of this name has succeeded, for the first time in this zone.
+    ZoneStart {
+        name: String,
+    },
+    /// A tick has run, and has changed something.
+    Tick(TickRun),
 }
 
 /// A game's message to a row.

@@ -2,7 +2,7 @@
 
 use crate::access::Claims;
 use crate::schema::Game;
-use crate::{Cells, ColumnId, Key, Point, Row, RowId, TableId, Timestamp, Value};
+use crate::{Cells, ColumnId, Grid, Key, Point, Row, RowId, ShardId, TableId, Timestamp, Value};
 use std::time::Duration;
 
 /// A loaded game. One serves all the shards of a node, so it keeps nothing between runs.
@@ -36,6 +36,8 @@ pub enum Entry<'a> {
     Disconnect,
     /// Decides whether a connection may go on. It only reads.
     Admit,
+    /// A tick or a start hook. A tick's one argument is the milliseconds that its run stands for.
+    Tick(&'a str),
 }
 
 /// One transaction's view of its shard, with its own writes. A row that it has placed in another
@@ -50,10 +52,13 @@ pub trait Host {
     fn sender(&self) -> Option<RowId>;
     fn now(&self) -> Timestamp;
     fn random(&mut self) -> u64;
+    /// The world's grid, and the zone that this transaction runs in.
+    fn zone(&self) -> (Grid, ShardId);
 
     /// `None` if the row is not in this shard.
     fn get(&self, id: RowId) -> Option<Cells>;
-    /// These three give this shard's rows in the order of their ids.
+    /// These four give this shard's rows in the order of their ids.
+    fn all(&self, table: TableId) -> Vec<Row>;
     fn owned_by(&self, table: TableId, owner: RowId) -> Vec<Row>;
     fn within(&self, table: TableId, centre: Point, radius_mm: i32) -> Vec<Row>;
     /// Rows whose indexed `column` is from `min` to `max`, both included.
@@ -71,6 +76,14 @@ pub trait Host {
     /// Runs `handler` on a row of this shard later, wherever it is by then. A row has one timer for
     /// each handler: setting it again replaces it.
     fn set_timer(&mut self, on: RowId, handler: &str, delay: Duration, args: Cells) -> Result<(), String>;
+    /// The same, for a timer that fires after every `interval` until it is cancelled or replaced.
+    fn set_interval(
+        &mut self,
+        on: RowId,
+        handler: &str,
+        interval: Duration,
+        args: Cells,
+    ) -> Result<(), String>;
     /// Fails if the row may be in another shard, where its timer would still fire. It does nothing if the row has no
     /// such timer, or is known not to exist.
     fn cancel_timer(&mut self, on: RowId, handler: &str) -> Result<(), String>;

@@ -4,6 +4,7 @@
 
 use crate::map::{Group, Map, Member};
 use crate::schema::Game;
+use crate::ticks::TickTrouble;
 use crate::usage::Consumer;
 use crate::{GatewayId, NodeId, Position, ReplicaId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -107,6 +108,8 @@ pub struct ReplicaReport {
     pub dead_letters: u64,
     /// Set while the group has work that it is not committing. It comes from the leader, unless the data is lost.
     pub stall: Option<Stall>,
+    /// From a shard's writer only: the ticks, repeating timers and start hooks that have lately failed or been late.
+    pub tick_troubles: Vec<TickTrouble>,
 }
 
 /// A group's lack of progress. It is displayed as the rest of a sentence whose subject is the group.

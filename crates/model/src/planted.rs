@@ -50,6 +50,12 @@ pub enum Bug {
     EdgeDropsDeclinedClient,
     /// An edge tells a client nothing while its gateway does not.
     EdgeSendsNoHeartbeats,
+    /// A tick never runs again in a zone once it has thrown there, until the zone has another writer.
+    EndTickAtException,
+    /// A new writer runs a tick in a period in which the last writer has run it.
+    RepeatTickAfterFailover,
+    /// A new writer runs its zone's start hooks again.
+    StartZoneAgain,
 }
 
 #[cfg(feature = "planted")]
@@ -58,7 +64,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 29] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -85,6 +91,9 @@ impl Bug {
         Self::EdgeKeepsConnectionNumber,
         Self::EdgeDropsDeclinedClient,
         Self::EdgeSendsNoHeartbeats,
+        Self::EndTickAtException,
+        Self::RepeatTickAfterFailover,
+        Self::StartZoneAgain,
     ];
 
     #[cfg(not(feature = "planted"))]

@@ -3,6 +3,7 @@
 use crate::disk::{CheckpointJob, GroupId, Write};
 use std::time::Duration;
 use zonedb_model::map::Holds;
+use zonedb_model::ticks::TickCounts;
 use zonedb_model::{Message, NodeId, Peer, ShardId};
 
 #[derive(Clone, Debug)]
@@ -88,6 +89,10 @@ pub struct Metrics {
     pub log_bytes: u64,
     /// The game's calls, handlers and hooks that have used more than their share of time, once for each zone.
     pub throttled_functions: u64,
+    /// The game's ticks, repeating timers and start hooks that have lately failed or been late, once for each zone.
+    pub troubled_ticks: u64,
+    /// The runs of all such functions.
+    pub ticks: TickCounts,
     pub requests: u64,
     pub declined: u64,
     pub overloaded: u64,

@@ -184,7 +184,7 @@ impl Logic for Scheduler {
 /// The name that a run is charged to. No export can have a hook's.
 fn function_of(entry: Entry<'_>) -> &str {
     match entry {
-        Entry::Call(name) | Entry::Handler(name) | Entry::Returned(name) => name,
+        Entry::Call(name) | Entry::Handler(name) | Entry::Returned(name) | Entry::Tick(name) => name,
         Entry::Connect => "onConnect()",
         Entry::Admit => "onAdmit()",
         Entry::Disconnect => "onDisconnect()",

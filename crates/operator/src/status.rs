@@ -10,6 +10,7 @@ use zonedb_model::map::{Group, Map};
 use zonedb_model::operator::{
     DirectoryOrder, Disk, NodeReport, Order, Overview, ReplicaReport, Response, Role, Stall,
 };
+use zonedb_model::ticks::TickTrouble;
 use zonedb_model::{FastMap, NodeId, Peer, Position, ShardId};
 
 /// A node that takes longer counts as silent. A large cluster gets a little more for each node to be dialled.
@@ -65,6 +66,11 @@ impl Status {
     /// 0 while it has no writer.
     pub fn dead_letter_count(&self, shard: ShardId) -> u64 {
         self.writing(shard.into()).map_or(0, |(_, replica)| replica.dead_letters)
+    }
+
+    /// The ticks, repeating timers and start hooks that its writer has lately seen fail or be late.
+    pub fn tick_troubles(&self, shard: ShardId) -> &[TickTrouble] {
+        self.writing(shard.into()).map_or(&[], |(_, replica)| &replica.tick_troubles)
     }
 
     /// How many transactions its slowest replica is behind.

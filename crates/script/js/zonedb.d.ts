@@ -64,11 +64,18 @@ declare module "zonedb" {
   }
   export type Row<T extends AnyTable> = Values<T["__fields"]>;
 
+  /** A rectangle, from `min` up to, and not including, `max`. */
+  export interface Bounds {
+    readonly min: Point;
+    readonly max: Point;
+    readonly centre: Point;
+  }
+
   /** One transaction, in one zone. It reaches that zone's rows, and any other by a message. */
   export interface Context {
     /** The player whose call this is, or led to this. It is null if there is none, as in a timer. */
     readonly caller: Key;
-    /** The key of the row that this call, message, timer or hook is addressed to. */
+    /** The key of the row that this call, message, timer or hook is addressed to. In `everyZone` and `onZoneStart`, no row has it. */
     readonly key: Key;
     /** For a message, the key of the row whose transaction sent it. */
     readonly sender: Key | null;
@@ -76,9 +83,15 @@ declare module "zonedb" {
     readonly now: number;
     /** From 0 up to 1. `Math.random()` gives it too. */
     random(): number;
+    /** The zone that this transaction runs in, with its column and row in the world's grid. */
+    readonly zone: Bounds & { readonly column: number; readonly row: number };
+    /** The whole world. No row may have a position outside it. */
+    readonly world: Bounds;
 
     /** A copy of the row, if it is in this zone. */
     get<T extends AnyTable>(table: T, key: Key): Row<T> | undefined;
+    /** All this zone's rows of a table, in the order of their keys. */
+    all<T extends AnyTable>(table: T): Row<T>[];
     /** This zone's rows at most `radius` from `centre`. */
     within<T extends AnyTable>(table: T, centre: Point, radius: number): Row<T>[];
     ownedBy<T extends AnyTable>(table: T, owner: Key): Row<T>[];
@@ -106,6 +119,14 @@ declare module "zonedb" {
       key: Key,
       handler: Handler<F>,
       delayMs: number,
+      args?: Given<F>,
+    ): void;
+    /** The same, for a timer that fires after every interval until it is cancelled, even if its handler throws. */
+    setInterval<F extends Fields>(
+      table: AnyTable,
+      key: Key,
+      handler: Handler<F>,
+      intervalMs: number,
       args?: Given<F>,
     ): void;
     /** The row must be in this zone, or the transaction fails. To reach any other, send it a message. */
@@ -168,6 +189,16 @@ declare module "zonedb" {
   export function onAdmit(table: AnyTable, run: (ctx: Context) => void): unknown;
   /** The claims of players' JWTs that `ctx.claim` may read. Export it under any name. */
   export function claims(...names: [string, ...string[]]): unknown;
+  /** Runs once in the life of each zone, before its other logic. If it fails, it is tried again. */
+  export function onZoneStart(run: (ctx: Context) => void): unknown;
+  /** Runs in every zone once in each interval, as one transaction. `elapsedMs` is the interval, unless runs were skipped. */
+  export function everyZone(intervalMs: number, run: (ctx: Context, elapsedMs: number) => void): unknown;
+  /** Runs for every row of a table once in each interval. Each run is a transaction, and calls are served between them. */
+  export function everyRow<T extends AnyTable>(
+    table: T,
+    intervalMs: number,
+    run: (ctx: Context, row: Row<T>, elapsedMs: number) => void,
+  ): unknown;
 
   /** Stands for a value that is known only when a client subscribes. Pass it on, without testing or reading it. */
   export interface Argument<T> {

@@ -147,6 +147,19 @@ export const onDisconnect = (on, run) => new Declaration({ disconnect: numberOf(
 export const onAdmit = (on, run) => new Declaration({ admit: numberOf(on) }, runnable(run));
 export const claims = (...names) => new Declaration({ claims: namesOf(names, 'claims("name")') });
 
+function interval(ms) {
+  need(
+    Number.isInteger(ms) && ms >= 1 && ms <= 365 * 86400000,
+    "a tick's interval is a whole number of milliseconds, from 1 to a year",
+  );
+  return ms;
+}
+
+const tick = (schedule, run) => new Declaration({ tick: schedule }, runnable(run));
+export const onZoneStart = (run) => tick("start", run);
+export const everyZone = (ms, run) => tick({ zone: interval(ms) }, run);
+export const everyRow = (on, ms, run) => tick({ row: [numberOf(on), interval(ms)] }, run);
+
 class Operand {
   constructor(spec) {
     this.spec = spec;

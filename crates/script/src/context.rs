@@ -22,7 +22,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 use zonedb_model::logic::{Entry, Host, without_numbers};
-use zonedb_model::{Cells, Key, Point, Row, RowId, Value};
+use zonedb_model::{Cells, Key, Point, Rect, Row, RowId, Value};
 
 /// What reading or writing a row is worth, besides a step for every few of its bytes.
 const ROW_STEPS: i64 = 50;
@@ -92,6 +92,7 @@ pub(crate) fn for_game(cx: &Cx) -> JsResult<JsObject> {
         ("insert", Native(|run, args| insert(run.for_writing()?, args))),
         ("update", Native(|run, args| update(run.for_writing()?, args))),
         ("delete", Native(|run, args| delete(run.for_writing()?, args))),
+        ("all", Native(all)),
         ("ownedBy", Native(owned_by)),
         ("within", Native(within)),
         ("find", Native(|run, args| between(run, args, 2))),
@@ -99,6 +100,7 @@ pub(crate) fn for_game(cx: &Cx) -> JsResult<JsObject> {
         ("send", Native(|run, args| send(run.for_writing()?, args))),
         ("setTimer", Native(|run, args| set_timer(run.for_writing()?, args))),
         ("cancelTimer", Native(|run, args| cancel_timer(run.for_writing()?, args))),
+        ("setInterval", Native(|run, args| set_interval(run.for_writing()?, args))),
         ("random", Native(random)),
         ("reject", Native(reject)),
         ("log", Native(log)),
@@ -112,6 +114,8 @@ pub(crate) fn for_game(cx: &Cx) -> JsResult<JsObject> {
         ("sender", Native(|run, _| run.key(run.host().sender().map(RowId::key)))),
         ("now", Native(now)),
         ("roles", Native(access::roles)),
+        ("zone", Native(zone)),
+        ("world", Native(world)),
     ];
     let assemble: Function = cx.eval(include_str!("../js/context.js"))?;
     assemble.call((object_of(cx, methods)?, object_of(cx, getters)?))
@@ -175,6 +179,28 @@ impl<'a> Run<'a> {
         }
         let _restore = Restore(CURRENT.replace(std::ptr::from_ref(self).cast()));
         act()
+    }
+
+    /// The row that the run is addressed to, if it exists.
+    pub fn own_row(&self) -> JsResult<Option<Js>> {
+        let id = self.host().row();
+        let (Some(cells), Some(table)) =
+            (self.host().get(id), self.game.tables.get(usize::from(id.table().0)))
+        else {
+            return Ok(None);
+        };
+        self.convert.row(&table.shape, id.key(), &cells).map(Some)
+    }
+
+    fn bounds(&self, Rect { min, max }: Rect) -> JsResult<JsObject> {
+        let (object, centre) = (
+            Object::new(self.convert.cx.clone())?,
+            Point { x: min.x.midpoint(max.x), y: min.y.midpoint(max.y) },
+        );
+        for (name, point) in [("min", min), ("max", max), ("centre", centre)] {
+            object.set(name, self.convert.to_js(Value::Point(point))?)?;
+        }
+        Ok(object)
     }
 
     fn host(&self) -> RefMut<'_, &'a mut dyn Host> {
@@ -306,6 +332,12 @@ fn delete(run: &Run, args: &Args) -> JsResult {
     run.done(deleted)
 }
 
+fn all(run: &Run, args: &Args) -> JsResult {
+    let table = run.table(args)?;
+    let rows = run.host().all(table.table.id);
+    run.rows(table, rows)
+}
+
 fn owned_by(run: &Run, args: &Args) -> JsResult {
     let (table, id) = run.row(args)?;
     let Some(owner) = table.table.owner() else {
@@ -365,6 +397,18 @@ fn set_timer(run: &Run, args: &Args) -> JsResult {
     run.done(set)
 }
 
+fn set_interval(run: &Run, args: &Args) -> JsResult {
+    let ((_, on), handler) = (run.row(args)?, run.handler(args)?);
+    let Some(ms) = args.at(3).as_number().filter(|ms| (1.0..=DELAY_LIMIT_MS).contains(ms)) else {
+        return run.convert.fail("a timer's interval is in milliseconds, from 1 to a hundred years");
+    };
+    let (interval, cells) =
+        (Duration::from_micros((ms * 1000.0).round() as u64), run.arguments_for(handler, &args.at(4))?);
+    run.cancel_timers(on, &handler.other_names)?;
+    let set = run.host().set_interval(on, &handler.params.title, interval, cells);
+    run.done(set)
+}
+
 fn cancel_timer(run: &Run, args: &Args) -> JsResult {
     let ((_, on), handler) = (run.row(args)?, run.handler(args)?);
     run.pay(ROW_STEPS)?;
@@ -374,6 +418,19 @@ fn cancel_timer(run: &Run, args: &Args) -> JsResult {
 
 fn now(run: &Run, _: &Args) -> JsResult {
     Ok(run.convert.number((run.host().now().0 / 1000) as f64))
+}
+
+fn zone(run: &Run, _: &Args) -> JsResult {
+    let (grid, shard) = run.host().zone();
+    let (zone, (column, row)) = (run.bounds(grid.area(shard))?, grid.zone(shard));
+    zone.set("column", column)?;
+    zone.set("row", row)?;
+    Ok(zone.into_value())
+}
+
+fn world(run: &Run, _: &Args) -> JsResult {
+    let (grid, _) = run.host().zone();
+    run.bounds(grid.world()).map(JsObject::into_value)
 }
 
 fn random(run: &Run, _: &Args) -> JsResult {

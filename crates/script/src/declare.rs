@@ -7,7 +7,8 @@ use serde::Deserialize;
 use serde_json::Value as Json;
 use zonedb_model::access::{Requirement, Rules};
 use zonedb_model::schema::{CallDef, Extension, Field, Schema, Table, Type};
-use zonedb_model::{ColumnId, FastMap, Point, TableId, Value};
+use zonedb_model::ticks::{Interval, Schedule, TickDef};
+use zonedb_model::{ColumnId, FastMap, FastSet, Point, TableId, Value};
 
 const TABLES_LIMIT: usize = 256;
 const FIELDS_LIMIT: usize = 64;
@@ -24,6 +25,7 @@ pub(crate) struct Declared {
     /// Those of the earlier games, with this game's added.
     pub signatures: Signatures,
     pub exact_defaults: Vec<ExactDefault>,
+    tick_numbers: FastSet<Number>,
 }
 
 /// A game that is already published must keep loading, even if a later version of zonedb would refuse it.
@@ -60,6 +62,15 @@ enum Spec {
     Disconnect(Number),
     Admit(Number),
     Claims(Vec<String>),
+    Tick(TickSpec),
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum TickSpec {
+    Start,
+    Zone(Interval),
+    Row(Number, Interval),
 }
 
 #[derive(Deserialize)]
@@ -173,6 +184,17 @@ impl Declared {
                 schema.queries.push(query);
             }
             Spec::Claims(names) => self.access.claims.extend_from_slice(names),
+            Spec::Tick(spec) => {
+                let schedule = match *spec {
+                    TickSpec::Start => Schedule::ZoneStart,
+                    TickSpec::Zone(interval) => Schedule::EveryZone(interval),
+                    TickSpec::Row(table, interval) => Schedule::EveryRow(interval, reading.ids.get(table)?),
+                };
+                if !self.tick_numbers.insert(export.number) {
+                    return Err("it is also exported under another name, and would run twice".into());
+                }
+                schema.extensions.push(Extension::Tick(TickDef { name, schedule }));
+            }
             Spec::Connect(table) | Spec::Disconnect(table) | Spec::Admit(table) => {
                 let table = reading.ids.get(*table)?;
                 let hook = match export.spec {

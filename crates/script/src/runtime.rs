@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::time::Duration;
 use zonedb_model::logic::{Entry, Host, Logic};
 use zonedb_model::schema::{Field, Table};
-use zonedb_model::{Cells, FastMap, Value};
+use zonedb_model::{Cells, ColumnId, FastMap, Value};
 
 /// How long a run has after its time limit to stop by itself, which lets the rejection name its line.
 const GRACE: Duration = Duration::from_millis(10);
@@ -36,6 +36,7 @@ pub(crate) struct Bindings {
     /// The most recently introduced names come first. New messages and timers take a handler's first name here.
     pub handlers: Vec<Routine>,
     calls: FastMap<String, Routine>,
+    ticks: FastMap<String, Routine>,
     connect: Option<Routine>,
     disconnect: Option<Routine>,
     admit: Option<Routine>,
@@ -84,12 +85,20 @@ impl Logic for Runtime {
             }
             _ => &routine.run,
         };
+        let run = Run::new(bindings, entry, host);
         let invoke = || {
             let convert = &bindings.convert;
+            if let Entry::Tick(_) = entry {
+                let elapsed = convert.to_js(args.get(ColumnId(0)).unwrap_or_default())?;
+                match run.own_row()? {
+                    Some(row) => function.call::<_, ()>((ctx.clone(), row, elapsed))?,
+                    None => function.call((ctx.clone(), elapsed))?,
+                }
+                return Ok(Value::Null);
+            }
             let returned: Js = function.call((ctx.clone(), convert.arguments(&routine.params, args)?))?;
             if let Entry::Call(_) = entry { convert.outcome(&returned) } else { Ok(Value::Null) }
         };
-        let run = Run::new(bindings, entry, host);
         let attempt = || {
             let result = invoke();
             let result = match (run.rejection.take(), result, engine.budget.spent()) {
@@ -142,12 +151,14 @@ impl Bindings {
         let handlers = declared.handlers.iter().map(|(name, params)| routine(name, params));
         let calls =
             schema.calls.iter().map(|call| Ok((call.name.clone(), routine(&call.name, &call.params)?)));
+        let ticks = schema.ticks().map(|tick| Ok((tick.name.clone(), routine(&tick.name, &[])?)));
         Ok(Self {
             convert: Converter::new(cx)?,
             budget: engine.budget.clone(),
             tables: schema.tables.iter().map(table).collect::<JsResult<_>>()?,
             handlers: link_names(handlers.collect::<JsResult<_>>()?, &declared.signatures),
             calls: calls.collect::<JsResult<_>>()?,
+            ticks: ticks.collect::<JsResult<_>>()?,
             connect: hook(&declared.connect)?,
             disconnect: hook(&declared.disconnect)?,
             admit: hook(&declared.admit)?,
@@ -165,6 +176,9 @@ impl Bindings {
             Entry::Handler(name) | Entry::Returned(name) => {
                 let handler = self.handlers.iter().find(|handler| handler.params.title == name);
                 handler.map(Some).ok_or_else(|| format!("the game has no handler `{name}`"))
+            }
+            Entry::Tick(name) => {
+                self.ticks.get(name).map(Some).ok_or_else(|| format!("the game has no tick `{name}`"))
             }
             Entry::Connect => Ok(self.connect.as_ref()),
             Entry::Disconnect => Ok(self.disconnect.as_ref()),

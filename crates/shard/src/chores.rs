@@ -1,30 +1,40 @@
-//! What a writer does unasked: errands, timers, and forgetting what nobody will ask about again.
+//! What a writer does unasked: errands, timers, ticks, and forgetting what nobody will ask about again.
 
-use crate::draft::Scene;
 use crate::leases::{Gateways, check_leases};
 use crate::limits::{BATCH_BYTES, CHORES_PER_TICK, ROWS_PER_PRUNING};
 use crate::mail::Errand;
 use crate::parked;
 use crate::shard::{Context, Writer};
 use crate::state::{Note, State};
+use crate::ticks::run_ticks;
 use crate::transaction::Transaction;
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
-use zonedb_model::planted::Bug;
 use zonedb_model::{RowId, Timestamp, rare};
 
 pub fn next_deadline(state: &State, writer: &Writer, wall: Timestamp) -> Option<Timestamp> {
     let errand = state.books.errands.front().map(|_| Timestamp(0));
-    let timer = writer.agenda.first().map(|(due, _)| *due);
+    let timer = writer.agenda.first().map(|(due, _)| due);
     let leases = (!state.books.leases.is_empty()).then_some(writer.lease_watch.next_check(wall));
     let parked = (!state.books.parked.is_empty()).then(|| writer.detours.next_deadline(wall));
-    [errand, timer, leases, parked].into_iter().flatten().min()
+    [errand, timer, writer.ticks.next_deadline(wall), leases, parked].into_iter().flatten().min()
 }
 
 pub fn tick(state: &mut State, writer: &mut Writer, context: &mut Context, gateways: &dyn Gateways) {
     // Leases come first, since a timer may send a row that has just arrived on its way again.
     check_leases(state, writer, context, gateways);
     parked::tend(state, writer, context);
+    if !writer.ticks_go_first {
+        run_errands_and_timers(state, writer, context);
+    }
+    let is_due = writer.ticks.next_deadline(context.wall).is_some_and(|due| due <= context.wall);
+    let has_waited = is_due && run_ticks(state, writer, context) == 0;
+    if std::mem::replace(&mut writer.ticks_go_first, has_waited) {
+        run_errands_and_timers(state, writer, context);
+    }
+}
+
+fn run_errands_and_timers(state: &mut State, writer: &mut Writer, context: &mut Context) {
     if writer.timers_go_first && fire_timers(state, writer, context) > 0 {
         writer.timers_go_first = false;
         run_errands(state, writer, context);
@@ -56,7 +66,7 @@ fn run_errands(state: &mut State, writer: &mut Writer, context: &mut Context) ->
 fn fire_timers(state: &mut State, writer: &mut Writer, context: &mut Context) -> usize {
     for count in 0..CHORES_PER_TICK {
         let Some(row) = due_timer(writer, context.wall) else { return count };
-        if context.must_wait(state, Entry::Handler(&state.books.timers[&row][0].handler)) {
+        if context.must_wait(state, Entry::Handler(&writer.agenda.timers(state, row)[0].handler)) {
             return count;
         }
         Transaction::new(state, writer, context.wall).fire_timer(context, row);
@@ -66,7 +76,7 @@ fn fire_timers(state: &mut State, writer: &mut Writer, context: &mut Context) ->
 
 /// The row whose timer is the first that is due.
 fn due_timer(writer: &Writer, wall: Timestamp) -> Option<RowId> {
-    writer.agenda.first().filter(|(due, _)| *due <= wall).map(|(_, row)| *row)
+    writer.agenda.first().filter(|(due, _)| *due <= wall).map(|(_, row)| row)
 }
 
 impl Transaction<'_> {
@@ -81,24 +91,6 @@ impl Transaction<'_> {
             Errand::Delete { owner, rows } => self.delete_owned(context, *owner, rows),
         };
         self.finish(cause);
-    }
-
-    /// A timer fires once, even if its handler fails.
-    fn fire_timer(mut self, context: &mut Context, row: RowId) {
-        let mut timers = self.state.books.timers[&row].clone();
-        let timer = timers.remove(0);
-        self.set_timers(row, timers);
-        if Bug::SkipOneTimerInTwenty.is_planted() && self.position().0.is_multiple_of(20) {
-            self.finish(Cause::Upkeep);
-            return;
-        }
-        self.run_unasked(
-            context,
-            Entry::Handler(&timer.handler),
-            &timer.args,
-            Scene { row, ..Scene::default() },
-        );
-        self.finish(Cause::Timer { row, handler: timer.handler });
     }
 
     /// Pruning rides on other transactions, so an idle shard logs nothing.

@@ -94,7 +94,8 @@ impl Transaction<'_> {
     }
 
     fn handle(&mut self, context: &mut Context, letter: &Letter, row: RowId) -> Result<(), String> {
-        if !self.state.rows.contains_key(&row) {
+        // What a zone's tick has sent comes back to that zone, where no row stands for it.
+        if !(self.state.rows.contains_key(&row) || letter.returning && row.is_zone()) {
             return Err(format!("there is no row with the key {}", row.key()));
         }
         let (entry, sender) = match letter.returning {

@@ -8,9 +8,9 @@ use crate::limits::{
     BYTES_PER_TRANSACTION, DETAILS_A_SECOND, HANDLER_NAME_BYTES, LETTERS_PER_TRANSACTION, LINES_WAITING,
     RUNAWAY_QUEUE_FACTOR, TIMERS_PER_ROW, WRITES_PER_TRANSACTION, shorten,
 };
-use crate::papers::Timer;
 use crate::shard::Writer;
 use crate::state::State;
+use crate::timers::{Timer, insert_timer};
 use rand::RngCore;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,8 +20,13 @@ use zonedb_model::logic::Host;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Schema, Table};
 use zonedb_model::{
-    CallId, Cells, ColumnId, ColumnSet, Key, Place, Point, Rect, Row, RowId, TableId, Timestamp, Value,
+    CallId, Cells, ColumnId, ColumnSet, Grid, Key, Place, Point, Rect, Row, RowId, ShardId, TableId,
+    Timestamp, Value,
 };
+
+/// A timer that sets itself again must let the clock move, or it would never give way.
+const SHORTEST_DELAY: Duration = Duration::from_millis(1);
+const LONGEST_DELAY: Duration = Duration::from_micros(u64::MAX);
 
 /// For whom and on what a transaction runs.
 #[derive(Clone, Copy, Default)]
@@ -103,6 +108,9 @@ impl<'a> Draft<'a> {
     }
 
     fn name(&self, id: RowId) -> String {
+        if id.is_zone() {
+            return "the zone".into();
+        }
         format!("{} {}", self.schema.table(id.table()).map_or("row", |table| &table.name), id.key())
     }
 
@@ -184,8 +192,21 @@ impl<'a> Draft<'a> {
     }
 
     fn timers(&mut self, on: RowId) -> &mut Vec<Timer> {
-        let before = || self.state.books.timers.get(&on).cloned().unwrap_or_default();
+        let before = || self.writer.agenda.timers(self.state, on).to_vec();
         self.effects.timers.entry(on).or_insert_with(before)
+    }
+
+    /// Replaces the row's timer for the same handler, if it has one.
+    fn add_timer(&mut self, on: RowId, timer: Timer) -> Result<(), String> {
+        self.existing(on)?;
+        self.spend_on_handler(&timer.handler, &timer.args)?;
+        let timers = self.timers(on);
+        timers.retain(|other| other.handler != timer.handler);
+        if timers.len() >= TIMERS_PER_ROW {
+            return Err(format!("a row may have at most {TIMERS_PER_ROW} timers"));
+        }
+        insert_timer(timers, timer);
+        Ok(())
     }
 
     fn record_timer_request(&mut self, on: RowId, request: TimerRequest) {
@@ -242,8 +263,16 @@ impl Host for Draft<'_> {
         self.writer.random.next_u64()
     }
 
+    fn zone(&self) -> (Grid, ShardId) {
+        (self.state.grid, self.state.id)
+    }
+
     fn get(&self, id: RowId) -> Option<Cells> {
         self.cells(id).cloned()
+    }
+
+    fn all(&self, table: TableId) -> Vec<Row> {
+        self.select(self.writer.indexes.of_table(self.state, table), |id, _| id.table() == table)
     }
 
     fn owned_by(&self, table: TableId, owner: RowId) -> Vec<Row> {
@@ -381,20 +410,27 @@ impl Host for Draft<'_> {
     }
 
     fn set_timer(&mut self, on: RowId, handler: &str, delay: Duration, args: Cells) -> Result<(), String> {
-        const LONGEST: Duration = Duration::from_micros(u64::MAX);
-        self.existing(on)?;
-        self.spend_on_handler(handler, &args)?;
-        // A timer that sets itself again must let the clock move, or it would never give way.
-        let due = self.wall + delay.clamp(Duration::from_millis(1), LONGEST);
-        let timers = self.timers(on);
-        timers.retain(|timer| timer.handler != handler);
-        if timers.len() >= TIMERS_PER_ROW {
-            return Err(format!("a row may have at most {TIMERS_PER_ROW} timers"));
-        }
-        let index = timers.partition_point(|timer| timer.due <= due);
-        timers.insert(index, Timer { handler: handler.to_owned(), due, args });
-        let delay_micros = delay.min(LONGEST).as_micros() as u64;
+        let delay_micros = delay.min(LONGEST_DELAY).as_micros() as u64;
+        let due = self.wall + delay.clamp(SHORTEST_DELAY, LONGEST_DELAY);
+        self.add_timer(on, Timer { handler: handler.to_owned(), due, args, repeat_micros: None })?;
         self.record_timer_request(on, TimerRequest::Set { handler: handler.to_owned(), delay_micros });
+        Ok(())
+    }
+
+    fn set_interval(
+        &mut self,
+        on: RowId,
+        handler: &str,
+        interval: Duration,
+        args: Cells,
+    ) -> Result<(), String> {
+        let interval = interval.clamp(SHORTEST_DELAY, LONGEST_DELAY);
+        let (due, interval_micros) = (self.wall + interval, interval.as_micros() as u64);
+        self.add_timer(
+            on,
+            Timer { handler: handler.to_owned(), due, args, repeat_micros: Some(interval_micros) },
+        )?;
+        self.record_timer_request(on, TimerRequest::Repeat { handler: handler.to_owned(), interval_micros });
         Ok(())
     }
 

@@ -1,11 +1,11 @@
-//! A writer's ways to find rows: by owner, by position, and by a column.
+//! A writer's ways to find rows: by table, by owner, by position, and by a column.
 //!
 //! Each index is built when it is first asked, and kept up from then on. They are no part of the state, so
 //! followers, and games that never ask, pay nothing.
 
-use crate::papers::Timer;
 use crate::sizes::{owned_bytes, timer_bytes};
 use crate::state::State;
+use crate::timers::Timer;
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
 use zonedb_model::schema::Field;
@@ -18,6 +18,7 @@ type Lazy<K, V> = RefCell<FastMap<K, V>>;
 
 #[derive(Default)]
 pub struct Indexes {
+    by_table: Lazy<TableId, BTreeSet<RowId>>,
     by_owner: OnceCell<Index<RowId>>,
     /// The sum of `owned_bytes` over the rows here that each owner has.
     owned_bytes: OnceCell<FastMap<RowId, usize>>,
@@ -27,6 +28,12 @@ pub struct Indexes {
 }
 
 impl Indexes {
+    /// All the rows of a table, in order.
+    pub fn of_table(&self, state: &State, table: TableId) -> Vec<RowId> {
+        let build = || state.rows.keys().copied().filter(|id| id.table() == table).collect();
+        self.by_table.borrow_mut().entry(table).or_insert_with(build).iter().copied().collect()
+    }
+
     pub fn owned_by(&self, state: &State, owner: RowId) -> impl Iterator<Item = RowId> {
         self.by_owner.get_or_init(|| Index::build(state, None, owner_of)).range(owner, owner)
     }
@@ -82,6 +89,11 @@ impl Indexes {
     }
 
     pub fn update(&mut self, state: &State, id: RowId, old: Option<&Cells>, new: Option<&Cells>) {
+        if old.is_some() != new.is_some()
+            && let Some(rows) = self.by_table.get_mut().get_mut(&id.table())
+        {
+            _ = if new.is_some() { rows.insert(id) } else { rows.remove(&id) };
+        }
         if let Some(index) = self.by_owner.get_mut() {
             index.update(id, old.and_then(owner_of), new.and_then(owner_of));
         }

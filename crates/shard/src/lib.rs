@@ -35,6 +35,9 @@ mod shard;
 mod sizes;
 mod state;
 mod tail;
+mod tick_health;
+mod ticks;
+mod timers;
 mod transaction;
 
 pub use image::{Image, Rows};

@@ -99,6 +99,8 @@ pub const LOADS_REMEMBERED: usize = 1024;
 pub const BATCH_BYTES: usize = 128 << 10;
 /// One tick runs this many chores of each kind, so that calls get their turn.
 pub const CHORES_PER_TICK: usize = 128;
+/// A start hook that has failed is tried again after this long.
+pub const START_RETRY: Duration = Duration::from_secs(5);
 /// One pruning drops this many pointers, and as many call records.
 pub const ROWS_PER_PRUNING: usize = 16_384;
 

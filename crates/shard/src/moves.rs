@@ -40,6 +40,21 @@ impl From<Effects> for Plan {
     }
 }
 
+impl Plan {
+    /// Whether carrying it out would leave the shard as it is, and send nothing.
+    pub fn changes_nothing(&self, state: &State) -> bool {
+        // No field is left out here, so that a new kind of effect cannot be forgotten and then dropped.
+        let Effects { writes, timers, timer_requests: _, letters, minted, emptied: _, kick } = &self.effects;
+        self.departures.is_empty()
+            && self.following.is_empty()
+            && letters.is_empty()
+            && *minted == 0
+            && kick.is_none()
+            && writes.iter().all(|(id, cells)| state.rows.get(id) == cells.as_ref())
+            && timers.iter().all(|(&row, timers)| state.timers_of(row) == timers)
+    }
+}
+
 impl State {
     /// Where something for `row` should go from the shard that it starts in. It may be this one.
     pub fn first_hop(&self, row: RowId, wall: Timestamp) -> ShardId {
@@ -194,7 +209,7 @@ impl Transaction<'_> {
         let mut papers = Papers {
             id,
             trail: books.trails.get(&id).map(|trail| Trail::clone(trail)).unwrap_or_default(),
-            timers: books.timers.get(&id).cloned().unwrap_or_default(),
+            timers: self.writer.agenda.timers(self.state, id).to_vec(),
             calls,
             leases: books.leases.get(&id).cloned(),
         };

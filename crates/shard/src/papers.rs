@@ -5,9 +5,10 @@
 
 use crate::calls::Calls;
 use crate::leases::Leases;
+use crate::timers::Timer;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use zonedb_model::{Cells, Frontier, RowId, Seq, ShardId, Timestamp};
+use zonedb_model::{Frontier, RowId, Seq, ShardId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Papers {
@@ -24,13 +25,6 @@ pub struct Trail {
     pub departures: Frontier,
     /// Counts the key's journeys, so that its home can tell old news of it from new.
     pub hops: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Timer {
-    pub handler: String,
-    pub due: Timestamp,
-    pub args: Cells,
 }
 
 /// Where a key's papers went. Its home has one exactly while they are away. Others' expire.

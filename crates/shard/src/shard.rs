@@ -10,11 +10,13 @@ use crate::parked::Detours;
 use crate::sizes::MoveBudgets;
 use crate::state::{Note, State};
 use crate::tail::Tail;
+use crate::tick_health::TickHealth;
+use crate::ticks::{Ticks, run_start_hooks};
+use crate::timers::Agenda;
 use crate::transaction::Transaction;
 use crate::{Ack, Envelope, Image, Limits, Reception, chores, deliveries};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_model::Sieve;
 use zonedb_model::access::Kick;
@@ -24,6 +26,7 @@ use zonedb_model::log::{Batch, Letter, LoneUpdate};
 use zonedb_model::logic::{Entry, Logic};
 use zonedb_model::request::{Answer, Decline, Request};
 use zonedb_model::schema::Schema;
+use zonedb_model::ticks::{TickCounts, TickTrouble};
 use zonedb_model::{Grid, Position, RowId, Seq, ShardId, Timestamp, prefetch, rare};
 
 /// More rows than this would push each other out of the cache.
@@ -65,10 +68,15 @@ pub struct Writer {
     pub limits: Limits,
     pub tail: Tail,
     pub indexes: Indexes,
-    /// Each row that has timers, by the first that is due.
-    pub agenda: BTreeSet<(Timestamp, RowId)>,
+    pub agenda: Agenda,
     /// Local messages have lately left no time for timers, so the next tick begins with those.
     pub timers_go_first: bool,
+    /// The same, for the game's ticks.
+    pub ticks_go_first: bool,
+    /// The version of the game that `ticks` was made for.
+    pub followed_game: u64,
+    pub ticks: Ticks,
+    pub tick_health: TickHealth,
     pub lease_watch: LeaseWatch,
     pub detours: Detours,
     pub last_pruned: Timestamp,
@@ -181,13 +189,16 @@ impl Shard {
     /// Becomes the writer, once every batch of earlier writers has been applied.
     pub fn lead(&mut self, limits: Limits, seed: u64) {
         assert!(!self.is_writer(), "shard {} is the writer already", self.id());
-        let timers = self.state.books.timers.iter();
         self.writer = Some(Box::new(Writer {
             limits,
             tail: Tail::new(&self.state),
             indexes: Indexes::default(),
-            agenda: timers.filter_map(|(&row, timers)| Some((timers.first()?.due, row))).collect(),
+            agenda: Agenda::of(&self.state),
             timers_go_first: false,
+            ticks_go_first: false,
+            followed_game: 0,
+            ticks: Ticks::default(),
+            tick_health: TickHealth::default(),
             lease_watch: LeaseWatch::default(),
             detours: Detours::default(),
             last_pruned: Timestamp(0),
@@ -209,14 +220,26 @@ impl Shard {
         writer.tail.rewind(&mut self.state);
     }
 
+    /// Writer: takes up what this game has its zones do by themselves, so that `next_deadline` allows for it.
+    /// It is cheap unless the game has changed.
+    #[inline]
+    pub fn follow_game(&mut self, game_version: u64, schema: &Schema) {
+        let (state, writer) = self.writing();
+        if std::mem::replace(&mut writer.followed_game, game_version) != game_version {
+            writer.ticks.reschedule(state, schema);
+            writer.tick_health.forget();
+        }
+    }
+
     pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {
-        self.meet_game(context.game_version);
+        self.enter_game(context);
         let (state, writer) = self.writing();
         Transaction::new(state, writer, context.wall).serve(context, request)
     }
 
     /// `game_version` is that of the envelope's shard.
     pub fn receive(&mut self, context: &mut Context, envelope: &Envelope, game_version: u64) -> Reception {
+        self.enter_game(context);
         let (state, writer) = self.writing();
         if envelope.last_left(state.id) > writer.tail.committed() {
             // Its rows left this shard under a later writer. This one has been deposed, and may still hold them.
@@ -241,7 +264,7 @@ impl Shard {
             return Reception::Later;
         }
         // A row need not wait, but the timers that it brings must.
-        self.meet_game(context.game_version.max(game_version));
+        self.meet_game(game_version);
         let (state, writer) = self.writing();
         Transaction::new(state, writer, context.wall).open(context, envelope);
         Reception::Taken
@@ -255,14 +278,14 @@ impl Shard {
         }
     }
 
-    /// Runs a bounded number of due timers, local messages and lease expiries. Returns false if they must
+    /// Runs a bounded number of due timers, ticks, local messages and lease expiries. Returns false if they must
     /// wait for a later game.
     pub fn tick(&mut self, context: &mut Context, gateways: &dyn Gateways) -> bool {
         if self.game_version() > context.game_version {
             rare!("shard: chores wait for a later game");
             return false;
         }
-        self.meet_game(context.game_version);
+        self.enter_game(context);
         let (state, writer) = self.writing();
         chores::tick(state, writer, context, gateways);
         true
@@ -311,6 +334,17 @@ impl Shard {
         self.writer.as_mut().map(|writer| std::mem::take(&mut writer.lines)).unwrap_or_default()
     }
 
+    /// Writer: the counts of the runs of ticks, repeating timers and start hooks since they were last taken, and those
+    /// of their troubles that it is time to log.
+    pub fn take_tick_news(&mut self, wall: Timestamp) -> (TickCounts, Vec<TickTrouble>) {
+        self.writing().1.tick_health.take_news(wall)
+    }
+
+    /// The ticks, repeating timers and start hooks that have lately failed or been late. A follower has none.
+    pub fn tick_troubles(&self) -> Vec<TickTrouble> {
+        self.writer.as_ref().map(|writer| writer.tick_health.troubles()).unwrap_or_default()
+    }
+
     /// The shards for which there are unacknowledged envelopes. A new writer starts its couriers from this.
     pub fn destinations(&self) -> Vec<ShardId> {
         let waiting = self.state.books.outbox.iter().filter(|(_, queue)| queue.front().is_some());
@@ -327,6 +361,17 @@ impl Shard {
     /// The acknowledgement for `source`, unless it has yet to commit, in which case `commit` yields it.
     pub fn ack(&self, source: ShardId) -> Option<Ack> {
         self.state.inbox.get(&source).copied().filter(|ack| ack.position <= self.committed())
+    }
+
+    /// Comes before every input that may run the game's logic, so that a zone's start hooks are the first to run.
+    #[inline]
+    fn enter_game(&mut self, context: &mut Context) {
+        self.meet_game(context.game_version);
+        self.follow_game(context.game_version, context.schema);
+        let (state, writer) = self.writing();
+        if writer.ticks.is_starting(context.wall) {
+            run_start_hooks(state, writer, context);
+        }
     }
 
     /// The note commits with the next transaction, which is the first that can need it.

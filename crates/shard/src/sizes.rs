@@ -14,8 +14,8 @@ use crate::limits::{
     LARGE_MOVE_BYTES, MOVE_BURST_BYTES, MOVE_BYTES_A_SECOND, OWNED_ROW_BYTES_MIN, OWNED_ROW_OVERHEAD_BYTES,
     TRANSACTION_BYTES_MAX,
 };
-use crate::papers::Timer;
 use crate::state::State;
+use crate::timers::Timer;
 use crate::transaction::Transaction;
 use serde::Serialize;
 use std::collections::BTreeMap;

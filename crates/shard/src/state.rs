@@ -7,9 +7,11 @@ use crate::archives::Archive;
 use crate::calls::{Called, Calls};
 use crate::leases::Leases;
 use crate::mail::{Ack, Envelope, Errand, Queue};
-use crate::papers::{Pointer, Timer, Trail};
+use crate::papers::{Pointer, Trail};
 use crate::parked::Parked;
 use crate::sessions::Earlier;
+use crate::ticks::LastRun;
+use crate::timers::Timer;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -62,6 +64,12 @@ pub struct Books {
     /// The call records of rows that have left, oldest first. A checkpoint has them after `parked`.
     #[serde(skip)]
     pub archives: FastMap<RowId, VecDeque<Archive>>,
+    /// The start hooks that have succeeded in this zone.
+    #[serde(skip)]
+    pub started: Vec<String>,
+    /// One for each tick that has ever changed something in this zone.
+    #[serde(skip)]
+    pub ticks: Vec<LastRun>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,6 +114,12 @@ pub enum Note {
     ArchiveExpired(RowId),
     /// An errand that goes before all that are waiting.
     ErrandAddedFirst(Arc<Errand>),
+    /// The start hook of this name has succeeded.
+    ZoneStarted(String),
+    /// The first run of a tick's pass that has changed something.
+    TickRan(LastRun),
+    /// A later one, of the tick at this index in `Books::ticks`.
+    TickContinued(usize, RowId),
 }
 
 /// How to take back one step. They are applied last first.
@@ -135,6 +149,8 @@ pub enum Undo {
     Unparked(Arc<Letter>),
     CallsArchived(RowId),
     ArchiveExpired(RowId, Archive),
+    ZoneStarted,
+    FirstTickRun,
 }
 
 impl State {
@@ -276,6 +292,8 @@ impl State {
             Undo::LoadForgotten(index, loaded) => books.loads.insert(index, loaded),
             Undo::Parked(row) => _ = books.parked.take(row, VecDeque::pop_back),
             Undo::Unparked(letter) => books.parked.put(letter, VecDeque::push_front),
+            Undo::ZoneStarted => _ = books.started.pop(),
+            Undo::FirstTickRun => _ = books.ticks.pop(),
             Undo::Dead => _ = books.dead_letters.pop_back(),
             Undo::DeadCleared(letter) => books.dead_letters.push_front(letter),
             Undo::CallsArchived(row) => {
@@ -291,7 +309,10 @@ impl Books {
     /// The notes that rebuild, from nothing, every part of the books that was added after `archives`. A checkpoint
     /// ends with them, so a new part needs no place of its own in that format.
     pub fn later_notes(&self) -> Vec<Note> {
-        Vec::new()
+        let mut notes = Vec::new();
+        notes.extend(self.started.iter().cloned().map(Note::ZoneStarted));
+        notes.extend(self.ticks.iter().cloned().map(Note::TickRan));
+        notes
     }
 
     pub fn take(&mut self, note: Note) -> Result<Undo, Malformed> {
@@ -321,6 +342,12 @@ impl Books {
                 self.errands.push_first(errand);
                 Undo::ErrandAddedFirst
             }
+            Note::ZoneStarted(name) => {
+                self.started.push(name);
+                Undo::ZoneStarted
+            }
+            Note::TickRan(run) => self.take_tick_run(run),
+            Note::TickContinued(index, row) => self.continue_tick(index, row)?,
             Note::ErrandDone => Undo::ErrandDone(self.errands.pop().ok_or(Malformed)?),
             Note::Parked(letter) => {
                 let row = letter.addressee();

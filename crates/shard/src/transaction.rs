@@ -7,10 +7,10 @@ use crate::draft::{Draft, Effects, Scene};
 use crate::limits::{RESULT_BYTES, shorten};
 use crate::mail::{Content, Envelope, Errand};
 use crate::moves::Plan;
-use crate::papers::Timer;
 use crate::sessions::value_bytes;
 use crate::shard::{Context, Writer};
 use crate::state::{Note, State, Undo, put};
+use crate::timers::Timer;
 use std::sync::Arc;
 use zonedb_model::access::Claims;
 use zonedb_model::log::{Cause, Letter, Need, Receipt, Sent, Story, TimerRequest, Txn};
@@ -114,8 +114,7 @@ impl<'a> Transaction<'a> {
         let old = self.state.books.timers.get(&row).map_or(&[][..], Vec::as_slice);
         if old != timers {
             self.writer.indexes.update_timers(self.state, row, old, &timers);
-            old.first().map(|timer| self.writer.agenda.remove(&(timer.due, row)));
-            self.writer.agenda.extend(timers.first().map(|timer| (timer.due, row)));
+            self.writer.agenda.replace(self.state, row, &timers);
             self.note(Note::Timers(row, Some(timers).filter(|timers| !timers.is_empty())));
         }
     }

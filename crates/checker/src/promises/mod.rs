@@ -6,6 +6,7 @@
 //! | `logs` | a shard's transactions and pictures | C2, C3, C4, C6 |
 //! | `post` | what shards sent each other | C7, L1 |
 //! | `timers` | the timers that were set, and those that fired | C9 |
+//! | `ticks` | the ticks and start hooks that ran | T1, T2 |
 //! | `hooks` | the connect and disconnect hooks that ran | C10 |
 //! | `answers` | a client's calls | C1, C2, C3, C5, C8 |
 //! | `accounts` | the sums of calls, over the parts of a run | C3 |
@@ -22,6 +23,7 @@ mod post;
 mod progress;
 mod results;
 mod streams;
+mod ticks;
 mod timers;
 
 pub use timers::{TIMER_GRACE, TravellingTimers};
@@ -65,6 +67,7 @@ impl History {
         logs::c3_durable_in_pictures(timeline, &mut verdict);
         post::open_books(self, timeline, game.as_ref(), &mut verdict);
         let mut timer_events = Vec::new();
+        let mut tick_runs = ticks::Runs::default();
         for (position, txn, story) in transactions(&timeline.log) {
             let transaction =
                 Transaction { history: self, timeline, game: game.as_ref(), position, txn, story };
@@ -73,6 +76,8 @@ impl History {
             post::c7_across_shards(&transaction, &mut verdict);
             timers::c9_timers_are_logged(&transaction, &mut verdict);
             timers::collect(&transaction, &mut timer_events);
+            ticks::t1_ticks(&transaction, &mut tick_runs, &mut verdict);
+            ticks::t2_start_hooks(&transaction, &mut tick_runs, &mut verdict);
             verdict.counts.transactions += 1;
         }
         timers::c9_timers_in_one_shard(self, timeline, timer_events, &mut verdict);

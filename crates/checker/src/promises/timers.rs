@@ -36,6 +36,12 @@ enum EventKind {
         due: Timestamp,
         must_fire: bool,
     },
+    /// A repeating timer. Its runs that change nothing are not logged, so it never has to be seen firing.
+    Repeats {
+        handler: String,
+        due: Timestamp,
+        interval_micros: u64,
+    },
     Cancelled {
         handler: String,
     },
@@ -81,6 +87,10 @@ pub fn collect(transaction: &Transaction, events: &mut Vec<TimerEvent>) {
                 let due = Timestamp(story.time.0.saturating_add(delay_micros));
                 let must_fire = progress::due(&history.setting).is_some_and(|end| due + TIMER_GRACE <= end);
                 EventKind::Set { handler, due, must_fire }
+            }
+            TimerRequest::Repeat { handler, interval_micros } => {
+                let due = Timestamp(story.time.0.saturating_add(interval_micros));
+                EventKind::Repeats { handler, due, interval_micros }
             }
             TimerRequest::Cancel { handler } => EventKind::Cancelled { handler },
             TimerRequest::CancelAll => EventKind::Deleted,
@@ -135,24 +145,35 @@ pub fn c9_timers_across_shards(verdict: &mut Verdict) {
 }
 
 /// C9. A timer that is set and neither cancelled, replaced nor deleted with its row fires exactly once, and not early.
+/// One that repeats fires at most once for each of its times.
 ///
 /// `life` is all of one row's events, in order. With `has_unknown_past`, each handler may fire once without being set.
+/// A repeating timer must have been set within the record.
 fn c9_timers(life: &[TimerEvent], mut has_unknown_past: bool, verdict: &mut Verdict) {
-    // For each handler that has had an event: its pending timer's due time, whether that must fire, and where it was set.
-    let mut timers = BTreeMap::<&str, Option<(Timestamp, bool, At)>>::new();
+    let mut timers = BTreeMap::<&str, Pending>::new();
     for TimerEvent { row, shard, position, kind, .. } in life {
         let at = At { shard: *shard, position: *position };
-        match kind {
-            EventKind::Set { handler, due, must_fire } => {
-                _ = timers.insert(handler, Some((*due, *must_fire, at)))
+        match *kind {
+            EventKind::Set { ref handler, due, must_fire } => {
+                _ = timers.insert(handler, Pending::Once { due, must_fire, set_at: at })
             }
-            EventKind::Cancelled { handler } => _ = timers.insert(handler, None),
+            EventKind::Repeats { ref handler, due, interval_micros } => {
+                _ = timers.insert(handler, Pending::Repeating { due, interval_micros })
+            }
+            EventKind::Cancelled { ref handler } => _ = timers.insert(handler, Pending::Nothing),
             EventKind::Deleted => (timers, has_unknown_past) = Default::default(),
-            EventKind::Fired { handler, time } => {
+            EventKind::Fired { ref handler, time } => {
                 verdict.counts.timers += 1;
-                let wrong = match timers.insert(handler, None) {
-                    Some(Some((due, ..))) if *time < due => format!("fired {:?} early", due - *time),
-                    Some(Some(_)) => continue,
+                let wrong = match timers.insert(handler, Pending::Nothing) {
+                    Some(Pending::Once { due, .. } | Pending::Repeating { due, .. }) if time < due => {
+                        format!("fired {:?} early", due - time)
+                    }
+                    Some(Pending::Repeating { due, interval_micros }) => {
+                        let due = Timestamp(time.0 + interval_micros - (time.0 - due.0) % interval_micros);
+                        timers.insert(handler, Pending::Repeating { due, interval_micros });
+                        continue;
+                    }
+                    Some(Pending::Once { .. }) => continue,
                     None if has_unknown_past => continue,
                     _ => "fired, though it had fired already, been cancelled or never been set".into(),
                 };
@@ -161,12 +182,19 @@ fn c9_timers(life: &[TimerEvent], mut has_unknown_past: bool, verdict: &mut Verd
         }
     }
     for (handler, timer) in timers {
-        if let Some((_, true, set_at)) = timer {
+        if let Pending::Once { must_fire: true, set_at, .. } = timer {
             verdict.add(
                 Promise::C9.broken(format!("timer `{handler}` never fired")).row(life[0].row).at(set_at),
             );
         }
     }
+}
+
+/// A row's timer for a handler that has had an event.
+enum Pending {
+    Nothing,
+    Once { due: Timestamp, must_fire: bool, set_at: At },
+    Repeating { due: Timestamp, interval_micros: u64 },
 }
 
 /// C9. The story of a committed `say` has the timer that Driftmere's rules set, so stories that omit timers are noticed.

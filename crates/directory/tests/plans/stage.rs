@@ -154,6 +154,7 @@ impl Stage {
                 voters,
                 dead_letters: 0,
                 stall: None,
+                tick_troubles: Vec::new(),
             };
             reports.get_mut(&writer).unwrap().replicas.push(report);
         }

@@ -4,7 +4,9 @@
 //! break old clients. A new kind of declaration is therefore a variant of [`Extension`], and a game that uses none is
 //! encoded exactly as before.
 
+use crate::TableId;
 use crate::access;
+use crate::ticks::TickDef;
 use serde::{Deserialize, Serialize};
 
 /// One declaration that version 1 of the schema has no field for.
@@ -14,6 +16,10 @@ use serde::{Deserialize, Serialize};
 pub enum Extension {
     /// The roles that calls and queries require, the claims that the game reads, and its `onAdmit` hook.
     Access(access::Rules),
+    /// A tick or a start hook.
+    Tick(TickDef),
+    /// Logic in a neighbouring zone can read the rows of this table that are within so many millimetres of that zone.
+    VisibleAcross(TableId, i32),
 }
 
 impl Extension {
@@ -21,7 +27,7 @@ impl Extension {
     /// version 2 of the client protocol. `None` keeps the declaration on the servers, so clients of version 1 still work.
     pub fn client_feature(&self) -> Option<&'static str> {
         match self {
-            Self::Access(_) => None,
+            Self::Access(_) | Self::Tick(_) | Self::VisibleAcross(..) => None,
         }
     }
 }

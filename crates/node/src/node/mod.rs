@@ -418,6 +418,7 @@ impl Node {
             metrics.writers += u64::from(replica.role() == Role::Writer);
             metrics.recovering += u64::from(matches!(replica.role(), Role::Starting | Role::CatchingUp));
             metrics.dead_letters += replica.dead_letter_count() as u64;
+            metrics.troubled_ticks += replica.tick_troubles().len() as u64;
             metrics.feeds += replica.feed_count() as u64;
             metrics.log_bytes += replica.log_bytes() as u64;
         }

@@ -270,6 +270,7 @@ impl Replica {
             voters,
             dead_letters,
             stall,
+            tick_troubles: self.tick_troubles(),
         }
     }
 

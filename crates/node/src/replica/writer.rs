@@ -15,6 +15,7 @@ use rand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
 use zonedb_model::request::{Ask, Decline, Reply, Request};
+use zonedb_model::ticks::TickTrouble;
 use zonedb_model::usage::{Cost, Usage};
 use zonedb_model::{Message, Moment, Peer, Position, RowId, ShardId, rare};
 
@@ -146,7 +147,11 @@ impl Replica {
     /// Runs what is due, and proposes what has been run. Returns when there is more to do.
     pub(super) fn write(&mut self, node: &mut Commons) -> Option<Moment> {
         let sealed = self.writer.as_ref()?.sealed;
+        if let Some(game) = &node.game {
+            self.machine.shard().follow_game(game.version, &game.game.schema);
+        }
         let timers = self.run_background(node);
+        self.report_ticks(node);
         let urgent = self.is_handing_over();
         let shard = self.machine.shard();
         node.effects.extend(shard.take_lines().into_iter().map(|line| Effect::Log(shard.id(), line)));
@@ -165,7 +170,19 @@ impl Replica {
         timers
     }
 
-    /// Runs timers, messages and hooks as far as the scheduler allows. Returns when there are more.
+    fn report_ticks(&mut self, node: &mut Commons) {
+        let shard = self.machine.shard();
+        let (counts, troubles) = shard.take_tick_news(node.wall);
+        node.metrics.ticks += counts;
+        node.effects.extend(troubles.into_iter().map(|trouble| Effect::Log(shard.id(), trouble.to_string())));
+    }
+
+    /// The ticks, repeating timers and start hooks that have lately failed or been late, if it is a shard's writer.
+    pub fn tick_troubles(&self) -> Vec<TickTrouble> {
+        if let Machine::Shard(shard) = &self.machine { shard.tick_troubles() } else { Vec::new() }
+    }
+
+    /// Runs timers, ticks, messages and hooks as far as the scheduler allows. Returns when there are more.
     fn run_background(&mut self, node: &mut Commons) -> Option<Moment> {
         // Either kind may use up the slice, so each must sometimes be the first.
         if self.has_deferred_envelopes() && node.random.random() {

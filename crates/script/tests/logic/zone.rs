@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::logic::Host;
-use zonedb_model::{Cells, ColumnId, Key, Place, Point, Row, RowId, ShardId, TableId, Timestamp, Value};
+use zonedb_model::{
+    Cells, ColumnId, Grid, Key, Place, Point, Row, RowId, ShardId, TableId, Timestamp, Value,
+};
 
 #[derive(Clone, Default)]
 pub struct Zone {
@@ -43,6 +45,14 @@ impl Host for Zone {
 
     fn random(&mut self) -> u64 {
         1 << 62
+    }
+
+    fn zone(&self) -> (Grid, ShardId) {
+        (Grid { columns: 3, rows: 2, zone_mm: 100_000 }, ShardId(5))
+    }
+
+    fn all(&self, table: TableId) -> Vec<Row> {
+        self.select(table, |_| true)
     }
 
     fn get(&self, id: RowId) -> Option<Cells> {
@@ -94,6 +104,10 @@ impl Host for Zone {
     fn set_timer(&mut self, on: RowId, handler: &str, delay: Duration, _: Cells) -> Result<(), String> {
         self.timers.insert((on, handler.into()), delay);
         Ok(())
+    }
+
+    fn set_interval(&mut self, on: RowId, handler: &str, every: Duration, args: Cells) -> Result<(), String> {
+        self.set_timer(on, handler, every, args)
     }
 
     fn cancel_timer(&mut self, on: RowId, handler: &str) -> Result<(), String> {

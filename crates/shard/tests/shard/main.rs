@@ -7,5 +7,6 @@ mod leases;
 mod moves;
 mod properties;
 mod sizes;
+mod ticks;
 mod transactions;
 mod world;

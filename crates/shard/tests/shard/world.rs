@@ -3,6 +3,7 @@
 use crate::game::{self, Game, player};
 use std::time::Duration;
 use zonedb_model::log::{Batch, Story, Txn};
+use zonedb_model::logic::Logic;
 use zonedb_model::request::{Answer, ArchiveSearch, Ask, Call, Decline, Outcome, Presence, Request};
 use zonedb_model::schema::Schema;
 use zonedb_model::{
@@ -78,6 +79,7 @@ pub struct World {
     /// The openings of leases that were declined, and have not been answered since.
     declined: Vec<Presence>,
     schema: Schema,
+    logic: Box<dyn Logic>,
     limits: Limits,
     calls: u64,
 }
@@ -97,9 +99,17 @@ impl World {
             declined: vec![],
             game_version: 1,
             schema: game::schema(),
+            logic: Box::new(Game),
             limits,
             calls: 0,
         }
+    }
+
+    /// A world whose game is this TypeScript. Its clock starts at a whole hour.
+    pub fn running(source: &str) -> Self {
+        let game = zonedb_script::compile(&zonedb_script::Sources::single(source), None).unwrap();
+        let (logic, wall) = (zonedb_script::load(&game).unwrap(), Timestamp(500_000 * 3_600_000_000));
+        Self { schema: game.schema, logic, wall, ..Self::default() }
     }
 
     pub fn zone(&mut self, shard: ShardId) -> &mut Zone {
@@ -111,7 +121,7 @@ impl World {
             wall: self.wall,
             game_version: self.game_version,
             schema: &self.schema,
-            logic: &mut Game,
+            logic: &mut *self.logic,
         };
         input(&mut self.zones[usize::from(shard.0)].writer, &mut context);
     }
@@ -121,7 +131,7 @@ impl World {
             wall: self.wall,
             game_version: self.game_version,
             schema: &self.schema,
-            logic: &mut Game,
+            logic: &mut *self.logic,
         };
         self.zones[usize::from(request.shard.0)].writer.request(&mut context, request)
     }
@@ -265,6 +275,7 @@ impl World {
     pub fn tick(&mut self, shard: ShardId) {
         let gateways = Reports { running: self.gateways.clone(), declined: self.declined.clone() };
         self.lend(shard, |writer, context| {
+            writer.follow_game(context.game_version, context.schema);
             if writer.next_deadline(context.wall).is_some_and(|due| due <= context.wall) {
                 writer.tick(context, &gateways);
             }

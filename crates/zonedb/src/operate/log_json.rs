@@ -120,6 +120,11 @@ fn cause(schema: &Schema, signatures: &Signatures, cause: &Cause) -> Json {
         Cause::Connect(row) => json!({ "kind": "connect", "row": row_id(schema, *row) }),
         Cause::Disconnect(row) => json!({ "kind": "disconnect", "row": row_id(schema, *row) }),
         Cause::Cascade { owner } => json!({ "kind": "cascade", "owner": row_id(schema, *owner) }),
+        Cause::ZoneStart { name } => json!({ "kind": "zone_start", "name": name }),
+        Cause::Tick(run) => {
+            let row = (!run.row.is_zone()).then(|| row_id(schema, run.row));
+            json!({ "kind": "tick", "name": run.name, "row": row, "delay_micros": run.delay_micros })
+        }
         Cause::Release => json!({ "kind": "release" }),
         Cause::Load => json!({ "kind": "load" }),
         Cause::Upkeep => json!({ "kind": "upkeep" }),

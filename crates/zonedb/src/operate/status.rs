@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use zonedb_model::map::Group;
 use zonedb_model::operator::{Disk, NodeReport, Role};
+use zonedb_model::ticks::TickTrouble;
 use zonedb_model::usage::{Account, Consumer, REPORTED_MAX};
 use zonedb_model::{GatewayId, NodeId, Position, ShardId};
 use zonedb_operator::Status;
@@ -101,6 +102,8 @@ struct Zone {
     /// In transactions, of the slowest replica.
     lag: u64,
     dead_letters: u64,
+    /// The ticks, repeating timers and start hooks that have lately failed or been late.
+    tick_troubles: Vec<TickTrouble>,
     #[serde(flatten)]
     quorum: Quorum,
 }
@@ -125,7 +128,9 @@ impl Summary {
             let ((x, y), load) = (grid.zone(shard), loads.get(&shard).copied().unwrap_or(0));
             let (position, lag) = (status.position(shard), status.lag(shard));
             let dead_letters = status.dead_letter_count(shard);
-            Zone { shard, x, y, position, load, lag, dead_letters, quorum: quorum(status, shard.into()) }
+            let (tick_troubles, quorum) =
+                (status.tick_troubles(shard).to_vec(), quorum(status, shard.into()));
+            Zone { shard, x, y, position, load, lag, dead_letters, tick_troubles, quorum }
         };
         let zones: Vec<_> = grid.shards().map(zone).collect();
         let mut nodes: Vec<_> = map.nodes.keys().map(|id| node(status, *id, &zones)).collect();
@@ -178,6 +183,7 @@ impl Summary {
         ));
         parts.extend(["player", "zone"].into_iter().filter_map(|kind| self.heaviest_of(kind)));
         parts.extend(self.dead_letters());
+        parts.extend(self.tick_troubles());
         parts.extend(self.troubles());
         parts.join("\n\n")
     }
@@ -200,6 +206,15 @@ impl Summary {
              see `zonedb dead-letters`.",
             worst.dead_letters, worst.shard
         ))
+    }
+
+    fn tick_troubles(&self) -> Option<String> {
+        let of_each = self.zones.iter().flat_map(|zone| zone.tick_troubles.iter().map(move |it| (zone, it)));
+        let lines: Vec<_> =
+            of_each.map(|(zone, it)| format!("\n  zone {},{}: {it}", zone.x, zone.y)).collect();
+        let listed = lines[..lines.len().min(LISTED_MAX)].concat();
+        (!lines.is_empty())
+            .then(|| format!("TICKS that have lately failed or been late: {}.{listed}", lines.len()))
     }
 
     fn groups(&self) -> impl Iterator<Item = (Group, &Quorum)> {

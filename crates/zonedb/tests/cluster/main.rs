@@ -35,3 +35,4 @@ mod starting;
 mod status_check;
 mod syncs;
 mod threads;
+mod ticks;

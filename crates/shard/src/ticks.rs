@@ -1,0 +1,250 @@
+//! The functions that a zone runs by the clock: start hooks, ticks of the zone, and ticks of each row of a table.
+//!
+//! The schedule follows from the clock and the game, so a run that fails or a writer that dies cannot end it. A run that
+//! changes nothing makes no transaction. One that does change something also records its period and its row, which is
+//! how the next writer avoids running them again and finishes a pass over a table that was cut short.
+//!
+//! A tick of each row makes a transaction for each. One row's exception therefore holds up no other row, and calls are
+//! served in the middle of a pass.
+
+use crate::draft::Scene;
+use crate::limits::{CHORES_PER_TICK, START_RETRY};
+use crate::shard::{Context, Writer};
+use crate::state::{Books, Note, State, Undo};
+use crate::transaction::Transaction;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::mem::replace;
+use zonedb_model::codec::Malformed;
+use zonedb_model::log::Cause;
+use zonedb_model::logic::Entry;
+use zonedb_model::planted::Bug;
+use zonedb_model::schema::Schema;
+use zonedb_model::ticks::{Interval, Schedule, TickRun};
+use zonedb_model::{Cells, RowId, TableId, Timestamp, Value, rare};
+
+/// The last run of a tick that changed something.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LastRun {
+    name: String,
+    /// The start of its period.
+    period: Timestamp,
+    row: RowId,
+}
+
+/// A writer's schedule for the functions of the game that it runs.
+#[derive(Default)]
+pub struct Ticks {
+    /// The start hooks that have not yet succeeded in this zone, in the order declared.
+    starts: VecDeque<String>,
+    /// When the first of those may next be tried.
+    start_at: Timestamp,
+    ticks: Vec<Tick>,
+}
+
+struct Tick {
+    name: String,
+    interval: Interval,
+    /// The table over whose rows it passes, unless it runs once for the zone.
+    table: Option<TableId>,
+    /// The start of the last period in which this writer began a pass.
+    period: Option<Timestamp>,
+    pass: Pass,
+}
+
+/// The runs of one tick in one period.
+#[derive(Default)]
+struct Pass {
+    /// The rows that have yet to run, in descending order.
+    rows: Vec<RowId>,
+    /// The milliseconds since the period of the previous pass, as the function's argument.
+    elapsed: Cells,
+    /// When it last made progress.
+    advanced: Timestamp,
+    /// Its index in `Books::ticks`, once one of its runs has changed something.
+    record: Option<usize>,
+}
+
+impl Ticks {
+    /// Makes the schedule for a game. The ticks that it has kept from the last one carry on.
+    pub fn reschedule(&mut self, state: &State, schema: &Schema) {
+        let mut before = std::mem::take(&mut self.ticks);
+        (self.starts, self.start_at) = Default::default();
+        let is_zone = usize::from(state.id.0) < state.grid.zone_count();
+        for declared in schema.ticks().filter(|_| is_zone) {
+            let name = declared.name.clone();
+            let (interval, table) = match declared.schedule {
+                Schedule::ZoneStart => {
+                    let has_run = state.books.started.contains(&name) && !Bug::StartZoneAgain.is_planted();
+                    self.starts.extend((!has_run).then_some(name));
+                    continue;
+                }
+                Schedule::EveryZone(interval) => (interval, None),
+                Schedule::EveryRow(interval, table) => (interval, Some(table)),
+            };
+            let is_same = |it: &Tick| (&it.name, it.interval, it.table) == (&name, interval, table);
+            let kept = before.iter().position(is_same).map(|index| before.swap_remove(index));
+            self.ticks.push(kept.unwrap_or(Tick {
+                name,
+                interval,
+                table,
+                period: None,
+                pass: Pass::default(),
+            }));
+        }
+    }
+
+    /// Whether a start hook is due, and must therefore run before any other logic.
+    #[inline]
+    pub fn is_starting(&self, wall: Timestamp) -> bool {
+        // A clock that has been set back must not put off the next try.
+        !self.starts.is_empty() && (self.start_at <= wall || self.start_at > wall + START_RETRY)
+    }
+
+    pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
+        let start = self.starts.front().map(|_| if self.is_starting(wall) { wall } else { self.start_at });
+        self.ticks.iter().map(|tick| tick.due(wall)).chain(start).min()
+    }
+}
+
+/// Whether the period `ran` rules out a run in the period `current`. A period that is further ahead than the next one
+/// came from a clock that has since been corrected, and the tick does not wait for it.
+fn covers(ran: Timestamp, current: Timestamp, interval: Interval) -> bool {
+    (current..=current + interval.duration()).contains(&ran)
+}
+
+impl Tick {
+    fn due(&self, wall: Timestamp) -> Timestamp {
+        let next = |ran| ran + self.interval.duration();
+        match self.period {
+            _ if !self.pass.rows.is_empty() => self.pass.advanced.min(wall),
+            Some(ran) if ran <= next(self.interval.period_at(wall)) => next(ran),
+            _ => wall,
+        }
+    }
+
+    /// Lists the rows to run in the period that contains `wall`, but for those that an earlier writer has run.
+    fn begin_pass(&mut self, state: &State, writer: &mut Writer, wall: Timestamp) {
+        let (period, interval) = (self.interval.period_at(wall), self.interval.duration());
+        let previous = self.period.replace(period).filter(|previous| *previous < period);
+        if let Some(previous) = previous {
+            writer.tick_health.on_begun(&self.name, wall - (previous + interval), interval, wall);
+        }
+        let mut rows = match self.table {
+            Some(table) => writer.indexes.of_table(state, table),
+            None => vec![RowId::of_zone(state.id)],
+        };
+        let last = state.books.ticks.iter().find(|last| last.name == self.name);
+        if let Some(last) = last.filter(|last| covers(last.period, period, self.interval))
+            && !Bug::RepeatTickAfterFailover.is_planted()
+        {
+            rare!("shard: a tick's period was begun by an earlier writer");
+            rows.retain(|row| last.period == period && *row > last.row);
+        }
+        rows.reverse();
+        let elapsed = previous.map_or(interval, |previous| period - previous).as_millis() as i64;
+        self.pass =
+            Pass { rows, elapsed: Cells::numbered([Value::Int(elapsed)]), advanced: wall, record: None };
+    }
+
+    /// Makes a bounded number of the runs that are due. Returns how many.
+    fn advance(&mut self, state: &mut State, writer: &mut Writer, context: &mut Context) -> usize {
+        for count in 0..CHORES_PER_TICK {
+            if self.due(context.wall) > context.wall || context.must_wait(state, Entry::Tick(&self.name)) {
+                return count;
+            }
+            if self.pass.rows.is_empty() {
+                self.begin_pass(state, writer, context.wall);
+            }
+            self.pass.advanced = context.wall;
+            let is_here = |row: &RowId| self.table.is_none() || state.rows.contains_key(row);
+            if let Some(row) = self.pass.rows.pop().filter(is_here) {
+                // The clock may have been set back since the pass began, and no run comes before its period.
+                let wall = self.period.map_or(context.wall, |period| period.max(context.wall));
+                Transaction::new(state, writer, wall).run_tick(context, self, row);
+            }
+        }
+        CHORES_PER_TICK
+    }
+}
+
+/// Runs the start hooks that are due, in order. One that fails is tried again later, and those after it wait for it.
+/// They are not throttled, since all other logic of the zone waits for them.
+pub fn run_start_hooks(state: &mut State, writer: &mut Writer, context: &mut Context) {
+    while writer.ticks.is_starting(context.wall) && !state.is_deleting() {
+        let name = writer.ticks.starts[0].clone();
+        if Transaction::new(state, writer, context.wall).run_start_hook(context, name) {
+            writer.ticks.starts.pop_front();
+        } else {
+            writer.ticks.start_at = context.wall + START_RETRY;
+        }
+    }
+}
+
+/// Makes a bounded number of each tick's runs that are due. Returns how many in all.
+pub fn run_ticks(state: &mut State, writer: &mut Writer, context: &mut Context) -> usize {
+    let mut ticks = std::mem::take(&mut writer.ticks.ticks);
+    let counts: Vec<_> = ticks.iter_mut().map(|tick| tick.advance(state, writer, context)).collect();
+    // If a tick has used up the time for scripts, those that it kept waiting go first next time.
+    let is_waiting = |(tick, count): (&Tick, &usize)| *count == 0 && tick.due(context.wall) <= context.wall;
+    let first = ticks.iter().zip(&counts).position(is_waiting);
+    ticks.rotate_left(first.unwrap_or(0));
+    writer.ticks.ticks = ticks;
+    counts.into_iter().sum()
+}
+
+impl Transaction<'_> {
+    /// Returns whether the hook succeeded.
+    fn run_start_hook(mut self, context: &mut Context, name: String) -> bool {
+        let scene = Scene { row: RowId::of_zone(self.state.id), ..Scene::default() };
+        let result = self.run(context, Entry::Tick(&name), &Cells::default(), scene);
+        let Some((_, plan)) = self.writer.tick_health.on_ended(&name, result, START_RETRY, self.wall) else {
+            return false;
+        };
+        self.note(Note::ZoneStarted(name.clone()));
+        self.carry_out(plan, context.schema);
+        self.finish(Cause::ZoneStart { name });
+        true
+    }
+
+    fn run_tick(mut self, context: &mut Context, tick: &mut Tick, row: RowId) {
+        let Tick { name, interval, pass, .. } = tick;
+        let result = self.run(context, Entry::Tick(name), &pass.elapsed, Scene { row, ..Scene::default() });
+        let plan = self
+            .writer
+            .tick_health
+            .on_ended(name, result, interval.duration(), self.wall)
+            .map(|(_, plan)| plan);
+        if plan.is_none() && Bug::EndTickAtException.is_planted() {
+            *interval = Interval(1 << 40);
+        }
+        let Some(plan) = plan.filter(|plan| !plan.changes_nothing(self.state)) else { return };
+        let period = tick.period.expect("a pass has a period");
+        if let Some(index) = pass.record {
+            self.note(Note::TickContinued(index, row));
+        } else {
+            self.note(Note::TickRan(LastRun { name: name.clone(), period, row }));
+            pass.record = self.state.books.ticks.iter().position(|last| last.name == *name);
+        }
+        self.carry_out(plan, context.schema);
+        let delay_micros = self.wall.0 - period.0;
+        self.finish(Cause::Tick(TickRun { name: name.clone(), row, interval: *interval, delay_micros }));
+    }
+}
+
+impl Books {
+    pub(crate) fn take_tick_run(&mut self, run: LastRun) -> Undo {
+        match self.ticks.iter_mut().find(|last| last.name == run.name) {
+            Some(last) => Undo::Note(Note::TickRan(replace(last, run))),
+            None => {
+                self.ticks.push(run);
+                Undo::FirstTickRun
+            }
+        }
+    }
+
+    pub(crate) fn continue_tick(&mut self, index: usize, row: RowId) -> Result<Undo, Malformed> {
+        let last = self.ticks.get_mut(index).ok_or(Malformed)?;
+        Ok(Undo::Note(Note::TickContinued(index, replace(&mut last.row, row))))
+    }
+}

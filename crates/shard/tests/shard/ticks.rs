@@ -1,0 +1,203 @@
+//! Ticks, repeating timers and start hooks, in games that the real script engine runs.
+
+use crate::game::{int, player};
+use crate::world::{SHARDS, World, key_at, middle};
+use std::time::Duration;
+use zonedb_model::log::{Cause, Fate};
+use zonedb_model::request::Ask;
+use zonedb_model::{ColumnId, Position, ShardId, Value};
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+const COUNT: ColumnId = ColumnId(1);
+
+/// The world's zones are one metre wide.
+const HEAD: &str = r#"import { call, everyRow, everyZone, handler, onZoneStart, t, table } from "zonedb";
+export const thing = table({ id: t.key(), at: t.position(), count: t.int().default(0) });
+export const join = call(thing, { at: t.point() }, (ctx, { at }) => { ctx.insert(thing, { id: ctx.caller, at }); });
+export const move = call(thing, { at: t.point() }, (ctx, { at }) => ctx.update(thing, ctx.caller, { at }));
+const add = (ctx, id, more) => ctx.update(thing, id, { count: ctx.get(thing, id).count + more });
+"#;
+
+fn world(source: &str) -> World {
+    World::running(&format!("{HEAD}{source}"))
+}
+
+fn pass(world: &mut World, millis: u64) {
+    world.wall = world.wall + Duration::from_millis(millis);
+    world.settle();
+}
+
+fn counts(world: &World, shard: ShardId) -> Vec<i64> {
+    let mut rows: Vec<_> = world.rows().into_iter().filter(|(holder, ..)| *holder == shard).collect();
+    rows.sort_by_key(|(_, id, _)| *id);
+    rows.iter().map(|(.., cells)| int(cells, COUNT)).collect()
+}
+
+fn troubles(world: &mut World) -> Vec<String> {
+    world.zone(A).writer.tick_troubles().iter().map(ToString::to_string).collect()
+}
+
+#[test]
+fn a_start_hook_runs_once_in_each_zone_and_before_its_first_call() {
+    let mut world = world(
+        "export const first = onZoneStart((ctx) => { ctx.insert(thing, { at: ctx.zone.centre, count: ctx.zone.column }); });
+         export const look = call(thing, {}, (ctx) => [ctx.all(thing).length, ctx.zone.min, ctx.zone.max, ctx.world.max]);",
+    );
+    let point = |x| crate::world::point(x, 1000);
+    let seen = world.call(key_at(B, 0), "look", &[]);
+    assert_eq!(
+        seen,
+        Ok(Value::List(vec![Value::Int(1), crate::world::point(1000, 0), point(2000), point(4000)]))
+    );
+    SHARDS.into_iter().for_each(|shard| world.fail_over(shard));
+    SHARDS.into_iter().for_each(|shard| world.fail_over(shard));
+    world.game_version += 1;
+    world.wait(10);
+    assert_eq!(SHARDS.map(|shard| counts(&world, shard)), [[0], [1], [2], [3]]);
+}
+
+#[test]
+fn a_start_hook_that_fails_is_tried_again_and_holds_up_no_call() {
+    let mut world = world(
+        "export const first = onZoneStart((ctx) => add(ctx, ctx.all(thing)[0].id, 1));
+         export const second = onZoneStart((ctx) => add(ctx, ctx.all(thing)[0].id, ctx.all(thing)[0].count * 10));",
+    );
+    world.join(A, A);
+    assert!(troubles(&mut world)[0].starts_with("`first` has failed once: index.ts:6"));
+    world.wait(20);
+    assert_eq!(counts(&world, A), [11]);
+}
+
+#[test]
+fn a_tick_goes_on_after_an_exception_and_skips_the_periods_that_it_has_missed() {
+    let mut world = world(
+        "export const beat = everyZone(100, (ctx, elapsed) => {
+           for (const { id } of ctx.all(thing)) add(ctx, id, elapsed);
+           if (Math.floor(ctx.now / 100) % 10 === 2) throw new Error('oops');
+         });",
+    );
+    world.settle();
+    world.join(A, A);
+    (0..4).for_each(|_| pass(&mut world, 100));
+    assert_eq!(counts(&world, A), [300]);
+    assert_eq!(troubles(&mut world), ["`beat` has failed once: index.ts:8: oops"]);
+    pass(&mut world, 350);
+    assert_eq!(counts(&world, A), [600]);
+    assert!(troubles(&mut world)[0].starts_with("`beat` has been late once, last by 250 ms, and has failed"));
+    let wall = world.wall;
+    let (counts, logged) = world.zone(A).writer.take_tick_news(wall);
+    assert_eq!((counts.runs, counts.failed, counts.late, logged.len()), (6, 1, 1, 1));
+    world.zone(A).writer.take_tick_news(wall + Duration::from_secs(31));
+    assert!(troubles(&mut world).is_empty());
+}
+
+#[test]
+fn runs_that_change_nothing_write_nothing() {
+    let mut world = world(
+        "export const each = everyRow(thing, 100, (ctx, { id }) => add(ctx, id, 0));
+         export const whole = everyZone(100, (ctx) => { ctx.all(thing); });
+         export const idle = handler({}, (ctx) => add(ctx, ctx.key, 0));
+         export const begin = call(thing, {}, (ctx) => ctx.setInterval(thing, ctx.key, idle, 100));",
+    );
+    let key = world.join(A, A);
+    world.call(key, "begin", &[]).unwrap();
+    let (before, wall) = (world.zone(A).writer.image(), world.wall);
+    world.zone(A).writer.take_tick_news(wall);
+    (0..10).for_each(|_| pass(&mut world, 100));
+    assert_eq!(world.zone(A).writer.take_tick_news(wall).0.runs, 30);
+    assert_eq!(world.zone(A).writer.image(), before);
+    assert_eq!(world.zone(B).writer.position(), Position(0));
+}
+
+const HERD: &str = "export const herd = onZoneStart((ctx) => {
+      for (let n = 0; n < 300; n++) ctx.insert(thing, { at: ctx.zone.centre });
+    });
+    export const age = everyRow(thing, 60000, (ctx, { id, count }) => {
+      if (id === ctx.all(thing)[7].id) throw new Error('not this one');
+      ctx.update(thing, id, { count: count + 1 });
+    });";
+
+#[test]
+fn a_pass_over_a_table_lets_calls_in_and_is_finished_by_the_next_writer_with_no_row_run_twice() {
+    let mut world = world(HERD);
+    world.tick(A);
+    let call = world.new_call(key_at(A, 0), "move", &[middle(A)]);
+    world.ask(A, Ask::Call(call)).unwrap();
+    assert_eq!(counts(&world, A).iter().sum::<i64>(), 127);
+    // These runs are lost with their writer.
+    world.tick(A);
+    world.fail_over(A);
+    world.fail_over(A);
+    world.settle();
+    world.fail_over(A);
+    world.settle();
+    assert_eq!(counts(&world, A), Vec::from_iter((0..300).map(|index| i64::from(index != 7))));
+}
+
+#[test]
+fn a_tick_waits_for_a_clock_that_is_slightly_behind_and_not_for_one_that_was_corrected() {
+    let mut world = world("export const beat = everyRow(thing, 1000, (ctx, { id }) => add(ctx, id, 1));");
+    world.settle();
+    world.join(A, A);
+    world.wait(1);
+    world.wall.0 -= 500_000;
+    world.fail_over(A);
+    world.settle();
+    pass(&mut world, 1000);
+    assert_eq!(counts(&world, A), [1]);
+    world.wall.0 -= 3_600_000_000;
+    world.wait(2);
+    assert_eq!(counts(&world, A), [3]);
+}
+
+#[test]
+fn a_repeating_timer_outlives_exceptions_moves_and_failovers_until_it_is_cancelled() {
+    let mut world = world(
+        "export const beat = handler({ more: t.u8() }, (ctx, { more }) => {
+           add(ctx, ctx.key, more);
+           if (Math.floor(ctx.now / 1000) % 4 === 2) throw new Error('oops');
+           if (ctx.get(thing, ctx.key).count === 50) ctx.cancelTimer(thing, ctx.key, beat);
+         });
+         export const begin = call(thing, {}, (ctx) => ctx.setInterval(thing, ctx.key, beat, 1000, { more: 10 }));",
+    );
+    let key = world.join(A, A);
+    world.call(key, "begin", &[]).unwrap();
+    world.wait(2);
+    world.call(key, "move", &[middle(B)]).unwrap();
+    assert_eq!(counts(&world, B), [10]);
+    world.wait(1);
+    world.fail_over(B);
+    world.fail_over(B);
+    world.wait(1);
+    assert_eq!(counts(&world, B), [30]);
+    pass(&mut world, 3000);
+    assert_eq!(counts(&world, B), [40], "the times that were missed came in a burst");
+    world.wait(10);
+    assert_eq!(world.find(player(key)).map(|(_, cells)| int(&cells, COUNT)), Some(50));
+}
+
+#[test]
+fn a_message_that_a_zones_tick_has_sent_comes_back_to_that_zone() {
+    let mut world = world(&format!(
+        "export const knock = handler({{}}, () => {{}}).returned((ctx) => {{ ctx.insert(thing, {{ at: ctx.zone.centre }}); }});
+         export const visit = everyZone(60000, (ctx) => ctx.send(thing, {}, knock));",
+        key_at(B, 0)
+    ));
+    world.settle();
+    assert_eq!(SHARDS.map(|shard| counts(&world, shard).len()), [1; 4]);
+    assert!(matches!(world.history(A).pop().unwrap().1.cause, Cause::Message { fate: Fate::Handled, .. }));
+}
+
+#[test]
+fn a_tick_that_is_declared_wrongly_is_refused_with_its_remedy() {
+    for (source, words) in [
+        ("export const beat = everyZone(0.5, () => {});", "index.ts:6: a tick's interval is a whole number"),
+        ("export const beat = everyRow(100, () => {});", "index.ts:6: expected a table"),
+        ("export const one = everyZone(5, () => {}), two = one;", "would run twice"),
+    ] {
+        let sources = zonedb_script::Sources::single(&format!("{HEAD}{source}"));
+        let error = zonedb_script::compile(&sources, None).unwrap_err();
+        assert!(error.contains(words), "{error}");
+    }
+}
