@@ -11,6 +11,7 @@ use crate::hub::News;
 use crate::intake::{Intake, Rounds};
 use crate::presences::Presences;
 use crate::router::Router;
+use crate::service_calls::{ServiceCall, ServiceCalls};
 use crate::stream::Workbench;
 use crate::work::{Step, cost_of_feed};
 use crate::{Config, Metrics};
@@ -24,7 +25,7 @@ use zonedb_model::request::Ask;
 use zonedb_model::schema::Schema;
 use zonedb_model::usage::Cost;
 use zonedb_model::{FastMap, Key, Message, Moment, NodeId, Peer, Timestamp, rare};
-use zonedb_protocol::{ClientMessage, Error, ErrorCode, Hello, ServerMessage};
+use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, Hello, ServerMessage};
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(50);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -39,6 +40,7 @@ const HAND_OVERS_A_SECOND: u32 = 1000;
 const HAND_OVERS_AT_ONCE: usize = 256;
 /// A gateway that is stopping waits this long for a client's answers before it sends the client away.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
+const UNREADY: &str = "this gateway is starting, stopping or cut off from the cluster";
 
 /// After any input, call `poll`, and carry out `effects`.
 pub struct Gateway {
@@ -50,6 +52,7 @@ pub struct Gateway {
     presences: Presences,
     /// Each player's latest kick since the last upkeep.
     kicks: FastMap<Key, Kick>,
+    service_calls: ServiceCalls,
     next_upkeep: Moment,
     next_report: Moment,
     stopping_since: Option<Moment>,
@@ -64,6 +67,7 @@ impl Gateway {
             drafts: FastMap::default(),
             presences: Presences::default(),
             kicks: FastMap::default(),
+            service_calls: ServiceCalls::default(),
             next_upkeep: now,
             next_report: now,
             stopping_since: None,
@@ -200,8 +204,7 @@ impl Gateway {
     ) {
         self.cx.now = now;
         if !self.is_ready() {
-            return self
-                .close(id, unavailable("this gateway is starting, stopping or cut off from the cluster"));
+            return self.close(id, unavailable(UNREADY));
         }
         if self.presences.is_full(self.cx.config.presences_owed) {
             let why = "this gateway has too many players' leaving still to record";
@@ -240,6 +243,24 @@ impl Gateway {
         if let Some(client) = self.clients.named(id).map(|connection| connection.client) {
             self.with(client, |connection, cx, services| Ok(connection.on_message(cx, services, message)?));
         }
+    }
+
+    /// A call that came without a connection. Its answer is listed by `take_service_answers`, under `ticket`.
+    pub fn on_service_call(&mut self, now: Moment, ticket: u32, call: ServiceCall) {
+        self.cx.now = now;
+        let is_ready = self.is_ready();
+        let started = match self.services.as_mut().filter(|_| is_ready) {
+            Some(services) => self.service_calls.start(&mut self.cx, services, ticket, call),
+            None => Err(Error::new(ErrorCode::Unavailable, UNREADY)),
+        };
+        if let Err(error) = started {
+            self.service_calls.answer(&mut self.cx, ticket, Answer::Refused(error));
+        }
+    }
+
+    /// The answers to `on_service_call` that have not been taken yet.
+    pub fn take_service_answers(&mut self) -> Vec<(u32, Answer)> {
+        std::mem::take(&mut self.service_calls.answers)
     }
 
     /// The socket did not take all that it was told. It gets no frames until `on_drained`, but still gets answers.
@@ -462,6 +483,10 @@ impl Gateway {
     fn hand_out_answers(&mut self) {
         while let Some(finished) = self.services.as_mut().and_then(|services| services.router.next_finished())
         {
+            if ServiceCalls::owns(&finished) {
+                self.service_calls.on_finished(&mut self.cx, finished);
+                continue;
+            }
             if let (Ask::Presence(presence), false) = (&finished.ask, finished.is_done()) {
                 self.presences.retry((finished.client, presence.clone()));
             }
@@ -597,7 +622,7 @@ impl Gateway {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.stopping_since.is_some() && self.clients.len() == 0
+        self.stopping_since.is_some() && self.clients.len() == 0 && self.service_calls.is_idle()
     }
 
     pub fn metrics(&self) -> Metrics {

@@ -26,6 +26,7 @@ mod mirror;
 mod plan;
 mod presences;
 mod router;
+mod service_calls;
 mod strain;
 mod stream;
 #[cfg(test)]
@@ -38,3 +39,4 @@ pub use config::{Config, Limits};
 pub use effects::{Admitted, ConnectionId, Effect};
 pub use gateway::Gateway;
 pub use metrics::{Metrics, Spans};
+pub use service_calls::ServiceCall;

@@ -7,9 +7,10 @@ use crate::context::{Context, Services};
 use crate::router::{Finished, Refusal};
 use crate::work::Step;
 use std::time::Duration;
+use zonedb_model::access::Claims;
 use zonedb_model::request::{self, Ask, Limit, Outcome};
 use zonedb_model::usage::Cost;
-use zonedb_model::{CallId, RowId, Value, schema};
+use zonedb_model::{CallId, Key, RowId, Timestamp, Value, schema};
 use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
 
 /// A call from further in the future could make its row answer "unknown" to other clients for that long.
@@ -96,28 +97,9 @@ impl Connection {
         {
             return Err(Error::new(ErrorCode::Limit, "this connection is sending too many calls"));
         }
-        let admits = |room| services.fairness.admits_call(cx.now, self.caller, room);
-        let room = 1.0 - services.router.bytes() as f64 / limits.all_unanswered_bytes as f64;
-        if !(room > 0.0 && admits(room) && services.intake.take(cx.now, admits)) {
-            return Err(Error::new(ErrorCode::Overloaded, "this gateway has too much to do"));
-        }
-        let cost = Cost { time: Step::Message.times(1), bytes: call.args.view().bytes().len() as u64 };
-        services.fairness.note_call(cx.now, self.caller, cost);
-        let unknown =
-            || Error::new(ErrorCode::UnknownName, format!("the game has no call `{:.64}`", call.name));
-        let declared = cx.map().game.schema.call_named(&call.name).ok_or_else(unknown)?;
-        let allowed = cx.schema.access().check_call(&call.name, self.access.claims());
-        allowed.map_err(|why| Error::new(ErrorCode::Unauthorized, why))?;
-        schema::check(&declared.params, &call.args)
-            .map_err(|why| Error::new(ErrorCode::BadArguments, why))?;
         // The client goes by the time that it was welcomed with, or by a better one.
-        let ahead = call.born - cx.wall.max(self.connected.1 + (cx.now - self.connected.0));
-        if ahead > BORN_AHEAD_LIMIT {
-            let why = format!("the call was born {} s ahead of this gateway's clock", ahead.as_secs());
-            return Err(Error::new(ErrorCode::Clock, why));
-        }
-        let row = declared.row(self.caller, &call.args);
-        row.ok_or_else(|| Error::new(ErrorCode::BadArguments, "a key is a whole number below 2^53"))
+        let wall = cx.wall.max(self.connected.1 + (cx.now - self.connected.0));
+        check_call(cx, services, (self.caller, self.access.claims(), limits), wall, call)
     }
 
     /// On `Err` the connection is to be closed.
@@ -181,7 +163,37 @@ impl Connection {
     }
 }
 
-fn answer_to(result: Result<request::Answer, Refusal>) -> Answer {
+/// Checks that the gateway has room for a call, and that the game takes it from this caller at the time `wall`.
+/// Returns the row that it is addressed to.
+pub fn check_call(
+    cx: &Context,
+    services: &mut Services,
+    (caller, claims, limits): (Key, &Claims, &Limits),
+    wall: Timestamp,
+    call: &Call,
+) -> Result<RowId, Error> {
+    let admits = |room| services.fairness.admits_call(cx.now, caller, room);
+    let room = 1.0 - services.router.bytes() as f64 / limits.all_unanswered_bytes as f64;
+    if !(room > 0.0 && admits(room) && services.intake.take(cx.now, admits)) {
+        return Err(Error::new(ErrorCode::Overloaded, "this gateway has too much to do"));
+    }
+    let cost = Cost { time: Step::Message.times(1), bytes: call.args.view().bytes().len() as u64 };
+    services.fairness.note_call(cx.now, caller, cost);
+    let unknown = || Error::new(ErrorCode::UnknownName, format!("the game has no call `{:.64}`", call.name));
+    let declared = cx.map().game.schema.call_named(&call.name).ok_or_else(unknown)?;
+    let allowed = cx.schema.access().check_call(&call.name, claims);
+    allowed.map_err(|why| Error::new(ErrorCode::Unauthorized, why))?;
+    schema::check(&declared.params, &call.args).map_err(|why| Error::new(ErrorCode::BadArguments, why))?;
+    let ahead = call.born - wall;
+    if ahead > BORN_AHEAD_LIMIT {
+        let why = format!("the call was born {} s ahead of this gateway's clock", ahead.as_secs());
+        return Err(Error::new(ErrorCode::Clock, why));
+    }
+    let row = declared.row(caller, &call.args);
+    row.ok_or_else(|| Error::new(ErrorCode::BadArguments, "a key is a whole number below 2^53"))
+}
+
+pub fn answer_to(result: Result<request::Answer, Refusal>) -> Answer {
     match result {
         Ok(request::Answer::Done { shard, position, outcome }) => match outcome {
             Outcome::Committed(value) => Answer::Committed { shard, position, value },

@@ -8,6 +8,8 @@ mod greeting;
 mod steering;
 mod subscriptions;
 
+pub use calls::{answer_to, check_call};
+
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId};
 use crate::stream::Stream;

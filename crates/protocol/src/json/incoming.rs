@@ -68,7 +68,7 @@ impl Translator {
         Ok(match incoming {
             Incoming::Hello(hello) => ClientMessage::Hello(Box::new(self.hello(hello)?)),
             Incoming::Call { number, name, args, settled_below, born } => {
-                let args = pack(schema, &name, &args, |schema| Some(&schema.call_named(&name)?.params))
+                let args = call_arguments(schema, &name, &args)
                     .map_err(|error| ServerMessage::Answer { number, answer: Answer::Refused(error) })?;
                 // The order of calls needs births that do not go back, even if the clock does.
                 self.latest_time = self.latest_time.max(time);
@@ -127,6 +127,11 @@ fn token_bytes(text: &[u8]) -> usize {
         token: &'a str,
     }
     serde_json::from_slice(text).map_or(0, |message: WithToken| message.token.len())
+}
+
+/// Packs the arguments of the call `name`. `schema` is `None` while the gateway has none.
+pub fn call_arguments(schema: Option<&Schema>, name: &str, args: &Json) -> Result<Cells, Error> {
+    pack(schema, name, args, |schema| Some(&schema.call_named(name)?.params))
 }
 
 fn pack<'a>(

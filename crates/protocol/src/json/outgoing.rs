@@ -21,7 +21,11 @@ impl Translator {
         let schema = told.as_deref().unwrap_or(schema);
         let (kind, body) = match message {
             ServerMessage::Frame(frame) => return write("frame", self.frame(frame, schema), out),
-            ServerMessage::Answer { number, answer } => ("answer", answer_to_json(*number, answer, schema)),
+            ServerMessage::Answer { number, answer } => {
+                let mut json = answer_to_json(answer, schema);
+                json["number"] = json!(number);
+                ("answer", json)
+            }
             ServerMessage::Heartbeat => ("heartbeat", json!({})),
             ServerMessage::Welcome(welcome) => ("welcome", self.welcome(welcome, schema)),
             ServerMessage::Game { version, schema } => {
@@ -123,8 +127,9 @@ pub fn frontier_to_json(frontier: &Frontier) -> Json {
     frontier.iter().map(|(shard, position)| (shard.to_string(), position.0)).collect()
 }
 
-fn answer_to_json(number: u64, answer: &Answer, schema: &Schema) -> Json {
-    let mut json = match answer {
+/// An answer's `outcome`, with the members that go with it.
+pub fn answer_to_json(answer: &Answer, schema: &Schema) -> Json {
+    match answer {
         Answer::Committed { shard, position, value } => {
             let value = value_to_json(schema, value);
             json!({ "outcome": "committed", "shard": shard, "position": position, "value": value })
@@ -134,9 +139,7 @@ fn answer_to_json(number: u64, answer: &Answer, schema: &Schema) -> Json {
         }
         Answer::Refused(error) => json!({ "outcome": "refused", "error": error_to_json(error) }),
         Answer::Unknown => json!({ "outcome": "unknown" }),
-    };
-    json["number"] = json!(number);
-    json
+    }
 }
 
 fn error_to_json(error: &Error) -> Json {

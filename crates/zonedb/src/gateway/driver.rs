@@ -6,6 +6,7 @@
 //! Every client comes through an edge. Those that connect to the gateway's own port have one in this thread, whose
 //! packets for this thread's core go straight there.
 
+use super::http_calls;
 use super::links::{Down, Links, Up};
 use super::metrics::Figures;
 use super::sign_in::SignIn;
@@ -36,6 +37,7 @@ pub struct Driver {
     own_edge: Clients,
     hub: Port<Links>,
     sign_in: SignIn,
+    http_calls: http_calls::Pending,
     figures: Figures,
     clock: Clock,
     next_check: Moment,
@@ -51,8 +53,8 @@ impl Driver {
         sign_in: SignIn,
         clock: Clock,
     ) -> Self {
-        let (figures, next_check, exit) = Default::default();
-        Self { id, core, edges, own_edge, hub, sign_in, clock, figures, next_check, exit }
+        let (http_calls, figures, next_check, exit) = Default::default();
+        Self { id, core, edges, own_edge, hub, sign_in, clock, http_calls, figures, next_check, exit }
     }
 
     pub async fn run(mut self) -> Result<()> {
@@ -79,6 +81,7 @@ impl Driver {
             self.check(start);
         }
         let (made, core_due) = turn::finish_turn(self, start, reading);
+        self.http_calls.finish(&mut self.core);
         let mut links_due = self.send_packets(made).0;
         let (mut now, mut edge_due) = (made, made);
         let edge_share_ends = made + EDGE_SHARE.max(made - start);
@@ -142,6 +145,7 @@ impl Driver {
             Down::Evict(id) => {
                 self.dismiss(id, Error::new(ErrorCode::Limit, "this identity has too many connections"))
             }
+            Down::HttpCall(request) => self.http_calls.start(now, &mut self.core, *request),
             Down::Drops => self.core.on_drops(),
             Down::Stop => {
                 self.exit.request(now);

@@ -1,6 +1,7 @@
 //! The driver of a gateway process's hub: its links to nodes and to edges, and all else that is done once for the whole process.
 
 use super::drops::Drops;
+use super::http_calls;
 use super::metrics::{Figures, Metrics};
 use crate::clock::Clock;
 use crate::edge::network::{self, Network};
@@ -10,6 +11,7 @@ use crate::workers::{self, Outboxes};
 use futures_util::FutureExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use tokio::sync::mpsc;
 use zonedb_gateway::ConnectionId;
 use zonedb_gateway::hub::{BACKLOG_BYTES, Hub, News, Output};
 use zonedb_model::{Message, Moment, NodeId, Peer};
@@ -37,6 +39,8 @@ pub enum Down {
     Edge(network::News),
     /// See [`Up::Evict`].
     Evict(ConnectionId),
+    /// A backend service's call.
+    HttpCall(Box<http_calls::Request>),
     /// The machine has lately dropped packets of its own.
     Drops,
     /// The process has been asked to stop.
@@ -51,6 +55,7 @@ pub struct Links {
     hub: Hub,
     net: Net,
     edges: Network,
+    http_calls: mpsc::Receiver<Box<http_calls::Request>>,
     events: Vec<Event>,
     map_version: u64,
     stop: Stop,
@@ -65,8 +70,8 @@ pub struct Links {
 impl Links {
     pub fn new(
         threads: usize,
-        net: Net,
-        edges: Network,
+        (net, edges): (Net, Network),
+        http_calls: mpsc::Receiver<Box<http_calls::Request>>,
         stop: Stop,
         switches: Switches,
         metrics: Metrics,
@@ -76,6 +81,7 @@ impl Links {
             hub: Hub::new(threads, BACKLOG_BYTES),
             net,
             edges,
+            http_calls,
             events: Vec::new(),
             map_version: 0,
             stop,
@@ -190,6 +196,9 @@ impl workers::Hub for Links {
                 workers.broadcast(|| Down::Stop);
             }
             switch = self.switches.next() => self.on_switch(switch, workers),
+            Some(call) = self.http_calls.recv() => {
+                workers.send(zonedb_net::random() as usize % workers.len(), Down::HttpCall(call));
+            }
             () = self.net.receive(&mut self.events) => self.on_events(workers),
             () = self.edges.receive() => {}
         }

@@ -6,6 +6,7 @@
 
 mod driver;
 mod drops;
+mod http_calls;
 mod links;
 mod metrics;
 mod sign_in;
@@ -93,7 +94,11 @@ pub async fn run(args: Args) -> Result<()> {
     let secret = args.access.secret.as_deref().unwrap_or_default();
     let (id, clock, monitor) =
         (GatewayId(zonedb_net::random()).process(), Clock::start(), Monitor::default());
-    let routes = |url: &str| monitor.routes().merge(crate::site::routes(args.site, &args.access, url));
+    let sign_in = SignIn::new(args.sign_in, derive_key(secret, "guests").as_ref())?;
+    let (call_route, http_calls) = http_calls::routes(sign_in.authenticator());
+    let routes = |url: &str| {
+        monitor.routes().merge(call_route).merge(crate::site::routes(args.site, &args.access, url))
+    };
     let (listener, inlets) =
         Listener::start(args.sockets, threads, derive_key(secret, "TLS tickets").as_ref(), routes)?;
     let (address, url) = (listener.address(), listener.url().to_owned());
@@ -110,7 +115,6 @@ pub async fn run(args: Args) -> Result<()> {
         args.guest_zones.unwrap_or(config.guest_limits.zones).min(config.limits.zones);
     config.answers_wait = args.answers_wait;
     config.steers = args.steer == "on";
-    let sign_in = SignIn::new(args.sign_in, derive_key(secret, "guests").as_ref())?;
     let worker = |(thread, inlet)| Worker {
         config: Config { id: id.thread(thread), ..config.clone() },
         redirects: args.redirects == "on",
@@ -129,7 +133,8 @@ pub async fn run(args: Args) -> Result<()> {
     tracing::info!(%address, url, edges = config.edge_address, %id, threads, "the gateway is listening");
     let _ = writeln!(std::io::stdout(), "listening on {url}");
     // Only now, because with --testing the process ends as soon as its standard input does.
-    let links = Links::new(threads, net, edges, stop, Switches::new(args.testing), metrics, clock);
+    let links =
+        Links::new(threads, (net, edges), http_calls, stop, Switches::new(args.testing), metrics, clock);
     let expulsion = links.expulsion();
     workers::run("gateway", links, workers, Worker::run).await?;
     expulsion.get().map_or(Ok(()), |why| Err((*why).into()))

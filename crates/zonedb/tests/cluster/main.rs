@@ -14,6 +14,7 @@ mod fencing;
 mod front_door;
 mod harness;
 mod homes;
+mod http_calls;
 mod large_rows;
 mod loading;
 mod lost_files;

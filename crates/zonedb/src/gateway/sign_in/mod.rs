@@ -19,6 +19,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use zonedb_gateway::{Admitted, ConnectionId};
+use zonedb_model::access::Claims;
 use zonedb_model::{EdgeId, FastMap, Key, Moment, SessionId, Timestamp};
 use zonedb_protocol::{Error, ErrorCode, Hello};
 
@@ -132,7 +133,22 @@ impl Shared {
     }
 }
 
+/// Checks the JWTs of requests that come without a connection, on any thread.
+#[derive(Clone)]
+pub struct Authenticator(Arc<Shared>);
+
+impl Authenticator {
+    pub fn identify(&self, jwt: &str) -> Result<(Key, Claims), Error> {
+        let claims = self.0.verifier.claims(jwt)?;
+        Ok((key_of_subject(&claims.sub), claims.for_game(&self.0.args.jwt_roles_claim)?))
+    }
+}
+
 impl SignIn {
+    pub fn authenticator(&self) -> Authenticator {
+        Authenticator(self.shared.clone())
+    }
+
     /// Makes the first worker's.
     pub fn new(args: Args, guest_key: &[u8]) -> Result<Self> {
         let (verifier, guest_key) = (Verifier::new(&args)?, hmac::Key::new(hmac::HMAC_SHA256, guest_key));

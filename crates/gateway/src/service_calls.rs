@@ -1,0 +1,91 @@
+//! Calls that come without a connection, as a backend service makes them over HTTP.
+//!
+//! Each is the only call of a session of its own, which the driver derives from the service's idempotency key.
+//! So the record of calls that makes a client's resent call run once does the same for a repeated request.
+
+use crate::connection::{ClientId, answer_to, check_call};
+use crate::context::{Context, Services};
+use crate::router::Finished;
+use zonedb_model::access::Claims;
+use zonedb_model::request::{self, Ask};
+use zonedb_model::{CallId, Cells, Key, SessionId, Timestamp};
+use zonedb_protocol::{Answer, Call, Error};
+
+/// No connection has this slot. The router knows each of these calls by it, with its ticket as the serial number.
+const SLOT: u32 = u32::MAX;
+
+/// One attempt at a call. Every attempt at the same call has the same fields, except perhaps `claims`.
+pub struct ServiceCall {
+    /// Who the driver found the service to be.
+    pub caller: Key,
+    /// What its credential says.
+    pub claims: Claims,
+    /// Stands for the idempotency key.
+    pub session: SessionId,
+    /// When the service first sent the call.
+    pub born: Timestamp,
+    /// The name of the game's call.
+    pub name: String,
+    /// Its arguments.
+    pub args: Cells,
+}
+
+#[derive(Default)]
+pub struct ServiceCalls {
+    unanswered: usize,
+    /// Each with its ticket, until the driver takes it.
+    pub answers: Vec<(u32, Answer)>,
+}
+
+impl ServiceCalls {
+    pub fn is_idle(&self) -> bool {
+        self.unanswered == 0
+    }
+
+    /// Sends a call on its way. On `Err` it is to be refused.
+    pub fn start(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        ticket: u32,
+        call: ServiceCall,
+    ) -> Result<(), Error> {
+        let ServiceCall { caller, claims, session, born, name, args } = call;
+        let call = Call { number: 1, name, args, settled_below: 1, born };
+        let row = check_call(cx, services, (caller, &claims, &cx.config.limits), cx.wall, &call)?;
+        let Call { number, name, args, settled_below, born } = call;
+        let call = request::Call {
+            id: CallId { caller, session, number },
+            row,
+            name,
+            args,
+            after: None,
+            arrival: None,
+            settled_below,
+            born,
+            searched: None,
+            claims: cx.schema.access().readable(&claims),
+        };
+        self.unanswered += 1;
+        services.router.start(cx, ClientId { slot: SLOT, serial: ticket }, row, Ask::Call(call));
+        Ok(())
+    }
+
+    /// Whether the router has finished one of these calls, and not a connection's request.
+    pub fn owns(finished: &Finished) -> bool {
+        finished.client.slot == SLOT
+    }
+
+    pub fn on_finished(&mut self, cx: &mut Context, finished: Finished) {
+        self.unanswered -= 1;
+        cx.metrics.answers += 1;
+        cx.metrics.answer_time += cx.now - finished.began;
+        self.answer(cx, finished.client.serial, answer_to(finished.result));
+    }
+
+    pub fn answer(&mut self, cx: &mut Context, ticket: u32, answer: Answer) {
+        cx.metrics.calls += 1;
+        cx.metrics.refusals += u64::from(matches!(answer, Answer::Refused(_)));
+        self.answers.push((ticket, answer));
+    }
+}

@@ -1,0 +1,156 @@
+//! `POST /zonedb/call/NAME`: a backend service's call, which runs once however often it is sent.
+//!
+//! The listener's threads check the request. It then goes by way of the hub to one of the gateway's threads.
+
+use super::sign_in::Authenticator;
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Json, Router};
+use ring::digest::{SHA256, digest};
+use serde_json::Value;
+use tokio::sync::{mpsc, oneshot};
+use zonedb_gateway::{Gateway, ServiceCall};
+use zonedb_model::schema::Schema;
+use zonedb_model::{Cells, FastMap, Moment, SessionId, Timestamp, codec};
+use zonedb_protocol::{Answer, CLIENT_MESSAGE_LIMIT_BYTES, Error, ErrorCode, json};
+
+/// These calls pass no `onAdmit` hook and have no limits of a connection, so a player's JWT must not be enough.
+const SERVICE_ROLE: &str = "service";
+/// Requests that wait for the hub. The listener allows fewer than this at once.
+const QUEUE_MAX: usize = 1024;
+
+/// A request that has been checked, on its way to a thread.
+pub struct Request {
+    /// Without its arguments, which only a thread has the schema to pack.
+    call: ServiceCall,
+    args: Value,
+    reply: oneshot::Sender<Response>,
+}
+
+/// The route, and the requests that it takes.
+pub fn routes(authenticator: Authenticator) -> (Router, mpsc::Receiver<Box<Request>>) {
+    let (sender, requests) = mpsc::channel(QUEUE_MAX);
+    let route = post(serve).layer(DefaultBodyLimit::max(CLIENT_MESSAGE_LIMIT_BYTES));
+    (Router::new().route("/zonedb/call/{name}", route).with_state((authenticator, sender)), requests)
+}
+
+async fn serve(
+    State((authenticator, hub)): State<(Authenticator, mpsc::Sender<Box<Request>>)>,
+    Path(name): Path<String>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Response {
+    let (call, args) = match read(&authenticator, name, &headers, &body) {
+        Ok(request) => request,
+        Err(error) => return respond(&Answer::Refused(error), &Schema::default()),
+    };
+    let (reply, response) = oneshot::channel();
+    // If the process is ending, the request is dropped, and with it `reply`.
+    let _ = hub.send(Request { call, args, reply }.into()).await;
+    response.await.unwrap_or_else(|_| respond(&Answer::Unknown, &Schema::default()))
+}
+
+fn read(
+    authenticator: &Authenticator,
+    name: String,
+    headers: &HeaderMap,
+    body: &[u8],
+) -> Result<(ServiceCall, Value), Error> {
+    let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
+    let bad = |why: &str| Error::new(ErrorCode::Protocol, why);
+    let jwt = header("authorization").and_then(|value| value.strip_prefix("Bearer "));
+    let jwt = jwt.ok_or_else(|| Error::new(ErrorCode::Unauthorized, "send `Authorization: Bearer JWT`"))?;
+    let (caller, claims) = authenticator.identify(jwt)?;
+    if !claims.has_role(SERVICE_ROLE) {
+        return Err(Error::new(
+            ErrorCode::Unauthorized,
+            format!("calls over HTTP require the role `{SERVICE_ROLE}`"),
+        ));
+    }
+    let key = header("idempotency-key").filter(|key| !key.is_empty());
+    let key =
+        key.ok_or_else(|| bad("send an `Idempotency-Key`, which is the same in every attempt at this call"))?;
+    let millis = header("idempotency-time").map_or_else(|| millis_of_uuid_v7(key), |time| time.parse().ok());
+    let born = millis.and_then(|millis| millis.checked_mul(1000)).map(Timestamp).ok_or_else(|| {
+        bad("use a UUID of version 7 as the `Idempotency-Key`, or send an `Idempotency-Time`: \
+             when the call was first attempted, in milliseconds since 1970")
+    })?;
+    let hash = digest(&SHA256, &codec::encode(&(&name, key)));
+    let session = SessionId(u64::from_le_bytes(*hash.as_ref().first_chunk().expect("a hash has 32 bytes")));
+    let args = if body.is_empty() { Ok(Value::Null) } else { serde_json::from_slice(body) };
+    let args =
+        args.map_err(|error| Error::new(ErrorCode::BadArguments, format!("the body is not JSON: {error}")))?;
+    Ok((ServiceCall { caller, claims, session, born, name, args: Cells::default() }, args))
+}
+
+/// Such a UUID begins with the time at which it was made (RFC 9562).
+fn millis_of_uuid_v7(key: &str) -> Option<u64> {
+    let groups: Vec<_> = key.split('-').collect();
+    let is_v7 = groups.iter().map(|group| group.len()).eq([8, 4, 4, 4, 12]) && groups[2].starts_with('7');
+    is_v7.then(|| u64::from_str_radix(&groups[..2].concat(), 16).ok())?
+}
+
+fn respond(answer: &Answer, schema: &Schema) -> Response {
+    let status = match answer {
+        Answer::Committed { .. } => StatusCode::OK,
+        Answer::Rejected { .. } => StatusCode::UNPROCESSABLE_ENTITY,
+        Answer::Unknown => StatusCode::GATEWAY_TIMEOUT,
+        Answer::Refused(error) => match error.code {
+            ErrorCode::Unauthorized => StatusCode::UNAUTHORIZED,
+            ErrorCode::UnknownName => StatusCode::NOT_FOUND,
+            ErrorCode::Limit => StatusCode::TOO_MANY_REQUESTS,
+            ErrorCode::Overloaded | ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            _ => StatusCode::BAD_REQUEST,
+        },
+    };
+    (status, Json(json::answer_to_json(answer, schema))).into_response()
+}
+
+/// The requests that one thread's core is working on.
+#[derive(Default)]
+pub struct Pending {
+    replies: FastMap<u32, oneshot::Sender<Response>>,
+    last_ticket: u32,
+}
+
+impl Pending {
+    pub fn start(&mut self, now: Moment, core: &mut Gateway, Request { call, args, reply }: Request) {
+        match json::call_arguments(schema_of(core), &call.name, &args) {
+            Ok(args) => {
+                self.last_ticket = self.last_ticket.wrapping_add(1);
+                self.replies.insert(self.last_ticket, reply);
+                core.on_service_call(now, self.last_ticket, ServiceCall { args, ..call });
+            }
+            Err(error) => _ = reply.send(respond(&Answer::Refused(error), &Schema::default())),
+        }
+    }
+
+    /// Sends the responses for which the core has answers.
+    pub fn finish(&mut self, core: &mut Gateway) {
+        for (ticket, answer) in core.take_service_answers() {
+            let reply = self.replies.remove(&ticket).expect("a call is answered once");
+            let _ = reply.send(respond(&answer, schema_of(core).unwrap_or(&Schema::default())));
+        }
+    }
+}
+
+fn schema_of(core: &Gateway) -> Option<&Schema> {
+    core.map().filter(|map| map.game_version > 0).map(|map| &map.game.schema)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_uuid_of_version_7_has_a_time() {
+        assert_eq!(millis_of_uuid_v7("01940000-0001-7abc-8def-0123456789ab"), Some(0x0194_0000_0001));
+        for key in ["01940000-0001-4abc-8def-0123456789ab", "order-7", "0194000x-0001-7abc-8def-0123456789ab"]
+        {
+            assert_eq!(millis_of_uuid_v7(key), None, "{key}");
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! A backend service's calls over HTTP, through a stock HTTP client.
+
+use crate::access::{client, jwt, shape};
+use crate::harness::{Cluster, Shape, eventually, patiently};
+use serde_json::{Value as Json, json};
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{SystemTime, UNIX_EPOCH};
+use zonedb_model::ShardId;
+
+type Headers = Vec<(&'static str, String)>;
+
+fn millis() -> u128 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis()
+}
+
+fn headers(roles: Json, key: &str) -> Headers {
+    let credential = format!("Bearer {}", jwt(900, json!({ "roles": roles })));
+    vec![
+        ("Authorization", credential),
+        ("Idempotency-Key", key.into()),
+        ("Idempotency-Time", millis().to_string()),
+    ]
+}
+
+/// The status and the body, or `None` without a response.
+async fn post(gateway: SocketAddr, name: &str, headers: &Headers, args: Json) -> Option<(u16, Json)> {
+    let request = ureq::post(format!("http://{gateway}/zonedb/call/{name}"));
+    let mut request = request.config().http_status_as_error(false).proxy(None).build();
+    for (name, value) in headers {
+        request = request.header(*name, value);
+    }
+    let send = move || {
+        let mut response = request.send(args.to_string()).ok()?;
+        Some((
+            response.status().as_u16(),
+            serde_json::from_slice(&response.body_mut().read_to_vec().ok()?).ok()?,
+        ))
+    };
+    tokio::task::spawn_blocking(send).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_request_gets_its_outcome_or_is_told_what_is_wrong_with_it() {
+    let cluster = Cluster::start(Shape { edges: 0, ..shape() }).await;
+    let _player = client(&cluster, 7, json!({})).await;
+    let (gateway, gift) = (cluster.gateways[0].address, json!({ "who": 7, "gold": 5 }));
+    let service = |key: &str| headers(json!(["service"]), key);
+    let ask = async |name, headers: Headers, args: &Json| {
+        post(gateway, name, &headers, args.clone()).await.unwrap()
+    };
+
+    let (status, first) = ask("grant", service("a"), &gift).await;
+    assert_eq!((status, &first["outcome"], &first["value"]), (200, &json!("committed"), &json!(5)));
+    let uuid = format!("{:08x}-{:04x}-7000-8000-000000000001", millis() >> 16, millis() & 0xffff);
+    for _ in 0..2 {
+        assert_eq!(ask("grant", service(&uuid)[..2].to_vec(), &gift).await.1["value"], 10);
+    }
+    let (status, rejected) = ask("grant", service("b"), &json!({ "who": 8, "gold": 5 })).await;
+    assert_eq!((status, &rejected["reason"]), (422, &json!("no such player")));
+
+    let ahead = [&service("c")[..2], &[("Idempotency-Time", (millis() + 3_600_000).to_string())]].concat();
+    for (name, headers, args, status, says) in [
+        ("grant", service("c")[1..].to_vec(), &gift, 401, "Authorization"),
+        ("whoami", headers(json!(["gm"]), "c"), &json!({}), 401, "the role `service`"),
+        ("pardon", service("c"), &json!({ "who": 7 }), 401, "the role `gm`"),
+        ("grant", service("c")[..1].to_vec(), &gift, 400, "Idempotency-Key"),
+        ("grant", service("c")[..2].to_vec(), &gift, 400, "Idempotency-Time"),
+        ("grant", ahead, &gift, 400, "ahead"),
+        ("grant", service("c"), &json!({ "who": 7 }), 400, "gold"),
+        ("steal", service("c"), &gift, 404, "steal"),
+    ] {
+        let response = ask(name, headers, args).await;
+        let message = response.1["error"]["message"].as_str().unwrap_or_default();
+        assert!(response.0 == status && message.contains(says), "{response:?} does not say {says}");
+    }
+}
+
+/// Each grant returns the new total, so one that ran twice or was lost leaves a gap among the totals.
+#[tokio::test]
+async fn repeated_requests_run_once_while_their_row_moves_and_a_writer_and_a_gateway_die() {
+    let mut cluster = Cluster::start(shape()).await;
+    let player = client(&cluster, 7, json!({})).await;
+    let gateways = [cluster.gateways[0].address, cluster.gateways[1].address];
+    let (stop, granted) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
+    let backend = |backend: usize| {
+        let (stop, granted) = (stop.clone(), granted.clone());
+        tokio::spawn(async move {
+            let mut orders = Vec::new();
+            while !stop.load(Relaxed) {
+                let headers = headers(json!(["service"]), &format!("order-{backend}-{}", orders.len()));
+                let (one, other) = tokio::join!(grant(gateways, &headers), grant(gateways, &headers));
+                assert_eq!(one, other);
+                granted.fetch_add(1, Relaxed);
+                orders.push((headers, one));
+            }
+            orders
+        })
+    };
+    let backends: Vec<_> = (0..4).map(backend).collect();
+    let carry_on = async || {
+        let (before, mut x) = (granted.load(Relaxed), 150);
+        let step = async || {
+            x = 200 - x;
+            let _ = player.call("walk", json!({ "to": { "x": x, "y": 10 } })).await;
+            (granted.load(Relaxed) >= before + 300).then_some(())
+        };
+        eventually("more grants", step).await;
+    };
+    carry_on().await;
+    let writer = cluster.writer(ShardId(0)).await;
+    cluster.nodes[writer].kill();
+    carry_on().await;
+    cluster.gateways[0].kill();
+    carry_on().await;
+    stop.store(true, Relaxed);
+
+    let mut totals = BTreeSet::new();
+    for backend in backends {
+        for (index, (headers, first)) in
+            patiently("a backend", backend).await.unwrap().into_iter().enumerate()
+        {
+            assert!(index % 20 != 0 || grant(gateways, &headers).await == first);
+            totals.insert(first["value"].as_u64().unwrap());
+        }
+    }
+    let last = grant(gateways, &headers(json!(["service"]), "last")).await;
+    totals.insert(last["value"].as_u64().unwrap());
+    assert!(totals.into_iter().eq(1..=granted.load(Relaxed) as u64 + 1));
+}
+
+/// Sends one call to any gateway until it has committed, as the guide says to.
+async fn grant(gateways: [SocketAddr; 2], headers: &Headers) -> Json {
+    let attempts = async {
+        loop {
+            let gateway = gateways[zonedb_net::random() as usize % 2];
+            match post(gateway, "grant", headers, json!({ "who": 7, "gold": 1 })).await {
+                Some((200, answer)) => return answer,
+                Some((429 | 503 | 504, _)) | None => {}
+                Some(other) => panic!("{other:?}"),
+            }
+        }
+    };
+    patiently("a grant", attempts).await
+}
