@@ -26,8 +26,9 @@ namespace ZoneDb
             for (ulong present = reader.Unsigned(); present != 0; present >>= 1, id++)
             {
                 if ((present & 1) == 0) continue;
-                var value = Packing.ReadValue(ref reader);
-                if (table.IndexOf(id) >= 0) cells[table.IndexOf(id)] = value;
+                int index = table.IndexOf(id);
+                var value = Packing.ReadValue(ref reader, index < 0 ? null : table.Columns[index].Type);
+                if (index >= 0) cells[index] = value;
             }
         }
 

@@ -7,7 +7,7 @@ using System.Linq;
 namespace ZoneDb
 {
     /// <summary>The types of columns and parameters, in the order of their numbers in the protocol.</summary>
-    public enum TypeKind { Bool, Integer, Float, Text, Bytes, Key, Point, Place, List }
+    public enum TypeKind { Bool, Integer, Float, Text, Bytes, Key, Point, Place, List, Struct, Enum }
 
     /// <summary>The type of a column or parameter.</summary>
     public sealed class FieldType
@@ -17,11 +17,28 @@ namespace ZoneDb
         public readonly long Min, Max = (1L << 53) - 1;
         /// <summary>The type of a list's items.</summary>
         public readonly FieldType Item;
+        /// <summary>The fields of a struct.</summary>
+        public readonly Record Struct;
+        /// <summary>The variants of an enum.</summary>
+        public readonly IReadOnlyList<Record> Variants;
+        /// <summary>Whether it is an enum in which no variant has fields. A value is then the text of a variant's name.</summary>
+        public readonly bool IsPlainEnum;
 
-        internal FieldType(ref Reader reader, bool isNested = false)
+        internal FieldType(ref Reader reader, bool isWide, int depth)
         {
-            Kind = (TypeKind)reader.Choice(isNested ? 8 : 9);
-            if (Kind == TypeKind.List) Item = new FieldType(ref reader, true);
+            if (depth > Packing.DepthLimit) throw new ViolationException();
+            Kind = (TypeKind)reader.Choice(11);
+            if (Kind == TypeKind.List) Item = new FieldType(ref reader, isWide, depth + 1);
+            if (Kind == TypeKind.Struct) Struct = new Record(null, reader.Text(), Field.ReadAll(ref reader, isWide, depth + 1));
+            if (Kind == TypeKind.Enum)
+            {
+                reader.Bytes(); // Its name.
+                var variants = new Record[reader.Count()];
+                for (int i = 0; i < variants.Length; i++)
+                    variants[i] = new Record(reader.Int(), reader.Text(), Field.ReadAll(ref reader, isWide, depth + 1));
+                Variants = variants;
+                IsPlainEnum = variants.All(variant => variant.Fields.Count == 0);
+            }
             if (Kind == TypeKind.Integer)
             {
                 Min = reader.Signed();
@@ -29,14 +46,45 @@ namespace ZoneDb
             }
             if (Kind != TypeKind.Place) return;
             reader.Bool(); // Whether it may be a position.
-            if (reader.Bool()) reader.Byte(); // The table of its owner.
+            if (reader.Bool()) Schema.TableId(ref reader, isWide); // The table of its owner.
         }
 
-        public override string ToString() =>
-            Kind == TypeKind.Integer ? $"Integer {Min} to {Max}" : Kind == TypeKind.List ? $"{Item}[]" : Kind.ToString();
+        public override string ToString()
+        {
+            switch (Kind)
+            {
+                case TypeKind.Integer: return $"Integer {Min} to {Max}";
+                case TypeKind.List: return $"{Item}[]";
+                case TypeKind.Struct: return $"{{ {string.Join(", ", Struct.Fields)} }}";
+                case TypeKind.Enum: return $"({string.Join(" | ", Variants.Select(variant => variant.Name))})";
+                default: return Kind.ToString();
+            }
+        }
     }
 
-    /// <summary>A column or a parameter.</summary>
+    /// <summary>A struct, or one variant of an enum.</summary>
+    public sealed class Record
+    {
+        /// <summary>The member of an enum's value that holds the name of its variant.</summary>
+        public const string Tag = "kind";
+
+        public readonly string Name;
+        public readonly IReadOnlyList<Field> Fields;
+        /// <summary>This is null for a struct.</summary>
+        internal readonly int? VariantId;
+        /// <summary>The fields' names, and then the tag if this is a variant. All its values share the array.</summary>
+        internal readonly string[] Members;
+
+        internal Record(int? variantId, string name, Field[] fields)
+        {
+            VariantId = variantId;
+            Name = name;
+            Fields = fields;
+            Members = fields.Select(field => field.Name).Concat(Enumerable.Repeat(Tag, variantId.HasValue ? 1 : 0)).ToArray();
+        }
+    }
+
+    /// <summary>A column, a parameter, or a field of a struct or variant.</summary>
     public sealed class Field
     {
         internal readonly int Id;
@@ -47,19 +95,19 @@ namespace ZoneDb
         /// <summary>What it stands for when it is left out. This is missing if it may not be left out.</summary>
         public readonly Value Default;
 
-        Field(ref Reader reader)
+        Field(ref Reader reader, bool isWide, int depth)
         {
             Id = reader.Byte();
             Name = reader.Text();
-            Type = new FieldType(ref reader);
+            Type = new FieldType(ref reader, isWide, depth);
             IsOptional = reader.Bool();
-            Default = reader.Bool() ? Packing.Unpack(reader.Bytes()) : IsOptional ? Value.Null : default(Value);
+            Default = reader.Bool() ? Packing.Unpack(reader.Bytes(), Type) : IsOptional ? Value.Null : default(Value);
         }
 
-        internal static Field[] ReadAll(ref Reader reader)
+        internal static Field[] ReadAll(ref Reader reader, bool isWide, int depth = 0)
         {
             var fields = new Field[reader.Count()];
-            for (int i = 0; i < fields.Length; i++) fields[i] = new Field(ref reader);
+            for (int i = 0; i < fields.Length; i++) fields[i] = new Field(ref reader, isWide, depth);
             return fields;
         }
 
@@ -108,10 +156,10 @@ namespace ZoneDb
         /// <summary>Each table that a query reads, with only the columns that it shows.</summary>
         internal readonly List<Table> Shown = new List<Table>();
 
-        internal Signature(ref Reader reader)
+        internal Signature(ref Reader reader, bool isWide)
         {
             Name = reader.Text();
-            Parameters = Field.ReadAll(ref reader);
+            Parameters = Field.ReadAll(ref reader, isWide);
         }
     }
 
@@ -127,33 +175,42 @@ namespace ZoneDb
 
         internal Schema(ref Reader reader)
         {
+            const int Presence = 1, Extended = 2, Wide = 3;
+            ReadDeclarations(ref reader, false);
+            int trailer = reader.Choice(4);
+            if (trailer == Wide) ReadDeclarations(ref reader, true);
+            if (trailer == Presence || (trailer >= Extended && reader.Bool())) TableId(ref reader, trailer == Wide); // Of the connect hooks.
+            for (int left = trailer >= Extended ? reader.Count() : 0; left > 0; left--) Extend(new Reader(reader.Bytes()));
+        }
+
+        /// <summary>A table's id takes one byte, unless the game has over 256 tables.</summary>
+        internal static int TableId(ref Reader reader, bool isWide) => isWide ? reader.Int() : reader.Byte();
+
+        void ReadDeclarations(ref Reader reader, bool isWide)
+        {
             for (int left = reader.Count(); left > 0; left--)
             {
-                tables.Add(new Table(reader.Byte(), reader.Text(), reader.Text(), Field.ReadAll(ref reader)));
+                tables.Add(new Table(TableId(ref reader, isWide), reader.Text(), reader.Text(), Field.ReadAll(ref reader, isWide)));
                 reader.Bytes(); // Its indexes.
             }
             for (int left = reader.Count(); left > 0; left--)
             {
-                var call = new Signature(ref reader);
-                call.Table = reader.Byte();
+                var call = new Signature(ref reader, isWide);
+                call.Table = TableId(ref reader, isWide);
                 if (reader.Bool()) call.KeyParameter = reader.Byte();
                 calls.Add(call);
             }
             for (int left = reader.Count(); left > 0; left--)
             {
-                var query = new Signature(ref reader);
+                var query = new Signature(ref reader, isWide);
                 for (int selects = reader.Count(); selects > 0; selects--)
                 {
                     for (int sources = reader.Count(); sources > 0; sources--)
-                        query.Shown.Add(TableAt(reader.Byte()).Showing(reader.Unsigned()));
-                    SkipConditions(ref reader);
+                        query.Shown.Add(TableAt(TableId(ref reader, isWide)).Showing(reader.Unsigned()));
+                    SkipConditions(ref reader, isWide);
                 }
                 queries.Add(query);
             }
-            const int Presence = 1, Extended = 2;
-            int trailer = reader.Choice(3);
-            if (trailer == Presence || (trailer == Extended && reader.Bool())) reader.Byte(); // The table of the connect hooks.
-            for (int left = trailer == Extended ? reader.Count() : 0; left > 0; left--) Extend(new Reader(reader.Bytes()));
         }
 
         /// <summary>Applies one of the schema's extensions, or skips it if this client has no use for it.</summary>
@@ -182,7 +239,7 @@ namespace ZoneDb
             if (call == null) return null;
             Value key = caller;
             if (call.KeyParameter.HasValue) key = ArgumentOf(call, call.KeyParameter.Value, arguments);
-            return key.Kind == ValueKind.Integer ? key.AsInteger() * 256 + call.Table : (long?)null;
+            return key.Kind == ValueKind.Integer ? key.AsInteger() * 1024 + call.Table : (long?)null;
         }
 
         static Value ArgumentOf(Signature call, int id, byte[] arguments)
@@ -209,13 +266,13 @@ namespace ZoneDb
         }
 
         /// <summary>Reads past the parts of a select that only a gateway evaluates.</summary>
-        static void SkipConditions(ref Reader reader)
+        static void SkipConditions(ref Reader reader, bool isWide)
         {
             const int Within = 0, Rect = 1, OwnedBy = 3;
             if (reader.Bool()) SkipOperand(ref reader);
             int scope = reader.Choice(4);
             bool namesTable = scope == OwnedBy || (scope == Within && reader.Choice(2) == 1);
-            if (namesTable) reader.Byte();
+            if (namesTable) TableId(ref reader, isWide);
             SkipOperand(ref reader);
             if (scope == Within || scope == Rect) SkipOperand(ref reader);
             if (scope == Within && reader.Bool()) SkipOperand(ref reader);

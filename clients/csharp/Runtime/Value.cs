@@ -38,8 +38,9 @@ namespace ZoneDb
         }
     }
 
-    /// <summary>What a <see cref="Value"/> holds. Missing is an argument that is left out, or a column that is not shown.</summary>
-    public enum ValueKind { Missing, Null, Bool, Integer, Float, Text, Bytes, Point, Owner, List }
+    /// <summary>What a <see cref="Value"/> holds. Missing is an argument that is left out, or a column that is not shown.
+    /// A value of an enum is Text if no variant has fields, and otherwise a Struct whose member "kind" names the variant.</summary>
+    public enum ValueKind { Missing, Null, Bool, Integer, Float, Text, Bytes, Point, Owner, List, Struct }
 
     /// <summary>
     /// A cell, an argument, or what a call returned. Numbers and points are not boxed.
@@ -74,6 +75,15 @@ namespace ZoneDb
             value.HasValue ? AtMillimetres(Millimetres(value.Value.X), Millimetres(value.Value.Y)) : default(Value);
         public static Value List<T>(IEnumerable<T> items, Func<T, Value> convert) =>
             items != null ? new Value(ValueKind.List, 0, items.Select(convert).ToArray()) : default(Value);
+        /// <summary>A struct with these fields. Null stands for no fields.</summary>
+        public static Value Struct(Arguments fields) => fields == null ? Of(new string[0], new Value[0]) : Of(fields.Keys.ToArray(), fields.Values.ToArray());
+        /// <summary>A value of an enum whose variants have fields.</summary>
+        public static Value Variant(string name, Arguments fields = null)
+        {
+            var members = Struct(fields).Members;
+            members[Record.Tag] = name;
+            return Struct(members);
+        }
 
         public static implicit operator Value(bool value) => Of((bool?)value);
         public static implicit operator Value(long value) => Of((long?)value);
@@ -94,6 +104,29 @@ namespace ZoneDb
         public Place AsPlace() => Kind == ValueKind.Owner ? new Place(null, bits) : new Place(AsPoint(), null);
         public ValueList<T> AsList<T>(Func<Value, T> convert) => new ValueList<T>(Items, convert);
 
+        /// <summary>A member of a struct, which is missing if the struct has none of that name.</summary>
+        public Value this[string member]
+        {
+            get
+            {
+                var parts = (Parts)Expect(ValueKind.Struct).reference;
+                int index = Array.IndexOf(parts.Names, member);
+                return index < 0 ? default(Value) : parts.Values[index];
+            }
+        }
+
+        /// <summary>A copy of all the members of a struct.</summary>
+        public Arguments Members
+        {
+            get
+            {
+                var parts = (Parts)Expect(ValueKind.Struct).reference;
+                var members = new Arguments();
+                for (int i = 0; i < parts.Names.Length; i++) members[parts.Names[i]] = parts.Values[i];
+                return members;
+            }
+        }
+
         public override string ToString()
         {
             switch (Kind)
@@ -106,10 +139,18 @@ namespace ZoneDb
                 case ValueKind.Point: return AsPoint().ToString();
                 case ValueKind.Owner: return $"owned by {bits}";
                 case ValueKind.List: return $"[{string.Join(", ", Items)}]";
+                case ValueKind.Struct: return $"{{ {string.Join(", ", Members.Select(member => $"{member.Key}: {member.Value}"))} }}";
                 default: return Kind == ValueKind.Null ? "null" : "missing";
             }
         }
 
+        sealed class Parts
+        {
+            public string[] Names;
+            public Value[] Values;
+        }
+
+        internal static Value Of(string[] names, Value[] values) => new Value(ValueKind.Struct, 0, new Parts { Names = names, Values = values });
         internal Value[] Items => (Value[])Expect(ValueKind.List).reference;
         internal int XMillimetres => (int)bits;
         internal int YMillimetres => (int)(bits >> 32);

@@ -33,6 +33,7 @@ namespace ZoneDb.Tests
                 cluster.Start(Path.Combine(repository, "clients/csharp/Tests~/game.ts"));
                 var play = new Play(cluster);
                 play.Test("generated bindings carry every type, under awkward names", play.EveryType);
+                play.Test("generated bindings carry structs and enums", play.Compounds);
                 play.Test("a guest is the same player again, and another world's credential is kept", play.Guests);
                 play.Test("a token function is asked for each connection, and a bad token stops the client", play.Tokens);
                 play.Test("callbacks run in Update, one that throws disturbs no other, and Dispose ends what waits", play.Callbacks);
@@ -85,6 +86,23 @@ namespace ZoneDb.Tests
         {
             row.Id, row.At.Owner, row.Note, row.Class, row.ToString_, row.ToString__, row.Value, row.Point?.ToString(), row.Item, row.Client, row.Untyped_,
         };
+
+        void Compounds()
+        {
+            var game = new Game(Connect(new Options()));
+            Commit(game.Calls.Join(new Point(1, 1)));
+            var mules = game.Queries.Mules(Grade.VeryFine).Mule;
+            var load = new[] { Value_.Create(7), Value_.Create(8, Grade.Unknown_, new[] { Grade.Poor }) };
+            Commit(game.Calls.Hire(new[] { HireOrder.Idle() }));
+            Commit(game.Calls.Hire(new[] { HireOrder.Idle(), HireOrder.Carry(load) }, Grade.VeryFine));
+            Until("both fine mules have come", () => mules.Count == 2);
+
+            var carrier = mules.Single(mule => !mule.Order.IsIdle);
+            var carried = carrier.Order.AsCarry.Value;
+            Check.That(carrier.Grade == Grade.VeryFine && carried.Hand == null && carrier.Order.AsKind_ == null, "the variant is read");
+            Check.Equal(new[] { "7 Poor ", "8 Unknown_ Poor" }, carried.Load.Select(slot => $"{slot.Item} {slot.Grade} {slot.Create_?.Single()}"));
+            Check.That(Finish(game.Calls.Hire(new HireOrder[0], Grade.Unknown)).Error.Code == ErrorCode.BadArguments, "no such variant is sent");
+        }
 
         void Guests()
         {

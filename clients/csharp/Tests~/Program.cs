@@ -102,6 +102,7 @@ namespace ZoneDb.Tests
             if (Raw is int || Raw is long) return Long;
             if (Raw is decimal || Raw is double) return Double;
             if (Raw is object[]) return Value.List(Items, item => item.ToValue());
+            if (!Members.ContainsKey("x")) return Value.Struct(ToArguments(null));
             if (Members.Count != 2) throw new InvalidCastException("a point has only x and y");
             return new Point(this["x"].Double, this["y"].Double);
         }
@@ -132,6 +133,7 @@ namespace ZoneDb.Tests
                 case ValueKind.Bytes: return Convert.ToBase64String(value.AsBytes());
                 case ValueKind.Point: return Object("x", value.AsPoint().X, "y", value.AsPoint().Y);
                 case ValueKind.Owner: return Object("table", "hero", "key", value.AsPlace().Owner);
+                case ValueKind.Struct: return value.Members.ToDictionary(member => member.Key, member => Of(member.Value));
                 default: return value.AsList(Of).ToArray();
             }
         }

@@ -45,3 +45,17 @@ export const queries = query({}, (q) => [
   q.from(walker).keys(q.caller),
   q.from(subscription).ownedBy(walker, q.caller),
 ]);
+
+export const Grade = t.enum("poor", "unknown", "very-fine");
+export const Value = t.struct({ item: t.key(), grade: Grade.default("poor"), create: t.list(Grade).optional() });
+const order = t.enum({ idle: {}, kind: { to: t.point() }, carry: { load: t.list(Value), hand: Value.optional() } });
+
+export const mule = table({ id: t.key(), at: t.owner(walker), grade: Grade.optional(), order });
+
+export const hire = call(walker, { order: t.list(order), grade: Grade.optional() }, (ctx, args) =>
+  args.order.map((order) => ctx.insert(mule, { at: { owner: ctx.caller }, order, grade: args.grade })),
+);
+
+export const mules = query({ grade: Grade }, (q, { grade }) =>
+  q.from(mule).where("grade", "==", grade).ownedBy(walker, q.caller),
+);

@@ -71,7 +71,8 @@ function blank(table: Table, key: Key): Row {
 function readCells(reader: Reader, table: Table, before: Row): Row {
   const row = { ...before };
   for (const id of reader.bits()) {
-    const [value, column] = [readValue(reader), table.columns.find((column) => column.id === id)];
+    const column = table.columns.find((column) => column.id === id);
+    const value = readValue(reader, column?.type);
     if (column) row[column.name] = value;
   }
   return row;

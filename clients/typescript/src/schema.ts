@@ -6,7 +6,16 @@ import { readValue, type Value } from "./values.js";
 export type Type =
   | { kind: "bool" | "float" | "string" | "bytes" | "point" | "place" }
   | { kind: "int" | "key"; min: number; max: number }
-  | { kind: "list"; item: Type };
+  | { kind: "list"; item: Type }
+  | { kind: "struct"; name: string; fields: Field[] }
+  /** `plain` says that no variant has fields, so that a value is just a variant's name. */
+  | { kind: "enum"; name: string; variants: Variant[]; plain: boolean };
+
+export interface Variant {
+  id: number;
+  name: string;
+  fields: Field[];
+}
 
 export interface Field {
   id: number;
@@ -48,69 +57,100 @@ export interface Schema {
 }
 
 export function readSchema(reader: Reader): Schema {
-  const fields = () => reader.list(() => readField(reader));
-  const tables = reader.list(() => {
-    const table = { id: reader.byte(), name: reader.text(), keyName: reader.text(), columns: fields() };
-    reader.list(reader.byte); // Its indexes.
-    return table;
-  });
-  const calls = reader.list(() => ({
-    name: reader.text(),
-    params: fields(),
-    table: reader.byte(),
-    key: reader.option(reader.byte),
-  }));
-  const queries = reader.list(() => ({
-    name: reader.text(),
-    params: fields(),
-    tables: reader.list(() => readSelect(reader, tables)).flat(),
-  }));
-  const schema = { tables, calls, queries };
-  for (const bytes of readTrailer(reader)) {
+  let schema = readDeclarations(reader, reader.byte);
+  const trailer = reader.oneOf(["plain", "presence", "extended", "wide"]);
+  if (trailer === "wide") schema = readDeclarations(reader, reader.varint);
+  // The table of the connect hooks.
+  if (trailer === "presence") reader.byte();
+  if (trailer === "plain" || trailer === "presence") return schema;
+  reader.option(trailer === "wide" ? reader.varint : reader.byte);
+  for (const bytes of reader.list(reader.bytes)) {
     const extension = new Reader(bytes);
     EXTENSIONS[extension.varint()]?.(extension, schema);
   }
   return schema;
 }
 
+/** Reads a table's id, which takes one byte unless the game has over 256 tables. */
+type ReadTableId = () => number;
+
+function readDeclarations(reader: Reader, tableId: ReadTableId): Schema {
+  const fields = () => readFields(reader, tableId);
+  const tables = reader.list(() => {
+    const table = { id: tableId(), name: reader.text(), keyName: reader.text(), columns: fields() };
+    reader.list(reader.byte); // Its indexes.
+    return table;
+  });
+  const calls = reader.list(() => ({
+    name: reader.text(),
+    params: fields(),
+    table: tableId(),
+    key: reader.option(reader.byte),
+  }));
+  const queries = reader.list(() => ({
+    name: reader.text(),
+    params: fields(),
+    tables: reader.list(() => readSelect(reader, tables, tableId)).flat(),
+  }));
+  return { tables, calls, queries };
+}
+
 /** How each extension that this client uses changes the schema, by its number. The others are skipped. */
 const EXTENSIONS: Record<number, (reader: Reader, schema: Schema) => void> = {};
 
-/** Passes over the table of the connect hooks, and returns the extensions. */
-function readTrailer(reader: Reader): Uint8Array[] {
-  const form = reader.oneOf(["plain", "presence", "extended"]);
-  if (form === "presence") reader.byte();
-  if (form !== "extended") return [];
-  reader.option(reader.byte);
-  return reader.list(reader.bytes);
+function readFields(reader: Reader, tableId: ReadTableId): Field[] {
+  return reader.list(() => {
+    const [id, name, type, optional] = [
+      reader.byte(),
+      reader.text(),
+      readType(reader, tableId),
+      reader.bool(),
+    ];
+    const absent = reader.option(() => readValue(new Reader(reader.bytes()), type));
+    return { id, name, type, optional, absent: absent ?? (optional ? null : undefined) };
+  });
 }
 
-function readField(reader: Reader): Field {
-  const field = { id: reader.byte(), name: reader.text(), type: readType(reader), optional: reader.bool() };
-  const absent = reader.option(() => readValue(new Reader(reader.bytes())));
-  return { ...field, absent: absent ?? (field.optional ? null : undefined) };
-}
+const KINDS = [
+  "bool",
+  "int",
+  "float",
+  "string",
+  "bytes",
+  "key",
+  "point",
+  "place",
+  "list",
+  "struct",
+  "enum",
+] as const;
 
-function readType(reader: Reader): Type {
-  const kind = reader.oneOf(["bool", "int", "float", "string", "bytes", "key", "point", "place", "list"]);
+function readType(reader: Reader, tableId: ReadTableId): Type {
+  const kind = reader.oneOf(KINDS);
   if (kind === "int") return { kind, min: reader.signed(), max: reader.signed() };
   if (kind === "key") return { kind, min: 0, max: Number.MAX_SAFE_INTEGER };
-  if (kind === "list") return { kind, item: readType(reader) };
+  if (kind === "list") return { kind, item: readType(reader, tableId) };
+  if (kind === "struct") return { kind, name: reader.text(), fields: readFields(reader, tableId) };
+  if (kind === "enum") {
+    const variant = () => ({ id: reader.varint(), name: reader.text(), fields: readFields(reader, tableId) });
+    const [name, variants] = [reader.text(), reader.list(variant)];
+    return { kind, name, variants, plain: variants.every(({ fields }) => fields.length === 0) };
+  }
   if (kind === "place") {
     reader.bool();
-    reader.option(reader.byte);
+    reader.option(tableId);
   }
   return { kind };
 }
 
 /** Keeps the sources, and passes over what only a gateway evaluates. */
-function readSelect(reader: Reader, tables: Table[]): Table[] {
+function readSelect(reader: Reader, tables: Table[], tableId: ReadTableId): Table[] {
   const sources = reader.list(() => {
-    const [table, shown] = [tables[reader.byte()], reader.bits()];
+    const [table, shown] = [tables[tableId()], reader.bits()];
     return { ...table, columns: table.columns.filter((column) => shown.includes(column.id)) };
   });
   const operand = (): unknown => reader.oneOf([reader.bytes, reader.byte, () => "the caller"])();
-  const row = () => [reader.byte(), operand()];
+  const row = () => [tableId(), operand()];
   const within = () => [reader.oneOf([operand, row])(), operand(), reader.option(operand)];
   reader.option(operand);
   reader.oneOf([within, () => [operand(), operand()], operand, row])();

@@ -8,18 +8,22 @@ export type Key = number;
 export type Point = { x: number; y: number };
 /** The place of a row that travels with another. */
 export type Owned = { owner: Key };
-export type Value = null | boolean | number | string | Uint8Array | Point | Owned | Value[];
+export type Value = null | boolean | number | string | Uint8Array | Point | Owned | Value[] | Struct;
+/** A struct, or a value of an enum whose variants have fields. Then `kind` is the variant's name. */
+export type Struct = { [field: string]: Value };
 
-const [NULL, FALSE, TRUE, INT, FLOAT, TEXT, BYTES, POINT, ROW, LIST] = Array(10).keys();
+const [NULL, FALSE, TRUE, INT, FLOAT, TEXT, BYTES, POINT, ROW, LIST, STRUCT, VARIANT] = Array(12).keys();
 /** This tag and those above it are themselves the numbers 0 to 127. */
 const SMALL = 128;
+const DEPTH_LIMIT = 8;
 const FIRST_MINTED = 2 ** 52;
 const COORDINATE_LIMIT_MM = 1e9;
 const ARGUMENTS_LIMIT_BYTES = 64 * 1024;
 /** UTF-8 cannot carry half of a surrogate pair, and `TextEncoder` would put U+FFFD in its place. */
 const HALF_A_PAIR = /\p{Surrogate}/u;
 
-export function readValue(reader: Reader, nested = false): Value {
+/** `type` names the fields of a struct and the variant of an enum. What it does not name is passed over. */
+export function readValue(reader: Reader, type?: Type, depth = 0): Value {
   const tag = reader.byte();
   if (tag >= SMALL) return tag - SMALL;
   switch (tag) {
@@ -41,39 +45,60 @@ export function readValue(reader: Reader, nested = false): Value {
     case ROW:
       return { owner: readRowId(reader).key };
   }
-  if (tag !== LIST || nested) throw new Malformed();
-  return reader.list(() => readValue(reader, true));
+  if (tag > VARIANT || depth === DEPTH_LIMIT) throw new Malformed();
+  if (tag === LIST)
+    return reader.list(() => readValue(reader, type?.kind === "list" ? type.item : undefined, depth + 1));
+  if (tag === STRUCT) return readStruct(reader, type?.kind === "struct" ? type.fields : [], {}, depth + 1);
+  // A variant that is newer than this schema has no name until the snapshot that follows the new schema.
+  const [id, choices] = [reader.varint(), type?.kind === "enum" ? type : undefined];
+  const { name = "", fields = [] } = choices?.variants.find((variant) => variant.id === id) ?? {};
+  const value = readStruct(reader, fields, { kind: name }, depth + 1);
+  return choices?.plain ? name : value;
 }
 
-/** A varint of up to 61 bits: the table, whether the key is minted, and then the rest of the key. */
+function readStruct(reader: Reader, fields: Field[], struct: Struct, depth: number): Struct {
+  for (const { name, absent } of fields) struct[name] = absent ?? null;
+  for (const id of reader.bits()) {
+    const field = fields.find((field) => field.id === id);
+    const value = readValue(reader, field?.type, depth);
+    if (field) struct[field.name] = value;
+  }
+  return struct;
+}
+
+/** A varint of up to 63 bits: the table's low byte, whether the key is minted, the rest of the key, and the rest of the table. */
 export function readRowId(reader: Reader): { table: number; key: Key } {
   const first = reader.byte();
   const second = first < 128 ? 0 : reader.byte();
   const rest = second < 128 ? 0 : reader.varint();
-  const key = ((second & 127) >> 2) + rest * 32 + (second & 2 ? FIRST_MINTED : 0);
-  return { table: (first & 127) | ((second & 1) << 7), key };
+  const high = Math.floor(rest / 2 ** 47);
+  const key = ((second & 127) >> 2) + (rest - high * 2 ** 47) * 32 + (second & 2 ? FIRST_MINTED : 0);
+  return { table: (first & 127) | ((second & 1) << 7) | (high << 8), key };
 }
 
 /** Throws a `TypeError` that says what is wrong, so that a mistake never reaches the network. */
 export function packArguments(name: string, params: Field[], given: Record<string, unknown>): Uint8Array {
-  const fail = (problem: string) => {
-    const each = (param: Field) =>
-      `${param.name}${param.absent === undefined ? "" : "?"}: ${describe(param.type)}`;
-    return new TypeError(`${problem}: \`${name}\` takes { ${params.map(each).join(", ")} }`);
-  };
+  const fail = (problem: string) => new TypeError(`${problem}: \`${name}\` takes ${describeFields(params)}`);
   if (typeof given !== "object" || Array.isArray(given)) throw fail("the arguments must be an object");
-  const stray = Object.keys(given).find((key) => !params.some((param) => param.name === key));
-  if (stray !== undefined) throw fail(`there is no argument \`${stray}\``);
-
-  const present = params.filter((param) => given[param.name] !== undefined || param.absent === undefined);
-  const writer = new Writer().varint(present.reduce((bits, param) => bits | (1n << BigInt(param.id)), 0n));
-  for (const { name, type, optional } of present) {
-    const written = given[name] === null && optional ? writer.byte(NULL) : write(writer, type, given[name]);
-    if (!written) throw fail(`\`${name}\` is ${given[name] === undefined ? "missing" : "not valid"}`);
-  }
+  const writer = new Writer();
+  const problem = writeCells(writer, params, given);
+  if (problem) throw fail(problem);
   const packed = writer.finish();
   if (packed.length > ARGUMENTS_LIMIT_BYTES) throw fail(`arguments may take ${ARGUMENTS_LIMIT_BYTES} bytes`);
   return packed;
+}
+
+/** Returns what is wrong with `given`, if anything is. */
+function writeCells(writer: Writer, fields: Field[], given: Record<string, unknown>): string | undefined {
+  const stray = Object.keys(given).find((key) => !fields.some((field) => field.name === key));
+  if (stray !== undefined) return `there is no argument \`${stray}\``;
+
+  const present = fields.filter((field) => given[field.name] !== undefined || field.absent === undefined);
+  writer.varint(present.reduce((bits, field) => bits | (1n << BigInt(field.id)), 0n));
+  for (const { name, type, optional } of present) {
+    const written = given[name] === null && optional ? writer.byte(NULL) : write(writer, type, given[name]);
+    if (!written) return `\`${name}\` is ${given[name] === undefined ? "missing" : "not valid"}`;
+  }
 }
 
 function write(writer: Writer, type: Type, value: any): Writer | false {
@@ -100,8 +125,21 @@ function write(writer: Writer, type: Type, value: any): Writer | false {
       if (!Array.isArray(value)) return false;
       writer.byte(LIST).varint(value.length);
       return [...value].every((item) => write(writer, type.item, item)) && writer;
+    case "struct":
+      return isObject(value) && !writeCells(writer.byte(STRUCT), type.fields, value) && writer;
+    case "enum": {
+      if (!type.plain && !isObject(value)) return false;
+      const { kind, ...given } = type.plain ? { kind: value } : value;
+      const variant = type.variants.find(({ name }) => name === kind);
+      return (
+        !!variant && !writeCells(writer.byte(VARIANT).varint(variant.id), variant.fields, given) && writer
+      );
+    }
   }
 }
+
+/** A `Map` or an array has no fields of its own, so it would pass for a struct whose fields are all left out. */
+const isObject = (value: unknown) => Object.prototype.toString.call(value) === "[object Object]";
 
 /** Any other member would be lost. A vector class may have its `z` as a getter, which `Object.keys` does not list. */
 function isPoint(value: any): value is Point {
@@ -114,7 +152,18 @@ function millimetres(metres: number): number {
   return Math.sign(metres) * Math.round(Math.abs(metres) * 1000);
 }
 
+function describeFields(fields: Field[]): string {
+  const each = (field: Field) =>
+    `${field.name}${field.absent === undefined ? "" : "?"}: ${describe(field.type)}`;
+  return `{ ${fields.map(each).join(", ")} }`;
+}
+
 export function describe(type: Type): string {
+  if (type.kind === "struct") return describeFields(type.fields);
+  if (type.kind === "enum") {
+    const names = type.variants.map(({ name }) => JSON.stringify(name)).join(" | ");
+    return type.plain ? `(${names})` : `{ kind: ${names}, ... }`;
+  }
   if (type.kind === "int") return `integer ${type.min} to ${type.max}`;
   return type.kind === "list" ? `${describe(type.item)}[]` : type.kind;
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use zonedb_model::query::QueryDef;
-use zonedb_model::schema::Schema;
+use zonedb_model::schema::{Schema, Type};
 use zonedb_model::{Cells, Frontier, HistoryId, Key, Moment, Row, SessionId, Value};
 use zonedb_protocol::{
     Answer, ClientMessage, ErrorCode, Frame, Hello, Section, ServerMessage, Subscription, SubscriptionId,
@@ -23,6 +23,8 @@ pub struct Watch {
     /// `None` if it should never have begun.
     pub lenses: Option<Vec<Lens>>,
     query: Option<QueryDef>,
+    /// The structs and enums that the query showed. A change to one of them redefines it.
+    compound_types: Vec<Type>,
 }
 
 impl Watch {
@@ -210,7 +212,9 @@ impl<'h> Stream<'h> {
     }
 
     fn is_outdated(&self, watch: &Watch) -> bool {
-        self.schema().query_named(&watch.subscription.query) != watch.query.as_ref()
+        let query = self.schema().query_named(&watch.subscription.query);
+        let types = query.into_iter().flat_map(|query| self.schema().compound_types_shown(query));
+        query != watch.query.as_ref() || types.ne(&watch.compound_types)
     }
 
     /// What each subscription that it still wants is owed, from its frontier to `end`.
@@ -374,8 +378,9 @@ impl<'h> Stream<'h> {
                 let lenses =
                     self.as_meant(subscription).and_then(|it| Lens::of(self.schema(), self.caller, &it));
                 let query = self.schema().query_named(&subscription.query).cloned();
-                watches
-                    .insert(id, Rc::new(Watch { subscription: subscription.clone(), asked, lenses, query }));
+                let types = query.iter().flat_map(|query| self.schema().compound_types_shown(query));
+                let (subscription, compound_types) = (subscription.clone(), types.cloned().collect());
+                watches.insert(id, Rc::new(Watch { subscription, asked, lenses, query, compound_types }));
             }
         }
         watches.into_values().filter(|watch| !frame.ended.contains(&watch.subscription.id)).collect()

@@ -39,7 +39,7 @@ pub struct Selection {
     /// One for each of `tables`.
     rules: SmallVec<[Rule; 4]>,
     pub is_filtered: bool,
-    /// `tables` again, a bit each.
+    /// Those of `tables` whose ids are below 256, a bit each.
     table_bits: [u64; 4],
 }
 
@@ -108,7 +108,10 @@ impl Selection {
 
     #[inline]
     pub fn reads(&self, id: RowId) -> bool {
-        self.table_bits[usize::from(id.table().0 / 64)] >> (id.table().0 % 64) & 1 == 1
+        match self.table_bits.get(usize::from(id.table().0 / 64)) {
+            Some(bits) => bits >> (id.table().0 % 64) & 1 == 1,
+            None => self.tables.contains(&id.table()),
+        }
     }
 
     /// The columns that the client gets of a row that this selection reads.
@@ -171,7 +174,10 @@ impl Planner<'_> {
         let binding = Binding { planner: self, query, args };
         let selections =
             query.selects.iter().map(|select| binding.selection(select)).collect::<Result<Vec<_>, _>>()?;
-        let fingerprint = SipHasher13::new_with_key(self.seal_key).hash(&codec::encode(&selections));
+        let mut definition = codec::encode(&selections);
+        // A client decodes structs and enums by their types, so it needs its rows again when those change.
+        self.schema.compound_types_shown(query).for_each(|kind| codec::append(kind, &mut definition));
+        let fingerprint = SipHasher13::new_with_key(self.seal_key).hash(&definition);
         let is_fixed = selections
             .iter()
             .all(|selection| selection.anchors().is_empty() && selection.nearest().is_none());
@@ -217,7 +223,9 @@ impl Binding<'_> {
             });
             if let Some(filters) = bound.collect::<Option<_>>().filter(|_| wanted) {
                 tables.push(table.id);
-                table_bits[usize::from(table.id.0 / 64)] |= 1 << (table.id.0 % 64);
+                if let Some(bits) = table_bits.get_mut(usize::from(table.id.0 / 64)) {
+                    *bits |= 1 << (table.id.0 % 64);
+                }
                 rules.push(Rule { columns: source.columns, filters });
             }
         }

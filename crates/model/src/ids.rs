@@ -28,8 +28,8 @@ numbers! {
     Stamp(u64);
     /// An envelope's number in the queue from one shard to another. The first is 1.
     Seq(u64);
-    /// Stays the same for a table's name when the game is published again.
-    TableId(u8);
+    /// Stands for one name of an enum's variant, in all the enums of a world and for ever.
+    VariantId(u16);
     /// Stays the same for a column's name. Below 64. A row's place is always column 0.
     ColumnId(u8);
     /// A row's name within its table. Below 2^53, so that it is an ordinary number in JavaScript.
@@ -47,6 +47,24 @@ numbers! {
     SessionId(u64);
     /// Drawn at random when a cluster is founded. Positions of different histories are unrelated. Below 2^53.
     HistoryId(u64);
+}
+
+/// Stays the same for a table's name when the game is published again. `schema::encoding` says how it is written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TableId(pub u16);
+
+impl TableId {
+    const BITS: u32 = 10;
+    /// The most tables that a game can have.
+    pub const LIMIT: usize = 1 << Self::BITS;
+    /// The most tables that a client of protocol version 1 can tell apart.
+    pub const VERSION_1_LIMIT: usize = 256;
+}
+
+impl fmt::Display for TableId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
 }
 
 impl ShardId {
@@ -125,10 +143,10 @@ pub struct RowId(u64);
 
 impl RowId {
     /// Sorts after every other row.
-    pub const LAST: Self = Self((Key::LIMIT << 8) - 1);
+    pub const LAST: Self = Self((Key::LIMIT << TableId::BITS) - 1);
 
     pub fn new(table: TableId, key: Key) -> Self {
-        Self((key.0 % Key::LIMIT) << 8 | u64::from(table.0))
+        Self((key.0 % Key::LIMIT) << TableId::BITS | u64::from(table.0))
     }
 
     /// Stands for a zone in a run that is addressed to no row, such as a tick. Its home is that zone, and its key is the
@@ -144,21 +162,22 @@ impl RowId {
 
     #[inline]
     pub fn table(self) -> TableId {
-        TableId(self.0 as u8)
+        TableId(self.0 as u16 % TableId::LIMIT as u16)
     }
 
     #[inline]
     pub fn key(self) -> Key {
-        Key(self.0 >> 8)
+        Key(self.0 >> TableId::BITS)
     }
 }
 
-/// On the wire the "minted" bit goes last, so that both kinds of key make short varints.
+/// On the wire the "minted" bit goes last, so that both kinds of key make short varints. The table's two high bits
+/// go above the key, where release 0.1 had zeros.
 impl From<RowId> for u64 {
     #[inline]
     fn from(id: RowId) -> u64 {
-        let key = id.key();
-        (key.0 % Key::FIRST_MINTED) << 9 | u64::from(key.is_minted()) << 8 | u64::from(id.table().0)
+        let (key, table) = (id.key(), u64::from(id.table().0));
+        (table >> 8) << 61 | (key.0 % Key::FIRST_MINTED) << 9 | u64::from(key.is_minted()) << 8 | table & 0xff
     }
 }
 
@@ -166,7 +185,7 @@ impl From<u64> for RowId {
     #[inline]
     fn from(wire: u64) -> Self {
         let key = (wire >> 9) % Key::FIRST_MINTED + (wire >> 8 & 1) * Key::FIRST_MINTED;
-        Self::new(TableId(wire as u8), Key(key))
+        Self::new(TableId(((wire >> 61 & 3) << 8 | wire & 0xff) as u16), Key(key))
     }
 }
 

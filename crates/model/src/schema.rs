@@ -1,9 +1,11 @@
 //! What a game declares. It is plain data, so gateways and clients use it without running the script.
 
+mod compound;
 mod encoding;
 mod extension;
 mod version;
 
+pub use compound::{Enum, Struct, Variant};
 pub use extension::Extension;
 
 use crate::query::QueryDef;
@@ -76,7 +78,7 @@ impl Table {
     }
 }
 
-/// A column or a parameter. Its id stays with its name through every publish, and lists of fields are sorted by id.
+/// A column, a parameter or a field of a struct. Its id stays with its name through every publish, and lists of fields are sorted by id.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Field {
     pub id: ColumnId,
@@ -108,6 +110,8 @@ pub enum Type {
     },
     /// Of anything but lists and places.
     List(Box<Type>),
+    Struct(Box<Struct>),
+    Enum(Box<Enum>),
 }
 
 impl Type {
@@ -124,6 +128,10 @@ impl Type {
             (Self::Point | Self::Place { position: true, .. }, Value::Point(point)) => sane(point),
             (Self::Place { owner, .. }, Value::Row(id)) => *owner == Some(id.table()),
             (Self::List(item), Value::List(items)) => items.iter().all(|value| item.admits(value)),
+            (Self::Struct(declared), Value::Struct(cells)) => compound::admits(&declared.fields, cells),
+            (Self::Enum(choices), Value::Variant(id, cells)) => {
+                choices.variant(*id).is_some_and(|variant| compound::admits(&variant.fields, cells))
+            }
             _ => false,
         }
     }
@@ -149,6 +157,9 @@ pub fn check(fields: &[Field], cells: &Cells) -> Result<(), String> {
         return Err(format!("there is no field number {stray}"));
     }
     match fields.iter().find(|field| !field.admits(&field.read(cells))) {
+        Some(field) if field.kind.is_compound() => {
+            Err(format!("`{}` is missing, or does not fit its type", field.name))
+        }
         Some(field) => Err(format!("`{}` is missing, or is not a valid {:?}", field.name, field.kind)),
         None => Ok(()),
     }

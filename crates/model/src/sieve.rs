@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::BitOr;
 
 /// A row passes if its table's bit is set, or its own. Rows share bits, so a few more pass than were asked
-/// for, and in return a sieve has a fixed size and two can be joined. Tables from 63 up share one too.
+/// for, and in return a sieve has a fixed size and two can be joined. Tables whose ids differ by a multiple of 64 share one too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sieve {
     tables: u64,
@@ -105,7 +105,7 @@ impl Sieve {
 
 #[inline]
 fn bit(table: TableId) -> u64 {
-    1 << table.0.min(63)
+    1 << (table.0 % 64)
 }
 
 impl BitOr for Sieve {
@@ -127,7 +127,7 @@ mod tests {
     use super::*;
     use crate::{Key, Point};
 
-    fn window(table: u8, x: i32, radius: i32) -> Sieve {
+    fn window(table: u16, x: i32, radius: i32) -> Sieve {
         Sieve::of_window([TableId(table)], Rect::around(Point { x, y: 0 }, radius))
     }
 

@@ -189,7 +189,7 @@ mod tests {
         let txns =
             [1, 1, 2, 3, 1, 2, 1, 3, 1].into_iter().zip(1..).map(|(table, stamp)| update(stamp, table));
         let whole: Vec<u8> = txns.flat_map(|txn| codec::encode(&txn)).collect();
-        let sift = |txns: &[u8], tables: &[u8]| {
+        let sift = |txns: &[u8], tables: &[u16]| {
             let mut sifted = Sifted::default();
             sifted.add(&Digest::of(txns, 9).unwrap(), Sieve::of(tables.iter().copied().map(TableId)));
             sifted.finish(Stamp(9))

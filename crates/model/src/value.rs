@@ -1,7 +1,7 @@
 //! One column's content, and its packed form: a tag byte and what the tag calls for.
 
 use crate::codec::{Malformed, put_varint, take_bytes, take_varint};
-use crate::{Point, RowId};
+use crate::{Cells, CellsRef, Point, RowId, VariantId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -17,8 +17,12 @@ pub enum Value {
     Point(Point),
     /// An owner.
     Row(RowId),
-    /// Holds no lists, so that no input can nest deeply.
+    /// None of its items is itself a list.
     List(Vec<Value>),
+    /// A struct's fields, by their ids.
+    Struct(Cells),
+    /// An enum's variant, and that variant's fields.
+    Variant(VariantId, Cells),
 }
 
 const NULL: u8 = 0;
@@ -31,10 +35,15 @@ const BYTES: u8 = 6;
 const POINT: u8 = 7;
 const ROW: u8 = 8;
 const LIST: u8 = 9;
+const STRUCT: u8 = 10;
+const VARIANT: u8 = 11;
 /// This tag and those above it are themselves the numbers 0 to 127.
 const SMALL: u8 = 0x80;
 
 impl Value {
+    /// How many lists, structs and enums may lie within one another. It bounds the stack that any input can take.
+    pub const DEPTH_LIMIT: u32 = 8;
+
     pub fn as_int(&self) -> Option<i64> {
         if let Self::Int(number) = self { Some(*number) } else { None }
     }
@@ -61,6 +70,11 @@ impl Value {
             Self::Text(text) => tagged(TEXT, text.len() as u64, text.as_bytes()),
             Self::Bytes(bytes) => tagged(BYTES, bytes.len() as u64, bytes),
             Self::Row(id) => tagged(ROW, (*id).into(), &[]),
+            Self::Variant(id, cells) => tagged(VARIANT, id.0.into(), cells.view().bytes()),
+            Self::Struct(cells) => {
+                out.push(STRUCT);
+                out.extend_from_slice(cells.view().bytes());
+            }
             Self::Float(float) => {
                 out.push(FLOAT);
                 out.extend_from_slice(&float.to_le_bytes());
@@ -96,13 +110,20 @@ impl Value {
             BYTES => Self::Bytes(take_counted(bytes)?.to_vec()),
             POINT => take_word(bytes).map(|xy| Self::Point(Point { x: xy as i32, y: (xy >> 32) as i32 }))?,
             ROW => Self::Row(take_varint(bytes)?.into()),
-            LIST => Self::List(Self::unpack_list(bytes)?),
-            _ => return Err(Malformed),
+            _ => Self::unpack_nested(tag, bytes)?,
         })
     }
 
-    fn unpack_list(bytes: &mut &[u8]) -> Result<Vec<Self>, Malformed> {
-        (0..take_varint(bytes)?).map(|_| Self::unpack(&mut take_scalar(bytes)?)).collect()
+    /// `bytes` follow the tag.
+    fn unpack_nested(tag: u8, bytes: &mut &[u8]) -> Result<Self, Malformed> {
+        skip_nested(tag, &mut { *bytes }, Self::DEPTH_LIMIT)?;
+        Ok(match tag {
+            LIST => {
+                Self::List((0..take_varint(bytes)?).map(|_| Self::unpack(bytes)).collect::<Result<_, _>>()?)
+            }
+            STRUCT => Self::Struct(CellsRef::take(bytes)?.to_cells()),
+            _ => Self::Variant(VariantId(take_varint(bytes)? as u16), CellsRef::take(bytes)?.to_cells()),
+        })
     }
 }
 
@@ -110,25 +131,44 @@ impl Value {
 #[inline(always)]
 pub(crate) fn take_packed<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
     let start = *bytes;
-    let Some((&LIST, rest)) = start.split_first() else { return take_scalar(bytes) };
-    *bytes = rest;
-    for _ in 0..take_varint(bytes)? {
-        take_scalar(bytes)?;
-    }
+    skip(bytes, Value::DEPTH_LIMIT)?;
     Ok(&start[..start.len() - bytes.len()])
 }
 
+/// `depth` is how many more levels may nest.
 #[inline(always)]
-fn take_scalar<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
-    let start = *bytes;
+fn skip(bytes: &mut &[u8], depth: u32) -> Result<(), Malformed> {
     match *bytes.split_off_first().ok_or(Malformed)? {
         SMALL.. | NULL | FALSE | TRUE => {}
         FLOAT | POINT => _ = take_word(bytes)?,
         INT | ROW => _ = take_varint(bytes)?,
         TEXT | BYTES => _ = take_counted(bytes)?,
-        _ => return Err(Malformed),
+        tag => {
+            // The copy lets the caller keep `bytes` in registers.
+            let mut rest = *bytes;
+            skip_nested(tag, &mut rest, depth)?;
+            *bytes = rest;
+        }
     }
-    Ok(&start[..start.len() - bytes.len()])
+    Ok(())
+}
+
+#[inline(never)]
+fn skip_nested(tag: u8, bytes: &mut &[u8], depth: u32) -> Result<(), Malformed> {
+    let depth = depth.checked_sub(1).ok_or(Malformed)?;
+    let count = match tag {
+        LIST => take_varint(bytes)?,
+        STRUCT => take_varint(bytes)?.count_ones().into(),
+        VARIANT if take_varint(bytes)? <= u16::MAX.into() => take_varint(bytes)?.count_ones().into(),
+        _ => return Err(Malformed),
+    };
+    for _ in 0..count {
+        if tag == LIST && bytes.first() == Some(&LIST) {
+            return Err(Malformed);
+        }
+        skip(bytes, depth)?;
+    }
+    Ok(())
 }
 
 #[inline]
@@ -155,5 +195,22 @@ impl Serialize for Value {
 impl<'de> Deserialize<'de> for Value {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Self::unpack(&mut <&[u8]>::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_nest_up_to_the_limit_and_no_further() {
+        let nested = |depth| [[STRUCT, 1].repeat(depth), vec![SMALL]].concat();
+        let (deepest, mut packed) = (nested(8), Vec::new());
+        Value::unpack(&mut &deepest[..]).unwrap().pack(&mut packed);
+        assert_eq!(packed, deepest);
+        for bad in [nested(9), nested(1 << 20), vec![LIST, 1, LIST, 0], vec![VARIANT, 0x80, 0x80, 4, 0]] {
+            assert_eq!(Value::unpack(&mut &bad[..]), Err(Malformed));
+            assert_eq!(take_packed(&mut &bad[..]), Err(Malformed));
+        }
     }
 }

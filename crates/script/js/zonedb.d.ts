@@ -7,16 +7,20 @@ declare module "zonedb" {
   /** The place of a row that travels with another. */
   export type Owned = { owner: Key };
 
-  /** The type of a column or a parameter. `Omittable` says whether it may be left out. */
-  export interface Type<T, Omittable extends boolean = false> {
+  /**
+   * The type of a column or a parameter. `Omittable` says whether it may be left out.
+   * It is read as a `T` and written as an `In`. The two differ for a struct, whose fields may be left out too.
+   */
+  export interface Type<T, Omittable extends boolean = false, In = T> {
     readonly __value: T;
+    readonly __input: In;
     readonly __omittable: Omittable;
     /** It may be null, and is if left out. */
-    optional(): Type<T | null, true>;
+    optional(): Type<T | null, true, In | null>;
     /** Its value if left out, and in the rows that are older than the column. */
-    default(value: T extends Uint8Array ? Uint8Array | number[] : T): Type<T, true>;
+    default(value: T extends Uint8Array ? Uint8Array | number[] : In): Type<T, true, In>;
     /** Lets `ctx.find` and `ctx.between` look rows up by this column. */
-    indexed(): Type<T, Omittable>;
+    indexed(): Type<T, Omittable, In>;
   }
 
   export const t: {
@@ -35,7 +39,19 @@ declare module "zonedb" {
     bytes(): Type<Uint8Array>;
     /** A point that is only a value, and places nothing. */
     point(): Type<Point>;
-    list<T>(item: Type<T>): Type<T[]>;
+    list<T, In>(item: Type<T, false, In>): Type<T[], false, In[]>;
+    /** An object with these fields. Export the type to give it its name in generated bindings. */
+    struct<F extends Fields>(fields: F): Type<Values<F>, false, Given<F>>;
+    /** One of these names. */
+    enum<const Names extends string[]>(...names: Names): Type<Names[number]>;
+    /** One of these variants: an object with the variant's name as its `kind`, and that variant's fields. */
+    enum<V extends Record<string, Fields>>(
+      variants: V,
+    ): Type<
+      { [K in keyof V]: { kind: K } & Values<V[K]> }[keyof V],
+      false,
+      { [K in keyof V]: { kind: K } & Given<V[K]> }[keyof V]
+    >;
     /** The row lives in the zone of this point. Setting it is all that it takes to cross a border. */
     position(): Type<Point>;
     /** The row lives with a row of `table`, and goes wherever that goes. */
@@ -43,10 +59,16 @@ declare module "zonedb" {
     positionOrOwner(table: AnyTable): Type<Point | Owned>;
   };
 
-  export type Fields = Record<string, { readonly __value: unknown; readonly __omittable: boolean }>;
+  export type Fields = Record<
+    string,
+    { readonly __value: unknown; readonly __input: unknown; readonly __omittable: boolean }
+  >;
+  /** The values of a type, as in `Infer<typeof Stats>`. */
+  export type Infer<T extends Fields[string]> = T["__value"];
+  type Inputs<F extends Fields> = { [K in keyof F]: F[K]["__input"] };
   export type Values<F extends Fields> = { [K in keyof F]: F[K]["__value"] };
   type Needed<F extends Fields> = { [K in keyof F]: F[K]["__omittable"] extends true ? never : K }[keyof F];
-  export type Given<F extends Fields> = Partial<Values<F>> & Pick<Values<F>, Needed<F>>;
+  export type Given<F extends Fields> = Partial<Inputs<F>> & Pick<Inputs<F>, Needed<F>>;
 
   /** A table, or some of its columns. */
   export interface Source {
@@ -105,9 +127,12 @@ declare module "zonedb" {
     ): Row<T>[];
 
     /** Leave the key out to have a new one made. Give one only in a call or hook addressed to that key. */
-    insert<T extends AnyTable>(table: T, row: Partial<Row<T>> & Omit<Given<T["__fields"]>, "id">): Key;
+    insert<T extends AnyTable>(
+      table: T,
+      row: Partial<Inputs<T["__fields"]>> & Omit<Given<T["__fields"]>, "id">,
+    ): Key;
     /** Changes the columns given, and leaves the others. */
-    update<T extends AnyTable>(table: T, key: Key, changes: Partial<Row<T>>): void;
+    update<T extends AnyTable>(table: T, key: Key, changes: Partial<Inputs<T["__fields"]>>): void;
     /** The rows that it owns, and its timers, go too. */
     delete(table: AnyTable, key: Key): void;
 

@@ -17,12 +17,57 @@ class Type {
   }
   default(value) {
     // JSON has no Infinity or NaN, and writes them as null.
-    const plain = value instanceof Uint8Array ? [...value] : value;
+    const plain = this.spec.depth > 0 || value instanceof Uint8Array ? withArrays(value) : value;
     return new Type({ ...this.spec, default: plain, has_default: value != null });
   }
   indexed() {
     return new Type({ ...this.spec, indexed: true });
   }
+}
+
+/** A copy that JSON can hold: each Uint8Array in it becomes an array. */
+function withArrays(value) {
+  if (value instanceof Uint8Array || Array.isArray(value)) return Array.from(value, withArrays);
+  if (value?.constructor !== Object) return value;
+  return Object.fromEntries(Object.entries(value).map(([name, member]) => [name, withArrays(member)]));
+}
+
+/** `Value::DEPTH_LIMIT` in Rust. */
+const DEPTH_LIMIT = 8;
+
+/** A list, struct or enum that holds values of the types `inner`. */
+function nesting(kind, inner) {
+  const depth = 1 + Math.max(0, ...inner.map((spec) => spec.depth ?? 0));
+  need(depth <= DEPTH_LIMIT, `lists, structs and enums may nest ${DEPTH_LIMIT} deep: use another table`);
+  return new Type({ kind, depth });
+}
+
+function struct(types) {
+  const fields = fieldsOf(types);
+  need(fields.length > 0, "a struct needs a field, as in t.struct({ hp: t.u16() })");
+  return nesting({ struct: { fields } }, fields);
+}
+
+function enumeration(...given) {
+  const isPlain = !(given.length === 1 && given[0]?.constructor === Object);
+  const variants = isPlain
+    ? given.map((name) => [name, []])
+    : Object.entries(given[0]).map(([name, types]) => [name, fieldsOf(types)]);
+  const [names, fields] = [variants.map(([name]) => name), variants.flatMap(([, fields]) => fields)];
+  need(
+    names.length > 0 && names.every((name) => typeof name === "string" && name !== ""),
+    'an enum takes names, as in t.enum("sword", "bow"), or variants, as in t.enum({ idle: {}, chase: { who: t.key() } })',
+  );
+  need(new Set(names).size === names.length, "an enum has each name once");
+  need(
+    isPlain || fields.length > 0,
+    'no variant has a field, so list the names, as in t.enum("sword", "bow")',
+  );
+  need(
+    fields.every(({ name }) => name !== "kind"),
+    "`kind` holds the variant's name, so give that field another name",
+  );
+  return nesting({ enum: { variants } }, fields);
 }
 
 const plain = (kind) => () => new Type({ kind });
@@ -52,12 +97,14 @@ export const t = {
   position: () => place(true, null),
   owner: (owner) => place(false, numberOf(owner)),
   positionOrOwner: (owner) => place(true, numberOf(owner)),
+  struct,
+  enum: enumeration,
   list(item) {
     need(
       item instanceof Type && !item.spec.kind.list && !item.spec.kind.place,
-      "a list holds plain values, as in t.list(t.key())",
+      "a list holds plain values, structs or enums, as in t.list(t.key())",
     );
-    return new Type({ kind: { list: item.spec.kind } });
+    return nesting({ list: item.spec.kind }, [item.spec]);
   },
 };
 
@@ -247,5 +294,14 @@ export function query(types, build) {
 export function __describe(exports) {
   const found = Object.entries(exports).filter(([, value]) => value instanceof Declaration);
   found.sort(([, a], [, b]) => a.number - b.number);
-  return JSON.stringify(found.map(([name, { number, spec }]) => ({ name, number, spec })));
+  // A struct or an enum that is exported takes the export's name, wherever it is used.
+  const typeNames = new Map();
+  for (const [name, value] of Object.entries(exports)) {
+    const compound = value instanceof Type && (value.spec.kind.struct ?? value.spec.kind.enum);
+    if (compound) typeNames.set(compound, name);
+  }
+  return JSON.stringify(
+    found.map(([name, { number, spec }]) => ({ name, number, spec })),
+    (_, value) => (typeNames.has(value) ? { ...value, name: typeNames.get(value) } : value),
+  );
 }

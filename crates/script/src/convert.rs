@@ -1,13 +1,16 @@
 //! Cells to JavaScript objects and back, checking types on the way. A game sees metres, and never a
 //! column's number.
 
+mod compound;
+
 use crate::copies::{self, Scratch};
 use crate::engine::{Cx, Js, JsObject, JsResult};
 use crate::failure::Failure;
+use compound::Layout;
 use rquickjs::{Array, Atom, Exception, IntoJs, Object, TypedArray, qjs};
 use smallvec::SmallVec;
 use std::cell::Cell;
-use zonedb_model::schema::{Field, Type};
+use zonedb_model::schema::{Enum, Field, Type};
 use zonedb_model::{Cells, ColumnId, ColumnSet, Key, Point, Row, RowId, Value};
 
 pub(crate) type Name = Atom<'static>;
@@ -24,6 +27,10 @@ pub(crate) struct Shape {
     pub key: Option<Name>,
     fields: Vec<(Name, Field)>,
     all: ColumnSet,
+    /// For the fields that are structs, enums or lists of them.
+    layouts: Vec<(ColumnId, Layout)>,
+    /// These are a variant's fields, so an object of them also has the variant's name.
+    is_variant: bool,
     /// What a new row is given in place of these fields' defaults. See `rounding`.
     pub exact_defaults: Values,
 }
@@ -39,6 +46,11 @@ impl Shape {
                 .map(|field| Ok((name(&field.name)?, field.clone())))
                 .collect::<JsResult<_>>()?,
             all: fields.iter().fold(ColumnSet::NONE, |set, field| set | ColumnSet::of(field.id)),
+            layouts: fields
+                .iter()
+                .filter_map(|field| Some(Layout::new(cx, title, field).transpose()?.map(|it| (field.id, it))))
+                .collect::<JsResult<_>>()?,
+            is_variant: false,
             exact_defaults: Values::new(),
         })
     }
@@ -50,6 +62,10 @@ impl Shape {
             let value = present.next_if(|(id, _)| *id == field.id).map(|(_, value)| value);
             (name, field, value.or_else(|| field.default.clone()).unwrap_or_default())
         })
+    }
+
+    fn layout(&self, field: &Field) -> Option<&Layout> {
+        self.layouts.iter().find(|(id, _)| *id == field.id).map(|(_, layout)| layout)
     }
 
     fn rule(&self, field: &Field) -> String {
@@ -69,6 +85,7 @@ pub(crate) struct Converter {
     y: Name,
     z: Name,
     owner: Name,
+    tag: Name,
     /// The class and the prototype of `{}`.
     plain: (qjs::JSClassID, Option<JsObject>),
 }
@@ -87,6 +104,7 @@ impl Converter {
             y: name("y")?,
             z: name("z")?,
             owner: name("owner")?,
+            tag: name(Enum::TAG)?,
         })
     }
 
@@ -138,7 +156,24 @@ impl Converter {
                 Ok(object.into_value())
             }
             Value::List(items) => self.array(items.into_iter().map(|item| self.to_js(item))),
+            Value::Struct(_) | Value::Variant(..) => {
+                self.fail("a struct or an enum was given in place of another type")
+            }
         }
+    }
+
+    fn field_to_js(&self, shape: &Shape, field: &Field, value: Value) -> JsResult {
+        match shape.layout(field) {
+            Some(layout) => self.compound_to_js(layout, value),
+            None => self.to_js(value),
+        }
+    }
+
+    fn fill(&self, object: &JsObject, shape: &Shape, cells: &Cells) -> JsResult<()> {
+        for (name, field, value) in shape.values(cells) {
+            object.set(name.clone(), self.field_to_js(shape, field, value)?)?;
+        }
+        Ok(())
     }
 
     pub fn array(&self, items: impl Iterator<Item = JsResult>) -> JsResult {
@@ -152,9 +187,7 @@ impl Converter {
         if let Some(name) = &shape.key {
             object.set(name.clone(), self.number(key.0 as f64))?;
         }
-        for (name, _, value) in shape.values(cells) {
-            object.set(name.clone(), self.to_js(value)?)?;
-        }
+        self.fill(&object, shape, cells)?;
         Ok(object.into_value())
     }
 
@@ -168,12 +201,13 @@ impl Converter {
         }
         let object = Object::new(self.cx.clone())?;
         for (name, field, value) in shape.values(cells) {
-            let admitted = field.admits(&value);
-            let value = self.to_js(value)?;
-            if !admitted {
-                return self.refuse(shape.rule(field), &value);
+            if !field.admits(&value) {
+                if field.kind.is_compound() {
+                    return self.fail(&shape.rule(field));
+                }
+                return self.refuse(shape.rule(field), &self.to_js(value)?);
             }
-            object.set(name.clone(), value)?;
+            object.set(name.clone(), self.field_to_js(shape, field, value)?)?;
         }
         Ok(object.into_value())
     }
@@ -195,6 +229,7 @@ impl Converter {
                 _ if value.is_undefined() => {}
                 Some((_, field)) => return Ok(Some((field.id, self.field(shape, field, &value)?))),
                 None if shape.key.as_ref() == Some(&name) => key = Some(self.key(&value)?),
+                None if shape.is_variant && name == self.tag => {}
                 None => {
                     let name = copies::excerpt(&name.to_value()?, QUOTED_BYTES).unwrap_or_default();
                     let details = format!("`{}` has no `{name}`", shape.title);
@@ -244,7 +279,11 @@ impl Converter {
     }
 
     pub fn field(&self, shape: &Shape, field: &Field, value: &Js) -> JsResult<Value> {
-        let read = if value.is_null() { Some(Value::Null) } else { self.typed(&field.kind, value)? };
+        let read = match shape.layout(field) {
+            _ if value.is_null() => Some(Value::Null),
+            Some(layout) => self.compound(layout, &field.kind, value)?,
+            None => self.typed(&field.kind, value)?,
+        };
         match read.filter(|read| field.admits(read)) {
             Some(read) => Ok(read),
             None => self.refuse(shape.rule(field), value),
@@ -265,7 +304,7 @@ impl Converter {
             (Type::Int { .. } | Type::Key, _) => integer(value).map(Value::Int),
             (Type::Float, _) => value.as_number().map(Value::Float),
             (Type::Text, _) => copies::text(value, Row::LIMIT_BYTES).map(Value::Text),
-            (_, None) => None,
+            (_, None) | (Type::Struct(_) | Type::Enum(_), _) => None,
             (Type::Bytes, Some(object)) => bytes(object),
             (Type::Place { owner: Some(table), .. }, Some(object))
                 if object.contains_key(self.owner.clone())? =>
@@ -292,6 +331,7 @@ impl Converter {
             least_bytes += match &item {
                 Some(Value::Text(text)) => 1 + text.len(),
                 Some(Value::Bytes(bytes)) => 1 + bytes.len(),
+                Some(Value::Struct(cells) | Value::Variant(_, cells)) => 1 + cells.view().bytes().len(),
                 _ => 1,
             };
             Ok(item)
@@ -402,5 +442,10 @@ pub(crate) fn expected(kind: &Type) -> String {
         Type::Place { position: false, .. } => "{ owner: key }, and nothing else".into(),
         Type::Place { .. } => "a point { x, y } or { owner: key }, and nothing else".into(),
         Type::List(item) => format!("a list, each {}", expected(item)),
+        Type::Struct(declared) => {
+            let names: Vec<_> = declared.fields.iter().map(|field| field.name.as_str()).collect();
+            format!("an object {{ {} }}", names.join(", "))
+        }
+        Type::Enum(choices) => choices.describe(),
     }
 }

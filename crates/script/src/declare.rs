@@ -1,5 +1,6 @@
 //! From what a game exports, as `js/zonedb.js` describes it, to a schema.
 
+use crate::compound::{self, EnumSpec, StructSpec};
 use crate::queries;
 use crate::rounding::ExactDefault;
 use crate::signatures::{Role, Signatures};
@@ -10,7 +11,6 @@ use zonedb_model::schema::{CallDef, Extension, Field, Schema, Table, Type};
 use zonedb_model::ticks::{Interval, Schedule, TickDef};
 use zonedb_model::{ColumnId, FastMap, FastSet, Point, TableId, Value};
 
-const TABLES_LIMIT: usize = 256;
 const FIELDS_LIMIT: usize = 64;
 
 #[derive(Default)]
@@ -74,13 +74,13 @@ enum TickSpec {
 }
 
 #[derive(Deserialize)]
-struct FieldSpec {
-    name: String,
-    kind: Kind,
+pub(crate) struct FieldSpec {
+    pub name: String,
+    pub kind: Kind,
     #[serde(default)]
     optional: bool,
     #[serde(default)]
-    indexed: bool,
+    pub indexed: bool,
     default: Option<Json>,
     /// Also true for a default that JSON cannot hold.
     #[serde(default)]
@@ -89,7 +89,7 @@ struct FieldSpec {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum Kind {
+pub(crate) enum Kind {
     Bool,
     Int(i64, i64),
     Float,
@@ -99,6 +99,8 @@ enum Kind {
     Point,
     Place { position: bool, owner: Option<Number> },
     List(Box<Kind>),
+    Struct(StructSpec),
+    Enum(EnumSpec),
 }
 
 #[derive(Default)]
@@ -107,11 +109,11 @@ pub(crate) struct TableIds(FastMap<Number, TableId>);
 impl TableIds {
     /// Tables of `previous` keep their ids, and new ones follow in the order declared.
     fn assign(exports: &[Export], previous: &Schema) -> Result<Self, String> {
-        let (mut ids, mut next) = (Self::default(), previous.tables.len()..TABLES_LIMIT);
+        let (mut ids, mut next) = (Self::default(), previous.tables.len()..TableId::LIMIT);
         for export in exports.iter().filter(|export| matches!(export.spec, Spec::Table(_))) {
             let known = previous.table_named(&export.name).map(|table| table.id);
-            let id = known.or_else(|| next.next().map(|id| TableId(id as u8)));
-            if ids.0.insert(export.number, id.ok_or("a game may have 256 tables")?).is_some() {
+            let id = known.or_else(|| next.next().map(|id| TableId(id as u16)));
+            if ids.0.insert(export.number, id.ok_or("a game may have 1,024 tables")?).is_some() {
                 return Err(format!("table `{}` is also exported under another name", export.name));
             }
         }
@@ -160,6 +162,7 @@ impl Declared {
                     reading.ids.get(export.number)?,
                     &name,
                     specs,
+                    &mut self.signatures,
                     reading,
                     previous.table_named(&name),
                 )?;
@@ -230,6 +233,7 @@ fn table(
     id: TableId,
     name: &str,
     specs: &[FieldSpec],
+    signatures: &mut Signatures,
     reading: &Reading,
     old: Option<&Table>,
 ) -> Result<Table, String> {
@@ -257,8 +261,15 @@ fn table(
                 spec.name
             ));
         }
+        let column = field(name, id, spec, signatures, reading)?;
+        if spec.indexed && column.kind.has_fields() {
+            return Err(format!(
+                "`{}` has fields, so it cannot be indexed: make one of them a column",
+                spec.name
+            ));
+        }
         table.indexes.extend(spec.indexed.then_some(id));
-        table.columns.push(field(id, spec, reading)?);
+        table.columns.push(column);
     }
     table.columns.sort_by_key(|column| column.id);
     Ok(table)
@@ -276,7 +287,7 @@ fn params(
     if let Some(place) = specs.iter().find(|spec| matches!(spec.kind, Kind::Place { .. })) {
         return Err(format!("only tables have places: make `{}` a t.point() or a t.key()", place.name));
     }
-    numbers.into_iter().zip(specs).map(|(id, spec)| field(id, spec, reading)).collect()
+    numbers.into_iter().zip(specs).map(|(id, spec)| field(name, id, spec, signatures, reading)).collect()
 }
 
 /// Sorts parameters into the order in which their arguments are packed.
@@ -285,8 +296,15 @@ pub(crate) fn by_id(mut params: Vec<Field>) -> Vec<Field> {
     params
 }
 
-fn field(id: ColumnId, spec: &FieldSpec, reading: &Reading) -> Result<Field, String> {
-    let kind = kind(&spec.kind, reading)?;
+/// `owner` names the table, function or struct that has the field.
+pub(crate) fn field(
+    owner: &str,
+    id: ColumnId,
+    spec: &FieldSpec,
+    signatures: &mut Signatures,
+    reading: &Reading,
+) -> Result<Field, String> {
+    let kind = kind(&format!("{owner}.{}", spec.name), &spec.kind, signatures, reading)?;
     let wrong = || format!("the default of `{}` must be {}", spec.name, crate::convert::expected(&kind));
     let default = spec.default.as_ref().and_then(|json| constant(json, &kind, reading.purpose));
     if default.is_none() && spec.has_default && reading.purpose == Purpose::Publish {
@@ -295,7 +313,7 @@ fn field(id: ColumnId, spec: &FieldSpec, reading: &Reading) -> Result<Field, Str
     Ok(Field { id, name: spec.name.clone(), kind, optional: spec.optional, default })
 }
 
-fn kind(spec: &Kind, reading: &Reading) -> Result<Type, String> {
+fn kind(path: &str, spec: &Kind, signatures: &mut Signatures, reading: &Reading) -> Result<Type, String> {
     Ok(match *spec {
         Kind::Bool => Type::Bool,
         Kind::Int(min, max) => Type::Int { min, max },
@@ -307,7 +325,9 @@ fn kind(spec: &Kind, reading: &Reading) -> Result<Type, String> {
         Kind::Place { position, owner } => {
             Type::Place { position, owner: owner.map(|owner| reading.ids.get(owner)).transpose()? }
         }
-        Kind::List(ref item) => Type::List(Box::new(kind(item, reading)?)),
+        Kind::List(ref item) => Type::List(Box::new(kind(path, item, signatures, reading)?)),
+        Kind::Struct(ref spec) => Type::Struct(Box::new(spec.read(path, signatures, reading)?)),
+        Kind::Enum(ref spec) => Type::Enum(Box::new(spec.read(path, signatures, reading)?)),
     })
 }
 
@@ -327,6 +347,10 @@ pub(crate) fn constant(json: &Json, kind: &Type, purpose: Purpose) -> Option<Val
         Type::List(item) => Value::List(
             json.as_array()?.iter().map(|json| constant(json, item, purpose)).collect::<Option<_>>()?,
         ),
+        Type::Struct(declared) => {
+            Value::Struct(compound::struct_constant(&declared.fields, json.as_object()?, purpose)?)
+        }
+        Type::Enum(choices) => compound::enum_constant(choices, json, purpose)?,
     };
     kind.admits(&value).then_some(value)
 }

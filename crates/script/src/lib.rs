@@ -9,6 +9,7 @@
 mod arena;
 mod budget;
 mod callees;
+mod compound;
 mod context;
 mod convert;
 mod copies;

@@ -46,6 +46,7 @@ fn table_may_follow(old: &Table, new: &Table) -> Result<(), String> {
 }
 
 fn column_may_follow(name: &str, old: &Field, new: &Field) -> Result<(), String> {
+    contents_may_follow(name, &old.kind, &new.kind)?;
     if !widens(&old.kind, &new.kind) || (old.optional && !new.optional) {
         return Err(format!(
             "the new type of `{name}` cannot hold all its old values: add a new column instead"
@@ -73,6 +74,7 @@ pub(crate) fn handler_may_follow(old: &[Field], new: Option<&[Field]>) -> Result
         if new.id != old.id {
             return Err(stale(name));
         }
+        contents_may_follow(name, &old.kind, &new.kind)?;
         if !widens(&old.kind, &new.kind) || (old.optional && !new.optional) {
             return Err(format!("the new type of its parameter `{name}` cannot hold all the old values"));
         }
@@ -92,6 +94,42 @@ fn absent(field: &Field) -> Option<Value> {
     field.default.clone().or(field.optional.then_some(Value::Null))
 }
 
+/// Checks what is inside a struct or an enum. Fields follow the same rules as columns, and no variant may go.
+fn contents_may_follow(name: &str, old: &Type, new: &Type) -> Result<(), String> {
+    match (old.item(), new.item()) {
+        (Type::Struct(old), Type::Struct(new)) => fields_may_follow(name, &old.fields, &new.fields),
+        (Type::Enum(old), Type::Enum(new)) => old.variants.iter().try_for_each(|old| {
+            let name = format!("{name}.{}", old.name);
+            match new.variant_named(&old.name) {
+                None => {
+                    Err(format!("variant `{name}` is gone, and stored values may still have it: keep it"))
+                }
+                Some(new) if new.id != old.id => Err(stale(&name)),
+                Some(new) => fields_may_follow(&name, &old.fields, &new.fields),
+            }
+        }),
+        _ => Ok(()),
+    }
+}
+
+fn fields_may_follow(owner: &str, old: &[Field], new: &[Field]) -> Result<(), String> {
+    for old in old {
+        let name = format!("{owner}.{}", old.name);
+        match new.iter().find(|new| new.name == old.name) {
+            None => return Err(format!("field `{name}` is gone, and its values would be lost: keep it")),
+            Some(new) => column_may_follow(&name, old, new)?,
+        }
+    }
+    match new.iter().find(|new| absent(new).is_none() && old.iter().all(|old| old.name != new.name)) {
+        Some(added) => Err(format!(
+            "the values that exist lack the new field `{owner}.{}`: add .default(...) or .optional()",
+            added.name
+        )),
+        None => Ok(()),
+    }
+}
+
+/// What is inside a struct or an enum is left to `contents_may_follow`.
 fn widens(old: &Type, new: &Type) -> bool {
     match (old, new) {
         (Type::Int { min, max }, Type::Int { min: lower, max: higher }) => lower <= min && max <= higher,
@@ -99,6 +137,7 @@ fn widens(old: &Type, new: &Type) -> bool {
         (Type::Place { position, owner }, Type::Place { position: new_position, owner: new_owner }) => {
             position <= new_position && (owner.is_none() || owner == new_owner)
         }
+        (Type::Struct(_), Type::Struct(_)) | (Type::Enum(_), Type::Enum(_)) => true,
         _ => old == new,
     }
 }

@@ -143,6 +143,12 @@ impl Reader<'_> {
     fn filter(&self, spec: &FilterSpec, tables: &[&Table]) -> Result<Filter, String> {
         let column = tables.iter().find_map(|table| table.column_named(&spec.column));
         let column = column.ok_or_else(|| format!("none of its tables has a column `{}`", spec.column))?;
+        if tables.iter().filter_map(|table| table.column_named(&spec.column)).any(|it| it.kind.has_fields()) {
+            return Err(format!(
+                "`{}` has fields, so no filter can compare it: make one of them a column",
+                spec.column
+            ));
+        }
         let kind = if let Type::Int { .. } = column.kind { &Type::Float } else { &column.kind };
         let test = match spec.test.as_str() {
             "==" => Test::Equal,
@@ -169,6 +175,9 @@ impl Reader<'_> {
 
     fn operand(&self, user: &str, spec: &OperandSpec, kind: &Type) -> Result<Operand, String> {
         let fits = |given: &Type| {
+            if let (Type::Enum(given), Type::Enum(wanted)) = (given, kind) {
+                return given.is_plain() && given.variants.iter().all(|it| wanted.variant(it.id).is_some());
+            }
             given == kind || matches!((given, kind), (Type::Int { .. }, Type::Int { .. } | Type::Float))
         };
         let operand = match spec {

@@ -3,15 +3,16 @@
 //! Arguments travel and are stored by parameter number: in calls under way, subscriptions, resume tokens, timers,
 //! messages and logs. Any of those may meet an older or a newer game. So a number always stands for the same
 //! parameter name, and is never given to another, even after the parameter or its whole call has been removed.
+//! The fields of structs and the variants of enums are numbered in the same way.
 //!
 //! A call's address never changes either. The record that makes a resent call run only once is kept with the
 //! addressed row, so a call that was resent to another row would run again.
 
 use crate::program;
 use serde::{Deserialize, Serialize};
-use zonedb_model::ColumnId;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{CallDef, Field, Game, Schema};
+use zonedb_model::{ColumnId, VariantId};
 
 /// Arguments have one bit for each parameter number, in a 64-bit word.
 const NUMBERS_LIMIT: usize = 64;
@@ -37,6 +38,10 @@ pub(crate) enum Role {
     Call,
     Query,
     Handler,
+    /// The fields of a struct or a variant, named by where it is used.
+    Fields,
+    /// The one list of all variants' names.
+    Variants,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,6 +103,19 @@ impl Signatures {
                  use fewer, or export it under a new name"
             )
         })
+    }
+
+    /// A variant's number depends on its name alone, so a filter can compare an argument with a column of another enum.
+    pub(crate) fn variant(&mut self, name: &str) -> Result<VariantId, String> {
+        let known = &mut self.entry(Role::Variants, "").params;
+        let number = known.iter().position(|other| other == name).unwrap_or_else(|| {
+            known.push(name.into());
+            known.len() - 1
+        });
+        number
+            .try_into()
+            .map(VariantId)
+            .map_err(|_| "a world's enums may use 65,536 different names: use a table".into())
     }
 
     /// Records a call's address, or refuses it if the call has ever had another.

@@ -133,6 +133,7 @@ pub fn value_bytes(value: &Value) -> usize {
     match value {
         Value::Text(text) => 8 + text.len(),
         Value::Bytes(bytes) => 8 + bytes.len(),
+        Value::Struct(cells) | Value::Variant(_, cells) => 8 + cells.view().bytes().len(),
         Value::List(items) if !items.is_empty() => items.iter().map(value_bytes).sum(),
         _ => 8,
     }

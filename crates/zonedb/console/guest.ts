@@ -29,16 +29,20 @@ export async function startGuest(onDots: (dots: Point[][]) => void): Promise<voi
 
   /** Something valid to start from. Two points make a rectangle. */
   const example = (params: Field[]) => {
-    const needed = params.filter((param) => param.absent === undefined);
+    const needed = params.filter(isNeeded);
     const points = needed.filter(isPoint).length > 1 ? [{ x: 0, y: 0 }, corner] : [];
     const plain = { bool: false, float: 30, string: "", bytes: "", list: [], key: db.me, place: null };
-    const value = ({ type }: Field) =>
-      type.kind === "int"
-        ? Math.min(Math.max(1, type.min), type.max)
-        : type.kind === "point"
-          ? (points.shift() ?? { x: 10, y: 10 })
-          : plain[type.kind];
-    return JSON.stringify(Object.fromEntries(needed.map((param) => [param.name, value(param)])));
+    const value = ({ type }: Field): unknown => {
+      if (type.kind === "int") return Math.min(Math.max(1, type.min), type.max);
+      if (type.kind === "point") return points.shift() ?? { x: 10, y: 10 };
+      if (type.kind === "struct") return object(type.fields);
+      if (type.kind !== "enum") return plain[type.kind];
+      const [{ name, fields }] = type.variants;
+      return type.plain ? name : { kind: name, ...object(fields) };
+    };
+    const object = (fields: Field[]) =>
+      Object.fromEntries(fields.filter(isNeeded).map((field) => [field.name, value(field)]));
+    return JSON.stringify(object(params));
   };
 
   const calls = () => db.schema.calls;
@@ -76,6 +80,21 @@ export async function startGuest(onDots: (dots: Point[][]) => void): Promise<voi
   find<HTMLFormElement>("#watch").requestSubmit();
 }
 
+const isNeeded = (param: Field) => param.absent === undefined;
+
+/** JSON has no bytes, so a string stands for its UTF-8 wherever the fields call for bytes. */
+function withBytes(fields: Field[], given: any): any {
+  const convert = (type: Field["type"], value: any): unknown => {
+    if (type.kind === "bytes" && typeof value === "string") return new TextEncoder().encode(value);
+    if (type.kind === "list" && Array.isArray(value)) return value.map((item) => convert(type.item, item));
+    if (type.kind === "struct") return withBytes(type.fields, value);
+    if (type.kind !== "enum") return value;
+    return withBytes(type.variants.find(({ name }) => name === value?.kind)?.fields ?? [], value);
+  };
+  for (const { name, type } of fields) if (given?.[name] != null) given[name] = convert(type, given[name]);
+  return given;
+}
+
 const isPoint = (param: Field) => param.type.kind === "point";
 
 /** A choice of name, its arguments as JSON, and a line for the outcome. Returns what refreshes the choice. */
@@ -90,12 +109,7 @@ function form<T extends Signature>(
   const suggest = () => void (input.value = example(chosen()?.params ?? []));
   const run = async (choice = chosen()) => {
     if (!choice) return "The game has none.";
-    const args = JSON.parse(input.value || "{}");
-    for (const { name, type } of choice.params) {
-      if (type.kind === "bytes" && typeof args[name] === "string")
-        args[name] = new TextEncoder().encode(args[name]);
-    }
-    return submit(choice, args);
+    return submit(choice, withBytes(choice.params, JSON.parse(input.value || "{}")));
   };
   select.onchange = suggest;
   find(id).onsubmit = async (event) => {

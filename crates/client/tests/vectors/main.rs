@@ -4,6 +4,7 @@
 
 mod failover;
 mod recorder;
+mod version_2;
 
 use recorder::Scene;
 use serde_json::{Value as Json, json};
@@ -372,7 +373,8 @@ fn the_shared_vectors_are_what_this_client_does() {
         .chain(stops())
         .chain(slow_starts())
         .chain([bad_arguments(), settling()])
-        .chain(failover::scenes());
+        .chain(failover::scenes())
+        .chain(version_2::scenes());
     let scenes: Vec<_> = scenes.map(|scene| scene.finish()).collect();
     let text = format!("[\n{}\n]\n", scenes.join(",\n"));
     serde_json::from_str::<Json>(&text).unwrap();

@@ -75,10 +75,19 @@ impl Scene {
         Self::configured(name, resend, 1, 1)
     }
 
-    /// With no backoff, nothing is left to chance but the choice of an address.
+    /// The same, in another game than the usual one.
+    pub fn of_game(name: &str, source: &str) -> Self {
+        Self::new(name, source, true, 1, 1)
+    }
+
     pub fn configured(name: &str, resend: bool, gateways: usize, attempts_at_once: usize) -> Self {
+        Self::new(name, crate::GAME, resend, gateways, attempts_at_once)
+    }
+
+    /// With no backoff, nothing is left to chance but the choice of an address.
+    fn new(name: &str, source: &str, resend: bool, gateways: usize, attempts_at_once: usize) -> Self {
         let addresses: Vec<_> = ADDRESSES[..gateways].iter().map(|url| url.to_string()).collect();
-        let game = zonedb_script::compile(&Sources::single(crate::GAME), None).unwrap();
+        let game = zonedb_script::compile(&Sources::single(source), None).unwrap();
         let (backoff, backoff_limit) = (Duration::ZERO..=Duration::ZERO, Duration::ZERO);
         let config = Config { backoff, backoff_limit, resend, attempts_at_once, ..Config::new(addresses, 1) };
         let (core, told, caller) = (Core::new(config.clone()), Told::default(), Key(1));

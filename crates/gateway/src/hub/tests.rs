@@ -72,7 +72,7 @@ impl Rig {
     }
 
     /// One transaction, which updates a row of this table.
-    fn batch(&mut self, feed: FeedId, position: u64, table: u8) {
+    fn batch(&mut self, feed: FeedId, position: u64, table: u16) {
         let (id, new) = (RowId::new(TableId(table), Key(7)), Cells::numbered([Value::Int(9)]));
         let changes = [Change::Update { id, old: Cells::default(), new }].into();
         let txns = codec::encode(&Txn { stamp: Stamp(position), changes, ..Txn::default() }).into();
@@ -103,7 +103,7 @@ fn after(position: u64) -> Start {
     Start::After(Position(position))
 }
 
-fn tables(tables: &[u8]) -> Sieve {
+fn tables(tables: &[u16]) -> Sieve {
     Sieve::of(tables.iter().copied().map(TableId))
 }
 
@@ -179,13 +179,13 @@ fn a_late_thread_gets_its_own_snapshot_and_backlog_and_then_the_same_bytes_as_th
 #[test]
 fn a_shared_feed_has_the_union_of_its_threads_filters_for_as_long_as_they_read_it() {
     let mut rig = Rig::new(BACKLOG_BYTES);
-    let feeds = [0, 1].map(|thread| rig.open(thread, after(0), tables(&[thread as u8])).unwrap());
+    let feeds = [0, 1].map(|thread| rig.open(thread, after(0), tables(&[thread as u16])).unwrap());
     (0..2).for_each(|table| rig.batch(feeds[usize::from(table)], 1, table));
     let (both, start, sieve) = rig.opened().unwrap();
     assert_eq!((start, sieve, rig.hub.shared_feeds()), (after(1), tables(&[0, 1]), 1));
     // This was filtered before the node heard of the wider filter.
     rig.batch(feeds[0], 2, 0);
-    (2..=5).for_each(|position| rig.batch(both, position, (position % 2) as u8));
+    (2..=5).for_each(|position| rig.batch(both, position, (position % 2) as u16));
     assert_eq!([rig.positions(0), rig.positions(1)], [[1, 2, 3, 4, 5]; 2]);
     assert_eq!([rig.changes(0), rig.changes(1)], [[1, 2, 4], [1, 3, 5]]);
 

@@ -105,7 +105,7 @@ fn calls_to_a_players_own_row_carry_its_arrival_until_that_is_answered() {
 
 #[test]
 fn hooks_that_are_moved_and_then_removed_leave_no_lease_open() {
-    let hooked = |table: Option<u8>| Schema { presence: table.map(TableId), ..Schema::default() };
+    let hooked = |table: Option<u16>| Schema { presence: table.map(TableId), ..Schema::default() };
     let mut rig = Rig::new(hooked(Some(0)), |_| {});
     let id = rig.connect(1, None);
     rig.publish(hooked(Some(1)));

@@ -1,6 +1,7 @@
 //! Which version of the client protocol a game needs.
 
 use super::{Extension, Schema};
+use crate::TableId;
 use std::borrow::Cow;
 
 impl Schema {
@@ -8,6 +9,15 @@ impl Schema {
     ///
     /// This is the only place that decides it. Every feature that can put something new on the wire must be listed here.
     pub fn version_2_feature(&self) -> Option<&'static str> {
+        let columns = self.tables.iter().flat_map(|table| &table.columns);
+        let call_params = self.calls.iter().flat_map(|call| &call.params);
+        let query_params = self.queries.iter().flat_map(|query| &query.params);
+        if columns.chain(call_params).chain(query_params).any(|field| field.kind.is_compound()) {
+            return Some("structs or enums");
+        }
+        if self.tables.len() > TableId::VERSION_1_LIMIT {
+            return Some("more than 256 tables");
+        }
         let declared = self.extensions.iter().find_map(Extension::client_feature);
         declared.or(self.access().has_admit_hook.then_some("an `onAdmit` hook"))
     }

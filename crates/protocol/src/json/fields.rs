@@ -1,21 +1,15 @@
 //! The schema's fields in JSON: arguments that are read against them, and how they are described.
 
-use super::value_to_json;
+use super::field_value_to_json;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde_json::{Value as Json, json};
-use zonedb_model::schema::{self, Field, Schema, Type};
+use zonedb_model::schema::{self, Enum, Field, Schema, Type};
 use zonedb_model::{Cells, Key, Point, RowId, Value};
 
 /// From an object with a member for each argument, or null for none. The error is a sentence for a person.
 pub fn arguments(schema: &Schema, params: &[Field], given: &Json) -> Result<Cells, String> {
-    let expected = || {
-        let each = |param: &Field| {
-            let optional = if param.optional || param.default.is_some() { "?" } else { "" };
-            format!("{}{optional}: {}", param.name, describe(&param.kind))
-        };
-        format!("it takes {{{}}}", params.iter().map(each).collect::<Vec<_>>().join(", "))
-    };
+    let expected = || format!("it takes {}", describe_fields(params));
     if !given.is_object() && !given.is_null() {
         return Err(format!("the arguments must be an object: {}", expected()));
     }
@@ -37,7 +31,7 @@ pub fn arguments(schema: &Schema, params: &[Field], given: &Json) -> Result<Cell
 
 fn value_from_json(schema: &Schema, kind: &Type, json: &Json) -> Option<Value> {
     // A point and an owner each have two members. A third, such as a `z`, would be lost.
-    if json.as_object().is_some_and(|members| members.len() != 2) {
+    if !kind.is_compound() && json.as_object().is_some_and(|members| members.len() != 2) {
         return None;
     }
     Some(match kind {
@@ -57,7 +51,41 @@ fn value_from_json(schema: &Schema, kind: &Type, json: &Json) -> Option<Value> {
             let items = json.as_array()?.iter().map(|json| value_from_json(schema, item, json));
             Value::List(items.collect::<Option<_>>()?)
         }
+        Type::Struct(declared) => {
+            Value::Struct(cells_from_json(schema, &declared.fields, json.as_object()?.iter())?)
+        }
+        Type::Enum(choices) if choices.is_plain() => {
+            Value::Variant(choices.variant_named(json.as_str()?)?.id, Cells::default())
+        }
+        Type::Enum(choices) => {
+            let variant = choices.variant_named(json.get(Enum::TAG)?.as_str()?)?;
+            let members = json.as_object()?.iter().filter(|(name, _)| *name != Enum::TAG);
+            Value::Variant(variant.id, cells_from_json(schema, &variant.fields, members)?)
+        }
     })
+}
+
+fn cells_from_json<'a>(
+    schema: &Schema,
+    fields: &[Field],
+    members: impl Iterator<Item = (&'a String, &'a Json)>,
+) -> Option<Cells> {
+    let cell = |(name, json): (&String, &Json)| {
+        let field = fields.iter().find(|field| field.name == *name)?;
+        Some((
+            field.id,
+            if json.is_null() { Value::Null } else { value_from_json(schema, &field.kind, json)? },
+        ))
+    };
+    members.map(cell).collect::<Option<Vec<_>>>().map(Cells::new)
+}
+
+fn describe_fields(fields: &[Field]) -> String {
+    let each = |field: &Field| {
+        let optional = if field.optional || field.default.is_some() { "?" } else { "" };
+        format!("{}{optional}: {}", field.name, describe(&field.kind))
+    };
+    format!("{{{}}}", fields.iter().map(each).collect::<Vec<_>>().join(", "))
 }
 
 fn describe(kind: &Type) -> String {
@@ -72,6 +100,8 @@ fn describe(kind: &Type) -> String {
         Type::Place { position: true, .. } => "{x, y} or {table, key}".into(),
         Type::Place { .. } => "{table, key}".into(),
         Type::List(item) => format!("a list, each {}", describe(item)),
+        Type::Struct(declared) => describe_fields(&declared.fields),
+        Type::Enum(choices) => choices.describe(),
     }
 }
 
@@ -93,7 +123,18 @@ pub fn schema_to_json(schema: &Schema) -> Json {
 fn field_to_json(schema: &Schema, field: &Field) -> Json {
     let mut json = json!({ "name": field.name, "type": type_name(&field.kind), "optional": field.optional });
     if let Some(default) = &field.default {
-        json["default"] = value_to_json(schema, default);
+        json["default"] = field_value_to_json(schema, field, default);
+    }
+    let fields =
+        |fields: &[Field]| -> Json { fields.iter().map(|field| field_to_json(schema, field)).collect() };
+    match field.kind.item() {
+        Type::Struct(declared) => json["fields"] = fields(&declared.fields),
+        Type::Enum(choices) => {
+            let variants = choices.variants.iter();
+            json["variants"] =
+                variants.map(|it| json!({ "name": it.name, "fields": fields(&it.fields) })).collect();
+        }
+        _ => {}
     }
     json
 }
@@ -108,6 +149,8 @@ fn type_name(kind: &Type) -> String {
         Type::Key => "key",
         Type::Point => "point",
         Type::Place { .. } => "place",
+        Type::Struct(_) => "struct",
+        Type::Enum(_) => "enum",
         Type::List(item) => return format!("{}[]", type_name(item)),
     };
     name.to_owned()

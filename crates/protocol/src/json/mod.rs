@@ -7,11 +7,13 @@ mod fields;
 mod incoming;
 mod outgoing;
 mod show;
+mod typed;
 
 pub use fields::{arguments, schema_to_json};
 pub use incoming::call_arguments;
 pub use outgoing::{answer_to_json, frontier_to_json};
 pub use show::{ShownOp, row_to_json, table_name, value_to_json};
+pub use typed::field_value_to_json;
 
 use crate::{Frame, Known, Subscription, SubscriptionId, Token};
 use base64::Engine;

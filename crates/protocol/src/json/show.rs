@@ -2,6 +2,7 @@
 //!
 //! They are written straight from their packed form, since a gateway does this for each JSON client apart.
 
+use super::typed::Typed;
 use crate::Op;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -9,7 +10,7 @@ use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
 use serde_json::{Map, Value as Json};
 use zonedb_model::query::QueryDef;
-use zonedb_model::schema::Schema;
+use zonedb_model::schema::{Enum, Schema};
 use zonedb_model::{CellsRef, ColumnSet, RowId, Value};
 
 pub fn table_name(schema: &Schema, id: RowId) -> &str {
@@ -43,7 +44,8 @@ struct ShownRow<'a> {
     expected: ColumnSet,
 }
 
-struct ShownValue<'a>(&'a Schema, &'a Value);
+/// Without a type, the fields of a struct and the variant of an enum go by their numbers.
+pub(super) struct ShownValue<'a>(pub &'a Schema, pub &'a Value);
 
 impl Serialize for ShownOp<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -79,7 +81,10 @@ impl Serialize for ShownRow<'_> {
         let shown = self.expected | self.cells.columns();
         for column in table.columns.iter().filter(|column| shown.contains(column.id)) {
             let value = self.cells.get(column.id).or_else(|| column.default.clone()).unwrap_or_default();
-            object.serialize_entry(&column.name, &ShownValue(self.schema, &value))?;
+            object.serialize_entry(
+                &column.name,
+                &Typed { schema: self.schema, kind: &column.kind, value: &value },
+            )?;
         }
         object.end()
     }
@@ -97,6 +102,16 @@ impl Serialize for ShownValue<'_> {
             Value::Bytes(bytes) => BASE64_STANDARD.encode(bytes).serialize(serializer),
             Value::Point(point) => serializer.collect_map([("x", point.metres().0), ("y", point.metres().1)]),
             Value::List(items) => serializer.collect_seq(items.iter().map(|item| ShownValue(schema, item))),
+            Value::Struct(cells) | Value::Variant(_, cells) => {
+                let mut object = serializer.serialize_map(None)?;
+                if let Value::Variant(id, _) = value {
+                    object.serialize_entry(Enum::TAG, id)?;
+                }
+                for (id, value) in cells.view().iter() {
+                    object.serialize_entry(&id.to_string(), &ShownValue(schema, &value))?;
+                }
+                object.end()
+            }
             Value::Row(id) => {
                 let mut object = serializer.serialize_map(None)?;
                 object.serialize_entry("table", table_name(schema, *id))?;

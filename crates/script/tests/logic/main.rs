@@ -2,6 +2,7 @@
 
 mod access;
 mod bad_logic;
+mod compound;
 mod context;
 mod dates;
 mod declarations;

@@ -7,7 +7,7 @@ use zonedb_model::log::{Batch, Cause, Change, DeadLetter, Fate, Letter, Story, T
 use zonedb_model::request::Outcome;
 use zonedb_model::schema::{Field, Schema};
 use zonedb_model::{Cells, ColumnId, Row, RowId, ShardId};
-use zonedb_protocol::json::{table_name, value_to_json};
+use zonedb_protocol::json::{field_value_to_json, table_name, value_to_json};
 use zonedb_script::Signatures;
 
 pub fn picture(schema: &Schema, shard: ShardId, rows: &[Row], outline: &Outline) -> Vec<Json> {
@@ -65,7 +65,11 @@ pub fn can_name(schema: &Schema, signatures: &Signatures, batch: &Batch) -> bool
                 Change::Depart { transit, .. } | Change::Release(transit) => &transit.row.cells,
             };
             let has_all = |fields: &[Field]| {
-                cells.view().iter().all(|(id, _)| fields.iter().any(|field| field.id == id))
+                let knows = |field: &Field, value: &_| !field.kind.is_compound() || field.admits(value);
+                cells
+                    .view()
+                    .iter()
+                    .all(|(id, value)| fields.iter().any(|it| it.id == id && knows(it, &value)))
             };
             schema.table(change.row().table()).is_some_and(|table| has_all(&table.columns))
         })
@@ -96,7 +100,8 @@ fn change(schema: &Schema, change: &Change) -> Json {
 fn cause(schema: &Schema, signatures: &Signatures, cause: &Cause) -> Json {
     match cause {
         Cause::Call { id, row, name, args, outcome } => {
-            let args = named(schema, |id| signatures.call_param(name, id), args);
+            let params = schema.call_named(name).map_or(&[][..], |call| &call.params);
+            let args = named(schema, |id| signatures.call_param(name, id), params, args);
             let call =
                 json!({ "kind": "call", "name": name, "id": id, "row": row_id(schema, *row), "args": args });
             match outcome {
@@ -138,7 +143,7 @@ fn letter(schema: &Schema, letter: &Letter) -> Json {
         "from": row_id(schema, letter.from),
         "to": row_id(schema, letter.to),
         "handler": letter.handler,
-        "args": named(schema, |_| None, &letter.args),
+        "args": named(schema, |_| None, &[], &letter.args),
         "origin": letter.origin,
         "returning": letter.returning,
     })
@@ -158,13 +163,29 @@ fn row_id(schema: &Schema, id: RowId) -> Json {
 }
 
 fn columns(schema: &Schema, id: RowId, cells: &Cells) -> Json {
-    named(schema, |column| Some(&schema.table(id.table())?.column(column)?.name), cells)
+    let table = schema.table(id.table());
+    named(
+        schema,
+        |column| Some(&table?.column(column)?.name),
+        table.map_or(&[], |table| &table.columns),
+        cells,
+    )
 }
 
-/// A cell that no field names goes by its number, and is never left out.
-fn named<'a>(schema: &Schema, name_of: impl Fn(ColumnId) -> Option<&'a str>, cells: &Cells) -> Json {
+/// A cell that no field names goes by its number, and is never left out. So does the inside of a struct or an enum
+/// that does not fit its type in `fields`.
+fn named<'a>(
+    schema: &Schema,
+    name_of: impl Fn(ColumnId) -> Option<&'a str>,
+    fields: &[Field],
+    cells: &Cells,
+) -> Json {
     let name = |id| name_of(id).map_or_else(|| id.to_string(), str::to_owned);
-    cells.view().iter().map(|(id, value)| (name(id), value_to_json(schema, &value))).collect()
+    let shown = |id, value| match fields.iter().find(|field| field.id == id && field.admits(&value)) {
+        Some(field) => field_value_to_json(schema, field, &value),
+        None => value_to_json(schema, &value),
+    };
+    cells.view().iter().map(|(id, value)| (name(id), shown(id, value))).collect()
 }
 
 fn with(mut object: Json, name: &str, value: Json) -> Json {

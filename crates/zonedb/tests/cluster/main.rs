@@ -37,3 +37,4 @@ mod status_check;
 mod syncs;
 mod threads;
 mod ticks;
+mod types;

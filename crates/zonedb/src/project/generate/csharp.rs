@@ -1,6 +1,8 @@
 //! Bindings for the C# client: a struct for each kind of row, and a method for each call and query.
 
-use std::collections::BTreeSet;
+mod compound;
+
+use super::names::{Compounds, Scope, camel, pascal};
 use zonedb_model::query::QueryDef;
 use zonedb_model::schema::{CallDef, Field, Schema, Table, Type};
 
@@ -11,23 +13,42 @@ pub const FILE: &str = "Bindings.cs";
 const INHERITED: [&str; 7] =
     ["Equals", "Finalize", "GetHashCode", "GetType", "MemberwiseClone", "ReferenceEquals", "ToString"];
 
+/// The bindings use these types of the client's and of C#'s, so no type of the game may hide them.
+const CLIENT_TYPES: [&str; 11] = [
+    "Arguments",
+    "Client",
+    "IEnumerable",
+    "PendingCall",
+    "Place",
+    "Point",
+    "Row",
+    "Subscription",
+    "TableView",
+    "Value",
+    "ValueList",
+];
+
 /// The text of one C# file.
 pub fn bindings(schema: &Schema, namespace: &str) -> String {
-    let mut types = Scope::new(&["Game", "Calls", "Queries"]);
+    let mut types = scope(
+        &["Game", "Calls", "Queries", "Conversions"].iter().chain(&CLIENT_TYPES).copied().collect::<Vec<_>>(),
+    );
     let rows: Vec<_> = schema.tables.iter().map(|table| types.claim(pascal(&table.name) + "Row")).collect();
-    let mut declarations: String =
-        schema.tables.iter().zip(&rows).map(|(table, name)| row(name, table, |_| true)).collect();
+    let names = &Compounds::new(schema, &mut types);
+    let mut declarations = compound::declarations(names);
+    declarations
+        .extend(schema.tables.iter().zip(&rows).map(|(table, name)| row(names, name, table, |_| true)));
 
-    let mut members = Scope::new(&["Calls"]);
-    let calls: String = schema.calls.iter().map(|each| call(&mut members, each)).collect();
+    let mut members = scope(&["Calls"]);
+    let calls: String = schema.calls.iter().map(|each| call(names, &mut members, each)).collect();
 
-    let mut members = Scope::new(&["Queries"]);
+    let mut members = scope(&["Queries"]);
     let mut queries = String::new();
     for query in &schema.queries {
         let class = types.claim(pascal(&query.name) + "Query");
-        declarations += &live_query(&mut types, schema, &rows, query, &class);
+        declarations += &live_query(names, &mut types, schema, &rows, query, &class);
         let (method, name) = (members.claim(pascal(&query.name)), literal(&query.name));
-        let (parameters, arguments) = parameters(&query.params);
+        let (parameters, arguments) = parameters(names, &query.params);
         queries += &format!(
             "
         public {class} {method}({parameters}) =>
@@ -75,9 +96,9 @@ namespace {namespace}
     )
 }
 
-fn call(members: &mut Scope, call: &CallDef) -> String {
+fn call(names: &Compounds, members: &mut Scope, call: &CallDef) -> String {
     let (method, name) = (members.claim(pascal(&call.name)), literal(&call.name));
-    let (parameters, arguments) = parameters(&call.params);
+    let (parameters, arguments) = parameters(names, &call.params);
     format!(
         "
         public PendingCall {method}({parameters}) =>
@@ -87,8 +108,15 @@ fn call(members: &mut Scope, call: &CallDef) -> String {
 }
 
 /// The class of a query's result. A table of which the query hides columns gets a row type without them.
-fn live_query(types: &mut Scope, schema: &Schema, rows: &[String], query: &QueryDef, class: &str) -> String {
-    let mut members = Scope::new(&[class, "Subscription"]);
+fn live_query(
+    names: &Compounds,
+    types: &mut Scope,
+    schema: &Schema,
+    rows: &[String],
+    query: &QueryDef,
+    class: &str,
+) -> String {
+    let mut members = scope(&[class, "Subscription"]);
     let (mut assignments, mut properties, mut partial_rows) = (String::new(), String::new(), String::new());
     for source in query.selects.iter().flat_map(|select| &select.sources) {
         let Some(table) = schema.table(source.table) else { continue };
@@ -96,7 +124,7 @@ fn live_query(types: &mut Scope, schema: &Schema, rows: &[String], query: &Query
         let mut kind = rows[usize::from(table.id.0)].clone();
         if !table.columns.iter().all(is_shown) {
             kind = types.claim(pascal(&query.name) + kind.as_str());
-            partial_rows += &row(&kind, table, is_shown);
+            partial_rows += &row(names, &kind, table, is_shown);
         }
         let (property, name) = (members.claim(pascal(&table.name)), literal(&table.name));
         assignments += &format!(
@@ -119,19 +147,11 @@ fn live_query(types: &mut Scope, schema: &Schema, rows: &[String], query: &Query
     )
 }
 
-fn row(name: &str, table: &Table, is_shown: impl Fn(&Field) -> bool) -> String {
-    let mut members = Scope::new(&[name, "Untyped"]);
+fn row(names: &Compounds, name: &str, table: &Table, is_shown: impl Fn(&Field) -> bool) -> String {
+    let mut members = scope(&[name, "Untyped"]);
     let key = members.claim(pascal(&table.key_name));
-    let mut properties = String::new();
-    for column in table.columns.iter().filter(|column| is_shown(column)) {
-        let cell = format!("Untyped[{}]", literal(&column.name));
-        let (mut kind, mut value) = (read_type(&column.kind), read(&column.kind, &cell));
-        if column.optional {
-            kind += if matches!(column.kind, Type::Text | Type::Bytes) { "" } else { "?" };
-            value = format!("{cell}.IsNull ? ({kind})null : {value}");
-        }
-        properties += &format!("        public {kind} {} => {value};\n", members.claim(pascal(&column.name)));
-    }
+    let shown = table.columns.iter().filter(|column| is_shown(column));
+    let properties: String = shown.map(|column| property(names, &mut members, column)).collect();
     format!(
         "
     public readonly struct {name}
@@ -145,19 +165,27 @@ fn row(name: &str, table: &Table, is_shown: impl Fn(&Field) -> bool) -> String {
     )
 }
 
+/// Reads a field from the member `Untyped`.
+fn property(names: &Compounds, members: &mut Scope, field: &Field) -> String {
+    let cell = format!("Untyped[{}]", literal(&field.name));
+    let (mut kind, mut value) = (read_type(names, &field.kind), read(names, &field.kind, &cell));
+    if field.optional {
+        kind += if matches!(field.kind, Type::Text | Type::Bytes) { "" } else { "?" };
+        value = format!("{cell}.IsNull ? ({kind})null : {value}");
+    }
+    format!("        public {kind} {} => {value};\n", members.claim(pascal(&field.name)))
+}
+
 /// A method's parameter list, and the expression that gathers those parameters for the client.
 /// C# wants the parameters that may be left out to come last.
-fn parameters(params: &[Field]) -> (String, String) {
-    let mut names = Scope::new(&[]);
+fn parameters(names: &Compounds, params: &[Field]) -> (String, String) {
+    let mut taken = scope(&[]);
     let (mut required, mut omissible, mut entries) = (Vec::new(), Vec::new(), Vec::new());
     for param in params {
         // The @ lets a parameter have the name of a keyword.
-        let name = format!("@{}", names.claim(camel(&param.name)));
-        let kind = argument_type(&param.kind);
-        let mut value = match param.kind {
-            Type::List(_) => format!("global::ZoneDb.Value.List({name}, _ => global::ZoneDb.Value.Of(_))"),
-            _ => format!("global::ZoneDb.Value.Of({name})"),
-        };
+        let name = format!("@{}", taken.claim(camel(&param.name)));
+        let kind = argument_type(names, &param.kind);
+        let mut value = write(&param.kind, &name);
         match (param.optional, param.default.is_some()) {
             (false, false) => required.push(format!("{kind} {name}")),
             // Null and the default are different arguments here, and only a `Value` can say either.
@@ -179,7 +207,16 @@ fn parameters(params: &[Field]) -> (String, String) {
     ([required, omissible].concat().join(", "), arguments)
 }
 
-fn read_type(of: &Type) -> String {
+/// The expression that turns `value`, which is an [`argument_type`] or null, into a `Value`.
+fn write(of: &Type, value: &str) -> String {
+    match of {
+        Type::List(item) => format!("global::ZoneDb.Value.List({value}, _ => {})", write(item, "_")),
+        Type::Struct(_) | Type::Enum(_) => format!("{value}.ToValue()"),
+        _ => format!("global::ZoneDb.Value.Of({value})"),
+    }
+}
+
+fn read_type(names: &Compounds, of: &Type) -> String {
     match of {
         Type::Bool => "bool".into(),
         Type::Int { .. } | Type::Key => "long".into(),
@@ -188,20 +225,21 @@ fn read_type(of: &Type) -> String {
         Type::Bytes => "byte[]".into(),
         Type::Point | Type::Place { owner: None, .. } => "Point".into(),
         Type::Place { .. } => "Place".into(),
-        Type::List(item) => format!("ValueList<{}>", read_type(item)),
+        Type::List(item) => format!("ValueList<{}>", read_type(names, item)),
+        Type::Struct(_) | Type::Enum(_) => names.name(of).into(),
     }
 }
 
-fn argument_type(of: &Type) -> String {
+fn argument_type(names: &Compounds, of: &Type) -> String {
     match of {
         Type::Place { .. } => "Point".into(),
-        Type::List(item) => format!("IEnumerable<{}>", argument_type(item)),
-        _ => read_type(of),
+        Type::List(item) => format!("IEnumerable<{}>", argument_type(names, item)),
+        _ => read_type(names, of),
     }
 }
 
 /// The expression that turns the `Value` in `value` into a [`read_type`].
-fn read(of: &Type, value: &str) -> String {
+fn read(names: &Compounds, of: &Type, value: &str) -> String {
     let conversion = match of {
         Type::Bool => "AsBool",
         Type::Int { .. } | Type::Key => "AsInteger",
@@ -210,41 +248,14 @@ fn read(of: &Type, value: &str) -> String {
         Type::Bytes => "AsBytes",
         Type::Point | Type::Place { owner: None, .. } => "AsPoint",
         Type::Place { .. } => "AsPlace",
-        Type::List(item) => return format!("{value}.AsList(item => {})", read(item, "item")),
+        Type::List(item) => return format!("{value}.AsList(item => {})", read(names, item, "item")),
+        Type::Struct(_) | Type::Enum(_) => return format!("{value}.Read{}()", names.name(of)),
     };
     format!("{value}.{conversion}()")
 }
 
-/// The identifiers that are taken in one namespace, type or parameter list.
-struct Scope(BTreeSet<String>);
-
-impl Scope {
-    fn new(taken: &[&str]) -> Self {
-        Self(taken.iter().chain(&INHERITED).map(ToString::to_string).collect())
-    }
-
-    /// Adds underscores until the name is free, since `hit_points` and `hitPoints` both become `HitPoints`.
-    fn claim(&mut self, mut name: String) -> String {
-        while !self.0.insert(name.clone()) {
-            name.push('_');
-        }
-        name
-    }
-}
-
-fn pascal(name: &str) -> String {
-    let mut joined = String::new();
-    for word in name.split(|c: char| !c.is_alphabetic() && !c.is_ascii_digit()) {
-        let mut letters = word.chars();
-        joined.extend(letters.next().into_iter().flat_map(char::to_uppercase).chain(letters));
-    }
-    if joined.starts_with(char::is_alphabetic) { joined } else { format!("N{joined}") }
-}
-
-fn camel(name: &str) -> String {
-    let pascal = pascal(name);
-    let mut letters = pascal.chars();
-    letters.next().into_iter().flat_map(char::to_lowercase).chain(letters).collect()
+fn scope(taken: &[&str]) -> Scope {
+    Scope::new(taken.iter().chain(&INHERITED))
 }
 
 fn literal(text: &str) -> String {

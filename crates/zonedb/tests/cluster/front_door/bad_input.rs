@@ -315,6 +315,9 @@ impl Extremes {
             Type::Text => Value::Text(self.pick(&["", "player", "npc", "item", "__proto__"]).into()),
             Type::Bytes => Value::Bytes(vec![0; self.pick(&[0, 1, 65_520])]),
             Type::Point | Type::Place { .. } => Value::Point(point),
+            Type::Struct(_) | Type::Enum(_) => {
+                Value::Struct(zonedb_model::Cells::numbered([Value::Point(point)]))
+            }
             Type::List(item) => {
                 Value::List((0..self.pick(&[0, 1, 5])).map(|_| self.value(item, false)).collect())
             }

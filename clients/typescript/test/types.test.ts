@@ -1,0 +1,52 @@
+// Structs and enums: the types of a game and of its bindings, and a real cluster.
+
+import assert from "node:assert/strict";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { Dev, typeCheck, until } from "./dev.js";
+
+/** A project whose game is the code of a guide, and whose page is `page`. */
+function project(dev: Dev, guide: string, page: string): void {
+  const blocks = readFileSync(`../../docs/guides/${guide}.md`, "utf8").matchAll(/```ts\n(.*?)```/gs);
+  dev.run("init", ".");
+  rmSync(join(dev.folder, "page/main.ts"));
+  writeFileSync(join(dev.folder, "index.ts"), [...blocks].map((block) => block[1]).join("\n"));
+  writeFileSync(join(dev.folder, "page/main.ts"), page);
+  dev.run("generate");
+  typeCheck(dev.folder);
+}
+
+test("the guide to structs and enums is typed, and plays in the client and the console", async (t) => {
+  const dev = new Dev(t);
+  project(
+    dev,
+    "structs-and-enums",
+    `import { connect, type Order } from "./bindings.js";
+    const db = await connect();
+    await db.call("command", { who: 1, order: { kind: "carry", load: [{ item: 7, rarity: "rare" }] } });
+    // @ts-expect-error
+    await db.call("command", { who: 1, order: { kind: "walk" } });
+    // @ts-expect-error
+    db.subscribe("herd", { grade: "mythic" });
+    const order: Order = db.subscribe("herd", {}).rows("mule").get(1)!.order;
+    if (order.kind === "carry") order.load[0].count.toFixed();`,
+  );
+  await dev.start();
+  const db = await dev.player();
+  await db.call("hire", { at: { x: 1, y: 1 }, grade: "rare" });
+  const herd = db.subscribe("herd", { grade: "rare" });
+  await db.call("command", { who: db.me, order: { kind: "carry", load: [{ item: 7, rarity: "rare" }] } });
+  const mule = await until("the mule is laden", () =>
+    [...herd.rows("mule").values()].find((it) => it.bags.length),
+  );
+  assert.deepEqual(mule.order, { kind: "carry", load: [{ item: 7, count: 1, rarity: "rare" }] });
+
+  // The arguments that the console suggests are valid.
+  const tab = await dev.tab(dev.links.console);
+  await tab.locator("#call select").selectOption("command");
+  assert.match(await tab.locator("#call input").inputValue(), /"order":{"kind":"idle"}/);
+  await tab.locator("#call input").press("Enter");
+  await tab.getByText("Committed in zone").waitFor();
+  assert.deepEqual(dev.pageErrors, []);
+});

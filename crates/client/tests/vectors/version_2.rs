@@ -1,0 +1,97 @@
+//! Scenes of what version 2 of the protocol adds to schemas and rows.
+
+use crate::recorder::Scene;
+use crate::{at, frame, section};
+use serde_json::{Value as Json, json};
+use zonedb_model::schema::Schema;
+use zonedb_model::{Cells, ColumnId, Key, Point, RowId, TableId, Value, VariantId};
+use zonedb_protocol::{Op, json::arguments};
+
+const COMPOUND: &str = r#"
+import { call, query, t, table } from "zonedb";
+const Grade = t.enum("poor", "fine");
+const Slot = t.struct({ item: t.key(), count: t.u8().default(1), grade: Grade.optional() });
+const Order = t.enum({ idle: {}, walk: { to: t.point(), pace: t.float().default(1.5) }, carry: { load: t.list(Slot) } });
+const all = { grade: Grade, hand: Slot.default({ item: 3 }), orders: t.list(Order).optional() };
+export const hero = table({ id: t.key(), ...all });
+export const set = call(hero, all, () => {});
+export const mine = query({ grade: Grade }, (q, { grade }) => q.from(hero).where("grade", "==", grade).keys(q.caller));
+"#;
+
+pub fn scenes() -> Vec<Scene> {
+    vec![structs_and_enums(), many_tables()]
+}
+
+fn cells(schema: &Schema, table: usize, row: &Json) -> Cells {
+    arguments(schema, &schema.tables[table].columns, row).unwrap()
+}
+
+fn structs_and_enums() -> Scene {
+    let mut scene = Scene::of_game("structs and enums", COMPOUND);
+    let load = json!([{ "item": 1_u64 << 52 }, { "item": 2, "count": 200, "grade": "fine" }]);
+    let orders = json!([{ "kind": "idle" }, { "kind": "walk", "to": { "x": 1.5, "y": -2.5 } }, { "kind": "carry", "load": load }]);
+    let (bare, full) = (
+        json!({ "grade": "poor" }),
+        json!({ "grade": "fine", "hand": { "item": 4, "grade": null }, "orders": orders }),
+    );
+    scene.call("set", bare.clone()).call("set", full.clone()).subscribe("mine", bare.clone());
+    for (name, bad) in [
+        ("grade", json!("rare")),
+        ("grade", json!(0)),
+        ("grade", json!({ "kind": "poor" })),
+        ("hand", json!({})),
+        ("hand", json!([])),
+        ("hand", json!({ "item": 1, "count": 256 })),
+        ("hand", json!({ "item": 1, "kind": "idle" })),
+        ("orders", json!(["idle"])),
+        ("orders", json!([{ "kind": "idle", "pace": 1.5 }])),
+        ("orders", json!([{ "kind": "walk" }])),
+        ("orders", json!([null])),
+    ] {
+        let mut args = bare.clone();
+        args[name] = bad;
+        scene.bad_call("set", args);
+    }
+
+    let (id, bare, full) = (crate::hero(1), cells(&scene.schema, 0, &bare), cells(&scene.schema, 0, &full));
+    scene.frame(frame(&[(0, 1)], [section(1, true, &[Op::Enter { id, cells: bare.view() }])]));
+    scene
+        .frame(frame(&[(0, 2)], [section(1, false, &[Op::Update { at: at(0, 2), id, cells: full.view() }])]));
+    // A newer game has written a variant and a field that this schema lacks.
+    let newer =
+        Value::Variant(VariantId(300), Cells::numbered([Value::Struct(Cells::numbered([Value::Int(1)]))]));
+    let hand = Value::Struct(Cells::new([(ColumnId(0), Value::Int(5)), (ColumnId(9), newer.clone())]));
+    let patch = Cells::new((1..).map(ColumnId).zip([newer.clone(), hand, Value::List(vec![newer])]));
+    scene.frame(frame(
+        &[(0, 3)],
+        [section(1, false, &[Op::Update { at: at(0, 3), id, cells: patch.view() }])],
+    ));
+    scene
+}
+
+fn many_tables() -> Scene {
+    let fillers: String =
+        (0..300).map(|n| format!("export const t{n} = table({{ id: t.key() }});")).collect();
+    let game = format!(
+        r#"import {{ call, onConnect, query, t, table }} from "zonedb"; {fillers}
+        export const hero = table({{ id: t.key(), at: t.position() }});
+        export const gem = table({{ id: t.key(), at: t.positionOrOwner(hero) }});
+        export const ping = call(hero, {{}}, () => {{}});
+        export const hello = onConnect(hero, () => {{}});
+        export const mine = query({{}}, (q) => [
+          q.from(hero).within(5).of(hero, q.caller), q.from(gem).ownedBy(hero, q.caller), q.from(t44, t200).keys(1)]);"#
+    );
+    let mut scene = Scene::of_game("over 256 tables", &game);
+    scene.call("ping", json!({})).subscribe("mine", json!({}));
+    let row = |table, key| RowId::new(TableId(table), Key(key));
+    let hero = row(300, Key::LIMIT - 1);
+    let rows = [
+        (hero, Cells::numbered([Value::Point(Point::default())])),
+        (row(301, 1), Cells::numbered([Value::Row(hero)])),
+        (row(44, Key::LIMIT - 1), Cells::default()),
+        (row(200, 1), Cells::default()),
+    ];
+    let ops: Vec<_> = rows.iter().map(|(id, cells)| Op::Enter { id: *id, cells: cells.view() }).collect();
+    scene.frame(frame(&[(0, 1)], [section(1, true, &ops)]));
+    scene
+}

@@ -1,0 +1,106 @@
+//! Structs and enums.
+//!
+//! A struct's value is packed like a row, so its fields can be added in the same way as columns.
+
+use super::{Field, Schema, Type};
+use crate::query::QueryDef;
+use crate::{Cells, VariantId};
+use serde::{Deserialize, Serialize};
+
+/// A type whose value has several named fields.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Struct {
+    /// The name under which the game exports the type, or else where it is used, as in `player.stats`. Only generated
+    /// bindings and error messages use it.
+    pub name: String,
+    /// Sorted by id.
+    pub fields: Vec<Field>,
+}
+
+/// A type whose value is one of several variants, each of which may have fields.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enum {
+    /// See [`Struct::name`].
+    pub name: String,
+    /// In the order declared.
+    pub variants: Vec<Variant>,
+}
+
+/// One choice of an enum.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Variant {
+    /// The same for this name in every enum and every version of the game.
+    pub id: VariantId,
+    pub name: String,
+    /// Sorted by id.
+    pub fields: Vec<Field>,
+}
+
+impl Enum {
+    /// The member that holds the variant's name, when a value of an enum that is not plain is written as an object.
+    pub const TAG: &str = "kind";
+
+    /// Whether no variant has fields. Games and JSON write a value of such an enum as just the variant's name.
+    pub fn is_plain(&self) -> bool {
+        self.variants.iter().all(|variant| variant.fields.is_empty())
+    }
+
+    pub fn variant(&self, id: VariantId) -> Option<&Variant> {
+        self.variants.iter().find(|variant| variant.id == id)
+    }
+
+    pub fn variant_named(&self, name: &str) -> Option<&Variant> {
+        self.variants.iter().find(|variant| variant.name == name)
+    }
+
+    /// Says what a value must be, for an error message.
+    pub fn describe(&self) -> String {
+        let names: Vec<_> = self.variants.iter().map(|variant| format!("{:?}", variant.name)).collect();
+        let subject = if self.is_plain() { "" } else { "an object whose `kind` is " };
+        format!("{subject}one of {}", names.join(", "))
+    }
+}
+
+impl Type {
+    /// The type of a list's items. Any other type gives itself.
+    pub fn item(&self) -> &Self {
+        if let Self::List(item) = self { item } else { self }
+    }
+
+    /// Whether this is a struct, an enum or a list of them.
+    pub fn is_compound(&self) -> bool {
+        matches!(self.item(), Self::Struct(_) | Self::Enum(_))
+    }
+
+    /// Whether its values have fields. Two such values can mean the same and still be packed differently, because a field
+    /// that has its default may be absent. They can therefore be neither indexed nor compared.
+    pub fn has_fields(&self) -> bool {
+        match self.item() {
+            Self::Struct(_) => true,
+            Self::Enum(choices) => !choices.is_plain(),
+            _ => false,
+        }
+    }
+}
+
+impl Schema {
+    /// The types of the columns that a query shows and that are structs, enums or lists of them.
+    pub fn compound_types_shown<'a>(&'a self, query: &'a QueryDef) -> impl Iterator<Item = &'a Type> {
+        let sources = query.selects.iter().flat_map(|select| &select.sources);
+        let shown = sources.flat_map(|source| {
+            let columns = self.table(source.table).into_iter().flat_map(|table| &table.columns);
+            columns.filter(|column| source.columns.contains(column.id))
+        });
+        shown.map(|column| &column.kind).filter(|kind| kind.is_compound())
+    }
+}
+
+/// Whether `cells` has only these fields, each with a valid value, and lacks none that is required.
+pub(super) fn admits(fields: &[Field], cells: &Cells) -> bool {
+    let mut present = cells.view().iter().peekable();
+    let is_valid = |field: &Field| match present.next_if(|(id, _)| *id == field.id) {
+        Some((_, value)) => field.admits(&value),
+        None => field.optional || field.default.is_some(),
+    };
+    fields.iter().all(is_valid) && present.next().is_none()
+}
