@@ -100,7 +100,7 @@ namespace ZoneDb.Tests
             var carrier = mules.Single(mule => !mule.Order.IsIdle);
             var carried = carrier.Order.AsCarry.Value;
             Check.That(carrier.Grade == Grade.VeryFine && carried.Hand == null && carrier.Order.AsKind_ == null, "the variant is read");
-            Check.Equal(new[] { "7 Poor ", "8 Unknown_ Poor" }, carried.Load.Select(slot => $"{slot.Item} {slot.Grade} {slot.Create_?.Single()}"));
+            Check.Equal(new[] { "7 Poor ", "8 Unknown_ Poor" }, carried.Load.Select(slot => $"{slot.Item} {slot.Grade} {(slot.Create_.HasValue ? slot.Create_.Value[0].ToString() : null)}"));
             Check.That(Finish(game.Calls.Hire(new HireOrder[0], Grade.Unknown)).Error.Code == ErrorCode.BadArguments, "no such variant is sent");
         }
 
