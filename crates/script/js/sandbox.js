@@ -108,6 +108,23 @@
   // Each constant regular expression that records where it last matched, with where that was after loading.
   const cursors = [];
 
+  // The bytes of each buffer that a package has made while loading, with a copy. They cannot be frozen.
+  const buffers = [];
+  const BUFFER_BYTES_MAX = 64 * 1024;
+  const copyBytes = TypedArray.prototype.set;
+  const bufferOf = getOwnPropertyDescriptor(TypedArray.prototype, "buffer").get;
+  const typedArrayTag = getOwnPropertyDescriptor(TypedArray.prototype, Symbol.toStringTag).get;
+  const isResizable = getOwnPropertyDescriptor(ArrayBuffer.prototype, "resizable").get;
+  const [Bytes, bufferClass] = [Uint8Array, classOf(new ArrayBuffer(0))];
+
+  function keepBuffer(name, buffer) {
+    const bytes = new Bytes(buffer);
+    if (buffers.reduce((sum, [other]) => sum + other.length, bytes.length) > BUFFER_BYTES_MAX)
+      throw new TypeError(`${name} takes the packages' typed arrays beyond ${BUFFER_BYTES_MAX} bytes in all`);
+    buffers.push([bytes, new Bytes(bytes)]);
+    freeze(buffer);
+  }
+
   // Objects are told apart by their class in QuickJS, since a game can change their prototypes and tags.
   const argumentsObject = (function () {
     return arguments;
@@ -130,6 +147,16 @@
       }
       cursors.push([value, value.lastIndex]);
       return [];
+    }
+    // Packages use typed arrays as tables of constants and as scratch space. A game's own would be its state.
+    if (name.includes("node_modules/")) {
+      if (kind === bufferClass && !apply(isResizable, value, [])) return (keepBuffer(name, value), []);
+      if (apply(typedArrayTag, value, [])) {
+        freezeAll(name, apply(bufferOf, value, []), moduleClass);
+        Object.preventExtensions(value);
+        const isElement = (key) => typeof key === "string" && String(Number(key)) === key;
+        if (ownKeys(value).every(isElement)) return [];
+      }
     }
     const entries = kind === mapClass ? mapEntries : kind === setClass ? setValues : undefined;
     if (!entries && kind !== regExpClass && !plain.includes(kind) && typeof value !== "function") {
@@ -210,9 +237,10 @@
     const builtIns = [globalThis, function* () {}, iterators.map(getPrototypeOf), library];
     freezeAll("a global variable or a built-in", builtIns, moduleClass);
 
-    if (!cursors.length) return undefined;
+    if (!cursors.length && !buffers.length) return undefined;
     return function rewind() {
       for (let at = 0; at < cursors.length; at++) cursors[at][0].lastIndex = cursors[at][1];
+      for (let at = 0; at < buffers.length; at++) apply(copyBytes, buffers[at][0], [buffers[at][1]]);
     };
   };
 });

@@ -14,7 +14,7 @@ use crate::engine::{
 use crate::failure::Failure;
 use crate::glances::TURNS_PER_GLANCE;
 use crate::guard;
-use crate::runtime::{Bindings, BoundTable, Routine};
+use crate::runtime::{Bindings, BoundTable, Observer, Routine};
 use rquickjs::function::{IntoJsFunc, ParamRequirement, Params};
 use rquickjs::{Exception, Function, Object, qjs};
 use smallvec::SmallVec;
@@ -219,17 +219,22 @@ impl<'a> Run<'a> {
             .or_else(|details| self.convert.fail_with(Failure { public: without_numbers(&details), details }))
     }
 
-    /// The rejection for a failed run. If that goes to a client, its details are logged instead.
-    pub fn rejection_for(&self, failure: Failure) -> String {
-        let what = match self.entry {
-            Entry::Call(name) => format!("the call `{name}`"),
-            Entry::Admit => "`onAdmit`".into(),
-            _ => return failure.details,
+    /// Reports a run of the export `name` that failed in any way but `ctx.reject`, and returns its rejection.
+    ///
+    /// A rejection that goes to a client, or to a message's sender, is logged here. The shard logs all others.
+    pub fn report(&self, name: &str, failure: Failure, observer: Option<&Observer>) -> String {
+        let (what, is_for_client) = match self.entry {
+            Entry::Call(_) => (format!("the call `{name}`"), true),
+            Entry::Admit => ("`onAdmit`".into(), true),
+            _ => (format!("`{name}`"), false),
         };
-        if failure.details != failure.public {
-            self.host().log_details(&format!("{what} failed: {}", failure.details));
+        let line = format!("{what} failed: {}", failure.details);
+        observer.inspect(|observer| observer(&line));
+        let mut host = self.host();
+        if is_for_client || host.sender().is_some() {
+            host.log_details(&line);
         }
-        failure.public
+        if is_for_client { failure.public } else { failure.details }
     }
 
     fn pay(&self, steps: i64) -> JsResult<()> {

@@ -33,7 +33,7 @@ type BuiltIns = (Date, Eval, RegExpCompiler, RegExp, Json, MapSet, TypedArrays, 
 const LIBRARY: &str = "zonedb";
 /// A game can reach the library's objects, so the library is held to the same rules as the game.
 static LIBRARY_CODE: LazyLock<String> = LazyLock::new(|| {
-    let module = program::Module { code: include_str!("../js/zonedb.js").into(), marks: Vec::new() };
+    let module = program::Module { code: crate::LIBRARY.into(), marks: Vec::new() };
     stateless::enforce(LIBRARY, module).expect("the library keeps no state").code
 });
 pub(crate) const STACK_OVERFLOW: &str = "Maximum call stack size exceeded";
@@ -46,7 +46,7 @@ pub(crate) struct Engine {
     pub exports: JsObject,
     /// The game's declarations, as JSON.
     pub description: String,
-    /// Puts the game's constant regular expressions back to where they start, if it has any that move.
+    /// Puts the game's constant regular expressions and its packages' typed arrays back as they were, if it has any.
     pub rewind: Option<Function<'static>>,
     pub cx: Cx,
     pub budget: Rc<Budget>,
@@ -259,7 +259,7 @@ impl Resolver for Files {
     ) -> JsResult<String> {
         (import == LIBRARY).then(|| LIBRARY.into()).or_else(|| self.0.resolve(from, import)).ok_or_else(
             || {
-                let advice = "a game may import \"zonedb\", and .ts files in its own folder";
+                let advice = "there is no such .ts, .js or .json file, and no such package in node_modules. Run `npm install`, and use only packages that need neither Node nor a browser";
                 Exception::throw_message(cx, &format!("{from}: cannot import \"{import}\": {advice}"))
             },
         )

@@ -33,6 +33,8 @@ mod watchdog;
 
 pub use budget::TimeLimit;
 pub use migrate::may_follow;
+pub use program::Bundle;
+pub use runtime::Observer;
 pub use signatures::Signatures;
 pub use sources::Sources;
 pub use strip::to_javascript;
@@ -48,6 +50,9 @@ pub const DRIFTMERE: &str = include_str!("../../../games/driftmere/index.ts");
 
 /// The types of the module `zonedb`, for editors.
 pub const TYPES: &str = include_str!("../js/zonedb.d.ts");
+
+/// The JavaScript of the module `zonedb`.
+pub const LIBRARY: &str = include_str!("../js/zonedb.js");
 
 /// The example game, compiled for a new world.
 pub fn driftmere() -> Game {
@@ -70,7 +75,10 @@ pub fn compile(sources: &Sources, previous: Option<&Game>) -> Result<Game, Strin
     }
     may_follow(&previous.schema, &declared.schema)?;
     let lineage = Lineage { signatures: declared.signatures, ..lineage };
-    let packed = postcard::to_extend(&lineage, packed).expect("a lineage is plain data");
+    let mut packed = postcard::to_extend(&lineage, packed).expect("a lineage is plain data");
+    if !sources.links.is_empty() {
+        packed = postcard::to_extend(&sources.links, packed).expect("links are plain data");
+    }
     Ok(Game { schema: declared.schema, program: packed.into() })
 }
 
@@ -104,6 +112,14 @@ pub fn load(game: &Game) -> Result<Box<dyn Logic>, String> {
 pub fn load_within(game: &Game, time_limit: Option<TimeLimit>) -> Result<Box<dyn Logic>, String> {
     let (engine, declared) = start(game)?;
     Ok(Box::new(runtime::Runtime::new(engine, &declared, time_limit)?))
+}
+
+/// The same as [`load`], and tells `observer` of each run that fails in any way but `ctx.reject`.
+pub fn load_observed(game: &Game, observer: Observer) -> Result<Box<dyn Logic>, String> {
+    let (engine, declared) = start(game)?;
+    let mut runtime = runtime::Runtime::new(engine, &declared, None)?;
+    runtime.observer = Some(observer);
+    Ok(Box::new(runtime))
 }
 
 fn start(game: &Game) -> Result<(Engine, declare::Declared), String> {

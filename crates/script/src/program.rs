@@ -1,7 +1,7 @@
 //! A game's JavaScript, as it is stored in the directory, with the way back to its TypeScript's lines.
 
 use crate::signatures::Signatures;
-use crate::sources::{Sources, candidates};
+use crate::sources::{self, Links, Sources};
 use crate::{callees, stateless, strip};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -13,6 +13,9 @@ const SOURCE_LIMIT_BYTES: usize = 1 << 20;
 pub(crate) struct Program {
     pub entry: String,
     pub modules: BTreeMap<String, Module>,
+    /// These are stored after the [`Lineage`], if there are any.
+    #[serde(skip)]
+    pub links: Links,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,24 +43,32 @@ pub(crate) struct Lineage {
 /// Decodes `Game::program`. The first versions of zonedb stored no lineage.
 pub(crate) fn unpack(bytes: &[u8]) -> Result<(Program, Option<Lineage>), String> {
     let foreign = |_| "the game was not compiled by this version of zonedb: publish it again".to_owned();
-    let (program, rest) = postcard::take_from_bytes(bytes).map_err(foreign)?;
-    Ok((program, (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose().map_err(foreign)?))
+    let (mut program, rest): (Program, _) = postcard::take_from_bytes(bytes).map_err(foreign)?;
+    if rest.is_empty() {
+        return Ok((program, None));
+    }
+    let (lineage, rest) = postcard::take_from_bytes(rest).map_err(foreign)?;
+    if !rest.is_empty() {
+        program.links = postcard::from_bytes(rest).map_err(foreign)?;
+    }
+    Ok((program, Some(lineage)))
 }
 
 impl Program {
     pub fn build(sources: &Sources) -> Result<Self, String> {
         if sources.files.values().map(String::len).sum::<usize>() > SOURCE_LIMIT_BYTES {
-            return Err(format!("a game's source may take {SOURCE_LIMIT_BYTES} bytes: keep data in tables"));
+            let advice = "keep data in tables, and import only the part of a package that the game uses";
+            return Err(format!("a game's source may take {SOURCE_LIMIT_BYTES} bytes: {advice}"));
         }
         let mut modules = BTreeMap::new();
         for (name, text) in &sources.files {
             modules.insert(name.clone(), stateless::enforce(name, strip::strip(name, text)?)?);
         }
-        Ok(Self { entry: sources.entry.clone(), modules })
+        Ok(Self { entry: sources.entry.clone(), modules, links: sources.links.clone() })
     }
 
     pub fn resolve(&self, from: &str, import: &str) -> Option<String> {
-        candidates(from, import).find(|name| self.modules.contains_key(name))
+        sources::resolve(&self.links, from, import, |name| self.modules.contains_key(name))
     }
 
     /// The innermost frame of a QuickJS stack trace that is the game's own, as `file.ts:line`.
@@ -79,6 +90,33 @@ impl Program {
         let mut parts = frame.rsplit('(').next()?.rsplitn(3, ':');
         let (column, line, name) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?, parts.next()?);
         Some((name, self.modules.get(name)?, (line, column)))
+    }
+}
+
+/// A module and its imports as plain JavaScript, for code that runs outside a game's sandbox, such as its tests.
+pub struct Bundle(Program);
+
+impl Bundle {
+    /// Strips the types. The error names the file and line.
+    pub fn new(sources: &Sources) -> Result<Self, String> {
+        let strip = |(name, text): (&String, &String)| Ok((name.clone(), strip::strip(name, text)?));
+        let modules = sources.files.iter().map(strip).collect::<Result<_, String>>()?;
+        Ok(Self(Program { entry: sources.entry.clone(), modules, links: sources.links.clone() }))
+    }
+
+    /// The name of the module that `import` means in the module `from`.
+    pub fn resolve(&self, from: &str, import: &str) -> Option<String> {
+        self.0.resolve(from, import)
+    }
+
+    /// A module's JavaScript.
+    pub fn code(&self, name: &str) -> Option<&str> {
+        self.0.modules.get(name).map(|module| module.code.as_str())
+    }
+
+    /// The frames of a QuickJS stack trace that are in these modules, innermost first, each as `file.ts:line`.
+    pub fn trace(&self, stack: &str) -> Vec<String> {
+        stack.lines().filter_map(|frame| self.0.blame(frame)).collect()
     }
 }
 

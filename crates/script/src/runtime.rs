@@ -5,6 +5,7 @@ use crate::context::{self, Run};
 use crate::convert::{Converter, Shape};
 use crate::declare::Declared;
 use crate::engine::{Engine, Js, JsObject, JsResult};
+use crate::failure::Failure;
 use crate::signatures::{Role, Signatures};
 use crate::watchdog::Watchdog;
 use rquickjs::Function;
@@ -18,7 +19,11 @@ use zonedb_model::{Cells, ColumnId, FastMap, Value};
 /// How long a run has after its time limit to stop by itself, which lets the rejection name its line.
 const GRACE: Duration = Duration::from_millis(10);
 
+/// Is told which run failed, and why.
+pub type Observer = Box<dyn Fn(&str)>;
+
 pub(crate) struct Runtime {
+    pub observer: Option<Observer>,
     watchdog: Option<Watchdog>,
     bindings: Bindings,
     /// The one `ctx`, frozen, that every run is given.
@@ -71,13 +76,13 @@ impl Runtime {
         let watch = |time: TimeLimit| Watchdog::start(engine.heap.arena.region(), time.limit + GRACE);
         let watchdog =
             time_limit.map(watch).transpose().map_err(|error| format!("cannot start a thread: {error}"))?;
-        Ok(Self { watchdog, bindings, ctx, engine })
+        Ok(Self { observer: None, watchdog, bindings, ctx, engine })
     }
 }
 
 impl Logic for Runtime {
     fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
-        let Self { watchdog, bindings, ctx, engine } = self;
+        let Self { observer, watchdog, bindings, ctx, engine } = self;
         let Some(routine) = bindings.routine(entry)? else { return Ok(Value::Null) };
         let function = match entry {
             Entry::Returned(name) => {
@@ -99,6 +104,7 @@ impl Logic for Runtime {
             let returned: Js = function.call((ctx.clone(), convert.arguments(&routine.params, args)?))?;
             if let Entry::Call(_) = entry { convert.outcome(&returned) } else { Ok(Value::Null) }
         };
+        let report = |failure| run.report(&routine.params.title, failure, observer.as_ref());
         let attempt = || {
             let result = invoke();
             let result = match (run.rejection.take(), result, engine.budget.spent()) {
@@ -107,17 +113,19 @@ impl Logic for Runtime {
                     Err(reason)
                 }
                 (None, Err(error), _) => {
-                    let failure = engine.explain(&error, run.thrown_at.take(), &bindings.convert.vetted);
-                    Err(run.rejection_for(failure))
+                    Err(report(engine.explain(&error, run.thrown_at.take(), &bindings.convert.vetted)))
                 }
-                (None, Ok(_), Some(spent)) => Err(format!("`{}`: {}", routine.params.title, spent.reason())),
+                (None, Ok(_), Some(spent)) => {
+                    Err(report(Failure::public(format!("`{}`: {}", routine.params.title, spent.reason()))))
+                }
                 (None, Ok(value), None) => Ok(value),
             };
             (result, engine.rewind.as_ref().is_none_or(|rewind| rewind.call::<_, ()>(()).is_ok()))
         };
-        let (result, is_rewound) = run
-            .current(|| engine.guarded(RUN_STEPS, watchdog.as_mut(), attempt))
-            .map_err(|abandoned| abandoned.explain(&format!("`{}`", routine.params.title)))?;
+        let (result, is_rewound) =
+            run.current(|| engine.guarded(RUN_STEPS, watchdog.as_mut(), attempt)).map_err(|abandoned| {
+                report(Failure::public(abandoned.explain(&format!("`{}`", routine.params.title))))
+            })?;
         // Whatever a run leaves is garbage. Restoring is quicker than collecting much of it, and frees the pages.
         if !is_rewound || engine.heap.arena.growth_bytes() > HEAP_BYTES / 2 {
             // SAFETY: the run is over, and has kept no values.

@@ -1,13 +1,16 @@
 //! TypeScript to JavaScript. Types are dropped, not checked: that is the editor's job.
 
 use crate::program::{Mark, Module};
+use crate::sources::commonjs;
 use oxc::allocator::Allocator;
 use oxc::codegen::{Codegen, CodegenOptions};
 use oxc::diagnostics::Diagnostics;
 use oxc::parser::Parser;
 use oxc::semantic::SemanticBuilder;
 use oxc::span::SourceType;
+use oxc::syntax::module_record::{ExportImportName, ImportImportName};
 use oxc::transformer::{TransformOptions, Transformer};
+use std::collections::BTreeMap;
 use std::path::Path;
 
 /// One file as a browser can run it.
@@ -16,8 +19,11 @@ pub fn to_javascript(name: &str, text: &str) -> Result<String, String> {
 }
 
 pub(crate) fn strip(name: &str, text: &str) -> Result<Module, String> {
+    if name.ends_with(".json") {
+        return json_module(name, text);
+    }
     let allocator = Allocator::default();
-    let parsed = Parser::new(&allocator, text, SourceType::ts().with_module(true)).parse();
+    let parsed = Parser::new(&allocator, text, source_type(name)).parse();
     report(name, text, &parsed.diagnostics)?;
     let mut program = parsed.program;
 
@@ -38,11 +44,47 @@ pub(crate) fn strip(name: &str, text: &str) -> Result<Module, String> {
     Ok(Module { code: printed.code, marks })
 }
 
-/// What a file imports, as far as it can be parsed.
-pub(crate) fn imports(text: &str) -> Vec<String> {
+fn source_type(name: &str) -> SourceType {
+    let is_javascript = [".js", ".mjs", ".cjs"].iter().any(|extension| name.ends_with(extension));
+    if is_javascript { SourceType::mjs() } else { SourceType::ts().with_module(true) }
+}
+
+/// A module whose default export is the file's value. A CommonJS `require` gets that value too.
+fn json_module(name: &str, text: &str) -> Result<Module, String> {
+    serde_json::from_str::<serde::de::IgnoredAny>(text)
+        .map_err(|error| format!("{name}:{}: this is not valid JSON: {error}", error.line()))?;
+    let literal = serde_json::Value::from(text);
+    let code = format!(
+        "const value = JSON.parse({literal}); export {{ value as default, value as \"module.exports\" }};\n"
+    );
+    Ok(Module { code, marks: Vec::new() })
+}
+
+/// What a file imports other than types, as far as it can be parsed, each with the names that it takes from there.
+pub(crate) fn imports(name: &str, text: &str) -> BTreeMap<String, Vec<String>> {
+    if name.ends_with(".json") {
+        return BTreeMap::new();
+    }
+    if let Some(usage) = commonjs::usage(name, text) {
+        return usage.required.into_iter().map(|import| (import, Vec::new())).collect();
+    }
     let allocator = Allocator::default();
-    let parsed = Parser::new(&allocator, text, SourceType::ts().with_module(true)).parse();
-    parsed.module_record.requested_modules.keys().map(ToString::to_string).collect()
+    let record = Parser::new(&allocator, text, source_type(name)).parse().module_record;
+    let for_values = record.requested_modules.iter().filter(|(_, uses)| uses.iter().any(|it| !it.is_type));
+    let mut imports: BTreeMap<_, _> =
+        for_values.map(|(import, _)| (import.to_string(), Vec::new())).collect();
+    let imported = record.import_entries.iter().filter_map(|entry| match &entry.import_name {
+        ImportImportName::Name(binding) => Some((&entry.module_request, binding)),
+        _ => None,
+    });
+    let passed_on = record.indirect_export_entries.iter().filter_map(|entry| match &entry.import_name {
+        ExportImportName::Name(binding) => Some((entry.module_request.as_ref()?, binding)),
+        _ => None,
+    });
+    for (import, binding) in imported.chain(passed_on) {
+        imports.entry(import.name.to_string()).and_modify(|names| names.push(binding.name.to_string()));
+    }
+    imports
 }
 
 /// The line and column of a byte, both from 1.

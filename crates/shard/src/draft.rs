@@ -5,8 +5,8 @@
 
 use crate::index::{SortKey, owner_of};
 use crate::limits::{
-    BYTES_PER_TRANSACTION, DETAILS_A_SECOND, HANDLER_NAME_BYTES, LETTERS_PER_TRANSACTION, LINES_WAITING,
-    RUNAWAY_QUEUE_FACTOR, TIMERS_PER_ROW, WRITES_PER_TRANSACTION, shorten,
+    BYTES_PER_TRANSACTION, HANDLER_NAME_BYTES, LETTERS_PER_TRANSACTION, LINES_WAITING, RUNAWAY_QUEUE_FACTOR,
+    TIMERS_PER_ROW, WRITES_PER_TRANSACTION, shorten,
 };
 use crate::shard::Writer;
 use crate::state::State;
@@ -460,15 +460,15 @@ impl Writer {
         let second = wall.0 / 1_000_000;
         let count = if self.details_logged.0 == second { self.details_logged.1 + 1 } else { 1 };
         self.details_logged = (second, count);
-        if count <= DETAILS_A_SECOND {
+        if count <= self.limits.failures_logged_a_second {
             self.log(details.to_owned());
-        } else if count == DETAILS_A_SECOND + 1 {
+        } else if count - 1 == self.limits.failures_logged_a_second {
             self.log("more calls failed in this second, and their details are not logged".into());
         }
     }
 
     pub fn log(&mut self, line: String) {
-        if self.lines.len() < LINES_WAITING {
+        if self.lines.len() < LINES_WAITING.max(self.limits.failures_logged_a_second) {
             self.lines.push(shorten(line));
         }
     }

@@ -31,6 +31,8 @@ pub struct Limits {
     pub transaction_bytes: usize,
     /// Once a shard's dead letters take this much, sending fails for the callers and handlers that made them.
     pub dead_letter_bytes: usize,
+    /// How many failed calls and messages a shard logs each second. Without a limit, any client could flood the log.
+    pub failures_logged_a_second: usize,
 }
 
 impl Default for Limits {
@@ -47,6 +49,7 @@ impl Default for Limits {
             carried_bytes: 40 << 20,
             transaction_bytes: 32 << 20,
             dead_letter_bytes: 64 << 20,
+            failures_logged_a_second: 20,
         }
     }
 }
@@ -82,10 +85,8 @@ pub const MOVE_BURST_BYTES: usize = 64 << 20;
 
 /// A rejection's text, or a line of the game's log, is cut here.
 pub const TEXT_BYTES: usize = 2048;
-/// Further lines of the game's log are dropped until these have been taken.
+/// Further lines of the game's log are dropped until these have been taken, unless more failures than this may be logged.
 pub const LINES_WAITING: usize = 256;
-/// How many failed calls a shard logs the details of each second. Without a limit, any client could flood the log.
-pub const DETAILS_A_SECOND: u64 = 20;
 /// Like `outcomes_per_session`, for large outcomes.
 pub const OUTCOME_BYTES_PER_SESSION: usize = 256 << 10;
 /// So many open, and so many closed. A further open one waits for a place,

@@ -86,7 +86,7 @@ pub struct Writer {
     pub random: SmallRng,
     pub lines: Vec<String>,
     /// A second of the wall clock, and how many failed calls have had details to log in it.
-    pub details_logged: (u64, u64),
+    pub details_logged: (u64, usize),
 }
 
 impl Shard {

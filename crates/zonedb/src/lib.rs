@@ -46,6 +46,8 @@ enum Verb {
     Init(project::init::Args),
     /// Write a game's calls and queries as TypeScript or C# types, for its clients.
     Generate(project::generate::Args),
+    /// Run a game's own tests, on a cluster in this process and in virtual time.
+    Test(project::test::Args),
     /// Hold replicas of shards and of the directory.
     Node(node::Args),
     /// Serve clients: take their calls, and keep their queries live.
@@ -80,6 +82,7 @@ impl Verb {
             Self::Dev(args) => dev::run(args).await,
             Self::Init(args) => project::init::run(args),
             Self::Generate(args) => project::generate::run(args),
+            Self::Test(args) => project::test::run(args),
             Self::Node(args) => node::run(args).await,
             Self::Gateway(args) => gateway::run(*args).await,
             Self::Edge(args) => edge::run(*args).await,

@@ -19,12 +19,16 @@ use bytes::Bytes;
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
+use zonedb_model::feed::Outline;
 use zonedb_model::logic::LoadLogic;
 use zonedb_model::map::{Atlas, Map};
 use zonedb_model::operator::{Disk, Role, Stall};
 use zonedb_model::request::{Ask, Decline, Request};
 use zonedb_model::usage::Cost;
-use zonedb_model::{FastMap, FastSet, GatewayId, Message, Moment, Peer, Timestamp, codec, prefetch, rare};
+use zonedb_model::{
+    FastMap, FastSet, GatewayId, Message, Moment, Peer, ShardId, Sieve, Timestamp, codec, prefetch, rare,
+};
+use zonedb_shard::Rows;
 
 const TICK: Duration = Duration::from_millis(50);
 
@@ -366,6 +370,11 @@ impl Node {
 
     pub fn map(&self) -> Option<&Map> {
         self.commons.atlas.map()
+    }
+
+    /// What a reader with this sieve sees of a shard, as far as this node's replica has committed and applied it.
+    pub fn picture(&self, shard: ShardId, sieve: Sieve) -> Option<(Outline, Rows)> {
+        Some(self.replicas.get(shard.into())?.shard()?.picture(sieve))
     }
 
     /// It is on a map that the directory has confirmed, and every replica has caught up and knows a writer.

@@ -274,6 +274,11 @@ impl Replica {
         }
     }
 
+    /// Its shard, unless it is a replica of the directory.
+    pub fn shard(&self) -> Option<&zonedb_shard::Shard> {
+        if let Machine::Shard(shard) = &self.machine { Some(shard) } else { None }
+    }
+
     pub fn feed_count(&self) -> usize {
         self.feeds.len()
     }

@@ -3,7 +3,8 @@
 use super::field_value_to_json;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use serde_json::{Value as Json, json};
+use serde_json::{Map, Value as Json, json};
+use zonedb_model::request::NewRow;
 use zonedb_model::schema::{self, Enum, Field, Schema, Type};
 use zonedb_model::{Cells, Key, Point, RowId, Value};
 
@@ -27,6 +28,17 @@ pub fn arguments(schema: &Schema, params: &[Field], given: &Json) -> Result<Cell
         return Err(format!("`{}` is missing: {}", missing.name, expected()));
     }
     schema::check(params, &cells).map(|()| cells)
+}
+
+/// From an object with a member for each column, and perhaps one for the key. The error is a sentence for a person.
+pub fn new_row(schema: &Schema, table: &str, mut row: Map<String, Json>) -> Result<NewRow, String> {
+    let Some(table) = schema.table_named(table) else {
+        let names: Vec<_> = schema.tables.iter().map(|table| table.name.as_str()).collect();
+        return Err(format!("the published game has no table `{table}`, only [{}]", names.join(", ")));
+    };
+    let key = row.remove(&table.key_name).map(|key| key.as_u64().map(Key).ok_or("a key is a whole number"));
+    let cells = arguments(schema, &table.columns, &Json::Object(row))?;
+    Ok(NewRow { table: table.id, key: key.transpose()?, cells })
 }
 
 fn value_from_json(schema: &Schema, kind: &Type, json: &Json) -> Option<Value> {

@@ -9,7 +9,7 @@ mod outgoing;
 mod show;
 mod typed;
 
-pub use fields::{arguments, schema_to_json};
+pub use fields::{arguments, new_row, schema_to_json};
 pub use incoming::call_arguments;
 pub use outgoing::{answer_to_json, frontier_to_json};
 pub use show::{ShownOp, row_to_json, table_name, value_to_json};

@@ -58,8 +58,9 @@ fn a_caller_is_still_told_what_the_game_says_and_what_rule_was_broken() {
         ("act(ctx)", "stack"),
     ] {
         let (rejection, details) = fail(Entry::Call("f"), body);
+        let logged = (!body.starts_with("ctx.reject")).then(|| format!("the call `f` failed: {rejection}"));
         assert_says(Err::<(), _>(rejection), &[words]);
-        assert_eq!(details, None, "{body}");
+        assert_eq!(details, logged, "{body}");
     }
     let (rejection, _) = fail(Entry::Call("f"), "ctx.insert(hero, { level: pin })");
     assert_eq!(rejection, "index.ts:3: `level` of `hero` must be an integer from 0 to 255");

@@ -34,13 +34,12 @@ impl Source {
         self.path.is_none()
     }
 
-    /// The folder for gateways to serve. Driftmere's comes out of the binary.
-    pub fn page(&self, data: &Path) -> Result<PathBuf> {
-        let page = self.path.as_deref().map_or(data, project::folder_of).join(project::PAGE);
+    /// The folder that has the game's page. Driftmere's comes out of the binary.
+    pub fn folder(&self, data: &Path) -> Result<PathBuf> {
         if self.is_driftmere() {
-            project::unpack(&DRIFTMERE_PAGE, &page)?;
+            project::unpack(&DRIFTMERE_PAGE, &data.join(project::PAGE))?;
         }
-        Ok(page)
+        Ok(self.path.as_deref().map_or(data, project::folder_of).to_owned())
     }
 
     /// A game with a mistake does not stop the cluster, since its developer is about to mend it.

@@ -12,8 +12,9 @@ pub use servers::kill_node;
 
 use crate::config::{DEV_CONFIG, DEV_DATA};
 use crate::disk::Folder;
+use crate::project::GridArgs;
 use crate::signals::Stop;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use game::Source;
 use servers::Servers;
 use settings::Settings;
@@ -26,7 +27,6 @@ use zonedb_operator::{Error, Operator};
 
 const NODES: usize = 3;
 const GATEWAYS: usize = 2;
-const GRID: Grid = Grid { columns: 4, rows: 4, zone_mm: 64_000 };
 const RETENTION: Duration = Duration::from_secs(60);
 const READY_WITHIN: Duration = Duration::from_secs(120);
 
@@ -40,6 +40,8 @@ pub struct Args {
     /// The port that clients connect to [default: the last one used, or the first free one from 7420]
     #[arg(long, env = "ZONEDB_PORT", value_parser = clap::value_parser!(u16).range(1..))]
     port: Option<u16>,
+    #[command(flatten)]
+    grid: GridArgs,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -47,34 +49,40 @@ pub async fn run(args: Args) -> Result<()> {
     let source = Source::choose(args.game)?;
     let _lock = Folder::lock(&args.data)?;
     let settings = Settings::prepare(&args.data, args.port)?;
-    let mut servers = Servers::start(&args.data, &source.page(&args.data)?, &settings)?;
+    let mut servers = Servers::start(&args.data, &source.folder(&args.data)?, &settings)?;
     let result = tokio::select! {
         () = stop.requested() => Ok(()),
         result = servers.supervise() => result,
-        result = serve(&args.data, &settings, source) => result,
+        result = serve(&args.data, &args.grid, &settings, source) => result,
     };
     servers.stop().await;
     result.inspect(|()| println!("\nStopped. The world is kept in {}.", args.data.display()))
 }
 
-async fn serve(data: &Path, settings: &Settings, mut source: Source) -> Result<()> {
+async fn serve(data: &Path, grid: &GridArgs, settings: &Settings, mut source: Source) -> Result<()> {
     let operator = Operator::new(settings.join.clone(), &settings.admin_token);
     if !Settings::is_founded(data) {
-        found(&operator, settings).await?;
+        found(&operator, grid.over(GridArgs::DEFAULT), settings).await?;
         Settings::mark_founded(data)?;
     }
     let ready = operator.wait_until(READY_WITHIN, |status| status.unreadiness()).await?;
+    let Grid { columns, rows, zone_mm } = ready.map.world.grid;
+    let size = format!("{columns} by {rows} zones of {} m", f64::from(zone_mm) / 1000.0);
+    ensure!(
+        grid.over(ready.map.world.grid) == ready.map.world.grid,
+        "the world in {} has {size}, and its grid cannot change: delete that folder, or choose another --data",
+        data.display()
+    );
     source.publish_first(&operator).await?;
     servers::wait_for_gateways(settings, READY_WITHIN).await?;
 
-    let Grid { columns, rows, zone_mm } = ready.map.world.grid;
     println!("\nzonedb is running {source} on {NODES} nodes and {GATEWAYS} gateways.\n");
     // Driftmere's page has a link to the console. A developer's own page is never given the token.
     let token = if source.is_driftmere() { format!("#{}", settings.admin_token) } else { String::new() };
     println!("  Open      http://{}/{token}", settings.gateways[0]);
     println!("  Console   http://{}/console#{}", settings.gateways[0], settings.admin_token);
     println!("  Connect   ws://{}/  or  ws://{}/", settings.gateways[0], settings.gateways[1]);
-    println!("  World     {columns} by {rows} zones of {} m, kept in {}", zone_mm / 1000, data.display());
+    println!("  World     {size}, kept in {}", data.display());
     let metrics = |servers: &[SocketAddr]| {
         servers.iter().map(|address| format!("http://{address}/metrics")).collect::<Vec<_>>().join("  ")
     };
@@ -93,11 +101,11 @@ async fn serve(data: &Path, settings: &Settings, mut source: Source) -> Result<(
 }
 
 /// An earlier run may have been stopped halfway through this, so one node with a map is enough.
-async fn found(operator: &Operator, settings: &Settings) -> Result<()> {
+async fn found(operator: &Operator, grid: Grid, settings: &Settings) -> Result<()> {
     let member = |(address, id)| (NodeId(id), Member::new(address, servers::node_name(id), Holds::Both));
     let members = settings.join.iter().zip(1..).map(member).collect();
     let history = HistoryId(zonedb_net::random() % Key::LIMIT);
-    let world = World { history, grid: GRID, replicas: NODES as u8, retention: RETENTION };
+    let world = World { history, grid, replicas: NODES as u8, retention: RETENTION };
     match operator.found(zonedb_directory::found(world, members)?).await {
         Err(Error::Failed(_)) if operator.map().await.is_ok() => Ok(()),
         other => Ok(other?),

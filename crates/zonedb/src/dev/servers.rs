@@ -1,6 +1,7 @@
 //! The processes of a development cluster. One that dies is started again.
 
 use super::Settings;
+use crate::project::{PAGE, SHARED};
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -52,19 +53,21 @@ pub fn kill_node(data: &Path, node: NodeId) -> Result<()> {
 }
 
 impl Servers {
-    pub fn start(data: &Path, page: &Path, settings: &Settings) -> Result<Self> {
+    /// `folder` has the game's page, and the code that the page shares with the game.
+    pub fn start(data: &Path, folder: &Path, settings: &Settings) -> Result<Self> {
         let mut servers = Vec::new();
         for ((address, monitor), id) in settings.join.iter().zip(&settings.monitors).zip(1..) {
             let name = node_name(id);
             let mut command = command("node", address, settings)?;
             command.args(["--id", &id.to_string(), "--machine", &name, "--data"]).arg(data.join(&name));
-            command.args(["--http", &monitor.to_string()]);
+            command.args(["--http", &monitor.to_string(), "--exceptions-logged", &usize::MAX.to_string()]);
             servers.push(Server::start(name, command, data)?);
         }
         for (address, number) in settings.gateways.iter().zip(1..) {
             let mut command = command("gateway", &address.to_string(), settings)?;
             command.env("ZONEDB_JWT_SECRET", &settings.jwt_secret).args(["--threads", "1"]);
-            command.arg("--page").arg(page).arg("--dev-data").arg(data);
+            command.arg("--page").arg(folder.join(PAGE)).arg("--page-shared").arg(folder.join(SHARED));
+            command.arg("--dev-data").arg(data);
             command.args(["--page-gateways", &settings.gateway_urls().join(",")]);
             servers.push(Server::start(format!("gateway-{number}"), command, data)?);
         }

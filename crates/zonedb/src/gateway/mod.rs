@@ -11,6 +11,8 @@ mod links;
 mod metrics;
 mod sign_in;
 
+pub use sign_in::admit_unsigned;
+
 use crate::access::{Access, derive_key};
 use crate::clock::Clock;
 use crate::edge::clients::Clients;

@@ -62,6 +62,9 @@ pub struct Args {
     /// Where to serve /metrics, /health and /ready.
     #[arg(long, env = "ZONEDB_HTTP", value_name = "IP:PORT")]
     http: Option<SocketAddr>,
+    /// How many of a game's exceptions each zone logs in a second. Any client may be able to cause them.
+    #[arg(long, env = "ZONEDB_EXCEPTIONS_LOGGED", default_value_t = Limits::default().shard.failures_logged_a_second, value_name = "COUNT")]
+    exceptions_logged: usize,
     /// Take faults from standard input, and exit when it ends. Never for a real cluster.
     #[arg(long)]
     testing: bool,
@@ -116,6 +119,8 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 fn config(args: &Args, id: NodeId, address: String) -> Config {
+    let mut limits = Limits::default();
+    limits.shard.failures_logged_a_second = args.exceptions_logged;
     Config {
         id,
         id_is_given: args.id.is_some(),
@@ -127,7 +132,7 @@ fn config(args: &Args, id: NodeId, address: String) -> Config {
             Hosts::Directory => Holds::Directory,
         },
         planning: zonedb_directory::Settings { repair_after: args.repair_after, ..Default::default() },
-        limits: Limits::default(),
+        limits,
         seeds: args.access.join.len() as u16,
         random_seed: zonedb_net::random(),
     }

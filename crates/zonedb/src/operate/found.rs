@@ -52,7 +52,8 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn zones(text: &str) -> Result<(u16, u16)> {
+/// Reads a grid's columns and rows.
+pub fn zones(text: &str) -> Result<(u16, u16)> {
     let (columns, rows) = text.split_once('x').context("write it like 50x40")?;
     Ok((columns.parse()?, rows.parse()?))
 }

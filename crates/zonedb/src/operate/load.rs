@@ -8,9 +8,9 @@ use serde_json::{Map, Value as Json};
 use std::fs::File;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use zonedb_model::HistoryId;
 use zonedb_model::request::NewRow;
 use zonedb_model::schema::Schema;
-use zonedb_model::{HistoryId, Key};
 use zonedb_protocol::json;
 
 const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
@@ -154,13 +154,7 @@ struct Line {
 }
 
 fn row(line: &str, schema: &Schema) -> Result<NewRow> {
-    let Line { table, mut row } =
+    let Line { table, row } =
         serde_json::from_str(line).context("see `zonedb load --help` for the format")?;
-    let Some(table) = schema.table_named(&table) else {
-        let names: Vec<_> = schema.tables.iter().map(|table| table.name.as_str()).collect();
-        bail!("the published game has no table `{table}`, only [{}]", names.join(", "));
-    };
-    let key = row.remove(&table.key_name).map(|key| key.as_u64().map(Key).context("a key is a whole number"));
-    let cells = json::arguments(schema, &table.columns, &Json::Object(row)).map_err(|why| anyhow!(why))?;
-    Ok(NewRow { table: table.id, key: key.transpose()?, cells })
+    json::new_row(schema, &table, row).map_err(|why| anyhow!(why))
 }

@@ -66,8 +66,9 @@ fn usual_place(game: &Path) -> PathBuf {
     folder_of(game).join(PAGE).join(BINDINGS)
 }
 
-/// What an editor or a bundler needs for the modules `zonedb` and `zonedb-client`.
+/// What an editor or a bundler needs for the modules `zonedb`, `zonedb/test` and `zonedb-client`.
 pub fn write_types(folder: &Path) -> Result<()> {
     write(&folder.join(TYPES).join("zonedb.d.ts"), zonedb_script::TYPES)?;
+    write(&folder.join(TYPES).join("test.d.ts"), zonedb_testbed::TYPES)?;
     unpack(&crate::site::CLIENT, &folder.join(TYPES).join("client"))
 }

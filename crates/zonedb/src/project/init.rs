@@ -15,7 +15,7 @@ const TSCONFIG: &str = r#"{
     "noEmit": true,
     "paths": { "zonedb-client": ["./.zonedb/client/index.ts"] }
   },
-  "include": ["**/*.ts", ".zonedb/zonedb.d.ts"]
+  "include": ["**/*.ts", ".zonedb/*.d.ts"]
 }
 "#;
 
@@ -46,6 +46,7 @@ pub fn run(Args { folder }: Args) -> Result<()> {
     let enter = if folder == Path::new(".") { String::new() } else { format!("cd {} && ", folder.display()) };
     println!("Made a game in {}.\n", folder.display());
     println!("  index.ts        its tables, calls and queries");
+    println!("  index.test.ts   its tests, which `zonedb test` runs");
     println!("  page/main.ts    its browser client\n");
     println!("Run it with `{enter}zonedb dev`, and open the address that it prints in two tabs.");
     Ok(())

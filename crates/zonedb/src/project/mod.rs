@@ -1,13 +1,42 @@
-//! The verbs that write files into a game's folder.
+//! The verbs that work on a game's folder.
 
 pub mod generate;
 pub mod init;
+pub mod test;
 
 use anyhow::{Context, Result};
 use std::path::Path;
+use zonedb_model::{Grid, Point};
 
 /// What a game's browser client is called within its folder, and `zonedb dev` serves.
 pub const PAGE: &str = "page";
+/// The folder of code that both a game and its page import.
+pub const SHARED: &str = "shared";
+
+/// The size of a world for development and tests.
+#[derive(clap::Args)]
+pub struct GridArgs {
+    /// A new world's size in zones [default: 4x4]
+    #[arg(long, env = "ZONEDB_ZONES", value_name = "COLUMNSxROWS", value_parser = crate::operate::found::zones)]
+    zones: Option<(u16, u16)>,
+    /// The side of its zones [default: 64]
+    #[arg(long = "zone-size", env = "ZONEDB_ZONE_SIZE", value_name = "METRES", value_parser = millimetres)]
+    zone_size: Option<i32>,
+}
+
+impl GridArgs {
+    pub const DEFAULT: Grid = Grid { columns: 4, rows: 4, zone_mm: 64_000 };
+
+    /// `grid`, with whatever the flags say in place of its own sizes.
+    pub fn over(&self, grid: Grid) -> Grid {
+        let (columns, rows) = self.zones.unwrap_or((grid.columns, grid.rows));
+        Grid { columns, rows, zone_mm: self.zone_size.unwrap_or(grid.zone_mm) }
+    }
+}
+
+fn millimetres(metres: &str) -> Result<i32> {
+    Point::millimetres(metres.parse()?).context("that is larger than any world")
+}
 
 /// Makes the folders above it too. A file that is already right is not touched, so watchers stay quiet.
 pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {

@@ -25,6 +25,9 @@ pub struct Page {
     /// A folder to serve at /, with the game's index.html. A request for x.js finds x.ts too.
     #[arg(long, env = "ZONEDB_PAGE", value_name = "DIR")]
     page: Option<PathBuf>,
+    /// A folder to serve at /shared, with the code that the page shares with the game.
+    #[arg(long, env = "ZONEDB_PAGE_SHARED", value_name = "DIR")]
+    page_shared: Option<PathBuf>,
     /// The addresses that those pages connect to, separated by commas [default: the one that the page came from]
     #[arg(long, env = "ZONEDB_PAGE_GATEWAYS", value_delimiter = ',', value_name = "URL")]
     page_gateways: Vec<String>,
@@ -59,7 +62,11 @@ impl Page {
         let folder = self.page.clone();
         let home = || async { files::from_disk(folder, "index.html").await.ok_or(no_page) };
         let page = |Path(name): Path<String>| async move {
-            files::from_disk(self.page, &name).await.ok_or(files::NOT_FOUND)
+            let file = match (files::from_disk(self.page, &name).await, name.strip_prefix("shared/")) {
+                (None, Some(name)) => files::from_disk(self.page_shared, name).await,
+                (file, _) => file,
+            };
+            file.ok_or(files::NOT_FOUND)
         };
         let client = |Path(name): Path<String>| async move { files::embedded(&CLIENT, &name) };
         Router::new()

@@ -157,3 +157,35 @@ async fn it_publishes_on_every_save_and_shows_the_games_log() {
     assert!(output.contains("10"), "{output}");
     dev.interrupt().await;
 }
+
+#[tokio::test]
+async fn it_takes_the_grids_size_serves_shared_code_and_logs_every_exception() {
+    const BUGGY: &str = r#"import { call, handler, t, table } from "zonedb";
+import { REASON } from "./shared/rules.js";
+export const player = table({ id: t.key() });
+export const crash = call(player, { n: t.u32() }, (ctx, { n }) => { throw new Error(`${REASON} ${n}`); });
+export const poke = call(player, {}, (ctx) => ctx.send(player, ctx.insert(player, { id: ctx.key }), poked));
+export const poked = handler({}, () => { throw "ticklish"; }).returned(() => {});
+"#;
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    fs::create_dir(folder.path().join("shared")).unwrap();
+    fs::write(folder.path().join("shared/rules.ts"), "export const REASON: string = 'broken';").unwrap();
+    fs::write(folder.path().join("index.ts"), BUGGY).unwrap();
+    let port = port.address.port().to_string();
+    let mut dev = Dev::start(folder.path(), &["--port", &port, "--zones", "3x2", "--zone-size", "100"]).await;
+    assert!(dev.output().contains("3 by 2 zones of 100 m"));
+    let script =
+        ureq::get(format!("http://127.0.0.1:{port}/shared/rules.js")).config().proxy(None).build().call();
+    assert!(script.unwrap().body_mut().read_to_string().unwrap().contains("REASON = \"broken\""));
+
+    let client = Client::builder([&dev.url]).connect().await.unwrap();
+    futures_util::future::join_all((0..500).map(|n| client.call("crash", json!({ "n": n })))).await;
+    client.call("poke", json!({})).await.unwrap();
+    dev.wait_for("`poked` failed: index.ts:6: ticklish").await;
+    let output = dev.output();
+    assert!((0..500).all(|n| output.contains(&format!("the call `crash` failed: index.ts:4: broken {n}\n"))));
+    dev.interrupt().await;
+
+    let output = zonedb().args(["dev", "--zones", "2x2"]).current_dir(folder.path()).output().unwrap();
+    assert!(String::from_utf8(output.stderr).unwrap().contains("its grid cannot change"));
+}

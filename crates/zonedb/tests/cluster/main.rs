@@ -12,6 +12,7 @@ mod disks;
 mod edges;
 mod fencing;
 mod front_door;
+mod game_tests;
 mod harness;
 mod homes;
 mod http_calls;

@@ -256,6 +256,15 @@ impl SignIn {
     }
 }
 
+/// Who a JWT with these claims would name, for a game's tests, which sign nothing.
+pub fn admit_unsigned(mut claims: serde_json::Map<String, serde_json::Value>) -> Result<Admitted, Error> {
+    claims.insert("exp".into(), 0.into());
+    let claims: jwt::Claims = serde_json::from_value(claims.into())
+        .map_err(|error| unauthorized(format!("a claim is wrong: {error}")))?;
+    let (caller, claims) = (key_of_subject(&claims.sub), claims.for_game("roles")?.into());
+    Ok(Admitted { caller, is_guest: false, credential: None, claims, edge: EdgeId::default() })
+}
+
 /// One subscriber has a whole /64 of IPv6.
 fn household(address: IpAddr) -> IpAddr {
     match address.to_canonical() {

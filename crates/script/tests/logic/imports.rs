@@ -1,0 +1,133 @@
+//! What a game may import: JSON, folders beside its own, and npm packages.
+
+use crate::{HEAD, World, assert_says};
+use zonedb_model::Value;
+use zonedb_model::schema::Game;
+use zonedb_script::Sources;
+
+/// Compiles `game/index.ts`, whose call `go` returns `expression`. The files are gone by the time that it is loaded.
+fn compile(imports: &str, expression: &str, files: &[(&str, &str)]) -> Result<Game, String> {
+    let root = tempfile::tempdir().unwrap();
+    let index = format!("{HEAD}{imports}\nexport const go = call(hero, {{}}, () => {expression});");
+    for (name, text) in [("game/index.ts", index.as_str())].iter().chain(files) {
+        let path = root.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, text).unwrap();
+    }
+    zonedb_script::compile(&Sources::read(&root.path().join("game")).unwrap(), None)
+}
+
+fn run(imports: &str, expression: &str, files: &[(&str, &str)]) -> Result<Value, String> {
+    World::of(&compile(imports, expression, files)?).call("go", [])
+}
+
+#[test]
+fn json_is_a_frozen_constant() {
+    let files = [("game/data/speeds.json", "{\n \"wolf\": 7 }")];
+    for attributes in ["", "with { type: 'json' }"] {
+        let imports = format!("import speeds from './data/speeds.json' {attributes};");
+        assert_eq!(run(&imports, "speeds.wolf", &files), Ok(Value::Int(7)));
+        assert_says(run(&imports, "speeds.wolf++", &files), &["index.ts:3", "frozen"]);
+    }
+    let broken = [("game/a.json", "{\n\n wolf }")];
+    assert_says(compile("import a from './a.json';", "a", &broken), &["a.json:3", "not valid JSON"]);
+}
+
+#[test]
+fn a_folder_beside_the_game_is_imported_once_by_any_path() {
+    let files = [
+        (
+            "shared/rules.ts",
+            "import { base } from './base.js';\nexport const rules = { base };\nexport const boom = () => { throw new Error('boom'); };",
+        ),
+        ("shared/base.ts", "export const base: number = 4;"),
+        ("game/deep/again.ts", "export { rules as again } from '../../shared/rules';"),
+    ];
+    let imports = "import { rules, boom } from '../shared/rules.js'; import { again } from './deep/again';";
+    assert_eq!(run(imports, "rules === again && rules.base", &files), Ok(Value::Int(4)));
+    assert_says(run(imports, "boom()", &files), &["../shared/rules.ts:3: boom"]);
+}
+
+#[test]
+fn packages_are_found_by_their_exports_module_or_main() {
+    let exports = r#"{ "exports": { ".": { "node": "./no.js", "import": { "types": "./no.d.ts", "default": "./a.mjs" } },
+        "./parts/*": "./lib/*.js", "./parts/hidden": null } }"#;
+    let files = [
+        ("node_modules/@scope/a/package.json", exports),
+        ("node_modules/@scope/a/a.mjs", "import b from 'b'; export default 1 + b;"),
+        ("node_modules/@scope/a/lib/two.js", "export const two = 20;"),
+        ("node_modules/@scope/a/lib/hidden.js", "export default 0;"),
+        ("node_modules/@scope/a/node_modules/b/index.js", "export default 4000;"),
+        ("game/node_modules/b/package.json", r#"{ "main": "no.js", "module": "esm/b" }"#),
+        ("game/node_modules/b/esm/b.js", "export default 300;"),
+    ];
+    let imports = "import a from '@scope/a'; import { two } from '@scope/a/parts/two'; import b from 'b';";
+    assert_eq!(run(imports, "a + two + b", &files), Ok(Value::Int(4321)));
+    let hidden = compile("import h from '@scope/a/parts/hidden';", "h", &files);
+    assert_says(hidden, &["index.ts", "cannot import", "npm install"]);
+}
+
+#[test]
+fn commonjs_packages_have_default_and_named_exports() {
+    let main = "var util = require('./util'), data = require('./data.json');
+        try { require('fs'); } catch (ignored) {}
+        module.exports = Object.assign(function (n) { return util.twice(n); }, { step: data.step });
+        module.exports.fail = function () { throw new Error('line four'); };";
+    let umd =
+        "(function (root, make) { typeof exports === 'object' ? make(exports) : make(root.x = {}); })(this,
+        function (out) { Object.defineProperty(out, '__esModule', { value: true }); out.default = 100; });";
+    let files = [
+        ("node_modules/old/package.json", r#"{ "main": "./main" }"#),
+        ("node_modules/old/main.js", main),
+        ("node_modules/old/util/index.js", "exports.twice = function (n) { return 2 * n; };"),
+        ("node_modules/old/data.json", r#"{ "step": 3 }"#),
+        ("node_modules/umd/index.js", umd),
+    ];
+    let imports = "import twice, { step } from 'old'; import * as old from 'old'; import hundred from 'umd';";
+    assert_eq!(run(imports, "twice(step) + hundred", &files), Ok(Value::Int(106)));
+    assert_says(run(imports, "old.fail()", &files), &["node_modules/old/main.js:4: line four"]);
+}
+
+#[test]
+fn a_package_that_keeps_state_or_needs_node_is_refused_with_its_line() {
+    let files = [
+        ("node_modules/counter/index.js", "\nlet count = 0;\nexport const next = () => ++count;"),
+        (
+            "node_modules/old-counter/index.js",
+            "var count = 0;\nexports.next = function () { return ++count; };",
+        ),
+        ("node_modules/files/index.js", "\n\nexports.next = require('fs').readFileSync;"),
+    ];
+    let import = |name: &str| compile(&format!("import {{ next }} from '{name}';"), "next()", &files);
+    assert_says(import("counter"), &["node_modules/counter/index.js:2", "`count` would keep its value"]);
+    assert_says(
+        import("old-counter"),
+        &["node_modules/old-counter/index.js:1", "`count` would keep its value"],
+    );
+    assert_says(import("files"), &["node_modules/files/index.js", "cannot require \"fs\""]);
+}
+
+#[test]
+fn a_packages_typed_arrays_begin_every_run_as_they_were_loaded() {
+    let package = "export const grid = new Float64Array([5, 6]).subarray(1);";
+    let (imports, files) = ("import { grid } from 'noise';", [("node_modules/noise/index.js", package)]);
+    let writes = [
+        "++grid[0]",
+        "++new Float64Array(grid.buffer)[0] + 1",
+        "[grid[0] + 1, grid.buffer.transfer()][0]",
+        "[grid.extra ?? 7, Reflect.set(grid, 'extra', 0)][0]",
+        "[grid.buffer.extra ?? 7, Reflect.set(grid.buffer, 'extra', 0)][0]",
+    ];
+    for write in writes {
+        let mut world = World::of(&compile(imports, write, &files).unwrap());
+        assert_eq!(
+            [world.call("go", []), world.call("go", [])],
+            [Ok(Value::Int(7)), Ok(Value::Int(7))],
+            "{write}"
+        );
+    }
+    let largest = [("node_modules/noise/index.js", "export const grid = new Uint8Array(65_536);")];
+    assert_eq!(run(imports, "grid[0]", &largest), Ok(Value::Int(0)));
+    let large = [("node_modules/noise/index.js", "export const grid = new Uint8Array(300_000);")];
+    assert_says(compile(imports, "grid[0]", &large), &["noise/index.js:1", "bytes in all"]);
+}

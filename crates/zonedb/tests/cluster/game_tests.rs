@@ -1,0 +1,179 @@
+//! `zonedb test`, on the example games and on tests that are meant to fail.
+
+use crate::harness::zonedb;
+use std::fs;
+use std::path::Path;
+
+const GAME: &str = r#"import { call, handler, query, t, table } from "zonedb";
+export const player = table({ id: t.key(), at: t.position(), gold: t.u32().default(10), seal: t.bytes().default([]) });
+export const item = table({ id: t.key(), at: t.owner(player) });
+export const join = call(player, { at: t.point() }, (ctx, { at }) => void ctx.insert(player, { id: ctx.caller, at }));
+export const give = call(player, { to: t.key(), gold: t.u32() }, (ctx, { to, gold }) => {
+  const me = ctx.get(player, ctx.caller)!;
+  if (me.gold < gold) ctx.reject("too poor");
+  ctx.update(player, ctx.caller, { gold: me.gold - gold });
+  ctx.send(player, to, receive, { gold });
+});
+export const receive = handler({ gold: t.u32() }, (ctx, { gold }) => {
+  if (gold === 7) throw new Error("unlucky");
+  ctx.update(player, ctx.key, { gold: ctx.get(player, ctx.key)!.gold + gold });
+}).returned(() => {});
+export const invest = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, receive, 3_600_000, { gold: 1 }));
+export const roll = call(player, {}, (ctx) => (ctx.log("rolled"), ctx.random()));
+export const all = query({}, (q) => q.from(player).inside({ x: 0, y: 0 }, { x: 999, y: 999 }));
+"#;
+
+const HEAD: &str = r#"import { assert, test, type World } from "zonedb/test";
+const join = async (world: World, key: number, x: number) => { const db = await world.connect(key); await db.call("join", { at: { x, y: 5 } }); return db; };
+"#;
+
+/// Returns whether all passed, and what was printed.
+pub fn run_tests(game: &Path, args: &[&str]) -> (bool, String) {
+    let output = zonedb().arg("test").arg(game).args(args).output().unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+/// `tests` begin on line 3.
+fn run(tests: &str, args: &[&str]) -> (bool, String) {
+    run_with("", tests, args)
+}
+
+/// The same, with `more` at the end of the game.
+fn run_with(more: &str, tests: &str, args: &[&str]) -> (bool, String) {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("index.ts"), format!("{GAME}{more}")).unwrap();
+    fs::write(folder.path().join("gold.test.ts"), format!("{HEAD}{tests}")).unwrap();
+    run_tests(folder.path(), args)
+}
+
+#[test]
+fn every_example_game_passes_its_own_tests() {
+    let games = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../games")).unwrap();
+    let mut tested = 0;
+    for game in games.map(|game| game.unwrap().path()).filter(|game| game.join("index.ts").exists()) {
+        let (has_passed, output) = run_tests(&game, &[]);
+        assert!(has_passed || output.contains("no test was found"), "{}:\n{output}", game.display());
+        tested += usize::from(has_passed);
+    }
+    assert!(tested > 0);
+}
+
+#[test]
+fn tests_have_several_zones_virtual_time_and_a_disk() {
+    let tests = r#"
+test("a gift crosses a border", { zones: [3, 1], zoneSize: 10 }, async (world) => {
+  const [ada, bob] = [await join(world, 1, 5), await join(world, 2, 25)];
+  const view = bob.subscribe("all");
+  await ada.call("give", { to: bob.me, gold: 4 });
+  await world.until(() => view.rows("player").get(2)?.gold === 14);
+  assert.equal([world.zoneOf("player", 1), world.zoneOf("player", 2), bob.grid.columns], [0, 2, 3]);
+  assert.equal((await assert.rejects(ada.call("give", { to: 2, gold: 9 }), "too poor")).answer.outcome, "rejected");
+});
+test("a timer of an hour outlasts a restart", async (world) => {
+  const ada = await join(world, 1, 5);
+  await ada.call("invest");
+  const due = world.now + 3_600_000;
+  world.restart();
+  await world.advance(due - world.now - 100);
+  assert.equal(world.row("player", 1).gold, 10);
+  await world.advance(200);
+  assert.equal(world.row("player", 1).gold, 11);
+  await ada.call("invest");
+});
+test("rows are loaded, and a row in transit is counted once", async (world) => {
+  world.load("player", [{ id: 9, at: { x: 200, y: 200 }, seal: new Uint8Array([1, 2]) }]);
+  world.load("item", [{ at: { owner: 9 } }]);
+  assert.equal(world.rows("player"), [{ id: 9, at: { x: 200, y: 200 }, gold: 10, seal: new Uint8Array([1, 2]) }]);
+  assert.equal(world.zoneOf("item", world.rows("item")[0].id), 15);
+  await join(world, 1, 5);
+  for (let step = 0; step < 200; step++, await world.advance(0.05)) assert.equal(world.rows("player").length, 2);
+});
+test("an exception can be expected", async (world) => {
+  await (await join(world, 1, 5)).call("give", { to: 1, gold: 7 });
+  await world.advance(100);
+  assert.equal(world.takeExceptions(), ["`receive` failed: index.ts:12: unlucky"]);
+});"#;
+    let (has_passed, output) = run(tests, &[]);
+    assert!(has_passed && output.contains("All 4 passed"), "{output}");
+}
+
+#[test]
+fn a_test_fails_with_its_line_whatever_goes_wrong() {
+    let tests = r#"test("assertion", (world) => assert.equal(world.rows("player"), [1]));
+test("rejection", async (world) => { await (await join(world, 1, 5)).call("give", { to: 2, gold: 99 }); });
+test("exception", async (world) => { await (await join(world, 1, 5)).call("give", { to: 1, gold: 7 }); await world.advance(100); });
+test("condition", async (world) => { await world.until(() => world.rows("item").length); });
+test("success", async (world) => { await assert.rejects(join(world, 1, 5)); });
+test("listener", async (world) => { (await join(world, 1, 5)).subscribe("all").on("insert", () => assert(false, "heard")); await world.advance(500); });
+test("hang", () => new Promise(() => {}));
+test("fine", () => {});"#;
+    let (has_passed, output) = run(tests, &[]);
+    assert!(!has_passed && output.contains("7 failed, and 1 passed"), "{output}");
+    let expected = [
+        ("assertion", "expected [1], and got []\n          at gold.test.ts:3"),
+        ("rejection", "too poor\n          at gold.test.ts:4"),
+        ("exception", "in the game, `receive` failed: index.ts:12: unlucky"),
+        ("condition", "at gold.test.ts:6"),
+        ("success", "it succeeded\n          at gold.test.ts:7"),
+        ("listener", "heard"),
+        ("hang", "does not happen"),
+    ];
+    for (report, (name, words)) in output.split("FAILED").skip(1).zip(expected) {
+        assert!(report.contains(name) && report.contains(words), "{report}");
+    }
+    assert!(run(tests, &["--only", "fine"]).0);
+    assert!(!run(tests, &["--only", "no such test"]).0);
+}
+
+#[test]
+fn a_test_runs_the_same_way_every_time_unless_its_seed_differs() {
+    let test = |seed| {
+        let body = r#"console.log((await (await world.connect("ada")).call("roll")).value, world.now, Math.random())"#;
+        run(&format!("test('dice', {{ seed: {seed} }}, async (world) => {body});"), &["--show-log"]).1
+    };
+    assert!(test(1).contains("] rolled"), "{}", test(1));
+    assert_eq!(test(1), test(1));
+    assert_ne!(test(1), test(2));
+}
+
+#[test]
+fn roles_claims_and_kicks_work_in_tests() {
+    let game = r#"import { claims, onAdmit } from "zonedb";
+export const read = claims("name");
+export const door = onAdmit(player, (ctx) => { if (ctx.get(player, ctx.key)?.gold === 0) ctx.reject("banned"); });
+export const ban = call(player, { who: t.key() }, (ctx) => {
+  ctx.update(player, ctx.key, { gold: 0 });
+  ctx.kick(`by ${ctx.claim("name")}`);
+}).addressedTo("who").requires("gm");"#;
+    let tests = r#"test("a ban", async (world) => {
+  const [ada, gm] = [await join(world, 1, 5), await world.connect("gm", { roles: ["gm"], name: "Grace" })];
+  await assert.rejects(ada.call("ban", { who: gm.me }), "gm");
+  const stopped = new Promise<Error>((resolve) => ada.on("stopped", resolve));
+  await gm.call("ban", { who: ada.me });
+  assert((await stopped).message.includes("by Grace"));
+  await assert.rejects(world.connect(1), "banned");
+});"#;
+    let (has_passed, output) = run_with(game, tests, &[]);
+    assert!(has_passed, "{output}");
+}
+
+#[test]
+fn ticks_run_in_every_zone_and_one_that_throws_fails_the_test() {
+    let game = r#"import { everyZone, onZoneStart } from "zonedb";
+export const populate = onZoneStart((ctx) => void ctx.insert(player, { at: ctx.zone.centre, gold: 0 }));
+export const earn = everyZone(100, (ctx) => {
+  for (const { id, gold } of ctx.all(player)) ctx.update(player, id, { gold: gold < 50 ? gold + 1 : -1 });
+});"#;
+    let tests = r#"test("two seconds", { zones: [2, 1] }, async (world) => {
+  await world.until(() => world.rows("player").length === 2);
+  const before = world.rows("player").map(({ gold }) => gold + 20);
+  await world.advance(2000);
+  assert.equal(world.rows("player").map(({ gold }) => gold), before);
+});
+test("ten seconds", (world) => world.advance(10_000));"#;
+    let (_, output) = run_with(game, tests, &[]);
+    assert!(
+        output.contains("1 failed, and 1 passed") && output.contains("in the game, `earn` failed"),
+        "{output}"
+    );
+}
