@@ -16,7 +16,7 @@ namespace ZoneDb
         public ErrorCode Code { get; }
     }
 
-    /// <summary>The four ways in which a call can end.</summary>
+    /// <summary>The ways in which a call can end.</summary>
     public enum Outcome
     {
         /// <summary>It took effect, durably.</summary>
@@ -27,6 +27,8 @@ namespace ZoneDb
         Refused,
         /// <summary>It may have taken effect, or may yet.</summary>
         Unknown,
+        /// <summary>The call committed and sent a request, which then failed. The game has dealt with that.</summary>
+        Failed,
     }
 
     /// <summary>The one answer that a call gets.</summary>
@@ -38,13 +40,13 @@ namespace ZoneDb
         internal Answer() { }
 
         public Outcome Outcome { get; internal set; }
-        /// <summary>The shard in which the call was committed or rejected.</summary>
+        /// <summary>The shard in which the call was committed or rejected, or in which its exchange ended.</summary>
         public int Shard { get; internal set; }
         /// <summary>Its position in that shard's log.</summary>
         public long Position { get; internal set; }
         /// <summary>What a committed call returned.</summary>
         public Value Value { get; internal set; }
-        /// <summary>Why the game rejected the call.</summary>
+        /// <summary>Why the game rejected the call, or why its request failed.</summary>
         public string Reason { get; internal set; }
         /// <summary>Why the system refused the call.</summary>
         public Refusal Error { get; internal set; }

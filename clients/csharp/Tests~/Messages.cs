@@ -109,9 +109,9 @@ namespace ZoneDb.Tests
         {
             var members = Json.Object("number", number, "outcome", Json.Name(answer.Outcome));
             if (answer.Outcome == Outcome.Refused) members["error"] = Describe(answer.Error);
-            if (answer.Outcome == Outcome.Rejected) members["reason"] = answer.Reason;
+            if (answer.Outcome == Outcome.Rejected || answer.Outcome == Outcome.Failed) members["reason"] = answer.Reason;
             if (answer.Outcome == Outcome.Committed) members["value"] = Json.Of(answer.Value);
-            if (answer.Outcome > Outcome.Rejected) return members;
+            if (answer.Outcome == Outcome.Refused || answer.Outcome == Outcome.Unknown) return members;
             members["shard"] = answer.Shard;
             members["position"] = answer.Position;
             return members;

@@ -30,7 +30,7 @@ export type State = "connecting" | "resuming" | "live" | "stalled" | "offline";
 
 export type Committed = Extract<Answer, { outcome: "committed" }>;
 
-/** A call that was rejected by the game, refused by the system, or whose outcome is unknown. */
+/** A call that was rejected by the game or refused by the system, whose request failed, or whose outcome is unknown. */
 export class CallError extends Error {
   constructor(readonly answer: Exclude<Answer, Committed>) {
     const unknown = "the call may or may not have taken effect";

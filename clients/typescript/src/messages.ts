@@ -78,7 +78,9 @@ export type Answer =
   | { outcome: "committed"; shard: number; position: number; value: Value }
   | { outcome: "rejected"; shard: number; position: number; reason: string }
   | { outcome: "refused"; error: Refusal }
-  | { outcome: "unknown" };
+  | { outcome: "unknown" }
+  /** The call committed and sent a request, which then failed. */
+  | { outcome: "failed"; shard: number; position: number; reason: string };
 
 export interface Section {
   subscription: number;
@@ -194,6 +196,7 @@ const ANSWERS: ((reader: Reader) => Answer)[] = [
   (r) => ({ outcome: "rejected", shard: r.varint(), position: r.varint(), reason: r.text() }),
   (r) => ({ outcome: "refused", error: readRefusal(r) }),
   () => ({ outcome: "unknown" }),
+  (r) => ({ outcome: "failed", shard: r.varint(), position: r.varint(), reason: r.text() }),
 ];
 
 const readFrontier = (r: Reader): Frontier => new Map(r.list(() => [r.varint(), r.varint()]));

@@ -1,9 +1,10 @@
 //! One client's transcript, read as calls: each with its attempts, its answers and its runs in the logs.
 
-use crate::truth::{History, Run, digest};
+use crate::truth::{Conclusion, History, Run, digest};
 use crate::{Event, Transcript};
 use std::collections::BTreeMap;
-use zonedb_model::{Key, Moment, RowId, Value};
+use zonedb_model::request::Outcome;
+use zonedb_model::{CallId, Key, Moment, RowId, Value};
 use zonedb_protocol::{Answer, At, Call, ClientMessage, ServerMessage};
 
 #[derive(Default)]
@@ -23,12 +24,24 @@ pub struct CallStory<'h> {
     /// The client was slow or away at some time while it was unanswered.
     pub hindered: bool,
     pub runs: &'h [Run],
+    pub conclusions: &'h [Conclusion],
 }
 
 impl CallStory<'_> {
     /// The answers that name a transaction.
     pub fn acknowledgements(&self) -> impl Iterator<Item = (Moment, At, &Answer)> {
         self.answers.iter().filter_map(|(when, answer)| Some((*when, acknowledged_at(answer)?, answer)))
+    }
+
+    /// Whether it ran and sent a request.
+    pub fn has_asked(&self) -> bool {
+        self.runs.iter().any(|run| run.has_asked)
+    }
+
+    /// The transactions that an answer may name, each with a digest of the outcome that it logged.
+    pub fn outcomes(&self) -> impl Iterator<Item = (At, u64)> {
+        let at_once = self.runs.iter().filter(|run| !run.has_asked).map(|run| (run.at, run.outcome));
+        at_once.chain(self.conclusions.iter().map(|conclusion| (conclusion.at, conclusion.outcome)))
     }
 
     pub fn was_always_refused(&self) -> bool {
@@ -38,12 +51,17 @@ impl CallStory<'_> {
 }
 
 pub fn acknowledged_at(answer: &Answer) -> Option<At> {
-    match *answer {
-        Answer::Committed { shard, position, .. } | Answer::Rejected { shard, position, .. } => {
-            Some(At { shard, position })
-        }
-        Answer::Refused(_) | Answer::Unknown => None,
-    }
+    answer.position().map(|(shard, position)| At { shard, position })
+}
+
+/// A digest of the outcome that an answer gives, to compare with the log's.
+pub fn outcome_told(answer: &Answer) -> Option<u64> {
+    Some(digest(&match answer.clone() {
+        Answer::Committed { value, .. } => Outcome::Committed(value),
+        Answer::Rejected { reason, .. } => Outcome::Rejected(reason),
+        Answer::Failed { reason, .. } => Outcome::Failed(reason),
+        Answer::Refused(_) | Answer::Unknown => return None,
+    }))
 }
 
 /// In the order of their numbers. A call that only the logs know of has no attempts.
@@ -83,7 +101,12 @@ pub fn read<'h>(history: &'h History, client: &Transcript) -> Vec<CallStory<'h>>
     for runs in history.runs_of(client.caller, client.session).chunk_by(|one, other| one.call == other.call) {
         calls.entry(runs[0].call.number).or_default().runs = runs;
     }
-    calls.into_iter().map(|(number, call)| CallStory { number, ..call }).collect()
+    let conclusions =
+        |number| history.conclusions_of(CallId { caller: client.caller, session: client.session, number });
+    calls
+        .into_iter()
+        .map(|(number, call)| CallStory { number, conclusions: conclusions(number), ..call })
+        .collect()
 }
 
 fn addressee(history: &History, caller: Key, call: &Call) -> Option<RowId> {

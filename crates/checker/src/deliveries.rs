@@ -186,7 +186,7 @@ impl Traces {
                 let is_carried = edits().any(|other| place == Some(Place::With(other.id)));
                 let is_payer = match &story.cause {
                     Cause::Call { row, name, .. } => name == "give" && edit.id == *row,
-                    Cause::Message { letter, .. } => letter.returning,
+                    Cause::Message { letter, .. } => letter.is_returning(),
                     _ => false,
                 };
                 traces.shown[index as usize] = !is_carried && !is_payer;

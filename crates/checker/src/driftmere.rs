@@ -167,9 +167,9 @@ impl<'a> Driftmere<'a> {
     }
 
     fn letter(&self, letter: &Letter, before: Before) -> Option<Vec<Effect>> {
-        let id = if letter.returning { letter.from } else { letter.to };
+        let id = letter.addressee();
         let row = Row { id, cells: before(id)? };
-        if letter.returning && letter.handler != "receive" {
+        if letter.is_returning() && letter.handler != "receive" {
             return Some(Vec::new());
         }
         Some(vec![self.handle(letter.origin?.caller, &letter.handler, &letter.args, row)?])

@@ -12,8 +12,7 @@ use zonedb_model::query::QueryDef;
 use zonedb_model::schema::{Schema, Type};
 use zonedb_model::{Cells, Frontier, HistoryId, Key, Moment, Row, SessionId, Value};
 use zonedb_protocol::{
-    Answer, ClientMessage, ErrorCode, Frame, Hello, Section, ServerMessage, Subscription, SubscriptionId,
-    Token,
+    ClientMessage, ErrorCode, Frame, Hello, Section, ServerMessage, Subscription, SubscriptionId, Token,
 };
 
 /// A subscription that has had its snapshot.
@@ -291,10 +290,12 @@ impl<'h> Stream<'h> {
 
     fn on_received(&mut self, message: ServerMessage) {
         match message {
-            ServerMessage::Answer {
-                answer: Answer::Committed { shard, position, .. } | Answer::Rejected { shard, position, .. },
-                ..
-            } => self.answered.raise(shard, position),
+            ServerMessage::Answer { answer, .. } => {
+                answer
+                    .position()
+                    .into_iter()
+                    .for_each(|(shard, position)| self.answered.raise(shard, position));
+            }
             ServerMessage::Welcome(welcome) => {
                 let history = *self.first_history.get_or_insert(welcome.history);
                 if self.claimed_history.is_some_and(|claimed| claimed != history) {

@@ -13,7 +13,7 @@ const KEPT_FOR_EACH_PROMISE: usize = 10;
 #[rustfmt::skip]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Promise {
-    C1, C2, C3, C4, C5, C6, C7, C8, C9, C10,
+    C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, C11, C12,
     S1, S2, S3, S4, S5, S6, S7,
     R1, R2, R3, R4, R5,
     L1, L2, L3,
@@ -95,6 +95,9 @@ counts! {
     /// Departures of rows.
     moves,
     letters,
+    /// Calls whose exchanges concluded.
+    exchanges,
+    ordered_messages,
     /// Timers that fired.
     timers,
     /// Runs of ticks that changed something.

@@ -9,6 +9,9 @@
 //!
 //! A writer may say that a call could be in the archive of a shard that its row has left. The dispatch's next attempts
 //! then search those shards, one after another, and it goes back to the row's shard only if none has the call.
+//!
+//! A call that has asked is answered `Pending`. It then leaves its line, and a new dispatch waits for the outcome at the
+//! shard in which the call ran.
 
 mod search;
 #[cfg(test)]
@@ -20,13 +23,16 @@ use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
+use zonedb_model::leg::CallSite;
 use zonedb_model::log::Receipt;
-use zonedb_model::request::{Answer, ArchiveSearch, Ask, Decline, Limit, Reply, Request};
+use zonedb_model::request::{Answer, ArchiveSearch, Ask, Decline, Limit, Outcome, Reply, Request};
 use zonedb_model::{FastMap, Grid, Message, Moment, NodeId, Position, RowId, ShardId, rare};
 
 /// Longer than a failover, and short enough for C8's two seconds.
 const REFUSE_AFTER: Duration = Duration::from_millis(1500);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+/// An exchange always ends once its zones are running, so its outcome is awaited for as long as a client waits.
+const AWAIT_FOR: Duration = Duration::from_secs(60);
 /// A dispatch that has no open attempt is refused this long before that, so that its last attempt has time to be declined.
 const LAST_ATTEMPT_WITHIN: Duration = GIVE_UP_AFTER.saturating_sub(REFUSE_AFTER);
 const RESEND_AFTER: Duration = Duration::from_millis(500);
@@ -123,6 +129,13 @@ struct Dispatch {
     archives_to_search: Vec<(ShardId, Position)>,
 }
 
+impl Dispatch {
+    /// The shard that it must ask, if it waits for the outcome of an exchange.
+    fn awaited_at(&self) -> Option<ShardId> {
+        if let Ask::Await { site, .. } = self.ask { Some(site.shard) } else { None }
+    }
+}
+
 impl Router {
     pub fn new(grid: Grid) -> Self {
         let (dispatches, tails, routes, pauses) = Default::default();
@@ -181,7 +194,8 @@ impl Router {
         let previous =
             matches!(ask, Ask::Call(_)).then(|| self.tails.insert((client, row), serial)).flatten();
         previous.into_iter().for_each(|previous| self.dispatch(previous).next = Some(serial));
-        let open = SmallVec::new();
+        // The awaited call has taken effect. It counts as an attempt that stays open, so the wait is never refused.
+        let open = SmallVec::from_iter(matches!(ask, Ask::Await { .. }).then_some(0));
         let dispatch = Dispatch {
             client,
             row,
@@ -234,10 +248,11 @@ impl Router {
         let route = self.routes.entry(dispatch.row).or_insert(home);
         route.used = cx.now;
         let archive = dispatch.archives_to_search.last().copied();
-        if archive.is_none() {
+        let fixed = archive.map(|(shard, _)| shard).or(dispatch.awaited_at());
+        if fixed.is_none() {
             route.unanswered_since.get_or_insert(cx.now);
         }
-        let (shard, awaiting) = archive.map_or((route.shard, route.awaiting), |(shard, _)| (shard, None));
+        let (shard, awaiting) = fixed.map_or((route.shard, route.awaiting), |shard| (shard, None));
         let node = cx.cluster.writer(shard);
         // An attempt sent to a node that may be dead could never be refused.
         if !cx.cluster.reach(cx.now, node, &mut cx.effects) || dispatch.attempts == u16::MAX {
@@ -298,7 +313,7 @@ impl Router {
                 }
                 is_news = true;
             }
-            Decline::Early => is_news = false,
+            Decline::Early | Decline::NotConcluded => is_news = false,
             Decline::NotWriter(writer) if cx.cluster.writer(shard) == node => {
                 let writer = writer.filter(|writer| *writer != node && !cx.cluster.is_silent(*writer));
                 is_news &= writer.is_some();
@@ -383,8 +398,15 @@ impl Router {
             (None, None) => {}
         }
         self.bytes -= weight(&ask);
-        if let (Some(route), Ok(Answer::Done { .. })) = (self.routes.get_mut(&row), &result) {
+        if let (Some(route), Ok(Answer::Done { .. })) = (self.routes.get_mut(&row), &result)
+            && !matches!(ask, Ask::Await { .. })
+        {
             (route.unanswered_since, route.answered) = (None, cx.now);
+        }
+        if let (Ask::Call(call), &Ok(Answer::Done { shard, position, outcome: Outcome::Pending })) =
+            (&ask, &result)
+        {
+            self.start(cx, client, row, Ask::Await { call: call.id, site: CallSite { shard, position } });
         }
         self.finished.push_back(Finished { client, ask, began, result });
         next.into_iter().for_each(|next| self.resume(cx, next, BURST));
@@ -427,7 +449,7 @@ impl Router {
             let dispatch = self.dispatch(serial);
             if dispatch.open.is_empty() {
                 self.finish(cx, serial, Err(Refusal::Unavailable));
-            } else if now - dispatch.began > GIVE_UP_AFTER {
+            } else if now - dispatch.began > dispatch.awaited_at().map_or(GIVE_UP_AFTER, |_| AWAIT_FOR) {
                 rare!("gateway: a dispatch ends unknown");
                 self.finish(cx, serial, Ok(Answer::Unknown));
             } else if is_lost(cx, dispatch) {

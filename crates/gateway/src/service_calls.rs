@@ -77,10 +77,11 @@ impl ServiceCalls {
     }
 
     pub fn on_finished(&mut self, cx: &mut Context, finished: Finished) {
+        cx.metrics.answer_time += cx.now - finished.began;
+        let Some(answer) = answer_to(finished.result) else { return };
         self.unanswered -= 1;
         cx.metrics.answers += 1;
-        cx.metrics.answer_time += cx.now - finished.began;
-        self.answer(cx, finished.client.serial, answer_to(finished.result));
+        self.answer(cx, finished.client.serial, answer);
     }
 
     pub fn answer(&mut self, cx: &mut Context, ticket: u32, answer: Answer) {

@@ -11,6 +11,7 @@ pub mod fencing;
 mod frontier;
 mod geometry;
 mod ids;
+pub mod leg;
 pub mod log;
 pub mod logic;
 pub mod map;

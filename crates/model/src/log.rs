@@ -4,6 +4,7 @@
 //! That is how a deposed writer drops its tail, and how a gateway learns a zone's past from its present.
 
 use crate::codec::{self, Malformed, take_bytes, take_varint};
+use crate::leg::Leg;
 use crate::request::Outcome;
 use crate::ticks::TickRun;
 use crate::{CallId, Cells, CellsRef, Frontier, Position, Row, RowId, Seq, ShardId, Stamp, Timestamp};
@@ -286,14 +287,24 @@ pub struct Letter {
     pub args: Cells,
     /// The call that led to it.
     pub origin: Option<CallId>,
-    /// It could not take effect, and is on its way back to `from`.
-    pub returning: bool,
+    /// Which way it is going, and why.
+    pub leg: Leg,
 }
 
 impl Letter {
     /// The row that it is on its way to.
     pub fn addressee(&self) -> RowId {
-        if self.returning { self.from } else { self.to }
+        if self.is_returning() { self.from } else { self.to }
+    }
+
+    /// Whether it is on its way back to `from`.
+    pub fn is_returning(&self) -> bool {
+        self.leg.is_returning()
+    }
+
+    /// About how many bytes it takes beyond its fixed fields.
+    pub fn variable_bytes(&self) -> usize {
+        self.handler.len() + self.args.view().bytes().len() + self.leg.bytes()
     }
 }
 
@@ -325,7 +336,7 @@ pub struct Sent {
 pub enum Fate {
     /// Its handler ran: the `returned` one, if it was returning.
     Handled,
-    /// Its row is elsewhere.
+    /// Its row is elsewhere, or it is an ordered message that waits for its predecessor.
     Forwarded,
     /// Its row is gone or its handler said no, so it goes back to its sender.
     Returned { reason: String },

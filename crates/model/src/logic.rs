@@ -25,19 +25,37 @@ pub trait Logic {
 
 pub type LoadLogic = Box<dyn Fn(&Game) -> Result<Box<dyn Logic>, String>>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Entry<'a> {
     Call(&'a str),
     /// For a message or a timer.
     Handler(&'a str),
-    /// On the sender's row, for a message that came back. `Err` if the handler has no such part.
-    Returned(&'a str),
+    /// On the sender's row, for a message that came back, with the reason. `Err` if the handler has no such part.
+    Returned(&'a str, &'a str),
+    /// For a request, on the row that was asked. Its result is the reply.
+    Request(&'a str),
+    /// On the row that asked, with the reply. If the request has no such part, the result is the reply.
+    Replied(&'a str, &'a Value),
+    /// On the row that asked, with the reason that the request failed. If the request has no such part, nothing runs.
+    Failed(&'a str, &'a str),
     Connect,
     Disconnect,
     /// Decides whether a connection may go on. It only reads.
     Admit,
     /// A tick or a start hook. A tick's one argument is the milliseconds that its run stands for.
     Tick(&'a str),
+}
+
+impl<'a> Entry<'a> {
+    /// The name of the call or request, if a client may be told this run's result or failure.
+    pub fn answering(self) -> Option<&'a str> {
+        match self {
+            Self::Call(name) | Self::Request(name) | Self::Replied(name, _) | Self::Failed(name, _) => {
+                Some(name)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// One transaction's view of its shard, with its own writes. A row that it has placed in another
@@ -73,6 +91,11 @@ pub trait Host {
 
     /// Runs `handler` on `to`, once, wherever it is, in a later transaction.
     fn send(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String>;
+    /// The same, but `to` takes it after every earlier message that this run's row has sent to it in this way.
+    fn send_in_order(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String>;
+    /// Sends a request, whose reply comes back to this run's row and takes the place of this run's result.
+    /// A run may ask once.
+    fn ask(&mut self, to: RowId, request: &str, args: Cells) -> Result<(), String>;
     /// Runs `handler` on a row of this shard later, wherever it is by then. A row has one timer for
     /// each handler: setting it again replaces it.
     fn set_timer(&mut self, on: RowId, handler: &str, delay: Duration, args: Cells) -> Result<(), String>;

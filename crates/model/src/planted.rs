@@ -36,6 +36,10 @@ pub enum Bug {
     IgnoreAbsentMintedKeys,
     /// A call can create its own row again only in the key's home.
     RespawnOnlyAtHome,
+    /// A call whose request has failed is answered as committed.
+    ReportFailedExchangeAsCommitted,
+    /// A row takes an ordered message without waiting for its predecessor.
+    TakeOrderedMessagesAsTheyCome,
     /// An edge tells a client that its call was refused, although an earlier gateway may have run it.
     EdgePassesOnRefusal,
     /// An edge resumes a client on another gateway without the positions of shards that have left its frontier.
@@ -64,7 +68,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 29] = [
+    pub const ALL: [Self; 31] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -84,6 +88,8 @@ impl Bug {
         Self::ForgetSessionsBeyondLeases,
         Self::IgnoreAbsentMintedKeys,
         Self::RespawnOnlyAtHome,
+        Self::ReportFailedExchangeAsCommitted,
+        Self::TakeOrderedMessagesAsTheyCome,
         Self::EdgePassesOnRefusal,
         Self::EdgeForgetsFloors,
         Self::EdgeForgetsAnswers,

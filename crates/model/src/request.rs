@@ -4,6 +4,7 @@
 //! and says why. The asker keeps the order and tries again.
 
 use crate::access::Claims;
+use crate::leg::CallSite;
 use crate::log::Receipt;
 use crate::{
     CallId, Cells, Frontier, GatewayId, Key, NodeId, Position, RowId, SessionId, ShardId, TableId, Timestamp,
@@ -29,6 +30,7 @@ impl Request {
         match &self.ask {
             Ask::Call(call) => Some(call.id.caller),
             Ask::SearchArchives(search) => Some(search.id.caller),
+            Ask::Await { call, .. } => Some(call.caller),
             Ask::Presence(presence) => Some(presence.row.key()),
             Ask::Locate(_) | Ask::Load(_) | Ask::DeadLetters { .. } => None,
         }
@@ -51,6 +53,11 @@ pub enum Ask {
     },
     /// After a `Decline::SearchFirst`. It gets the call's first answer, or `Decline::NotArchived`.
     SearchArchives(ArchiveSearch),
+    /// After an `Outcome::Pending`, to the shard that it names. It is answered once the call's exchange has concluded.
+    Await {
+        call: CallId,
+        site: CallSite,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -180,6 +187,10 @@ pub enum Answer {
 pub enum Outcome {
     Committed(Value),
     Rejected(String),
+    /// The call has committed and sent a request, so its outcome is that of the exchange. No client is told this.
+    Pending,
+    /// The call committed, and then the request that it sent failed for this reason.
+    Failed(String),
 }
 
 /// This attempt did nothing of what it asked, and never will. A writer that is deposed with an attempt in its
@@ -204,6 +215,8 @@ pub enum Decline {
     NotArchived { highest: u64 },
     /// The caller has reached a limit that is its own.
     Limit(Limit),
+    /// The awaited exchange is still under way. The node keeps the attempt, and answers it when the exchange ends.
+    NotConcluded,
 }
 
 /// The limits that a shard puts on each caller.

@@ -184,7 +184,8 @@ impl Logic for Scheduler {
 /// The name that a run is charged to. No export can have a hook's.
 fn function_of(entry: Entry<'_>) -> &str {
     match entry {
-        Entry::Call(name) | Entry::Handler(name) | Entry::Returned(name) | Entry::Tick(name) => name,
+        Entry::Call(name) | Entry::Handler(name) | Entry::Returned(name, _) | Entry::Tick(name) => name,
+        Entry::Request(name) | Entry::Replied(name, _) | Entry::Failed(name, _) => name,
         Entry::Connect => "onConnect()",
         Entry::Admit => "onAdmit()",
         Entry::Disconnect => "onDisconnect()",

@@ -57,8 +57,8 @@ impl Operator {
     async fn deliver(&self, shard: ShardId, load: Load, writer: &mut NodeId) -> Result<()> {
         let count = load.rows.len();
         match self.ask_writer(shard, Ask::Load(load), writer).await? {
-            Outcome::Committed(_) => Ok(()),
-            Outcome::Rejected(why) => {
+            Outcome::Committed(_) | Outcome::Pending => Ok(()),
+            Outcome::Rejected(why) | Outcome::Failed(why) => {
                 Err(Error::Failed(format!("shard {shard} rejected {count} of the rows: {why}")))
             }
         }

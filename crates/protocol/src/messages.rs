@@ -246,6 +246,25 @@ pub enum Answer {
     Refused(Error),
     /// It may have taken effect, or may yet.
     Unknown,
+    /// The call committed and sent a request, which then failed. The game has dealt with that by this position.
+    /// Version 2 only.
+    Failed {
+        shard: ShardId,
+        position: Position,
+        reason: String,
+    },
+}
+
+impl Answer {
+    /// The transaction that the answer names, if it names one.
+    pub fn position(&self) -> Option<(ShardId, Position)> {
+        match *self {
+            Self::Committed { shard, position, .. }
+            | Self::Rejected { shard, position, .. }
+            | Self::Failed { shard, position, .. } => Some((shard, position)),
+            Self::Refused(_) | Self::Unknown => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

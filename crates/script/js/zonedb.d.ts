@@ -138,6 +138,11 @@ declare module "zonedb" {
 
     /** Runs `handler` on that row, once, wherever it is, in a later transaction. */
     send<F extends Fields>(table: AnyTable, key: Key, handler: Handler<F>, args?: Given<F>): void;
+    /**
+     * Runs `request` on that row, once, wherever it is, and then its `.replied()` or `.returned()` on this run's row.
+     * Whoever waits for this run's result gets the result of that instead. A run may ask once.
+     */
+    ask<F extends Fields, R>(table: AnyTable, key: Key, request: Request<F, R>, args?: Given<F>): void;
     /** Runs `handler` on a row of this zone later, wherever it is by then. Setting it again replaces it. */
     setTimer<F extends Fields>(
       table: AnyTable,
@@ -188,7 +193,15 @@ declare module "zonedb" {
   }
   export interface Handler<F extends Fields> {
     /** Runs on the sender's row if the message is rejected, or its row does not exist. */
-    returned(undo: (ctx: Context, args: Values<F>) => void): Handler<F>;
+    returned(undo: (ctx: Context, args: Values<F>, reason: string) => void): Handler<F>;
+    /** One row takes the messages of all ordered handlers from another row in the order that they were sent. */
+    ordered(): Handler<F>;
+  }
+  export interface Request<F extends Fields, R> {
+    /** Runs on the row that asked, with the request's result. Its own result takes the place of that one. */
+    replied(run: (ctx: Context, args: Values<F>, reply: R) => Plain | Plain[] | void): Request<F, R>;
+    /** Runs on the row that asked, if the request failed. Unless it asks again, the failure is passed on. */
+    returned(undo: (ctx: Context, args: Values<F>, reason: string) => void): Request<F, R>;
   }
 
   /** The first field is the key. At most one is a position or an owner. Export it: that gives it its name. */
@@ -204,6 +217,13 @@ declare module "zonedb" {
     params: F,
     run: (ctx: Context, args: Values<F>) => void,
   ): Handler<F>;
+  /** What `ctx.ask` runs. Like a call, it runs where its row is or would be created, and may return a value. */
+  export function request<F extends Fields, R extends Plain | Plain[] | void>(
+    params: F,
+    run: (ctx: Context, args: Values<F>) => R,
+  ): Request<F, R>;
+  /** A key that depends only on the text. A row with that key stands for the text in the whole world. */
+  export function keyOf(text: string): Key;
   /** Runs on the caller's row of `table` when a player comes online, and not when it merely reconnects. */
   export function onConnect(table: AnyTable, run: (ctx: Context) => void): unknown;
   export function onDisconnect(table: AnyTable, run: (ctx: Context) => void): unknown;

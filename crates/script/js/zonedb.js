@@ -179,16 +179,49 @@ class Query extends Declaration {
   }
 }
 
+/** A copy of a handler or request, with some of its parts replaced. */
+function amended(original, parts) {
+  const copy = new original.constructor(original.spec, original.run);
+  return Object.assign(copy, { ...original, number: copy.number }, parts);
+}
+
 class Handler extends Declaration {
   returned(undo) {
-    return Object.assign(new Handler(this.spec, this.run), { undo: runnable(undo) });
+    return amended(this, { undo: runnable(undo) });
   }
+  ordered() {
+    return amended(this, { isOrdered: true });
+  }
+}
+
+class Request extends Declaration {
+  returned(undo) {
+    return amended(this, { undo: runnable(undo) });
+  }
+  replied(onReply) {
+    return amended(this, { onReply: runnable(onReply) });
+  }
+}
+
+/** Rows are stored under these keys, so the result for a text must never change. */
+export function keyOf(text) {
+  need(typeof text === "string", "keyOf takes a string");
+  let [high, low] = [0x811c9dc5, 0x9e3779b9];
+  const stir = (unit) => {
+    high = Math.imul(high ^ unit, 0x01000193) + (low >>> 13);
+    low = Math.imul(low ^ high, 0x2c1b3c6d) ^ (high >>> 15);
+  };
+  for (let index = 0; index < text.length; index++) stir(text.charCodeAt(index));
+  for (let round = 0; round < 4; round++) stir(text.length);
+  return (high >>> 12) * 2 ** 32 + (low >>> 0);
 }
 
 export const table = (columns) => new Table({ table: fieldsOf(columns) });
 export const call = (on, params, run) =>
   new Call({ call: { table: numberOf(on), params: fieldsOf(params) } }, runnable(run));
 export const handler = (params, run) => new Handler({ handler: fieldsOf(params) }, runnable(run));
+export const request = (params, run) =>
+  amended(new Request({ request: fieldsOf(params) }, runnable(run)), { isRequest: true });
 export const onConnect = (on, run) => new Declaration({ connect: numberOf(on) }, runnable(run));
 export const onDisconnect = (on, run) => new Declaration({ disconnect: numberOf(on) }, runnable(run));
 export const onAdmit = (on, run) => new Declaration({ admit: numberOf(on) }, runnable(run));

@@ -101,6 +101,7 @@ pub(crate) fn for_game(cx: &Cx) -> JsResult<JsObject> {
         ("setTimer", Native(|run, args| set_timer(run.for_writing()?, args))),
         ("cancelTimer", Native(|run, args| cancel_timer(run.for_writing()?, args))),
         ("setInterval", Native(|run, args| set_interval(run.for_writing()?, args))),
+        ("ask", Native(|run, args| ask(run.for_writing()?, args))),
         ("random", Native(random)),
         ("reject", Native(reject)),
         ("log", Native(log)),
@@ -225,6 +226,9 @@ impl<'a> Run<'a> {
     pub fn report(&self, name: &str, failure: Failure, observer: Option<&Observer>) -> String {
         let (what, is_for_client) = match self.entry {
             Entry::Call(_) => (format!("the call `{name}`"), true),
+            Entry::Request(_) | Entry::Replied(..) | Entry::Failed(..) => {
+                (format!("the request `{name}`"), true)
+            }
             Entry::Admit => ("`onAdmit`".into(), true),
             _ => (format!("`{name}`"), false),
         };
@@ -269,10 +273,20 @@ impl<'a> Run<'a> {
     fn handler(&self, args: &Args) -> JsResult<&'a Routine> {
         let given = args.at(2);
         let handler = self.game.handlers.iter().find(|handler| handler.export == given);
-        handler.map_or_else(
-            || self.convert.fail("the third argument must be a handler that the game exports"),
-            Ok,
-        )
+        match handler {
+            Some(handler) if !handler.is_request => Ok(handler),
+            Some(_) => {
+                self.convert.fail("the third argument is a request: use ctx.ask, or declare a handler(...)")
+            }
+            None => self.convert.fail("the third argument must be a handler that the game exports"),
+        }
+    }
+
+    fn request(&self, args: &Args) -> JsResult<&'a Routine> {
+        let given = args.at(2);
+        let request = self.game.handlers.iter().find(|it| it.is_request && it.export == given);
+        let wrong = "the third argument of ctx.ask must be a request(...) that the game exports";
+        request.map_or_else(|| self.convert.fail(wrong), Ok)
     }
 
     fn arguments_for(&self, handler: &Routine, given: &Js) -> JsResult<Cells> {
@@ -386,8 +400,20 @@ fn between(run: &Run, args: &Args, last: usize) -> JsResult {
 fn send(run: &Run, args: &Args) -> JsResult {
     let ((_, to), handler) = (run.row(args)?, run.handler(args)?);
     let cells = run.arguments_for(handler, &args.at(3))?;
-    let sent = run.host().send(to, &handler.params.title, cells);
+    let name = &handler.params.title;
+    let sent = if handler.is_ordered {
+        run.host().send_in_order(to, name, cells)
+    } else {
+        run.host().send(to, name, cells)
+    };
     run.done(sent)
+}
+
+fn ask(run: &Run, args: &Args) -> JsResult {
+    let ((_, to), request) = (run.row(args)?, run.request(args)?);
+    let cells = run.arguments_for(request, &args.at(3))?;
+    let asked = run.host().ask(to, &request.params.title, cells);
+    run.done(asked)
 }
 
 fn set_timer(run: &Run, args: &Args) -> JsResult {

@@ -57,6 +57,7 @@ enum Spec {
     Table(Vec<FieldSpec>),
     Call { table: Number, params: Vec<FieldSpec>, key: Option<String>, roles: Option<Vec<String>> },
     Handler(Vec<FieldSpec>),
+    Request(Vec<FieldSpec>),
     Query { params: Vec<FieldSpec>, selects: Vec<queries::SelectSpec>, roles: Option<Vec<String>> },
     Connect(Number),
     Disconnect(Number),
@@ -181,6 +182,12 @@ impl Declared {
                 schema.calls.push(call);
             }
             Spec::Handler(specs) => self.handlers.push((name, by_id(params(Role::Handler, specs)?))),
+            Spec::Request(specs) => {
+                self.handlers.push((name, by_id(params(Role::Handler, specs)?)));
+                if !schema.extensions.contains(&Extension::Requests) {
+                    schema.extensions.push(Extension::Requests);
+                }
+            }
             Spec::Query { params: specs, selects, roles } => {
                 self.access.queries.extend(required(roles));
                 let query = queries::read(name, params(Role::Query, specs)?, selects, schema, reading)?;

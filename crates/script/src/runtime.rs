@@ -64,6 +64,10 @@ pub(crate) struct Routine {
     pub other_names: Vec<String>,
     run: Function<'static>,
     undo: Option<Function<'static>>,
+    on_reply: Option<Function<'static>>,
+    /// Whether `request(...)` declared it. Requests are listed among the handlers.
+    pub is_request: bool,
+    pub is_ordered: bool,
 }
 
 impl Runtime {
@@ -84,11 +88,15 @@ impl Logic for Runtime {
     fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
         let Self { observer, watchdog, bindings, ctx, engine } = self;
         let Some(routine) = bindings.routine(entry)? else { return Ok(Value::Null) };
-        let function = match entry {
-            Entry::Returned(name) => {
-                routine.undo.as_ref().ok_or_else(|| format!("`{name}` has no .returned()"))?
+        let (function, third) = match (entry, &routine.undo, &routine.on_reply) {
+            (Entry::Returned(name, _), None, _) => return Err(format!("`{name}` has no .returned()")),
+            (Entry::Failed(..), None, _) => return Ok(Value::Null),
+            (Entry::Replied(_, reply), _, None) => return Ok(reply.clone()),
+            (Entry::Returned(_, reason) | Entry::Failed(_, reason), Some(undo), _) => {
+                (undo, Some(Value::Text(reason.into())))
             }
-            _ => &routine.run,
+            (Entry::Replied(_, reply), _, Some(on_reply)) => (on_reply, Some(reply.clone())),
+            _ => (&routine.run, None),
         };
         let run = Run::new(bindings, entry, host);
         let invoke = || {
@@ -101,8 +109,13 @@ impl Logic for Runtime {
                 }
                 return Ok(Value::Null);
             }
-            let returned: Js = function.call((ctx.clone(), convert.arguments(&routine.params, args)?))?;
-            if let Entry::Call(_) = entry { convert.outcome(&returned) } else { Ok(Value::Null) }
+            let args = convert.arguments(&routine.params, args)?;
+            let returned: Js = match &third {
+                Some(third) => function.call((ctx.clone(), args, convert.to_js(third.clone())?))?,
+                None => function.call((ctx.clone(), args))?,
+            };
+            let has_result = matches!(entry, Entry::Call(_) | Entry::Request(_) | Entry::Replied(..));
+            if has_result { convert.outcome(&returned) } else { Ok(Value::Null) }
         };
         let report = |failure| run.report(&routine.params.title, failure, observer.as_ref());
         let attempt = || {
@@ -142,6 +155,9 @@ impl Bindings {
             let export: JsObject = engine.exports.get(name)?;
             let (run, undo) = (export.get("run")?, export.get("undo")?);
             Ok(Routine {
+                on_reply: export.get("onReply")?,
+                is_request: export.contains_key("isRequest")?,
+                is_ordered: export.contains_key("isOrdered")?,
                 export: export.into_value(),
                 params: Shape::new(cx, name, None, params)?,
                 other_names: Vec::new(),
@@ -181,7 +197,11 @@ impl Bindings {
             Entry::Call(name) => {
                 self.calls.get(name).map(Some).ok_or_else(|| format!("the game has no call `{name}`"))
             }
-            Entry::Handler(name) | Entry::Returned(name) => {
+            Entry::Handler(name)
+            | Entry::Returned(name, _)
+            | Entry::Request(name)
+            | Entry::Replied(name, _)
+            | Entry::Failed(name, _) => {
                 let handler = self.handlers.iter().find(|handler| handler.params.title == name);
                 handler.map(Some).ok_or_else(|| format!("the game has no handler `{name}`"))
             }

@@ -14,7 +14,7 @@ use crate::archives::{ArchiveRef, Found};
 use crate::sessions::{Earlier, Ran, Session, Sessions};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use zonedb_model::request::{Answer, Call, Decline, Limit};
+use zonedb_model::request::{Answer, Call, Decline, Limit, Outcome};
 use zonedb_model::{CallId, Key, Position, SessionId, ShardId, Timestamp, rare};
 
 /// A session holds little if it takes no more than this part of its caller's quota, which is usually 4 KiB.
@@ -109,6 +109,15 @@ impl Calls {
     /// The lowest number whose outcome is to be kept once `call` has run.
     pub fn keep_from(&self, call: &Call, limits: &Limits) -> u64 {
         self.session(call.id).map_or(call.settled_below, |it| it.keep_from(call.settled_below, limits))
+    }
+
+    /// The positions in `shard` of the calls that asked, and that `call` says will not be sent again.
+    pub fn pending_settled_by(&self, call: &Call, shard: ShardId) -> Vec<Position> {
+        let settled = self.session(call.id).into_iter().flat_map(|it| it.settled(call.settled_below));
+        settled
+            .filter(|ran| ran.outcome == Outcome::Pending && ran.shard == shard)
+            .map(|ran| ran.position)
+            .collect()
     }
 
     /// The latest birth of any call that has run on the row.

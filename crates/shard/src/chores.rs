@@ -103,6 +103,7 @@ impl Transaction<'_> {
             self.prune_calls();
             self.prune_sessions();
             self.prune_archives();
+            self.prune_exchanges();
             self.writer.move_budgets.prune(self.wall);
         }
     }

@@ -51,8 +51,5 @@ fn source(dead: &DeadLetter) -> (Option<Key>, String) {
 
 /// About what it takes in memory.
 fn bytes(dead: &DeadLetter) -> usize {
-    size_of::<DeadLetter>()
-        + dead.letter.handler.len()
-        + dead.letter.args.view().bytes().len()
-        + dead.reason.len()
+    size_of::<DeadLetter>() + dead.letter.variable_bytes() + dead.reason.len()
 }

@@ -10,6 +10,7 @@ use crate::state::{Note, State};
 use crate::transaction::Transaction;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use zonedb_model::leg::Leg;
 use zonedb_model::log::{Cause, Change, DeadLetter, Fate, Letter};
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
@@ -73,43 +74,55 @@ impl Transaction<'_> {
     }
 
     pub fn deliver(&mut self, context: &mut Context, letter: &Letter) -> Cause {
-        let addressee = letter.addressee();
-        let fate = if let Some(via) = self.state.route(addressee) {
-            rare!("shard: letter forwarded");
-            self.send(letter.clone(), via);
-            Fate::Forwarded
-        } else {
-            match self.handle(context, letter, addressee) {
-                Ok(()) => Fate::Handled,
-                Err(reason) if letter.returning => self.bury(letter, reason),
-                Err(reason) => {
-                    rare!("shard: letter returned");
-                    let via = self.state.first_hop(letter.from, self.wall);
-                    self.send(Letter { returning: true, ..letter.clone() }, via);
-                    Fate::Returned { reason }
-                }
+        let fate = match (&letter.leg, self.state.route(letter.addressee())) {
+            (Leg::Conclusion(site, outcome), _) => self.take_conclusion(letter, *site, outcome),
+            (_, Some(via)) => {
+                rare!("shard: letter forwarded");
+                self.send(letter.clone(), via);
+                Fate::Forwarded
             }
+            (Leg::Sent | Leg::Returned { .. } | Leg::ReturnedWithoutReason, None) => {
+                self.take_message(context, letter)
+            }
+            (Leg::Request(waiting), None) => self.take_request(context, letter, waiting),
+            (Leg::Reply(waiting, reply), None) => self.take_reply(context, letter, waiting, reply),
+            (Leg::Ordered { after }, None) => self.take_ordered(context, letter, *after),
+            (Leg::OrderedTaken, None) => self.take_acknowledgement(letter),
+            (Leg::OrderedClosed { last }, None) => self.take_close(letter, *last),
         };
         Cause::Message { letter: letter.clone(), fate }
     }
 
-    fn handle(&mut self, context: &mut Context, letter: &Letter, row: RowId) -> Result<(), String> {
-        // What a zone's tick has sent comes back to that zone, where no row stands for it.
-        if !(self.state.rows.contains_key(&row) || letter.returning && row.is_zone()) {
-            return Err(format!("there is no row with the key {}", row.key()));
-        }
-        let (entry, sender) = match letter.returning {
-            false => (Entry::Handler(&letter.handler), letter.from),
-            true => (Entry::Returned(&letter.handler), letter.to),
+    /// Runs a message's handler, or the handler's `.returned()` if the message has come back.
+    pub fn take_message(&mut self, context: &mut Context, letter: &Letter) -> Fate {
+        let entry = match &letter.leg {
+            Leg::Returned { reason } => Entry::Returned(&letter.handler, reason),
+            Leg::ReturnedWithoutReason => Entry::Returned(&letter.handler, ""),
+            _ => Entry::Handler(&letter.handler),
         };
-        let origin = letter.origin;
-        let scene = Scene { row, caller: origin.map(|call| call.caller), sender: Some(sender), origin };
-        let (_, plan) = self.run(context, entry, &letter.args, scene)?;
-        self.carry_out(plan, context.schema);
-        Ok(())
+        let scene = Scene::of(letter);
+        // What a zone's tick has sent comes back to that zone, where no row stands for it.
+        if !(self.state.rows.contains_key(&scene.row) || letter.is_returning() && scene.row.is_zone()) {
+            return self.send_back(letter, format!("there is no row with the key {}", scene.row.key()));
+        }
+        match self.run(context, entry, &letter.args, scene) {
+            Ok((_, plan)) => self.carry_out(plan, context.schema),
+            Err(reason) => return self.send_back(letter, reason),
+        }
+        Fate::Handled
     }
 
-    fn bury(&mut self, letter: &Letter, reason: String) -> Fate {
+    /// Returns a message that has failed to its sender. One that has failed there too becomes a dead letter.
+    pub fn send_back(&mut self, letter: &Letter, reason: String) -> Fate {
+        let Some(leg) = letter.leg.after_failure(&reason) else { return self.bury(letter, reason) };
+        rare!("shard: letter returned");
+        let via = self.state.first_hop(letter.from, self.wall);
+        self.send(Letter { leg, ..letter.clone() }, via);
+        Fate::Returned { reason }
+    }
+
+    /// Keeps a message as a dead letter.
+    pub fn bury(&mut self, letter: &Letter, reason: String) -> Fate {
         rare!("shard: dead letter");
         self.writer.log(format!("a `{}` message became a dead letter: {reason}", letter.handler));
         let dead = DeadLetter { letter: letter.clone(), reason: reason.clone(), position: self.position() };

@@ -15,7 +15,8 @@ use rand::RngCore;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_model::access::Claims;
-use zonedb_model::log::{Letter, LetterId, TimerRequest};
+use zonedb_model::leg::Leg;
+use zonedb_model::log::{Letter, TimerRequest};
 use zonedb_model::logic::Host;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Schema, Table};
@@ -37,6 +38,14 @@ pub struct Scene {
     pub origin: Option<CallId>,
 }
 
+impl Scene {
+    /// For the run that takes a message.
+    pub fn of(letter: &Letter) -> Self {
+        let (sender, origin) = (if letter.is_returning() { letter.to } else { letter.from }, letter.origin);
+        Self { row: letter.addressee(), caller: origin.map(|call| call.caller), sender: Some(sender), origin }
+    }
+}
+
 /// All that a run has asked for.
 #[derive(Default)]
 pub struct Effects {
@@ -52,6 +61,13 @@ pub struct Effects {
     pub emptied: BTreeSet<RowId>,
     /// The row of a player who is kicked, and the reason.
     pub kick: Option<(RowId, String)>,
+}
+
+impl Effects {
+    /// Whether the run has sent a request.
+    pub fn has_asked(&self) -> bool {
+        self.letters.iter().any(|letter| matches!(letter.leg, Leg::Request(_)))
+    }
 }
 
 pub struct Draft<'a> {
@@ -213,6 +229,39 @@ impl<'a> Draft<'a> {
         let requests = self.effects.timer_requests.entry(on).or_default();
         requests.retain(|earlier| earlier.handler() != request.handler());
         requests.push(request);
+    }
+
+    fn post(&mut self, to: RowId, handler: &str, args: Cells, leg: Leg) -> Result<(), String> {
+        let index = self.effects.letters.len();
+        if index >= LETTERS_PER_TRANSACTION {
+            return Err(format!("a transaction may send at most {LETTERS_PER_TRANSACTION} messages"));
+        }
+        let queued = self.state.queued_bytes(self.state.first_hop(to, self.wall));
+        let runaway = self.writer.limits.queue_bytes.max(1 << 20).saturating_mul(RUNAWAY_QUEUE_FACTOR);
+        if queued >= runaway {
+            return Err(format!(
+                "{queued} bytes of messages are waiting already on the way to {}",
+                self.name(to)
+            ));
+        }
+        let caller = self.scene.origin.map(|call| call.caller);
+        if self.writer.dead_letters.forbids(caller, handler, self.writer.limits.dead_letter_bytes) {
+            return Err(format!(
+                "this zone is full of dead letters, among them `{handler}` messages like this one: \
+                 an operator must clear them with `zonedb dead-letters --clear`"
+            ));
+        }
+        self.spend_on_handler(handler, &args)?;
+        self.effects.letters.push(Letter {
+            id: self.state.letter_id(index as u16),
+            from: self.scene.row,
+            to,
+            handler: handler.to_owned(),
+            args,
+            origin: self.scene.origin,
+            leg,
+        });
+        Ok(())
     }
 
     fn erase(&mut self, id: RowId) {
@@ -377,36 +426,19 @@ impl Host for Draft<'_> {
     }
 
     fn send(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String> {
-        let index = self.effects.letters.len();
-        if index >= LETTERS_PER_TRANSACTION {
-            return Err(format!("a transaction may send at most {LETTERS_PER_TRANSACTION} messages"));
+        self.post(to, handler, args, Leg::Sent)
+    }
+
+    fn send_in_order(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String> {
+        self.state.check_ordered(self.scene.row, to)?;
+        self.post(to, handler, args, Leg::Ordered { after: None })
+    }
+
+    fn ask(&mut self, to: RowId, request: &str, args: Cells) -> Result<(), String> {
+        if self.effects.has_asked() {
+            return Err("a run may ask only once: ask again from the first request's .replied()".into());
         }
-        let queued = self.state.queued_bytes(self.state.first_hop(to, self.wall));
-        let runaway = self.writer.limits.queue_bytes.max(1 << 20).saturating_mul(RUNAWAY_QUEUE_FACTOR);
-        if queued >= runaway {
-            return Err(format!(
-                "{queued} bytes of messages are waiting already on the way to {}",
-                self.name(to)
-            ));
-        }
-        let caller = self.scene.origin.map(|call| call.caller);
-        if self.writer.dead_letters.forbids(caller, handler, self.writer.limits.dead_letter_bytes) {
-            return Err(format!(
-                "this zone is full of dead letters, among them `{handler}` messages like this one: \
-                 an operator must clear them with `zonedb dead-letters --clear`"
-            ));
-        }
-        self.spend_on_handler(handler, &args)?;
-        self.effects.letters.push(Letter {
-            id: LetterId { shard: self.state.id, position: self.state.position.next(), index: index as u16 },
-            from: self.scene.row,
-            to,
-            handler: handler.to_owned(),
-            args,
-            origin: self.scene.origin,
-            returning: false,
-        });
-        Ok(())
+        self.post(to, request, args, Leg::Request(Box::default()))
     }
 
     fn set_timer(&mut self, on: RowId, handler: &str, delay: Duration, args: Cells) -> Result<(), String> {

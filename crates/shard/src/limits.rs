@@ -67,6 +67,11 @@ pub const LETTERS_PER_TRANSACTION: usize = 4096;
 pub const TIMERS_PER_ROW: usize = 64;
 pub const HANDLER_NAME_BYTES: usize = 128;
 pub const RESULT_BYTES: usize = 16 << 10;
+/// So many requests of one exchange may wait for a reply at once. Each message carries the arguments of them all.
+pub const OPEN_REQUESTS_PER_EXCHANGE: usize = 8;
+/// Sending fails once so many ordered messages from one row to another are unacknowledged. That bounds what the
+/// receiver may have to hold.
+pub const UNACKNOWLEDGED_ORDERED_MESSAGES: usize = 4096;
 
 /// No transaction may add more than this to the log, whatever one row has come to own. A node whose disk is 512 MiB
 /// behind takes that disk for failed.

@@ -124,9 +124,11 @@ impl Weighed for Envelope {
 
 impl Weighed for Arc<Errand> {
     fn weight(&self) -> usize {
-        size_of::<Errand>()
+        // The sum of the weights is part of the checkpoint, so it must not depend on the sizes of types.
+        const OVERHEAD_BYTES: usize = 112;
+        OVERHEAD_BYTES
             + match &**self {
-                Errand::Letter(letter) => letter.handler.len() + letter.args.view().bytes().len(),
+                Errand::Letter(letter) => letter.variable_bytes(),
                 Errand::Chase { rows, .. } | Errand::Delete { rows, .. } => size_of_val(&rows[..]),
             }
     }

@@ -8,11 +8,12 @@
 use crate::calls::Calls;
 use crate::draft::Effects;
 use crate::mail::{Content, Errand};
-use crate::papers::{Papers, Pointer, Trail};
+use crate::papers::{Extras, Papers, Pointer, Trail};
 use crate::state::{Note, State};
 use crate::transaction::Transaction;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use zonedb_model::leg::{Leg, Waiting};
 use zonedb_model::log::{Change, Transit};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
@@ -52,6 +53,14 @@ impl Plan {
             && kick.is_none()
             && writes.iter().all(|(id, cells)| state.rows.get(id) == cells.as_ref())
             && timers.iter().all(|(&row, timers)| state.timers_of(row) == timers)
+    }
+
+    /// If the run has asked: who waits for that request. The run leaves this empty.
+    pub fn request(&mut self) -> Option<&mut Waiting> {
+        self.effects.letters.iter_mut().find_map(|letter| match &mut letter.leg {
+            Leg::Request(waiting) => Some(&mut **waiting),
+            _ => None,
+        })
     }
 }
 
@@ -135,9 +144,10 @@ impl Transaction<'_> {
     }
 
     pub fn carry_out(&mut self, plan: Plan, schema: &Schema) {
-        let Effects { writes, timers, timer_requests, letters, minted, emptied: _, kick } = plan.effects;
+        let Effects { writes, timers, timer_requests, mut letters, minted, emptied: _, kick } = plan.effects;
         // This comes first, so that the kick goes along if its row moves or is deleted.
         kick.into_iter().for_each(|(row, reason)| self.kick(row, reason));
+        letters.iter_mut().for_each(|letter| self.chain(letter));
         for (row, requests) in timer_requests {
             self.timer_requests.extend(requests.into_iter().map(|request| (row, request)));
         }
@@ -204,20 +214,20 @@ impl Transaction<'_> {
 
     /// Takes a key's papers out of the books for the next envelope to `to`, and leaves a pointer.
     fn hand_over(&mut self, id: RowId, to: ShardId, schema: &Schema) -> Papers {
-        let calls = self.take_calls(id);
+        let (calls, order) = (self.take_calls(id), self.take_order(id));
         let books = &self.state.books;
         let mut papers = Papers {
             id,
             trail: books.trails.get(&id).map(|trail| Trail::clone(trail)).unwrap_or_default(),
             timers: self.writer.agenda.timers(self.state, id).to_vec(),
             calls,
-            leases: books.leases.get(&id).cloned(),
+            extras: Extras { leases: books.leases.get(&id).cloned(), order },
         };
         if papers.trail.hops > 0 {
             self.note(Note::Trail(id, None));
         }
         self.set_timers(id, Vec::new());
-        if papers.leases.is_some() {
+        if papers.extras.leases.is_some() {
             self.note(Note::Leases(id, None));
         }
         let forgotten = self.state.books.forgotten;
@@ -257,7 +267,10 @@ impl Transaction<'_> {
             self.writer.age.observe_birth(calls.latest_birth());
             self.note(Note::Calls(id, Some(calls.clone())));
         }
-        if let Some(leases) = &papers.leases {
+        for (slot, entry) in &papers.extras.order {
+            self.note(Note::Order(id, *slot, Some(entry.clone())));
+        }
+        if let Some(leases) = &papers.extras.leases {
             self.note(Note::Leases(id, Some(leases.clone())));
             self.writer.lease_watch.check_soon(id);
         }

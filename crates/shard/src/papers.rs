@@ -5,8 +5,9 @@
 
 use crate::calls::Calls;
 use crate::leases::Leases;
+use crate::ordering::Order;
 use crate::timers::Timer;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use std::sync::Arc;
 use zonedb_model::{Frontier, RowId, Seq, ShardId, Timestamp};
 
@@ -16,7 +17,44 @@ pub struct Papers {
     pub trail: Trail,
     pub timers: Vec<Timer>,
     pub calls: Option<Arc<Calls>>,
+    pub extras: Extras,
+}
+
+/// The papers that few rows have.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(from = "StoredExtras<Leases, Order>")]
+pub struct Extras {
     pub leases: Option<Leases>,
+    pub order: Order,
+}
+
+/// The first two variants are encoded as the `Option` that logs once had here.
+#[derive(Serialize, Deserialize)]
+enum StoredExtras<L, O> {
+    None,
+    Leases(L),
+    WithOrder(Option<L>, O),
+}
+
+impl Serialize for Extras {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let stored = match &self.leases {
+            leases if !self.order.is_empty() => StoredExtras::WithOrder(leases.as_ref(), &self.order),
+            Some(leases) => StoredExtras::Leases(leases),
+            None => StoredExtras::None,
+        };
+        stored.serialize(serializer)
+    }
+}
+
+impl From<StoredExtras<Leases, Order>> for Extras {
+    fn from(stored: StoredExtras<Leases, Order>) -> Self {
+        match stored {
+            StoredExtras::None => Self { leases: None, order: Order::new() },
+            StoredExtras::Leases(leases) => Self { leases: Some(leases), order: Order::new() },
+            StoredExtras::WithOrder(leases, order) => Self { leases, order },
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -59,7 +59,7 @@ impl Parked {
 /// Part of the checkpoint, so it must not depend on the sizes of types.
 fn weight(letter: &Letter) -> usize {
     const OVERHEAD_BYTES: usize = 128;
-    OVERHEAD_BYTES + letter.handler.len() + letter.args.view().bytes().len()
+    OVERHEAD_BYTES + letter.variable_bytes()
 }
 
 /// What a writer knows of the ways round stopped shards.

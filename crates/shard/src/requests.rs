@@ -26,6 +26,7 @@ impl Transaction<'_> {
             Ask::Load(load) => return self.load(context.schema, load),
             Ask::DeadLetters { after, clear } => return self.dead_letters(*after, *clear),
             Ask::SearchArchives(search) => return self.serve_search(search),
+            Ask::Await { site, .. } => return self.serve_await(site.position),
             Ask::Call(call) => call.row,
             Ask::Locate(row) => *row,
             Ask::Presence(presence) => presence.row,
@@ -36,7 +37,11 @@ impl Transaction<'_> {
         match &request.ask {
             Ask::Call(call) => self.call(context, call),
             Ask::Presence(presence) => self.presence(context, presence),
-            Ask::Locate(_) | Ask::SearchArchives(_) | Ask::Load(_) | Ask::DeadLetters { .. } => {
+            Ask::Locate(_)
+            | Ask::SearchArchives(_)
+            | Ask::Await { .. }
+            | Ask::Load(_)
+            | Ask::DeadLetters { .. } => {
                 let exists = self.state.rows.contains_key(&row);
                 self.answer(Cause::Upkeep, Outcome::Committed(Value::Bool(exists)))
             }
@@ -101,9 +106,16 @@ impl Transaction<'_> {
                 rare!("shard: call declined for its caller's large moves");
                 return self.reply(Err(Decline::Limit(Limit::LargeMoves)));
             }
-            Ok((value, plan)) => (Outcome::Committed(value), Some(plan)),
+            Ok((value, mut plan)) => {
+                let has_asked = self.open_exchange(&mut plan);
+                (if has_asked { Outcome::Pending } else { Outcome::Committed(value) }, Some(plan))
+            }
             Err(reason) => (Outcome::Rejected(shorten(reason)), None),
         };
+
+        if !self.state.books.exchanges.is_empty() {
+            self.settle_exchanges(call);
+        }
 
         // The record is written first, so that it goes along if the call moves or deletes its row.
         self.writer.age.observe_birth(call.born);

@@ -11,6 +11,8 @@ use zonedb_model::{Key, Position, SessionId, ShardId, Timestamp, Value, rare};
 /// What a session and an outcome count as in the limits, in bytes, beside the outcome's value or reason.
 const SESSION_OVERHEAD_BYTES: usize = 128;
 const OUTCOME_OVERHEAD_BYTES: usize = 16;
+/// What a call that has asked counts as, for the outcome that its shard keeps elsewhere.
+const PENDING_BYTES: usize = 128;
 /// More sessions than this are kept in a tree, so that a new one does not move all the others.
 const LISTED_MAX: usize = 32;
 
@@ -61,6 +63,11 @@ impl Session {
         let ran = &self.recent[self.recent.binary_search_by_key(&number, |ran| ran.number).ok()?];
         rare!("shard: call answered from its record");
         Some(Answer::Done { shard: ran.shard, position: ran.position, outcome: ran.outcome.clone() })
+    }
+
+    /// The calls below `settled_below` whose outcomes are still here.
+    pub fn settled(&self, settled_below: u64) -> impl Iterator<Item = &Ran> {
+        self.recent.iter().take_while(move |ran| ran.number < settled_below)
     }
 
     /// Whether it holds an outcome that the client may still ask for.
@@ -124,7 +131,8 @@ fn bytes_of(outcomes: &[Ran]) -> usize {
 fn outcome_bytes(outcome: &Outcome) -> usize {
     match outcome {
         Outcome::Committed(value) => value_bytes(value),
-        Outcome::Rejected(reason) => reason.len(),
+        Outcome::Rejected(reason) | Outcome::Failed(reason) => reason.len(),
+        Outcome::Pending => PENDING_BYTES,
     }
 }
 

@@ -83,6 +83,8 @@ pub struct Writer {
     pub age: Age,
     pub move_budgets: MoveBudgets,
     pub dead_letters: DeadLetterCounts,
+    /// The exchanges that have ended since the node last asked, by their calls' positions.
+    pub ended_exchanges: Vec<(Position, Held)>,
     pub random: SmallRng,
     pub lines: Vec<String>,
     /// A second of the wall clock, and how many failed calls have had details to log in it.
@@ -205,6 +207,7 @@ impl Shard {
             age: Age::default(),
             move_budgets: MoveBudgets::default(),
             dead_letters: DeadLetterCounts::of(&self.state),
+            ended_exchanges: Vec::new(),
             random: SmallRng::seed_from_u64(seed),
             lines: Vec::new(),
             details_logged: (0, 0),
@@ -343,6 +346,12 @@ impl Shard {
     /// The ticks, repeating timers and start hooks that have lately failed or been late. A follower has none.
     pub fn tick_troubles(&self) -> Vec<TickTrouble> {
         self.writer.as_ref().map(|writer| writer.tick_health.troubles()).unwrap_or_default()
+    }
+
+    /// The exchanges that have ended since this was last called. Each has its call's position, and the reply for the
+    /// attempts that were declined with `Decline::NotConcluded`.
+    pub fn take_ended_exchanges(&mut self) -> Vec<(Position, Held)> {
+        std::mem::take(&mut self.writing().1.ended_exchanges)
     }
 
     /// The shards for which there are unacknowledged envelopes. A new writer starts its couriers from this.

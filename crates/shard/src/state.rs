@@ -5,8 +5,10 @@
 
 use crate::archives::Archive;
 use crate::calls::{Called, Calls};
+use crate::exchanges::Exchange;
 use crate::leases::Leases;
 use crate::mail::{Ack, Envelope, Errand, Queue};
+use crate::ordering::{self, Order, Slot};
 use crate::papers::{Pointer, Trail};
 use crate::parked::Parked;
 use crate::sessions::Earlier;
@@ -19,7 +21,7 @@ use std::hash::Hash;
 use std::mem::replace;
 use std::sync::Arc;
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::log::{Batch, Change, DeadLetter, Letter, LoneUpdate, Receipt, Txn};
+use zonedb_model::log::{Batch, Change, DeadLetter, Letter, LetterId, LoneUpdate, Receipt, Txn};
 use zonedb_model::request::Outcome;
 use zonedb_model::{
     Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Sieve, Stamp, Timestamp,
@@ -70,6 +72,12 @@ pub struct Books {
     /// One for each tick that has ever changed something in this zone.
     #[serde(skip)]
     pub ticks: Vec<LastRun>,
+    /// The calls that ran here and asked, by their positions. A checkpoint has them as notes.
+    #[serde(skip)]
+    pub exchanges: FastMap<Position, Arc<Exchange>>,
+    /// For the rows that have ordered messages under way. None is empty. A checkpoint has them as notes.
+    #[serde(skip)]
+    pub orders: FastMap<RowId, Order>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,6 +128,8 @@ pub enum Note {
     TickRan(LastRun),
     /// A later one, of the tick at this index in `Books::ticks`.
     TickContinued(usize, RowId),
+    Exchange(Position, Option<Arc<Exchange>>),
+    Order(RowId, Slot, Option<ordering::Entry>),
 }
 
 /// How to take back one step. They are applied last first.
@@ -199,6 +209,11 @@ impl State {
         }
         let next = self.books.pointers.get(&row).map_or(self.grid.home(row.key()), |pointer| pointer.to);
         (next != self.id).then_some(next)
+    }
+
+    /// The id of a message that the next transaction sends.
+    pub fn letter_id(&self, index: u16) -> LetterId {
+        LetterId { shard: self.id, position: self.position.next(), index }
     }
 
     /// The bytes waiting for `to`, which may be this shard.
@@ -312,6 +327,10 @@ impl Books {
         let mut notes = Vec::new();
         notes.extend(self.started.iter().cloned().map(Note::ZoneStarted));
         notes.extend(self.ticks.iter().cloned().map(Note::TickRan));
+        notes.extend(self.exchanges.iter().map(|(at, exchange)| Note::Exchange(*at, Some(exchange.clone()))));
+        for (row, order) in &self.orders {
+            notes.extend(order.iter().map(|(slot, entry)| Note::Order(*row, *slot, Some(entry.clone()))));
+        }
         notes
     }
 
@@ -323,6 +342,8 @@ impl Books {
             Note::Pointer(row, to) => Undo::Note(Note::Pointer(row, put(&mut self.pointers, row, to))),
             Note::Timers(row, timers) => Undo::Note(Note::Timers(row, put(&mut self.timers, row, timers))),
             Note::Leases(row, leases) => Undo::Note(Note::Leases(row, put(&mut self.leases, row, leases))),
+            Note::Exchange(at, new) => Undo::Note(Note::Exchange(at, put(&mut self.exchanges, at, new))),
+            Note::Order(row, slot, new) => Undo::Note(Note::Order(row, slot, self.put_order(row, slot, new))),
             Note::Forgotten(born) => Undo::Note(Note::Forgotten(replace(&mut self.forgotten, born))),
             Note::Minted(count) => Undo::Note(Note::Minted(replace(&mut self.minted, count))),
             Note::GameVersion(new) => Undo::Note(Note::GameVersion(replace(&mut self.game_version, new))),

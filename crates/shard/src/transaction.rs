@@ -75,16 +75,22 @@ impl<'a> Transaction<'a> {
             return Err(format!("a result may take at most {RESULT_BYTES} bytes"));
         }
         let effects: Effects = draft.effects;
+        if let Some(name) = entry.answering().filter(|_| value != Value::Null && effects.has_asked()) {
+            return Err(format!(
+                "`{name}` both asks and returns a value: return it from the request's .replied()"
+            ));
+        }
         let plan = self.plan(effects, scene.origin);
         Ok((value, plan.map_err(|details| self.rejection_for(entry, details))?))
     }
 
     /// A call's rejection goes to its caller, so the sizes and keys in it go to the log instead.
     fn rejection_for(&mut self, entry: Entry, details: String) -> String {
-        let Entry::Call(name) = entry else { return details };
+        let Some(name) = entry.answering() else { return details };
         let public = without_numbers(&details);
         if public != details {
-            self.writer.log_details(self.wall, &format!("the call `{name}` failed: {details}"));
+            let kind = if let Entry::Call(_) = entry { "call" } else { "request" };
+            self.writer.log_details(self.wall, &format!("the {kind} `{name}` failed: {details}"));
         }
         public
     }
@@ -157,10 +163,15 @@ impl<'a> Transaction<'a> {
 
     pub fn send(&mut self, letter: Letter, via: ShardId) {
         if self.park(&letter, via) {
-            self.sent.push(Sent { letter, via: self.state.id });
+            self.record_held(&letter);
         } else {
             self.send_via(letter, via);
         }
+    }
+
+    /// Logs a message that stays in this shard's books as one that the shard has sent to itself.
+    pub fn record_held(&mut self, letter: &Letter) {
+        self.sent.push(Sent { letter: letter.clone(), via: self.state.id });
     }
 
     /// Sends a message that way even if the shard is said to have stopped.

@@ -181,7 +181,7 @@ impl Sim {
         let client = &mut self.clients[index];
         match event {
             client::Event::Answer { number, answer } => {
-                let is_acknowledged = matches!(answer, Answer::Committed { .. } | Answer::Rejected { .. });
+                let is_acknowledged = answer.position().is_some();
                 let is_excused = answer == Answer::Unknown && self.scenario.confounds_births();
                 if client.bot.probe == Some(number) {
                     client.has_probed |= is_acknowledged || is_excused;

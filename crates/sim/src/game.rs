@@ -47,7 +47,13 @@ impl Edition {
 }
 
 fn extended() -> String {
-    ["import { onConnect, onDisconnect } from \"zonedb\";", DRIFTMERE, include_str!("extension.ts")].concat()
+    [
+        "import { onConnect, onDisconnect } from \"zonedb\";",
+        DRIFTMERE,
+        include_str!("extension.ts"),
+        include_str!("exchanges.ts"),
+    ]
+    .concat()
 }
 
 /// The source as it is, and with other tables in the view and the city.

@@ -199,6 +199,16 @@ fn it_finds_a_respawn_that_is_rejected_away_from_home() {
 }
 
 #[test]
+fn it_finds_a_failed_exchange_that_is_answered_as_committed() {
+    is_found(Bug::ReportFailedExchangeAsCommitted, &["C11"]);
+}
+
+#[test]
+fn it_finds_an_ordered_message_that_overtakes_another() {
+    is_found(Bug::TakeOrderedMessagesAsTheyCome, &["C12"]);
+}
+
+#[test]
 fn it_finds_an_edge_that_passes_on_the_refusal_of_a_call_that_it_sent_twice() {
     is_found_with(Some(Focus::Moves), Bug::EdgePassesOnRefusal, &["refused in every attempt, and ran"]);
 }

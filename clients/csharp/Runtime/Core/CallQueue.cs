@@ -81,7 +81,7 @@ namespace ZoneDb
 
         public void OnAnswer(long number, Answer answer)
         {
-            if (answer.Outcome == Outcome.Committed || answer.Outcome == Outcome.Rejected) Answered.Raise(answer.Shard, answer.Position);
+            if (answer.Outcome != Outcome.Refused && answer.Outcome != Outcome.Unknown) Answered.Raise(answer.Shard, answer.Position);
             Unanswered call;
             if (!unanswered.TryGetValue(number, out call)) return;
             // A refusal ends a call, so any earlier attempt went unanswered, and may have run.

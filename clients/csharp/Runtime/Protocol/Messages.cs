@@ -187,7 +187,7 @@ namespace ZoneDb
 
         static Answer ReadAnswer(ref Reader reader)
         {
-            var outcome = (Outcome)reader.Choice(4);
+            var outcome = (Outcome)reader.Choice(5);
             if (outcome == Outcome.Unknown) return Answer.Unknown;
             if (outcome == Outcome.Refused) return Answer.Refused(ReadRefusal(ref reader));
             var answer = new Answer { Outcome = outcome, Shard = reader.Int(), Position = reader.Long() };

@@ -98,7 +98,7 @@ impl Bot<'_> {
                 shared.scoreboard.add(Count::Commits);
                 (Ending::Committed, *shard)
             }
-            Answer::Rejected { shard, .. } => (Ending::Rejected, *shard),
+            Answer::Rejected { shard, .. } | Answer::Failed { shard, .. } => (Ending::Rejected, *shard),
             Answer::Refused(error) => {
                 shared.incident(now, format!("call refused: {:?}", error.code));
                 (Ending::Refused, call.shard)

@@ -4,23 +4,32 @@
 //! covers the call, its arguments, its place and its outcome. So an account that does not balance shows a call that
 //! was lost, ran twice, ran though it was refused or was answered wrongly, though not which one.
 
-use crate::calls::CallStory;
+use crate::calls::{CallStory, outcome_told};
 use crate::ledger::{ACCOUNTS, Account};
 use crate::truth::{History, digest};
 use crate::{Promise, Transcript, Verdict};
 use zonedb_model::CallId;
-use zonedb_model::request::Outcome;
-use zonedb_protocol::{Answer, At};
+use zonedb_protocol::At;
 
-fn entry(call: CallId, at: At, asked: u64, outcome: u64) -> u64 {
-    digest(&(call, at.shard, at.position, asked, outcome))
+/// A call's entry is the sum of this and [`answered`], since an exchange may conclude in another part's shard.
+fn asked(call: CallId, asked: u64) -> u64 {
+    digest(&(call, asked))
+}
+
+fn answered(call: CallId, at: At, outcome: u64) -> u64 {
+    digest(&(call, at.shard, at.position, outcome))
 }
 
 pub fn enter_runs(history: &History, verdict: &mut Verdict) {
     let Some(audited) = &history.setting.audited else { return };
     for run in history.runs.iter().filter(|run| audited.contains(&run.at.shard)) {
-        let digests = entry(run.call, run.at, run.asked, run.outcome).wrapping_neg();
+        let outcome = if run.has_asked { 0 } else { answered(run.call, run.at, run.outcome) };
+        let digests = asked(run.call, run.asked).wrapping_add(outcome).wrapping_neg();
         verdict.ledger.account(run.call.caller).add(Account { count: -1, digests, ..Account::default() });
+    }
+    for conclusion in history.conclusions.iter().filter(|it| audited.contains(&it.at.shard)) {
+        let digests = answered(conclusion.call, conclusion.at, conclusion.outcome).wrapping_neg();
+        verdict.ledger.account(conclusion.call.caller).add(Account { digests, ..Account::default() });
     }
 }
 
@@ -29,14 +38,13 @@ pub fn enter_call(history: &History, client: &Transcript, story: &CallStory, ver
         return;
     }
     let account = verdict.ledger.account(client.caller);
-    let (at, outcome) = match story.acknowledgements().next().map(|(_, at, answer)| (at, answer.clone())) {
-        Some((at, Answer::Committed { value, .. })) => (at, Outcome::Committed(value)),
-        Some((at, Answer::Rejected { reason, .. })) => (at, Outcome::Rejected(reason)),
-        _ => return account.is_in_doubt |= !story.was_always_refused(),
-    };
+    let told = story.acknowledgements().find_map(|(_, at, answer)| Some((at, outcome_told(answer)?)));
+    let Some((at, outcome)) = told else { return account.is_in_doubt |= !story.was_always_refused() };
     let call = CallId { caller: client.caller, session: client.session, number: story.number };
-    let (digests, from_afar) =
-        (entry(call, at, story.asked, digest(&outcome)), history.timeline(at.shard).is_none());
+    let (digests, from_afar) = (
+        asked(call, story.asked).wrapping_add(answered(call, at, outcome)),
+        history.timeline(at.shard).is_none(),
+    );
     account.add(Account { count: 1, digests, from_afar: from_afar.into(), is_in_doubt: false });
 }
 

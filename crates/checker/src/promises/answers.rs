@@ -1,10 +1,9 @@
 //! What a client was told of its calls, held against the logs.
 
-use crate::calls::{CallStory, acknowledged_at};
-use crate::truth::{History, Kind, Run, digest};
+use crate::calls::{CallStory, acknowledged_at, outcome_told};
+use crate::truth::{History, Kind, Run};
 use crate::{Outage, Promise, Verdict, Violation};
 use std::time::Duration;
-use zonedb_model::request::Outcome;
 use zonedb_model::{FastMap, RowId, ShardId};
 use zonedb_protocol::Answer;
 
@@ -31,7 +30,10 @@ pub fn c1_answers(call: &CallStory, verdict: &mut Verdict) {
         verdict.add(call.breaks(Promise::C1, "ran with a name, row or arguments that were not sent"));
     }
     for (_, at, answer) in call.acknowledgements() {
-        if call.runs.iter().any(|run| run.at == at && !tells(answer, run.outcome)) {
+        if call
+            .outcomes()
+            .any(|(logged_at, outcome)| logged_at == at && outcome_told(answer) != Some(outcome))
+        {
             verdict
                 .add(call.breaks(Promise::C1, &format!("was answered {answer:?}, which is not its outcome")));
         }
@@ -62,18 +64,10 @@ pub fn c1_answers(call: &CallStory, verdict: &mut Verdict) {
     }
 }
 
-fn tells(answer: &Answer, logged: u64) -> bool {
-    match answer.clone() {
-        Answer::Committed { value, .. } => digest(&Outcome::Committed(value)) == logged,
-        Answer::Rejected { reason, .. } => digest(&Outcome::Rejected(reason)) == logged,
-        Answer::Refused(_) | Answer::Unknown => false,
-    }
-}
-
-/// C2. The position that an answer names holds that call.
+/// C2. The position that an answer names holds that call, or the conclusion of its exchange.
 pub fn c2_one_history(history: &History, call: &CallStory, verdict: &mut Verdict) {
     for (_, at, _) in call.acknowledgements() {
-        if history.time(at).is_some() && call.runs.iter().all(|run| run.at != at) {
+        if history.time(at).is_some() && call.outcomes().all(|(logged_at, _)| logged_at != at) {
             verdict.add(
                 call.breaks(Promise::C2, "was acknowledged at a position that holds something else").at(at),
             );
@@ -88,7 +82,7 @@ pub fn c3_durable(history: &History, call: &CallStory, verdict: &mut Verdict) {
         if timeline.is_none_or(|timeline| at.position <= timeline.base) {
             // In a run of parts, the accounts stand in for a log that is elsewhere.
             verdict.counts.skipped += u64::from(timeline.is_some() || history.setting.audited.is_none());
-        } else if call.runs.iter().all(|run| run.at.shard != at.shard) {
+        } else if call.outcomes().all(|(logged_at, _)| logged_at.shard != at.shard) {
             verdict.add(call.breaks(Promise::C3, "was acknowledged, and is not in the log").at(at));
         }
     }

@@ -3,6 +3,7 @@
 use crate::driftmere::{Driftmere, Effect, REJECTIONS};
 use crate::truth::{History, Kind, Timeline, digest};
 use crate::{Picture, Promise, Verdict, Violation};
+use zonedb_model::leg::Leg;
 use zonedb_model::log::{Cause, Change, Fate, Letter, Story, Transit, Txn};
 use zonedb_model::request::Outcome;
 use zonedb_model::{Cells, ColumnSet, FastMap, Place, Position, Row, RowId};
@@ -48,12 +49,11 @@ impl Transaction<'_> {
     /// The row that it ran on, and the reason if the game said no.
     fn run(&self) -> Option<(RowId, Option<&str>)> {
         match &self.story.cause {
-            Cause::Call { row, outcome: Outcome::Committed(_), .. } | Cause::Timer { row, .. } => {
-                Some((*row, None))
-            }
+            Cause::Call { row, outcome: Outcome::Committed(_) | Outcome::Pending, .. }
+            | Cause::Timer { row, .. } => Some((*row, None)),
             Cause::Call { row, outcome: Outcome::Rejected(reason), .. } => Some((*row, Some(reason))),
-            Cause::Message { letter, fate } => {
-                let row = if letter.returning { letter.from } else { letter.to };
+            Cause::Message { letter, fate } if letter.leg.runs_logic() => {
+                let row = letter.addressee();
                 match fate {
                     Fate::Handled => Some((row, None)),
                     Fate::Returned { reason } | Fate::Dead { reason } => Some((row, Some(reason))),
@@ -128,9 +128,8 @@ pub fn c4_whole(transaction: &Transaction, verdict: &mut Verdict) {
     }
     let cause = &transaction.story.cause;
     let rejection = transaction.run().and_then(|(_, rejection)| rejection);
-    if rejection.is_some()
-        && (!transaction.rewrites().is_empty() || new_letters(transaction).next().is_some())
-    {
+    let is_games = |letter: &Letter| !letter.is_returning();
+    if rejection.is_some() && (!transaction.rewrites().is_empty() || new_letters(transaction).any(is_games)) {
         verdict.add(transaction.breaks(Promise::C1, format!("{cause:?} was rejected, and had effects")));
     }
     let Some(game) = transaction.game.filter(|_| !matches!(cause, Cause::Load)) else { return };
@@ -144,7 +143,8 @@ pub fn c4_whole(transaction: &Transaction, verdict: &mut Verdict) {
     }
 }
 
-fn new_letters<'a>(transaction: &'a Transaction) -> impl Iterator<Item = &'a Letter> {
+/// The messages that the transaction was the first to send.
+pub fn new_letters<'a>(transaction: &'a Transaction) -> impl Iterator<Item = &'a Letter> {
     let letters = transaction.story.sent.iter().map(|sent| &sent.letter);
     letters.filter(|letter| {
         (letter.id.shard, letter.id.position) == (transaction.timeline.shard, transaction.position)
@@ -210,7 +210,10 @@ fn is_effect(game: &Driftmere, effect: &Effect, &Rewrite { id, old, new }: &Rewr
 /// rows that its shard holds, from the values that they have, and leaves each in the zone of its position.
 pub fn c6_owned(transaction: &Transaction, verdict: &mut Verdict) {
     if let Some((row, _)) = transaction.run().filter(|(row, _)| transaction.before(*row).is_none()) {
-        let is_call = matches!(transaction.story.cause, Cause::Call { .. });
+        let is_call = match &transaction.story.cause {
+            Cause::Message { letter, .. } => matches!(letter.leg, Leg::Request(_) | Leg::Reply(..)),
+            cause => matches!(cause, Cause::Call { .. }),
+        };
         let at_home = transaction.history.setting.grid.home(row.key()) == transaction.timeline.shard;
         if (is_call && !at_home) || lives_elsewhere(transaction, row) {
             let what = format!("{:?} ran in a shard that did not hold its row", transaction.story.cause);

@@ -8,6 +8,7 @@
 //! | `timers` | the timers that were set, and those that fired | C9 |
 //! | `ticks` | the ticks and start hooks that ran | T1, T2 |
 //! | `hooks` | the connect and disconnect hooks that ran | C10 |
+//! | `exchanges` | requests, replies and ordered messages | C11, C12 |
 //! | `answers` | a client's calls | C1, C2, C3, C5, C8 |
 //! | `accounts` | the sums of calls, over the parts of a run | C3 |
 //! | `streams` | the changes in a frame | S1 to S7, C2, C4 |
@@ -16,6 +17,7 @@
 
 mod accounts;
 mod answers;
+mod exchanges;
 mod flaws;
 mod hooks;
 mod logs;
@@ -54,6 +56,7 @@ impl History {
         let mut verdict = audits.reduce(Verdict::default, Verdict::merge);
         answers::c5_once_in_order(self, &mut verdict);
         hooks::c10_hooks_alternate(self, &mut verdict);
+        exchanges::c12_ordered_messages(self, &mut verdict);
         accounts::enter_runs(self, &mut verdict);
         progress::l2_bounded_memory(&self.setting, &mut verdict);
         verdict
@@ -74,6 +77,7 @@ impl History {
             logs::c4_whole(&transaction, &mut verdict);
             logs::c6_owned(&transaction, &mut verdict);
             post::c7_across_shards(&transaction, &mut verdict);
+            exchanges::c11_exchange_goes_on(&transaction, &mut verdict);
             timers::c9_timers_are_logged(&transaction, &mut verdict);
             timers::collect(&transaction, &mut timer_events);
             ticks::t1_ticks(&transaction, &mut tick_runs, &mut verdict);
@@ -93,6 +97,7 @@ impl History {
             answers::c3_durable(self, &call, &mut verdict);
             answers::c5_first_answer(&call, &mut verdict);
             answers::c8_refusal(self, &call, &mut verdict);
+            exchanges::c11_one_outcome(self, &call, &mut verdict);
             progress::call_was_prompt(self, &call, &mut verdict);
             accounts::enter_call(self, client, &call, &mut verdict);
             verdict.counts.calls += 1;

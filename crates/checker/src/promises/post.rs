@@ -126,7 +126,9 @@ fn enter_letters(transaction: &Transaction, verdict: &mut Verdict) -> i64 {
         match fate {
             Fate::Handled => {}
             Fate::Forwarded => to_pass_on = Some(letter.clone()),
-            Fate::Returned { .. } => to_pass_on = Some(Letter { returning: true, ..letter.clone() }),
+            Fate::Returned { reason } => {
+                to_pass_on = letter.leg.after_failure(reason).map(|leg| Letter { leg, ..letter.clone() });
+            }
             Fate::Dead { .. } => dead = gold_in(letter),
         }
     }

@@ -107,12 +107,14 @@ pub fn call_was_prompt(history: &History, call: &CallStory, verdict: &mut Verdic
     let answered = call.answers.first().map(|(when, _)| *when).or(call.abandoned).or(setting.due);
     let (Some(&from), Some(until), false) = (call.attempts.last(), answered, call.hindered) else { return };
     // Finding a row may mean asking its home, or a shard where it once was.
+    // An exchange may touch any shard.
     let touches = |shard| {
-        call.row.is_none_or(|row| {
-            let has_held =
-                history.timeline(shard).is_none_or(|timeline| timeline.versions_of(row).next().is_some());
-            has_held || setting.grid.home(row.key()) == shard
-        })
+        call.has_asked()
+            || call.row.is_none_or(|row| {
+                let has_held =
+                    history.timeline(shard).is_none_or(|timeline| timeline.versions_of(row).next().is_some());
+                has_held || setting.grid.home(row.key()) == shard
+            })
     };
     if let Some(promise) = broken_by(setting, &Wait { from, until, touches: &touches }) {
         verdict.add(call.breaks(promise, &format!("waited {:?} for an answer", until - from)));

@@ -14,7 +14,7 @@ pub(crate) use cut::{Cut, Held};
 pub(crate) use lens::{Aim, Lens, Shape};
 pub(crate) use needs::{Need, Reason};
 pub(crate) use owed::{Debt, Due, Verb};
-pub(crate) use timeline::{Hook, Kind, Run, Timeline, Version, digest, transactions};
+pub(crate) use timeline::{Conclusion, Hook, Kind, Run, Timeline, Version, digest, transactions};
 
 use crate::{Setting, ShardLog};
 use needs::Needs;
@@ -30,6 +30,8 @@ pub struct History {
     needs: Vec<Needs>,
     /// Sorted by call, and then by stamp.
     pub(crate) runs: Vec<Run>,
+    /// Sorted by call.
+    pub(crate) conclusions: Vec<Conclusion>,
 }
 
 impl History {
@@ -43,7 +45,10 @@ impl History {
             assert!(slot.replace(timeline).is_none(), "a record has one log for each shard");
         }
         runs.par_sort_unstable_by_key(|run| (run.call, run.stamp));
-        let mut history = Self { setting: setting.clone(), timelines, needs: Vec::new(), runs };
+        let mut conclusions: Vec<_> =
+            timelines.iter().flatten().flat_map(|it: &Timeline| it.conclusions.clone()).collect();
+        conclusions.sort_by_key(|conclusion| conclusion.call);
+        let mut history = Self { setting: setting.clone(), timelines, needs: Vec::new(), runs, conclusions };
         history.needs = needs::work_out(&history);
         history
     }
@@ -85,6 +90,12 @@ impl History {
     pub(crate) fn runs_of(&self, caller: Key, session: SessionId) -> &[Run] {
         let before = |number| self.runs.partition_point(|run| run.call < CallId { caller, session, number });
         &self.runs[before(0)..before(u64::MAX)]
+    }
+
+    /// The conclusions of a call's exchange, of which there must be at most one.
+    pub(crate) fn conclusions_of(&self, call: CallId) -> &[Conclusion] {
+        let all = &self.conclusions;
+        &all[all.partition_point(|it| it.call < call)..all.partition_point(|it| it.call <= call)]
     }
 
     /// Every recorded version of a row, in all shards, oldest first. It looks in every log.

@@ -42,6 +42,9 @@ pub enum Error {
     /// The game said no, and nothing changed.
     #[error("rejected: {reason}")]
     Rejected { shard: ShardId, position: Position, reason: String },
+    /// The call committed and sent a request, which then failed. The request's `.returned()` has run.
+    #[error("failed: {reason}")]
+    Failed { shard: ShardId, position: Position, reason: String },
     /// The system said no, and nothing changed.
     #[error("refused: {0}")]
     Refused(zonedb_protocol::Error),
@@ -122,6 +125,7 @@ impl Client {
                 Answer::Rejected { shard, position, reason } => {
                     Err(Error::Rejected { shard, position, reason })
                 }
+                Answer::Failed { shard, position, reason } => Err(Error::Failed { shard, position, reason }),
                 Answer::Refused(error) => Err(Error::Refused(error)),
                 Answer::Unknown => Err(Error::Unknown),
             }

@@ -151,7 +151,7 @@ impl Calls {
     }
 
     pub fn on_answer(&mut self, number: u64, mut answer: Answer) -> Option<Event> {
-        if let Answer::Committed { shard, position, .. } | Answer::Rejected { shard, position, .. } = answer {
+        if let Some((shard, position)) = answer.position() {
             self.answered.raise(shard, position);
         }
         let index = self.unanswered.binary_search_by_key(&number, |call| call.number).ok()?;

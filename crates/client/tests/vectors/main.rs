@@ -169,6 +169,17 @@ fn resets() -> Scene {
     scene
 }
 
+fn failed_exchange() -> Scene {
+    let mut scene = Scene::connected("a call fails after it has asked", true);
+    scene.call("ping", json!({})).step("closed").reconnect();
+    scene.receive(answer(
+        1,
+        Answer::Failed { shard: ShardId(2), position: Position(7), reason: "sold".into() },
+    ));
+    scene.step("closed").reconnect();
+    scene
+}
+
 fn calls(resend: bool) -> Scene {
     let mut scene = Scene::connected(&format!("calls through a reconnect, with resend {resend}"), resend);
     for _ in 0..5 {
@@ -358,7 +369,7 @@ fn settling() -> Scene {
 
 #[test]
 fn the_shared_vectors_are_what_this_client_does() {
-    let scenes = [values(), changes(), resets(), calls(true), calls(false), connections()]
+    let scenes = [values(), changes(), resets(), calls(true), calls(false), failed_exchange(), connections()]
         .into_iter()
         .chain([
             births("pending", None),

@@ -71,7 +71,9 @@ impl Calls {
         let Unanswered { call, may_have_run } = self.unanswered.remove(index)?;
         self.bytes -= size(&call);
         match answer {
-            Answer::Committed { shard, position, .. } | Answer::Rejected { shard, position, .. } => {
+            Answer::Committed { shard, position, .. }
+            | Answer::Rejected { shard, position, .. }
+            | Answer::Failed { shard, position, .. } => {
                 self.answered.raise(shard, position);
             }
             Answer::Refused(_) if may_have_run && !Bug::EdgePassesOnRefusal.is_planted() => {

@@ -47,10 +47,11 @@ impl Connection {
     /// Takes the verdict of `onAdmit`. On `Err` the connection is to be closed.
     pub(super) fn on_verdict(&mut self, cx: &mut Context, verdict: Outcome) -> Result<(), Farewell> {
         match verdict {
-            Outcome::Rejected(reason) => {
+            Outcome::Rejected(reason) | Outcome::Failed(reason) => {
                 cx.metrics.refused_connections += 1;
                 Err(self.forbid(cx, reason))
             }
+            Outcome::Pending => Err(self.forbid(cx, "`onAdmit` cannot ask".into())),
             Outcome::Committed(stamp) => {
                 self.access.admitted.get_or_insert(Stamp(stamp.as_int().unwrap_or_default() as u64));
                 self.access.early_kick.take().map_or(Ok(()), |kick| self.on_kick(cx, &kick))

@@ -10,7 +10,7 @@ use std::time::Duration;
 use zonedb_model::access::Claims;
 use zonedb_model::request::{self, Ask, Limit, Outcome};
 use zonedb_model::usage::Cost;
-use zonedb_model::{CallId, Key, RowId, Timestamp, Value, schema};
+use zonedb_model::{CallId, Key, Moment, RowId, Timestamp, Value, schema};
 use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
 
 /// A call from further in the future could make its row answer "unknown" to other clients for that long.
@@ -106,12 +106,10 @@ impl Connection {
     pub fn on_finished(&mut self, cx: &mut Context, finished: Finished) -> Result<(), Farewell> {
         match (finished.ask, finished.result) {
             (Ask::Call(call), result) => {
-                self.calls.unanswered -= 1;
                 self.calls.unanswered_bytes -= call.args.view().bytes().len();
-                cx.metrics.answers += 1;
-                cx.metrics.answer_time += cx.now - finished.began;
-                self.answer(cx, call.id.number, answer_to(result));
+                self.end_call(cx, call.id, finished.began, result);
             }
+            (Ask::Await { call, .. }, result) => self.end_call(cx, call, finished.began, result),
             (Ask::Locate(row), result) => {
                 let found = match result {
                     Ok(request::Answer::Done { shard, position, outcome }) => {
@@ -139,16 +137,29 @@ impl Connection {
         Ok(())
     }
 
+    /// Answers a call, unless the router has gone on to wait for the outcome of its exchange.
+    fn end_call(
+        &mut self,
+        cx: &mut Context,
+        call: CallId,
+        began: Moment,
+        result: Result<request::Answer, Refusal>,
+    ) {
+        cx.metrics.answer_time += cx.now - began;
+        if let Some(answer) = answer_to(result) {
+            self.calls.unanswered -= 1;
+            cx.metrics.answers += 1;
+            self.answer(cx, call.number, answer);
+        }
+    }
+
     fn answer(&mut self, cx: &mut Context, number: u64, answer: Answer) {
         // In a flood most answers are refusals, and a write for each would take the time that frames need.
         let is_shed = matches!(&answer, Answer::Refused(why) if why.code == ErrorCode::Overloaded);
-        match answer {
-            Answer::Committed { shard, position, .. } | Answer::Rejected { shard, position, .. } => {
-                self.stream.note_answer(shard, position);
-            }
-            Answer::Refused(_) => cx.metrics.refusals += 1,
-            Answer::Unknown => {}
+        if let Some((shard, position)) = answer.position() {
+            self.stream.note_answer(shard, position);
         }
+        cx.metrics.refusals += u64::from(matches!(answer, Answer::Refused(_)));
         if cx.config.answers_wait || is_shed && self.calls.answers.len() < WAITING_REFUSALS_MAX {
             self.calls.answers.push((number, answer));
         } else {
@@ -193,11 +204,14 @@ pub fn check_call(
     row.ok_or_else(|| Error::new(ErrorCode::BadArguments, "a key is a whole number below 2^53"))
 }
 
-pub fn answer_to(result: Result<request::Answer, Refusal>) -> Answer {
-    match result {
+/// `None` if the call has asked, and the router has gone on to wait for the outcome of its exchange.
+pub fn answer_to(result: Result<request::Answer, Refusal>) -> Option<Answer> {
+    Some(match result {
         Ok(request::Answer::Done { shard, position, outcome }) => match outcome {
             Outcome::Committed(value) => Answer::Committed { shard, position, value },
             Outcome::Rejected(reason) => Answer::Rejected { shard, position, reason },
+            Outcome::Failed(reason) => Answer::Failed { shard, position, reason },
+            Outcome::Pending => return None,
         },
         Ok(request::Answer::Unknown) => Answer::Unknown,
         Err(Refusal::Overloaded) => {
@@ -222,5 +236,5 @@ pub fn answer_to(result: Result<request::Answer, Refusal>) -> Answer {
             ErrorCode::Unavailable,
             "the zone cannot commit now, or has throttled this call for being slow",
         )),
-    }
+    })
 }

@@ -20,6 +20,8 @@ pub enum Extension {
     Tick(TickDef),
     /// Logic in a neighbouring zone can read the rows of this table that are within so many millimetres of that zone.
     VisibleAcross(TableId, i32),
+    /// The game declares a request, so a call may be answered `Failed`.
+    Requests,
 }
 
 impl Extension {
@@ -28,6 +30,7 @@ impl Extension {
     pub fn client_feature(&self) -> Option<&'static str> {
         match self {
             Self::Access(_) | Self::Tick(_) | Self::VisibleAcross(..) => None,
+            Self::Requests => Some("requests with replies"),
         }
     }
 }

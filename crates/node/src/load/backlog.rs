@@ -165,7 +165,11 @@ fn size(request: &Request) -> usize {
             Ask::Load(load) => {
                 load.rows.iter().map(|row| size_of_val(row) + row.cells.view().bytes().len()).sum()
             }
-            Ask::Locate(_) | Ask::SearchArchives(_) | Ask::Presence(_) | Ask::DeadLetters { .. } => 0,
+            Ask::Locate(_)
+            | Ask::SearchArchives(_)
+            | Ask::Await { .. }
+            | Ask::Presence(_)
+            | Ask::DeadLetters { .. } => 0,
         }
 }
 

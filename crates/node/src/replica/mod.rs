@@ -4,6 +4,7 @@
 //! at every poll in which there was input, often while something is outstanding, and otherwise once a second.
 
 mod apply;
+mod awaiting;
 mod checkpoints;
 mod consensus;
 mod couriers;

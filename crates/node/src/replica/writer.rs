@@ -4,6 +4,7 @@
 //! nothing of it, since the next writer may yet commit some of it.
 
 use super::Replica;
+use super::awaiting::Awaiting;
 use super::couriers::Couriers;
 use super::inbound::Deferred;
 use crate::api::Effect;
@@ -27,6 +28,7 @@ const HELD_MAX: usize = 1 << 17;
 pub struct Writer {
     /// Each reply, with the position that it waits for and when its request was taken.
     held: VecDeque<(Position, Moment, Peer, Reply)>,
+    awaiting: Awaiting,
     /// The last transaction that has been proposed.
     sealed: Position,
     pub couriers: Couriers,
@@ -42,6 +44,7 @@ impl Replica {
         node.began_writing.push(shard.id());
         self.writer = Some(Writer {
             held: VecDeque::new(),
+            awaiting: Awaiting::default(),
             sealed: shard.position(),
             couriers: Couriers::default(),
             deferred: Vec::new(),
@@ -135,7 +138,9 @@ impl Replica {
         let shard = self.machine.shard();
         let held = shard.request(&mut game.context(node.wall, request.shard, Work::Request(usage)), request);
         let reply = Reply { ticket: request.ticket, result: held.result };
-        if held.until <= shard.committed() {
+        if let (Ask::Await { site, .. }, Err(Decline::NotConcluded)) = (&request.ask, &reply.result) {
+            writer.awaiting.add(site.position, from, request.ticket);
+        } else if held.until <= shard.committed() {
             self.progress.has_answered = true;
             node.send(from, Message::Reply(reply));
         } else {
@@ -152,6 +157,7 @@ impl Replica {
         }
         let timers = self.run_background(node);
         self.report_ticks(node);
+        self.hold_outcomes(node.now);
         let urgent = self.is_handing_over();
         let shard = self.machine.shard();
         node.effects.extend(shard.take_lines().into_iter().map(|line| Effect::Log(shard.id(), line)));
@@ -180,6 +186,22 @@ impl Replica {
     /// The ticks, repeating timers and start hooks that have lately failed or been late, if it is a shard's writer.
     pub fn tick_troubles(&self) -> Vec<TickTrouble> {
         if let Machine::Shard(shard) = &self.machine { shard.tick_troubles() } else { Vec::new() }
+    }
+
+    /// Makes the replies for those who wait for exchanges that have just ended. It must come before those transactions
+    /// are sealed, since only a commit sends the replies.
+    fn hold_outcomes(&mut self, now: Moment) {
+        let writer = self.writer.as_mut().expect("it is writing");
+        for (position, held) in self.machine.shard().take_ended_exchanges() {
+            for (asker, ticket) in writer.awaiting.take(position) {
+                writer.held.push_back((
+                    held.until,
+                    now,
+                    asker,
+                    Reply { ticket, result: held.result.clone() },
+                ));
+            }
+        }
     }
 
     /// Runs timers, ticks, messages and hooks as far as the scheduler allows. Returns when there are more.

@@ -134,6 +134,9 @@ pub fn answer_to_json(answer: &Answer, schema: &Schema) -> Json {
             let value = value_to_json(schema, value);
             json!({ "outcome": "committed", "shard": shard, "position": position, "value": value })
         }
+        Answer::Failed { shard, position, reason } => {
+            json!({ "outcome": "failed", "shard": shard, "position": position, "reason": reason })
+        }
         Answer::Rejected { shard, position, reason } => {
             json!({ "outcome": "rejected", "shard": shard, "position": position, "reason": reason })
         }

@@ -199,6 +199,7 @@ pub fn from_gateway() -> Vec<ServerMessage> {
         Answer::Rejected { shard, position, reason: "not enough gold".into() },
         Answer::Refused(Error::new(ErrorCode::Overloaded, "too much to do")),
         Answer::Unknown,
+        Answer::Failed { shard, position, reason: "it has been sold".into() },
     ];
     let mut messages = vec![ServerMessage::Welcome(Box::new(welcome))];
     messages.extend(frames().map(ServerMessage::Frame));

@@ -76,7 +76,7 @@ fn timers_hooks_and_the_log() {
     assert_eq!(world.zone.timers[&(row, "ring".into())], Duration::from_micros(1500));
     world.run(row, Entry::Disconnect, &none).unwrap();
     assert!(world.zone.timers.is_empty());
-    assert_says(world.run(row, Entry::Returned("ring"), &none), &["no .returned()"]);
+    assert_says(world.run(row, Entry::Returned("ring", "no"), &none), &["no .returned()"]);
     assert_says(world.call("ring", []), &["no call `ring`"]);
 }
 

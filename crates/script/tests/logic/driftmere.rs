@@ -37,7 +37,7 @@ impl World {
         let (to, handler, args) = self.zone.sent.pop().unwrap();
         let delivered = self.run(to, Entry::Handler(&handler), &args).is_ok();
         if !delivered {
-            self.run(player(1), Entry::Returned(&handler), &args).unwrap();
+            self.run(player(1), Entry::Returned(&handler, "no"), &args).unwrap();
         }
         delivered
     }

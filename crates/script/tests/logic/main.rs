@@ -11,6 +11,7 @@ mod imports;
 mod leaks;
 mod no_state;
 mod placeholders;
+mod requests;
 mod secrets;
 mod signatures;
 mod stopping;

@@ -26,7 +26,7 @@ fn meaning(game: &Game) -> Result<String, String> {
     let (mut world, args) = (World::of(game), Cells::numbered([Value::Int(7), Value::Int(1)]));
     let mut read = |entry| world.run(RowId::default(), entry, &args).map(|_| world.zone.log.pop().unwrap());
     let called = read(Entry::Call("buy"));
-    for entry in [Entry::Handler("paid"), Entry::Returned("paid")] {
+    for entry in [Entry::Handler("paid"), Entry::Returned("paid", "no")] {
         assert_eq!(read(entry).ok(), called.clone().ok());
     }
     called

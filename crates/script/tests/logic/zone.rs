@@ -101,6 +101,14 @@ impl Host for Zone {
         Ok(())
     }
 
+    fn send_in_order(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String> {
+        self.send(to, handler, args)
+    }
+
+    fn ask(&mut self, to: RowId, request: &str, args: Cells) -> Result<(), String> {
+        self.send(to, request, args)
+    }
+
     fn set_timer(&mut self, on: RowId, handler: &str, delay: Duration, _: Cells) -> Result<(), String> {
         self.timers.insert((on, handler.into()), delay);
         Ok(())

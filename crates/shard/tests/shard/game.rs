@@ -33,7 +33,8 @@ pub fn schema() -> Schema {
     };
     let player_columns = vec![place(None), number(GOLD, None), number(MARKS, Some(Value::Int(0)))];
     let calls =
-        "join move quit give make pass wait stumble wander near rich mark hush grumble hoard arm raze respawn"
+        "join move quit give make pass wait stumble wander near rich mark hush grumble hoard arm raze respawn \
+         pay dive say"
             .split(' ');
     Schema {
         tables: vec![
@@ -81,7 +82,30 @@ impl Logic for Game {
                 add(host, GOLD, -second)?;
                 host.send(player(number as u64), "receive", Cells::numbered([Value::Int(second)]))?;
             }
-            Entry::Handler("receive") | Entry::Returned("receive") => add(host, GOLD, number)?,
+            Entry::Handler("receive") | Entry::Returned("receive", _) => add(host, GOLD, number)?,
+            Entry::Call("pay") => {
+                add(host, GOLD, -second)?;
+                host.ask(player(number as u64), "collect", Cells::numbered([Value::Int(second)]))?;
+            }
+            Entry::Request("collect") => {
+                add(host, GOLD, number)?;
+                return Ok(host.get(me).and_then(|cells| cells.get(GOLD)).unwrap_or_default());
+            }
+            Entry::Replied("collect", purse) => return Ok(purse.clone()),
+            Entry::Failed("collect", _) => add(host, GOLD, number)?,
+            Entry::Request("dive") if number == 0 => return Ok(Value::Int(0)),
+            Entry::Call("dive") | Entry::Request("dive") => {
+                host.ask(player(number as u64), "dive", Cells::numbered([Value::Int(number - 1)]))?
+            }
+            Entry::Replied("dive", depth) => return Ok(Value::Int(depth.as_int().unwrap_or(0) + 1)),
+            Entry::Failed("dive", _) => {}
+            Entry::Call("say") => {
+                host.send_in_order(player(number as u64), "digit", Cells::numbered([Value::Int(second)]))?
+            }
+            Entry::Handler("digit") => {
+                let heard = int(&host.get(me).ok_or("not here")?, MARKS);
+                add(host, MARKS, heard * 9 + number)?
+            }
             Entry::Call("make") => return Ok(Value::Int(host.insert(ITEM, None, place)?.0 as i64)),
             Entry::Call("hoard") => {
                 let payload = Value::Bytes(vec![0; int(args, ColumnId(2)) as usize]);

@@ -2,6 +2,7 @@
 
 mod call_records;
 mod calls;
+mod exchanges;
 mod game;
 mod leases;
 mod moves;

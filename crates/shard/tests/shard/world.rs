@@ -218,7 +218,7 @@ impl World {
         match self.send(&call) {
             Answer::Done { outcome: Outcome::Committed(value), .. } => Ok(value),
             Answer::Done { outcome: Outcome::Rejected(reason), .. } => Err(reason),
-            Answer::Unknown => panic!("a new call was answered unknown"),
+            other => panic!("a new call was answered {other:?}"),
         }
     }
 

@@ -67,6 +67,10 @@ deeds! {
     Respawn: 1 in Extended | Evolving(_),
     /// Creates, fills, moves or deletes a vault with a minted key.
     Vault: 6 in Extended | Evolving(_),
+    /// A call whose answer is the outcome of an exchange among three players.
+    Borrow: 8 in Extended | Evolving(_),
+    /// Sends ordered messages, which move their sender and their receiver.
+    Recite: 6 in Extended | Evolving(_),
     /// A call that returns its arguments by name.
     Echo: 20 in Evolving(_),
     /// A call whose address changes between revisions.
@@ -180,7 +184,8 @@ impl Bot {
                 let call =
                     self.call(deed, core, around, dice).or_else(|| self.call(Deed::Move, core, around, dice));
                 let (name, args) = call.expect("it can always move");
-                (name.into(), Cells::numbered(args), None)
+                let expected = args.last().filter(|_| name == "borrow").cloned();
+                (name.into(), Cells::numbered(args), expected)
             });
             let number = core.call(now, name, args).expect("a run has fewer calls than a client may queue");
             self.respawns.extend((deed == Deed::Respawn).then_some(number));
@@ -263,6 +268,14 @@ impl Bot {
             Deed::Give => ("give", vec![player(scenario, dice), Value::Int(dice.roll(1..200))]),
             Deed::Resubscribe | Deed::Echo | Deed::Mark => return None,
             Deed::Relay => ("relay", vec![player(scenario, dice)]),
+            Deed::Borrow => (
+                "borrow",
+                vec![player(scenario, dice), player(scenario, dice), Value::Int(dice.roll(1..1500))],
+            ),
+            Deed::Recite => {
+                let (to, lines) = (Value::Int(dice.roll(1..=3)), Value::Int(dice.roll(1..5)));
+                ("recite", vec![to, lines, Value::Point(anywhere(grid, dice))])
+            }
             Deed::Respawn => ("respawn", vec![self.go(grid, anywhere(grid, dice))]),
             Deed::Vault => match dice.roll(0..8) {
                 0 => ("build", vec![Value::Point(anywhere(grid, dice))]),

@@ -97,6 +97,7 @@ fn respond(answer: &Answer, schema: &Schema) -> Response {
     let status = match answer {
         Answer::Committed { .. } => StatusCode::OK,
         Answer::Rejected { .. } => StatusCode::UNPROCESSABLE_ENTITY,
+        Answer::Failed { .. } => StatusCode::FAILED_DEPENDENCY,
         Answer::Unknown => StatusCode::GATEWAY_TIMEOUT,
         Answer::Refused(error) => match error.code {
             ErrorCode::Unauthorized => StatusCode::UNAUTHORIZED,

@@ -3,6 +3,7 @@
 use serde_json::{Value as Json, json};
 use zonedb_model::codec::Malformed;
 use zonedb_model::feed::Outline;
+use zonedb_model::leg::Leg;
 use zonedb_model::log::{Batch, Cause, Change, DeadLetter, Fate, Letter, Story, Transit, Txn};
 use zonedb_model::request::Outcome;
 use zonedb_model::schema::{Field, Schema};
@@ -52,7 +53,7 @@ pub fn batch(
 /// that it committed. No later game lacks any.
 pub fn can_name(schema: &Schema, signatures: &Signatures, batch: &Batch) -> bool {
     let names_arguments = |story: Story| match story.cause {
-        Cause::Call { name, args, outcome: Outcome::Committed(_), .. } => {
+        Cause::Call { name, args, outcome: Outcome::Committed(_) | Outcome::Pending, .. } => {
             args.view().columns().iter().all(|id| signatures.call_param(&name, id).is_some())
         }
         _ => true,
@@ -104,10 +105,7 @@ fn cause(schema: &Schema, signatures: &Signatures, cause: &Cause) -> Json {
             let args = named(schema, |id| signatures.call_param(name, id), params, args);
             let call =
                 json!({ "kind": "call", "name": name, "id": id, "row": row_id(schema, *row), "args": args });
-            match outcome {
-                Outcome::Committed(value) => with(call, "committed", value_to_json(schema, value)),
-                Outcome::Rejected(why) => with(call, "rejected", json!(why)),
-            }
+            with_outcome(schema, call, outcome)
         }
         Cause::Message { letter: it, fate } => {
             let (fate, reason) = match fate {
@@ -136,6 +134,36 @@ fn cause(schema: &Schema, signatures: &Signatures, cause: &Cause) -> Json {
     }
 }
 
+fn with_outcome(schema: &Schema, object: Json, outcome: &Outcome) -> Json {
+    match outcome {
+        Outcome::Committed(value) => with(object, "committed", value_to_json(schema, value)),
+        Outcome::Rejected(why) => with(object, "rejected", json!(why)),
+        Outcome::Pending => with(object, "pending", json!(true)),
+        Outcome::Failed(why) => with(object, "failed", json!(why)),
+    }
+}
+
+fn leg(schema: &Schema, leg: &Leg) -> Json {
+    match leg {
+        Leg::Sent => json!({ "kind": "sent" }),
+        Leg::ReturnedWithoutReason => json!({ "kind": "returned" }),
+        Leg::Returned { reason } => json!({ "kind": "returned", "reason": reason }),
+        Leg::Request(waiting) => json!({ "kind": "request", "call": waiting.call }),
+        Leg::Reply(waiting, reply) => match &**reply {
+            Ok(value) => {
+                json!({ "kind": "reply", "call": waiting.call, "value": value_to_json(schema, value) })
+            }
+            Err(reason) => json!({ "kind": "reply", "call": waiting.call, "reason": reason }),
+        },
+        Leg::Conclusion(call, outcome) => {
+            with_outcome(schema, json!({ "kind": "conclusion", "call": call }), outcome)
+        }
+        Leg::Ordered { after } => json!({ "kind": "ordered", "after": after }),
+        Leg::OrderedTaken => json!({ "kind": "ordered_taken" }),
+        Leg::OrderedClosed { last } => json!({ "kind": "ordered_closed", "last": last }),
+    }
+}
+
 /// The schema does not list handlers, so their arguments go by number.
 fn letter(schema: &Schema, letter: &Letter) -> Json {
     json!({
@@ -145,7 +173,8 @@ fn letter(schema: &Schema, letter: &Letter) -> Json {
         "handler": letter.handler,
         "args": named(schema, |_| None, &[], &letter.args),
         "origin": letter.origin,
-        "returning": letter.returning,
+        "returning": letter.is_returning(),
+        "leg": leg(schema, &letter.leg),
     })
 }
 

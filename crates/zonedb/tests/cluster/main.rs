@@ -10,6 +10,7 @@ mod cuts;
 mod dev;
 mod disks;
 mod edges;
+mod exchanges;
 mod fencing;
 mod front_door;
 mod game_tests;

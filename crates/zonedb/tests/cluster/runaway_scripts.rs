@@ -51,7 +51,8 @@ async fn world() -> (Cluster, Vec<(Key, Client)>) {
 /// How many times the zone's timers have fired, and how many of its messages have come to their handler.
 async fn runs(cluster: &Cluster) -> (usize, usize) {
     let causes: Vec<_> = cluster.log(ShardId(0)).await.into_iter().map(|(_, story)| story.cause).collect();
-    let is_message = |cause: &&Cause| matches!(cause, Cause::Message { letter, .. } if !letter.returning);
+    let is_message =
+        |cause: &&Cause| matches!(cause, Cause::Message { letter, .. } if !letter.is_returning());
     let timers = causes.iter().filter(|cause| matches!(cause, Cause::Timer { .. })).count();
     (timers, causes.iter().filter(is_message).count())
 }

@@ -100,6 +100,17 @@ pub struct Run {
     pub asked: u64,
     /// And one of its outcome.
     pub outcome: u64,
+    /// It sent a request, so its answer is that of a [`Conclusion`].
+    pub has_asked: bool,
+}
+
+/// The last transaction of a call's exchange.
+#[derive(Clone, Copy)]
+pub struct Conclusion {
+    pub call: CallId,
+    pub at: At,
+    /// A digest of the call's outcome.
+    pub outcome: u64,
 }
 
 /// A run of `onConnect` or `onDisconnect` that is in a log.
@@ -120,6 +131,9 @@ pub struct Timeline {
     pub edits: Vec<Edit>,
     pub plots: Plots,
     pub hooks: Vec<Hook>,
+    pub conclusions: Vec<Conclusion>,
+    /// The ordered messages that ran or were sent back: the sender, the receiver, and where that happened.
+    pub ordered_taken: Vec<(RowId, RowId, LetterId, Position)>,
     /// For each transaction. Times are raised so that they never go back.
     stamps_and_times: Vec<(Stamp, Timestamp)>,
     by_row: Vec<(RowId, u32)>,

@@ -1,8 +1,12 @@
 //! Builds a timeline by going through a log once.
 
-use super::{Edit, Hook, Kind, NO_INDEX, NO_POINT, Plots, Run, Timeline, Version, digest, transactions};
+use super::{
+    Conclusion, Edit, Hook, Kind, NO_INDEX, NO_POINT, Plots, Run, Timeline, Version, digest, transactions,
+};
 use crate::ShardLog;
-use zonedb_model::log::{Cause, Change, Receipt, Story, Transit, Txn};
+use zonedb_model::leg::Leg;
+use zonedb_model::log::{Cause, Change, Fate, Receipt, Story, Transit, Txn};
+use zonedb_model::request::Outcome;
 use zonedb_model::{Cells, ColumnSet, FastMap, Grid, Place, Position, Row, RowId, Seq, ShardId};
 
 const NEVER: Position = Position(u64::MAX);
@@ -21,6 +25,20 @@ impl Timeline {
         timeline.by_owner.sort_unstable();
         timeline.plots = Plots::new(&timeline.versions, timeline.base, grid);
         (timeline, runs)
+    }
+
+    fn note_exchanges(&mut self, position: Position, story: &Story) {
+        for letter in story.sent.iter().map(|sent| &sent.letter) {
+            if let (Leg::Conclusion(_, outcome), Some(call)) = (&letter.leg, letter.origin) {
+                self.conclusions.push(Conclusion { call, at: self.at(position), outcome: digest(outcome) });
+            }
+        }
+        if let Cause::Message { letter, fate } = &story.cause
+            && matches!(letter.leg, Leg::Ordered { .. })
+            && *fate != Fate::Forwarded
+        {
+            self.ordered_taken.push((letter.from, letter.to, letter.id, position));
+        }
     }
 }
 
@@ -56,10 +74,12 @@ impl Replay {
         for sent in story.sent.iter().filter(|sent| sent.via != timeline.shard) {
             timeline.letters_sent.entry((sent.letter.id, sent.via)).or_default().push(position);
         }
+        timeline.note_exchanges(position, &story);
         match (story.cause, txn.received) {
             (Cause::Call { id: call, row, name, args, outcome }, _) => {
                 let (at, asked) = (timeline.at(position), digest(&(name, args)));
-                self.runs.push(Run { call, at, stamp: txn.stamp, row, asked, outcome: digest(&outcome) });
+                let (has_asked, outcome) = (outcome == Outcome::Pending, digest(&outcome));
+                self.runs.push(Run { call, at, stamp: txn.stamp, row, asked, outcome, has_asked });
             }
             (Cause::Message { letter, .. }, Some(receipt)) => {
                 timeline.letters_taken.push((letter.id, receipt.from, position));

@@ -176,7 +176,9 @@ impl Player {
             calls.retain(|_| match answers.next().unwrap() {
                 Answer::Committed { .. } => false,
                 Answer::Refused(_) | Answer::Unknown => true,
-                Answer::Rejected { reason, .. } => panic!("a call was rejected: {reason}"),
+                Answer::Rejected { reason, .. } | Answer::Failed { reason, .. } => {
+                    panic!("a call was rejected: {reason}")
+                }
             });
             calls.is_empty().then_some(())
         };
@@ -298,9 +300,8 @@ impl State {
                     .for_each(|(shard, at)| self.seen.raise(shard, at));
                 self.frames += 1;
             }
-            ServerMessage::Answer { answer: Answer::Committed { shard, position, .. }, .. }
-            | ServerMessage::Answer { answer: Answer::Rejected { shard, position, .. }, .. } => {
-                self.seen.raise(*shard, *position);
+            ServerMessage::Answer { answer, .. } => {
+                answer.position().into_iter().for_each(|(shard, position)| self.seen.raise(shard, position));
             }
             _ => {}
         }

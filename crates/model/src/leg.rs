@@ -1,0 +1,88 @@
+//! The kinds of message between rows, and what each kind carries beside its handler's arguments.
+//!
+//! An **exchange** is a request together with all that follows from it until there is a result. It keeps no state in
+//! any row. Each of its messages carries the requests that still wait for a reply, as a thread carries its call stack,
+//! and exactly one of its messages is under way at a time. So an exchange survives whatever a message survives.
+
+use crate::log::LetterId;
+use crate::request::Outcome;
+use crate::{Cells, Position, RowId, ShardId, Value};
+use serde::{Deserialize, Serialize};
+
+/// Which way a message is going, and why. The first two variants are encoded as the flag that logs once had here.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Leg {
+    /// From `ctx.send`, on its way to `Letter::to`.
+    Sent,
+    /// As `Returned`, in a log that was written before returned messages had reasons.
+    ReturnedWithoutReason,
+    /// It could not take effect, and is on its way back to `Letter::from`.
+    Returned { reason: String },
+    /// From `ctx.ask`, on its way to `Letter::to`.
+    Request(Box<Waiting>),
+    /// A request's result, or the reason that it failed, on its way back to `Letter::from`.
+    Reply(Box<Waiting>, Box<Result<Value, String>>),
+    /// An exchange's outcome, on its way to the shard in which its call ran. It is addressed to no row.
+    Conclusion(CallSite, Box<Outcome>),
+    /// As `Sent`, but it is held until `Letter::to` has taken the message `after`.
+    Ordered { after: Option<LetterId> },
+    /// Tells `Letter::from` that one of its ordered messages has been taken.
+    OrderedTaken,
+    /// Tells `Letter::to` that no ordered message will ever name `last` as its predecessor.
+    OrderedClosed { last: LetterId },
+}
+
+impl Leg {
+    /// Whether a message of this kind is addressed to `Letter::from`.
+    pub fn is_returning(&self) -> bool {
+        !matches!(self, Self::Sent | Self::Request(_) | Self::Ordered { .. } | Self::OrderedClosed { .. })
+    }
+
+    /// Whether taking a message of this kind runs the game's logic.
+    pub fn runs_logic(&self) -> bool {
+        !matches!(self, Self::Conclusion(..) | Self::OrderedTaken | Self::OrderedClosed { .. })
+    }
+
+    /// The leg by which a message of this kind goes back after it has failed, or `None` if it cannot go back.
+    pub fn after_failure(&self, reason: &str) -> Option<Self> {
+        match self {
+            Self::Sent | Self::Ordered { .. } => Some(Self::Returned { reason: reason.into() }),
+            Self::Request(waiting) => Some(Self::Reply(waiting.clone(), Box::new(Err(reason.into())))),
+            _ => None,
+        }
+    }
+
+    /// What it adds to the size of its message, in bytes. Checkpoints hold sums of these, so the value for a kind of
+    /// message must never change.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Sent | Self::ReturnedWithoutReason => 0,
+            _ => postcard::experimental::serialized_size(self).expect("our own types can be measured"),
+        }
+    }
+}
+
+/// Who waits for the result of a request, beyond the row that sent it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Waiting {
+    /// The client's call that began the exchange. A timer, hook or message may begin one too, and then there is none.
+    pub call: Option<CallSite>,
+    /// The requests that have asked further and not yet replied, outermost first.
+    pub requests: Vec<OpenRequest>,
+}
+
+/// The transaction in which a call ran. It names the call's exchange.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CallSite {
+    pub shard: ShardId,
+    pub position: Position,
+}
+
+/// All that it takes to reply to a request later.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OpenRequest {
+    pub from: RowId,
+    pub to: RowId,
+    pub handler: String,
+    pub args: Cells,
+}

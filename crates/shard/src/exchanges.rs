@@ -1,0 +1,176 @@
+//! Requests with replies, and the calls whose answers wait for them (C11).
+//!
+//! A call that asks commits at once with the outcome `Pending`, and its row's record of calls never changes again. The
+//! exchange then runs as ordinary messages (see `zonedb_model::leg`). Its last transaction sends the outcome to the shard
+//! in which the call ran, which keeps it under the call's position. A gateway that is told `Pending`, for the first
+//! time or from the record, asks that shard for the outcome. So the outcome has one fixed place, however rows move.
+
+use crate::calls::Calls;
+use crate::draft::Scene;
+use crate::limits::{OPEN_REQUESTS_PER_EXCHANGE, ROWS_PER_PRUNING};
+use crate::moves::Plan;
+use crate::shard::{Context, Held};
+use crate::state::Note;
+use crate::transaction::Transaction;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use zonedb_model::leg::{CallSite, Leg, OpenRequest, Waiting};
+use zonedb_model::log::{Fate, Letter};
+use zonedb_model::logic::Entry;
+use zonedb_model::planted::Bug;
+use zonedb_model::request::{Answer, Call, Decline, Outcome};
+use zonedb_model::{Cells, Position, Timestamp, Value, rare};
+
+/// What a shard keeps for a call that ran in it and asked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Exchange {
+    /// Its messages are still under way.
+    Open,
+    /// It is kept until the call's session settles the call here, or for `Limits::session_life` after `at`.
+    Concluded { answer: Answer, at: Timestamp },
+}
+
+impl Transaction<'_> {
+    /// If the call's run has asked, makes the call wait for that request and returns true.
+    pub fn open_exchange(&mut self, plan: &mut Plan) -> bool {
+        let Some(waiting) = plan.request() else { return false };
+        waiting.call = Some(CallSite { shard: self.state.id, position: self.position() });
+        self.note(Note::Exchange(self.position(), Some(Arc::new(Exchange::Open))));
+        true
+    }
+
+    /// Runs a request on its row. Unless that run asks further, its result is the reply.
+    pub fn take_request(&mut self, context: &mut Context, letter: &Letter, waiting: &Waiting) -> Fate {
+        let Letter { from, to, handler, args, .. } = letter.clone();
+        let mut waiting = waiting.clone();
+        waiting.requests.push(OpenRequest { from, to, handler, args });
+        match self.step(context, Entry::Request(&letter.handler), letter, &waiting) {
+            Ok(Some(value)) => self.resolve(letter, waiting, Ok(value)),
+            Ok(None) => {}
+            Err(reason) => return self.send_back(letter, reason),
+        }
+        Fate::Handled
+    }
+
+    /// Runs a request's `.replied()` or `.returned()` on the row that asked, and passes the result on.
+    pub fn take_reply(
+        &mut self,
+        context: &mut Context,
+        letter: &Letter,
+        waiting: &Waiting,
+        reply: &Result<Value, String>,
+    ) -> Fate {
+        let entry = match reply {
+            Ok(value) => Entry::Replied(&letter.handler, value),
+            Err(reason) => Entry::Failed(&letter.handler, reason),
+        };
+        let (result, fate) = match self.step(context, entry, letter, waiting) {
+            Ok(None) => return Fate::Handled,
+            Ok(Some(value)) => (reply.clone().and(Ok(value)), Fate::Handled),
+            // The other side has committed its part, so an operator must be able to see what was not done here.
+            Err(reason) => (reply.clone().and(Err(reason.clone())), self.bury(letter, reason)),
+        };
+        self.resolve(letter, waiting.clone(), result);
+        fate
+    }
+
+    /// Runs one function of an exchange. Returns its result, or `None` if it has asked and the exchange goes on.
+    fn step(
+        &mut self,
+        context: &mut Context,
+        entry: Entry,
+        letter: &Letter,
+        waiting: &Waiting,
+    ) -> Result<Option<Value>, String> {
+        let (value, mut plan) = self.run(context, entry, &letter.args, Scene::of(letter))?;
+        let has_asked = plan.request().map(|request| *request = waiting.clone()).is_some();
+        if has_asked && waiting.requests.len() >= OPEN_REQUESTS_PER_EXCHANGE {
+            return Err(format!(
+                "`{}` asks while too many other requests wait for it: at most {OPEN_REQUESTS_PER_EXCHANGE} may be \
+                 nested. Reply, and ask again from .replied()",
+                letter.handler
+            ));
+        }
+        self.carry_out(plan, context.schema);
+        Ok((!has_asked).then_some(value))
+    }
+
+    /// Sends a result to the innermost request that waits, or else to the call.
+    fn resolve(&mut self, taken: &Letter, mut waiting: Waiting, result: Result<Value, String>) {
+        if let Some(OpenRequest { from, to, handler, args }) = waiting.requests.pop() {
+            let leg = Leg::Reply(Box::new(waiting), Box::new(result));
+            let via = self.state.first_hop(from, self.wall);
+            self.send(Letter { from, to, handler, args, ..self.follow_up(taken, leg) }, via);
+        } else if let Some(site) = waiting.call {
+            let outcome = match result {
+                Err(_) if Bug::ReportFailedExchangeAsCommitted.is_planted() => {
+                    Outcome::Committed(Value::Null)
+                }
+                result => result.map_or_else(Outcome::Failed, Outcome::Committed),
+            };
+            self.send_via(self.follow_up(taken, Leg::Conclusion(site, Box::new(outcome))), site.shard);
+        } else if let Err(reason) = result {
+            self.writer.log_details(self.wall, &format!("the request `{}` failed: {reason}", taken.handler));
+        }
+    }
+
+    /// The message that the system sends on taking `taken`. A transaction sends at most one of these.
+    pub fn follow_up(&self, taken: &Letter, leg: Leg) -> Letter {
+        Letter { id: self.state.letter_id(u16::MAX), args: Cells::default(), leg, ..taken.clone() }
+    }
+
+    /// Keeps the outcome of a call that ran here. Its answer names the transaction that sent the conclusion.
+    pub fn take_conclusion(&mut self, letter: &Letter, site: CallSite, outcome: &Outcome) -> Fate {
+        if self.state.books.exchanges.contains_key(&site.position) {
+            let (shard, position) = (letter.id.shard, letter.id.position);
+            let answer = Answer::Done { shard, position, outcome: outcome.clone() };
+            self.end_exchange(site.position, Some(answer));
+        }
+        Fate::Handled
+    }
+
+    /// Answers a gateway that waits for the outcome of the call at `position`. It makes no transaction.
+    pub fn serve_await(self, position: Position) -> Held {
+        // The gateway was told of a call that had committed. A writer that has not seen it has been deposed.
+        if self.writer.tail.committed() < position {
+            return self.reply(Err(Decline::NotWriter(None)));
+        }
+        let result = match self.state.books.exchanges.get(&position).map(|exchange| &**exchange) {
+            Some(Exchange::Open) => Err(Decline::NotConcluded),
+            Some(Exchange::Concluded { answer, .. }) => Ok(answer.clone()),
+            None => Ok(Answer::Unknown),
+        };
+        self.reply(result)
+    }
+
+    /// Forgets the exchanges of this shard that `call` settles. Others are forgotten when they are old.
+    pub fn settle_exchanges(&mut self, call: &Call) {
+        let here = self.state.id;
+        let settled = |calls: &Arc<Calls>| calls.pending_settled_by(call, here);
+        for position in self.state.books.calls.get(&call.row).map(settled).unwrap_or_default() {
+            if self.state.books.exchanges.contains_key(&position) {
+                self.end_exchange(position, None);
+            }
+        }
+    }
+
+    /// Forgets the outcomes that nobody has settled, once they are as old as a session that a row would forget.
+    pub fn prune_exchanges(&mut self) {
+        let long_ago = self.writer.age.long_ago();
+        let is_old =
+            |exchange: &Exchange| matches!(exchange, Exchange::Concluded { at, .. } if *at < long_ago);
+        let old = self.state.books.exchanges.iter().filter(|(_, exchange)| is_old(exchange));
+        for position in old.map(|(position, _)| *position).take(ROWS_PER_PRUNING).collect::<Vec<_>>() {
+            rare!("shard: an exchange's outcome expired");
+            self.note(Note::Exchange(position, None));
+        }
+    }
+
+    /// Keeps an exchange's answer or, without one, forgets the exchange. Whoever waits for it is told.
+    fn end_exchange(&mut self, position: Position, answer: Option<Answer>) {
+        let result = Ok(answer.clone().unwrap_or(Answer::Unknown));
+        self.writer.ended_exchanges.push((position, Held { until: self.position(), result }));
+        let concluded = answer.map(|answer| Arc::new(Exchange::Concluded { answer, at: self.wall }));
+        self.note(Note::Exchange(position, concluded));
+    }
+}

@@ -1,0 +1,146 @@
+//! Requests with replies, and ordered messages.
+
+use crate::game::{GOLD, MARKS, STARTING_GOLD, int, player};
+use crate::world::{SHARDS, World, key_at, middle};
+use std::time::Duration;
+use zonedb_model::leg::CallSite;
+use zonedb_model::request::{Answer, Ask, Call, Decline, Outcome};
+use zonedb_model::{ShardId, Value};
+use zonedb_shard::Limits;
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+const C: ShardId = SHARDS[2];
+const D: ShardId = SHARDS[3];
+
+fn number(key: u64) -> Value {
+    Value::Int(key as i64)
+}
+
+fn gold(world: &World, key: u64) -> i64 {
+    int(&world.find(player(key)).unwrap().1, GOLD)
+}
+
+/// Makes a call in the shard that holds its row, and lets nothing follow from it yet.
+fn begin(world: &mut World, shard: ShardId, key: u64, name: &str, args: &[Value]) -> (Call, Answer) {
+    let call = world.new_call(key, name, args);
+    let answer = world.ask(shard, Ask::Call(call.clone())).unwrap();
+    (call, answer)
+}
+
+fn outcome_of(world: &mut World, (call, pending): &(Call, Answer)) -> Result<Option<Outcome>, Decline> {
+    let &Answer::Done { shard, position, outcome: Outcome::Pending } = pending else { panic!("{pending:?}") };
+    Ok(match world.ask(shard, Ask::Await { call: call.id, site: CallSite { shard, position } })? {
+        Answer::Done { outcome, .. } => Some(outcome),
+        Answer::Unknown => None,
+    })
+}
+
+#[test]
+fn a_resent_call_waits_for_the_same_reply_while_its_row_moves_and_writers_fail() {
+    let mut world = World::default();
+    let (payer, payee) = (world.join(A, A), world.join(B, C));
+    let paid = begin(&mut world, A, payer, "pay", &[number(payee), Value::Int(30)]);
+    assert_eq!(outcome_of(&mut world, &paid), Err(Decline::NotConcluded));
+    begin(&mut world, A, payer, "move", &[middle(D)]);
+    SHARDS.into_iter().for_each(|shard| world.fail_over(shard));
+    assert_eq!(outcome_of(&mut world, &paid), Err(Decline::NotConcluded));
+
+    assert_eq!(world.send(&paid.0), paid.1);
+    let told = Some(Outcome::Committed(Value::Int(STARTING_GOLD + 30)));
+    assert_eq!(outcome_of(&mut world, &paid), Ok(told.clone()));
+    SHARDS.into_iter().chain(SHARDS).for_each(|shard| world.fail_over(shard));
+    assert_eq!(outcome_of(&mut world, &paid), Ok(told));
+    assert_eq!([payer, payee].map(|key| gold(&world, key)), [STARTING_GOLD - 30, STARTING_GOLD + 30]);
+}
+
+#[test]
+fn a_request_that_fails_is_undone_and_its_reason_is_the_outcome() {
+    let mut world = World::default();
+    let payer = world.join(A, B);
+    let paid = begin(&mut world, B, payer, "pay", &[number(key_at(C, 0)), Value::Int(30)]);
+    assert_eq!(gold(&world, payer), STARTING_GOLD - 30);
+    world.settle();
+    assert_eq!(outcome_of(&mut world, &paid), Ok(Some(Outcome::Failed("not here".into()))));
+    assert_eq!(gold(&world, payer), STARTING_GOLD);
+}
+
+#[test]
+fn a_refund_that_fails_is_kept_as_a_dead_letter_and_the_caller_is_still_answered() {
+    let mut world = World::default();
+    let payer = world.join(A, A);
+    let paid = begin(&mut world, A, payer, "pay", &[number(key_at(C, 0)), Value::Int(30)]);
+    begin(&mut world, A, payer, "quit", &[]);
+    world.settle();
+    assert!(matches!(outcome_of(&mut world, &paid), Ok(Some(Outcome::Failed(_)))));
+    assert_eq!(world.zone(A).writer.dead_letter_count(), 1);
+}
+
+#[test]
+fn requests_nest_eight_deep_and_no_deeper() {
+    let mut world = World::default();
+    let key = world.join(A, A);
+    for (depth, fits) in [(8, true), (9, false)] {
+        let dived = begin(&mut world, A, key, "dive", &[Value::Int(depth)]);
+        world.settle();
+        match outcome_of(&mut world, &dived).unwrap().unwrap() {
+            Outcome::Committed(value) => assert!(fits && value == Value::Int(depth), "{value:?}"),
+            other => assert!(!fits && format!("{other:?}").contains("at most 8 may be nested"), "{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn an_outcome_is_forgotten_once_it_is_settled_or_old() {
+    let mut world = World::new(Limits { session_life: Duration::from_secs(5), ..Limits::default() });
+    let key = world.join(A, A);
+    let [settled, kept] = [(); 2].map(|()| begin(&mut world, A, key, "dive", &[Value::Int(1)]));
+    world.settle();
+    let next = Call { settled_below: kept.0.id.number, ..world.new_call(key, "mark", &[]) };
+    world.send(&next);
+    assert_eq!(outcome_of(&mut world, &settled), Ok(None));
+    assert_eq!(outcome_of(&mut world, &kept), Ok(Some(Outcome::Committed(Value::Int(1)))));
+    for _ in 0..40 {
+        world.wait(1);
+        world.call(key, "mark", &[]).unwrap();
+    }
+    assert_eq!(outcome_of(&mut world, &kept), Ok(None));
+}
+
+/// The sender speaks in A, moves to B and speaks again. Only the second message reaches the listener in C.
+fn overtake(world: &mut World) -> u64 {
+    let (speaker, listener) = (world.join(A, A), world.join(C, C));
+    begin(world, A, speaker, "say", &[number(listener), Value::Int(1)]);
+    begin(world, A, speaker, "move", &[middle(B)]);
+    world.carry(A, B);
+    begin(world, B, speaker, "say", &[number(listener), Value::Int(2)]);
+    world.carry(B, C);
+    world.commit(C);
+    assert_eq!(int(&world.find(player(listener)).unwrap().1, MARKS), 0);
+    listener
+}
+
+fn assert_heard_in_order(world: &mut World, listener: u64) {
+    world.settle();
+    assert_eq!(int(&world.find(player(listener)).unwrap().1, MARKS), 12);
+    for shard in SHARDS {
+        let state = format!("{:?}", world.zone(shard).writer.image());
+        assert!(state.contains("orders: {}"), "shard {shard} keeps an entry with nothing under way");
+    }
+}
+
+#[test]
+fn an_ordered_message_waits_for_its_predecessor_through_a_failover() {
+    let mut world = World::default();
+    let listener = overtake(&mut world);
+    SHARDS.into_iter().chain(SHARDS).for_each(|shard| world.fail_over(shard));
+    assert_heard_in_order(&mut world, listener);
+}
+
+#[test]
+fn an_early_message_follows_its_row() {
+    let mut world = World::default();
+    let listener = overtake(&mut world);
+    begin(&mut world, C, listener, "move", &[middle(D)]);
+    assert_heard_in_order(&mut world, listener);
+}
