@@ -86,6 +86,7 @@ nothing checked it, while the independent audit found one bug in leases after an
 | The servers' own load controllers, with simulated processor time | `cpu.rs` |
 | Edges, their links and their faults ([simulating-edges.md](simulating-edges.md)) | `edges.rs`, `--focus moves` |
 | Two processes with one node id | `twins.rs` |
+| Ticks, repeating timers, start hooks and searches over borders ([ticks.md](ticks.md)) | `ticking.rs`, only with `--focus ticks` |
 | More sessions of one player than a row has leases | `--focus sessions` |
 | Timers, which the checker follows from what the game asked for and never from what a shard holds (C9) | `crates/checker/src/promises/timers.rs` |
 

@@ -102,6 +102,8 @@ counts! {
     timers,
     /// Runs of ticks that changed something.
     ticks,
+    /// Searches over a border that were worked out again from the logs.
+    searches,
     clients,
     /// Those whose every row was checked in every frame.
     clients_in_full,

@@ -3,6 +3,7 @@
 //! Every effect has its old value beside the new one, so the log can be read in both directions.
 //! That is how a deposed writer drops its tail, and how a gateway learns a zone's past from its present.
 
+use crate::borders::Search;
 use crate::codec::{self, Malformed, take_bytes, take_varint};
 use crate::leg::Leg;
 use crate::request::Outcome;
@@ -151,6 +152,8 @@ pub struct Story {
     pub timers: Vec<(RowId, TimerRequest)>,
     /// The other shards whose rows it read from a copy, each with the position of that copy. Only auditors read this.
     pub reads: Frontier,
+    /// The searches that read those of them that are its neighbours. Only auditors read this.
+    pub searches: Vec<Search>,
 }
 
 /// A request by a game's logic to change a row's timers. Deleting a row cancels them without one.
@@ -188,15 +191,15 @@ impl TimerRequest {
 /// A story is encoded as its time, cause and messages, as it was before stories had timers. One that has timers is
 /// preceded by this value, which is no time that a writer's clock shows, and by the timers.
 const TIMERS_FOLLOW: Timestamp = Timestamp(0);
-/// In the same way, a story that has reads is preceded by this value, its reads and its timers.
+/// In the same way, a story that has reads is preceded by this value, its reads, its searches and its timers.
 const READS_FOLLOW: Timestamp = Timestamp(1);
 
 impl Serialize for Story {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { time, cause, sent, timers, reads } = self;
+        let Self { time, cause, sent, timers, reads, searches } = self;
         if !reads.is_empty() || *time == READS_FOLLOW {
-            (READS_FOLLOW, (reads, timers), time, cause, sent).serialize(serializer)
+            (READS_FOLLOW, (reads, searches, timers), time, cause, sent).serialize(serializer)
         } else if timers.is_empty() && *time != TIMERS_FOLLOW {
             (time, cause, sent).serialize(serializer)
         } else {
@@ -222,10 +225,10 @@ impl<'de> de::Visitor<'de> for StoryVisitor {
 
     fn visit_seq<A: de::SeqAccess<'de>>(self, mut fields: A) -> Result<Story, A::Error> {
         let short = || de::Error::custom("a story is cut short");
-        let ((reads, timers), time) = match fields.next_element()?.ok_or_else(short)? {
+        let ((reads, searches, timers), time) = match fields.next_element()?.ok_or_else(short)? {
             TIMERS_FOLLOW => {
                 let timers = fields.next_element()?.ok_or_else(short)?;
-                ((Frontier::default(), timers), fields.next_element()?.ok_or_else(short)?)
+                ((Frontier::default(), Vec::new(), timers), fields.next_element()?.ok_or_else(short)?)
             }
             READS_FOLLOW => {
                 (fields.next_element()?.ok_or_else(short)?, fields.next_element()?.ok_or_else(short)?)
@@ -233,7 +236,7 @@ impl<'de> de::Visitor<'de> for StoryVisitor {
             time => (Default::default(), time),
         };
         let cause = fields.next_element()?.ok_or_else(short)?;
-        Ok(Story { time, cause, sent: fields.next_element()?.ok_or_else(short)?, timers, reads })
+        Ok(Story { time, cause, sent: fields.next_element()?.ok_or_else(short)?, timers, reads, searches })
     }
 }
 

@@ -83,6 +83,10 @@ pub trait Host {
     fn between(&self, table: TableId, column: ColumnId, min: &Value, max: &Value)
     -> Result<Vec<Row>, String>;
 
+    /// The rows in a circle, nearest first and each once: this shard's, and read-only copies of its neighbours'.
+    /// It fails unless the table is visible across borders for at least that radius.
+    fn nearby(&mut self, table: TableId, centre: Point, radius_mm: i32) -> Result<Vec<Row>, String>;
+
     /// The runtime has checked the types. `key` is `None` to mint one. A chosen key can be created only in its home.
     fn insert(&mut self, table: TableId, key: Option<Key>, cells: Cells) -> Result<Key, String>;
     fn update(&mut self, id: RowId, patch: &Cells) -> Result<(), String>;

@@ -60,6 +60,10 @@ pub enum Bug {
     RepeatTickAfterFailover,
     /// A new writer runs its zone's start hooks again.
     StartZoneAgain,
+    /// A writer shows its neighbours the changes that it has not yet committed.
+    ShowNeighboursUncommitted,
+    /// A search over a border finds a row in each copy that has it.
+    SeeCrossingRowTwice,
 }
 
 #[cfg(feature = "planted")]
@@ -68,7 +72,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 31] = [
+    pub const ALL: [Self; 33] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -100,6 +104,8 @@ impl Bug {
         Self::EndTickAtException,
         Self::RepeatTickAfterFailover,
         Self::StartZoneAgain,
+        Self::ShowNeighboursUncommitted,
+        Self::SeeCrossingRowTwice,
     ];
 
     #[cfg(not(feature = "planted"))]

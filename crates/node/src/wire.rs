@@ -12,7 +12,7 @@ use std::time::Duration;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::fencing::{CrashVector, Incarnation};
 use zonedb_model::{HistoryId, NodeId, ReplicaId, ShardId};
-use zonedb_shard::{Ack, Envelope};
+use zonedb_shard::{Ack, BorderUpdate, Envelope};
 
 /// How fit a node is to be a writer, best first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -115,6 +115,13 @@ pub enum Item {
         from: ShardId,
         to: ShardId,
         writer: Option<NodeId>,
+    },
+    /// Rows near a border, for the writer of the zone on its other side.
+    Border(BorderUpdate),
+    /// The writer of `from` asks the writer of `to` for a snapshot of those rows.
+    BorderWanted {
+        from: ShardId,
+        to: ShardId,
     },
 }
 

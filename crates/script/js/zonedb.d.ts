@@ -79,6 +79,8 @@ declare module "zonedb" {
   }
   export interface Table<F extends Fields> extends AnyTable {
     readonly __fields: F;
+    /** Lets `ctx.nearby` in a neighbouring zone find the rows that are at most this far from that zone. */
+    visibleAcross(metres: number): Table<F>;
     /** For a query: hides these columns from clients. */
     without(...columns: (keyof F)[]): Source;
     /** For a query: shows clients the key and only these columns. */
@@ -116,6 +118,11 @@ declare module "zonedb" {
     all<T extends AnyTable>(table: T): Row<T>[];
     /** This zone's rows at most `radius` from `centre`. */
     within<T extends AnyTable>(table: T, centre: Point, radius: number): Row<T>[];
+    /**
+     * The rows at most `radius` from `centre`, nearest first, in this zone and over its borders. The table must be
+     * `.visibleAcross()` that far. A row of another zone is a slightly older copy, and can be changed only by a message.
+     */
+    nearby<T extends AnyTable>(table: T, centre: Point, radius: number): Row<T>[];
     ownedBy<T extends AnyTable>(table: T, owner: Key): Row<T>[];
     /** This zone's rows with that value in an `.indexed()` column. */
     find<T extends AnyTable, C extends keyof Row<T>>(table: T, column: C, value: Row<T>[C]): Row<T>[];

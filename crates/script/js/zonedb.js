@@ -137,6 +137,17 @@ class Source {
 }
 
 class Table extends Declaration {
+  visibleAcross(metres) {
+    need(
+      typeof metres === "number" && metres >= 0.001 && metres <= 1e6,
+      ".visibleAcross() takes a distance in metres, above 0",
+    );
+    need(
+      this.spec.table?.some((field) => field.kind.place?.position),
+      "only a table with a t.position() can be visible across borders",
+    );
+    return Object.assign(new Table(this.spec), { reach: Math.round(metres * 1000) });
+  }
   without(...names) {
     return new Source(this, false, names);
   }
@@ -334,7 +345,7 @@ export function __describe(exports) {
     if (compound) typeNames.set(compound, name);
   }
   return JSON.stringify(
-    found.map(([name, { number, spec }]) => ({ name, number, spec })),
+    found.map(([name, { number, spec, reach }]) => ({ name, number, spec, reach })),
     (_, value) => (typeNames.has(value) ? { ...value, name: typeNames.get(value) } : value),
   );
 }

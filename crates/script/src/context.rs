@@ -95,6 +95,7 @@ pub(crate) fn for_game(cx: &Cx) -> JsResult<JsObject> {
         ("all", Native(all)),
         ("ownedBy", Native(owned_by)),
         ("within", Native(within)),
+        ("nearby", Native(nearby)),
         ("find", Native(|run, args| between(run, args, 2))),
         ("between", Native(|run, args| between(run, args, 3))),
         ("send", Native(|run, args| send(run.for_writing()?, args))),
@@ -366,16 +367,27 @@ fn owned_by(run: &Run, args: &Args) -> JsResult {
     run.rows(table, rows)
 }
 
-fn within(run: &Run, args: &Args) -> JsResult {
+/// The table, centre and radius that are the arguments of the function `name`.
+fn circle<'a>(run: &Run<'a>, args: &Args, name: &str) -> JsResult<(&'a BoundTable, Point, i32)> {
     let table = run.table(args)?;
     let radius = args.at(2).as_number().and_then(Point::millimetres).filter(|radius| *radius >= 0);
     let Some((centre, radius)) = run.convert.point(&args.at(1))?.zip(radius) else {
-        return run
-            .convert
-            .fail("ctx.within takes a table, a point with x, y and nothing else, and a radius in metres");
+        let usage = "a table, a point with x, y and nothing else, and a radius in metres";
+        return run.convert.fail(&format!("ctx.{name} takes {usage}"));
     };
+    Ok((table, centre, radius))
+}
+
+fn within(run: &Run, args: &Args) -> JsResult {
+    let (table, centre, radius) = circle(run, args, "within")?;
     let rows = run.host().within(table.table.id, centre, radius);
     run.rows(table, rows)
+}
+
+fn nearby(run: &Run, args: &Args) -> JsResult {
+    let (table, centre, radius) = circle(run, args, "nearby")?;
+    let rows = run.host().nearby(table.table.id, centre, radius);
+    run.rows(table, run.checked(rows)?)
 }
 
 /// The least value is the third argument, and the greatest is at `last`.

@@ -46,6 +46,8 @@ struct Export {
     name: String,
     number: Number,
     spec: Spec,
+    /// For a table that is visible across borders: how far, in millimetres.
+    reach: Option<i32>,
 }
 
 /// How declarations refer to one another, since they have no names until they are exported.
@@ -170,6 +172,7 @@ impl Declared {
                 if table.owner().and_then(|owner| find(schema, owner)).and_then(Table::owner).is_some() {
                     return Err("its owner may itself be owned, and owners do not nest".into());
                 }
+                schema.extensions.extend(export.reach.map(|mm| Extension::VisibleAcross(table.id, mm)));
                 schema.tables.push(table);
                 schema.tables.sort_by_key(|table| table.id);
             }

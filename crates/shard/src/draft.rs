@@ -15,14 +15,15 @@ use rand::RngCore;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_model::access::Claims;
+use zonedb_model::borders::Search;
 use zonedb_model::leg::Leg;
 use zonedb_model::log::{Letter, TimerRequest};
 use zonedb_model::logic::Host;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Schema, Table};
 use zonedb_model::{
-    CallId, Cells, ColumnId, ColumnSet, Grid, Key, Place, Point, Rect, Row, RowId, ShardId, TableId,
-    Timestamp, Value,
+    CallId, Cells, ColumnId, ColumnSet, Frontier, Grid, Key, Place, Point, Rect, Row, RowId, ShardId,
+    TableId, Timestamp, Value,
 };
 
 /// A timer that sets itself again must let the clock move, or it would never give way.
@@ -80,6 +81,9 @@ pub struct Draft<'a> {
     /// How many of the writes only delete a row along with its owner. They do not count towards the limit.
     cascaded: usize,
     pub claims: Option<&'a Claims>,
+    /// The position of each neighbour whose rows the logic has searched.
+    pub neighbours_read: Frontier,
+    pub searches: Vec<Search>,
     pub effects: Effects,
 }
 
@@ -100,6 +104,8 @@ impl<'a> Draft<'a> {
             bytes: 0,
             cascaded: 0,
             claims: None,
+            neighbours_read: Frontier::default(),
+            searches: Vec::new(),
             effects: Effects::default(),
         }
     }
@@ -120,7 +126,11 @@ impl<'a> Draft<'a> {
     }
 
     fn existing(&self, id: RowId) -> Result<&Cells, String> {
-        self.cells(id).ok_or_else(|| format!("{} is not in this shard", self.name(id)))
+        self.cells(id).ok_or_else(|| {
+            let may_be_copy = self.writer.borders.as_ref().is_some_and(|it| it.reach(id.table()).is_some());
+            let remedy = if may_be_copy { ": send it a message if `ctx.get` does not find it" } else { "" };
+            format!("{} is not in this shard{remedy}", self.name(id))
+        })
     }
 
     fn name(&self, id: RowId) -> String {
@@ -340,6 +350,33 @@ impl Host for Draft<'_> {
             id.table() == table
                 && matches!(cells.place(), Place::At(point) if point.distance_squared(centre) <= radius * radius)
         })
+    }
+
+    fn nearby(&mut self, table: TableId, centre: Point, radius_mm: i32) -> Result<Vec<Row>, String> {
+        let Some((borders, reach_mm)) =
+            self.writer.borders.as_ref().and_then(|it| Some((it, it.reach(table)?)))
+        else {
+            let name = &self.table(table)?.name;
+            return Err(format!(
+                "ctx.nearby needs a table that is declared with .visibleAcross(metres), and `{name}` is not"
+            ));
+        };
+        if radius_mm > reach_mm {
+            return Err(format!(
+                "the radius may be at most {} metres: raise the table's .visibleAcross(metres), up to a zone's width",
+                f64::from(reach_mm) / 1000.0
+            ));
+        }
+        let circle = (table, centre, radius_mm);
+        let copies = borders.search(self.state, circle, &mut self.neighbours_read, &mut self.searches);
+        let mut rows = self.within(table, centre, radius_mm);
+        rows.extend(copies.into_iter().filter(|copy| !self.effects.writes.contains_key(&copy.id)));
+        rows.sort_by_cached_key(|row| {
+            let distance =
+                if let Place::At(at) = row.cells.place() { at.distance_squared(centre) } else { 0 };
+            (distance, row.id)
+        });
+        Ok(rows)
     }
 
     fn between(

@@ -15,6 +15,7 @@
 mod admission;
 mod age;
 mod archives;
+mod borders;
 mod calls;
 mod chores;
 mod dead_letters;
@@ -42,6 +43,7 @@ mod ticks;
 mod timers;
 mod transaction;
 
+pub use borders::{BorderReception, BorderUpdate};
 pub use image::{Image, Rows};
 pub use leases::Gateways;
 pub use limits::Limits;

@@ -54,6 +54,12 @@ impl Envelope {
         rows.iter().filter_map(|(_, papers)| papers.trail.departures.get(shard)).max().unwrap_or_default()
     }
 
+    /// For each of its `transits`: how many journeys that row's key has begun.
+    pub(crate) fn hops(&self) -> impl Iterator<Item = u64> {
+        let rows = if let Content::Bundle { rows, .. } = &*self.content { &rows[..] } else { &[] };
+        rows.iter().map(|(_, papers)| papers.trail.hops)
+    }
+
     /// The rows that it carries.
     pub fn transits(&self) -> impl Iterator<Item = Transit> {
         let rows = if let Content::Bundle { rows, .. } = &*self.content { &rows[..] } else { &[] };

@@ -1,6 +1,7 @@
 //! A shard as its node sees it. The writer's methods panic on a follower, and `apply` on a writer.
 
 use crate::age::Age;
+use crate::borders::{BorderReception, BorderUpdate, Borders};
 use crate::calls::Calls;
 use crate::dead_letters::DeadLetterCounts;
 use crate::image::Rows;
@@ -73,10 +74,11 @@ pub struct Writer {
     pub timers_go_first: bool,
     /// The same, for the game's ticks.
     pub ticks_go_first: bool,
-    /// The version of the game that `ticks` was made for.
+    /// The version of the game that `ticks` and `borders` were made for.
     pub followed_game: u64,
     pub ticks: Ticks,
     pub tick_health: TickHealth,
+    pub borders: Option<Box<Borders>>,
     pub lease_watch: LeaseWatch,
     pub detours: Detours,
     pub last_pruned: Timestamp,
@@ -201,6 +203,7 @@ impl Shard {
             followed_game: 0,
             ticks: Ticks::default(),
             tick_health: TickHealth::default(),
+            borders: None,
             lease_watch: LeaseWatch::default(),
             detours: Detours::default(),
             last_pruned: Timestamp(0),
@@ -223,7 +226,7 @@ impl Shard {
         writer.tail.rewind(&mut self.state);
     }
 
-    /// Writer: takes up what this game has its zones do by themselves, so that `next_deadline` allows for it.
+    /// Writer: takes up what this game has its zones do by themselves, which is to tick and to watch their borders.
     /// It is cheap unless the game has changed.
     #[inline]
     pub fn follow_game(&mut self, game_version: u64, schema: &Schema) {
@@ -231,6 +234,7 @@ impl Shard {
         if std::mem::replace(&mut writer.followed_game, game_version) != game_version {
             writer.ticks.reschedule(state, schema);
             writer.tick_health.forget();
+            writer.borders = Borders::for_game(writer.borders.take(), state, schema);
         }
     }
 
@@ -352,6 +356,41 @@ impl Shard {
     /// attempts that were declined with `Decline::NotConcluded`.
     pub fn take_ended_exchanges(&mut self) -> Vec<(Position, Held)> {
         std::mem::take(&mut self.writing().1.ended_exchanges)
+    }
+
+    /// Whether it is a writer whose game has a table that is visible across borders.
+    pub fn sees_over_borders(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.borders.is_some())
+    }
+
+    /// The adjacent zones, if it `sees_over_borders`.
+    pub fn neighbours(&self) -> Vec<ShardId> {
+        let borders = self.writer.iter().filter_map(|writer| writer.borders.as_ref());
+        borders.flat_map(|borders| borders.neighbours()).collect()
+    }
+
+    /// Writer: makes the next update for this neighbour a snapshot. A neighbour gets no updates before its first.
+    pub fn send_border_snapshot(&mut self, to: ShardId) {
+        let (state, writer) = self.writing();
+        writer.borders.iter_mut().for_each(|borders| borders.send_snapshot(to, state.position));
+    }
+
+    /// Writer: what has committed near its borders since the last updates. Heartbeats are taken `even_if_empty`.
+    #[inline]
+    pub fn take_border_updates(&mut self, even_if_empty: bool) -> Vec<BorderUpdate> {
+        let (state, writer) = self.writing();
+        let Some(borders) = &mut writer.borders else { return Vec::new() };
+        borders.take_updates(state.id, writer.tail.committed(), even_if_empty)
+    }
+
+    /// Writer: brings its copies of a neighbour's rows up to date.
+    pub fn receive_border_update(&mut self, update: BorderUpdate) -> BorderReception {
+        self.writing().1.borders.as_mut().map_or(BorderReception::Ignored, |borders| borders.receive(update))
+    }
+
+    /// Writer: drops its copies of a neighbour's rows, which have grown too old.
+    pub fn forget_neighbour(&mut self, neighbour: ShardId) {
+        self.writing().1.borders.iter_mut().for_each(|borders| borders.forget(neighbour));
     }
 
     /// The shards for which there are unacknowledged envelopes. A new writer starts its couriers from this.

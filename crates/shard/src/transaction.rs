@@ -13,6 +13,7 @@ use crate::state::{Note, State, Undo, put};
 use crate::timers::Timer;
 use std::sync::Arc;
 use zonedb_model::access::Claims;
+use zonedb_model::borders::Search;
 use zonedb_model::log::{Cause, Letter, Need, Receipt, Sent, Story, TimerRequest, Txn};
 use zonedb_model::logic::{Entry, without_numbers};
 use zonedb_model::{Cells, Frontier, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value};
@@ -31,6 +32,7 @@ pub struct Transaction<'a> {
     pub timer_requests: Vec<(RowId, TimerRequest)>,
     /// For the story: the positions of the other shards that it has read.
     pub reads: Frontier,
+    searches: Vec<Search>,
 }
 
 impl<'a> Transaction<'a> {
@@ -46,6 +48,7 @@ impl<'a> Transaction<'a> {
             sent: Vec::new(),
             timer_requests: Vec::new(),
             reads: Frontier::default(),
+            searches: Vec::new(),
         }
     }
 
@@ -80,6 +83,8 @@ impl<'a> Transaction<'a> {
                 "`{name}` both asks and returns a value: return it from the request's .replied()"
             ));
         }
+        draft.neighbours_read.iter().for_each(|(shard, position)| self.reads.set(shard, position));
+        self.searches.append(&mut draft.searches);
         let plan = self.plan(effects, scene.origin);
         Ok((value, plan.map_err(|details| self.rejection_for(entry, details))?))
     }
@@ -186,13 +191,16 @@ impl<'a> Transaction<'a> {
 
     pub fn finish(mut self, cause: Cause) -> Position {
         self.prune_if_due();
-        let Self { state, writer, wall, txn, sent, timer_requests: timers, reads, .. } = self;
+        let Self { state, writer, wall, txn, sent, timer_requests: timers, reads, searches, .. } = self;
         (state.position, state.stamp) = (state.position.next(), txn.stamp);
         if let Some(receipt) = txn.received {
             writer.tail.keep(state.take_receipt(receipt));
             writer.tail.announce_ack(state.inbox[&receipt.from]);
         }
-        writer.tail.append(state, &txn, &Story { time: wall, cause, sent, timers, reads });
+        if let Some(borders) = &mut writer.borders {
+            borders.observe(state, &txn.changes);
+        }
+        writer.tail.append(state, &txn, &Story { time: wall, cause, sent, timers, reads, searches });
         state.position
     }
 }

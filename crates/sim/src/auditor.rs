@@ -5,6 +5,7 @@
 
 use crate::network::node_id;
 use crate::sim::Sim;
+use crate::ticking::TickTally;
 use std::collections::BTreeMap;
 use zonedb_checker::{Picture, ShardLog};
 use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Part, RENEW_EVERY, Since, Start};
@@ -25,6 +26,7 @@ pub struct Auditor {
     pub under_way: i64,
     /// The rows with minted keys that have been created, oldest first. Bots use them to predict the next keys.
     pub minted: Vec<RowId>,
+    pub ticks: TickTally,
 }
 
 struct Feed {
@@ -45,6 +47,7 @@ impl Auditor {
             wants_pictures: false,
             under_way: 0,
             minted: Vec::new(),
+            ticks: TickTally::default(),
         }
     }
 
@@ -78,6 +81,7 @@ impl Auditor {
             };
         }
         for (txn, story) in batch.txns().flatten().zip(batch.stories().flatten()) {
+            self.ticks.record(shard, &story);
             self.under_way +=
                 story.sent.len() as i64 - i64::from(matches!(story.cause, Cause::Message { .. }));
             for change in &txn.changes {

@@ -18,6 +18,8 @@ pub enum Edition {
     Extended,
     /// The extended game, in one of the sequences of `revisions`.
     Evolving(u8),
+    /// The extended game with `ticking.ts`: ticks, repeating timers, a start hook and seeing over borders.
+    Ticking,
 }
 
 const HOOKS: &str = "
@@ -36,6 +38,11 @@ impl Edition {
             LazyLock::new(|| [DRIFTMERE, &(extended() + HOOKS)].map(|source| sources(source).map(compile)));
         type Sequences = [OnceLock<Vec<Arc<Game>>>; SEQUENCES as usize];
         static EVOLVING: LazyLock<[Sequences; COMPILER_BUGS.len() + 1]> = LazyLock::new(Default::default);
+        static TICKING: LazyLock<[Arc<Game>; 2]> =
+            LazyLock::new(|| sources(&(extended() + include_str!("ticking.ts"))).map(compile));
+        if self == Self::Ticking {
+            return &TICKING[usize::from(version.is_multiple_of(2))];
+        }
         let Self::Evolving(sequence) = self else {
             return &PAIRS[usize::from(self == Self::Extended)][usize::from(version.is_multiple_of(2))];
         };

@@ -42,6 +42,7 @@ mod servers;
 mod sim;
 mod sockets;
 mod strikes;
+mod ticking;
 mod twins;
 
 pub use campaign::{Summary, current_seed, run_seeds};

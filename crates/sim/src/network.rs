@@ -12,7 +12,7 @@ use zonedb_model::feed::FeedEvent;
 use zonedb_model::{EdgeId, FastMap, GatewayId, Message, Moment, NodeId, Peer, ShardId};
 use zonedb_net::{MESSAGE_BYTES_MAX, QUEUE_BYTES_MAX};
 use zonedb_node::wire::{Item, Note, sift};
-use zonedb_shard::Ack;
+use zonedb_shard::{Ack, BorderUpdate};
 
 /// A link carries 10 Gbit/s.
 const BYTES_A_MICROSECOND: u64 = 1_250;
@@ -101,6 +101,9 @@ impl Network {
                     }
                     Item::Note { note: Note::Append { .. }, .. } if lags => true,
                     Item::Note { .. } => loses_notes,
+                    Item::Border(BorderUpdate { from, .. }) | Item::BorderWanted { from, .. } => {
+                        now < lost_until && from == unlucky
+                    }
                     Item::Redirect { .. } => false,
                 };
                 (

@@ -139,6 +139,7 @@ impl Sim {
         if !self.operator.is_idle() {
             return Err("the operator has not been answered".into());
         }
+        self.ticks_have_finished()?;
         if self.auditor.under_way != 0 {
             return Err(format!("{} rows and letters are under way", self.auditor.under_way));
         }

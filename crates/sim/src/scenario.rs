@@ -30,6 +30,8 @@ pub enum Focus {
     Sessions,
     /// Clients often move between gateways: the world has regions, and edges' links fail all the time.
     Moves,
+    /// The game has ticks, repeating timers and a start hook, and sees over borders.
+    Ticks,
 }
 
 #[derive(Clone, Debug)]
@@ -98,6 +100,7 @@ impl Scenario {
         let (columns, rows) = if dice.chance(0.06) { (6, 3) } else { small };
         let edition = match focus {
             Some(Focus::Publishes) => Edition::Evolving(dice.roll(0..SEQUENCES)),
+            Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Moves) if dice.chance(0.3) => Edition::Driftmere,
             None if dice.chance(0.7) => Edition::Driftmere,
             _ => Edition::Extended,
@@ -184,6 +187,7 @@ impl Scenario {
                 self.limits.piece_bytes = Limits::default().piece_bytes;
                 self.edges.limits = zonedb_edge::Limits::default();
             }
+            Focus::Ticks => {}
             Focus::Sessions => {
                 self.extra_sessions = dice.roll(15..=20);
                 self.deed_gap =

@@ -61,6 +61,18 @@ fn clients_that_are_always_moved_between_gateways_pass() {
 }
 
 #[test]
+fn ticks_and_searches_over_borders_pass() {
+    let summary = all_pass_with(Some(Focus::Ticks), &Vec::from_iter(1..=100));
+    for path in [
+        "shard: a tick's period was begun by an earlier writer",
+        "shard: a gap in a neighbour's updates",
+        "node: a silent neighbour's rows were forgotten",
+    ] {
+        assert!(summary.rare[path].0 > 0, "{summary}");
+    }
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     all_pass(&failed_seeds());
 }
@@ -241,4 +253,29 @@ fn it_finds_an_edge_that_drops_a_client_whom_another_gateway_could_serve() {
 #[test]
 fn it_finds_an_edge_that_falls_silent() {
     is_found(Bug::EdgeSendsNoHeartbeats, &["nothing for"]);
+}
+
+#[test]
+fn it_finds_a_tick_that_an_exception_ends() {
+    is_found_with(Some(Focus::Ticks), Bug::EndTickAtException, &["has stopped after"]);
+}
+
+#[test]
+fn it_finds_a_tick_that_runs_twice_in_a_period() {
+    is_found_with(Some(Focus::Ticks), Bug::RepeatTickAfterFailover, &["ran twice in one period"]);
+}
+
+#[test]
+fn it_finds_a_zone_that_starts_twice() {
+    is_found_with(Some(Focus::Ticks), Bug::StartZoneAgain, &["`populate` ran twice"]);
+}
+
+#[test]
+fn it_finds_a_zone_that_sees_uncommitted_rows_of_its_neighbour() {
+    is_found_with(Some(Focus::Ticks), Bug::ShowNeighboursUncommitted, &["did not find just these rows"]);
+}
+
+#[test]
+fn it_finds_a_row_that_is_seen_twice_as_it_crosses() {
+    is_found_with(Some(Focus::Ticks), Bug::SeeCrossingRowTwice, &["did not find just these rows"]);
 }

@@ -7,6 +7,7 @@
 //! | `post` | what shards sent each other | C7, L1 |
 //! | `timers` | the timers that were set, and those that fired | C9 |
 //! | `ticks` | the ticks and start hooks that ran | T1, T2 |
+//! | `borders` | what transactions saw of their neighbours | T3 |
 //! | `hooks` | the connect and disconnect hooks that ran | C10 |
 //! | `exchanges` | requests, replies and ordered messages | C11, C12 |
 //! | `answers` | a client's calls | C1, C2, C3, C5, C8 |
@@ -17,6 +18,7 @@
 
 mod accounts;
 mod answers;
+mod borders;
 mod exchanges;
 mod flaws;
 mod hooks;
@@ -82,6 +84,7 @@ impl History {
             timers::collect(&transaction, &mut timer_events);
             ticks::t1_ticks(&transaction, &mut tick_runs, &mut verdict);
             ticks::t2_start_hooks(&transaction, &mut tick_runs, &mut verdict);
+            borders::t3_borders(&transaction, &mut verdict);
             verdict.counts.transactions += 1;
         }
         timers::c9_timers_in_one_shard(self, timeline, timer_events, &mut verdict);

@@ -177,6 +177,16 @@ impl Node {
                     replica.on_ack(&mut self.commons, ack);
                 }
             }
+            Item::Border(update) if exist(update.from, update.to) => {
+                if let Some(replica) = self.replicas.get_mut(update.to.into()) {
+                    replica.on_border_update(&mut self.commons, sender, update);
+                }
+            }
+            Item::BorderWanted { from, to } if exist(from, to) => {
+                if let Some(replica) = self.replicas.get_mut(to.into()) {
+                    replica.on_border_wanted(&mut self.commons, sender, from);
+                }
+            }
             Item::Redirect { from, to, writer } if exist(from, to) => {
                 if let Some(replica) = self.replicas.touch(from.into()) {
                     replica.on_redirect(&mut self.commons, sender, to, writer);

@@ -5,6 +5,7 @@
 
 use super::Replica;
 use super::awaiting::Awaiting;
+use super::borders::Neighbours;
 use super::couriers::Couriers;
 use super::inbound::Deferred;
 use crate::api::Effect;
@@ -32,6 +33,7 @@ pub struct Writer {
     /// The last transaction that has been proposed.
     sealed: Position,
     pub couriers: Couriers,
+    pub neighbours: Neighbours,
     /// One for each shard whose envelopes wait for the scheduler.
     pub deferred: Vec<Deferred>,
 }
@@ -47,6 +49,7 @@ impl Replica {
             awaiting: Awaiting::default(),
             sealed: shard.position(),
             couriers: Couriers::default(),
+            neighbours: Neighbours::default(),
             deferred: Vec::new(),
         });
         for to in shard.destinations() {
@@ -268,6 +271,8 @@ impl Replica {
                 node.send(Peer::Gateway(gateway), Message::Kicks(kicks));
             }
         }
+        // These go first, so that a neighbour has seen a row arrive here before it releases that row.
+        self.send_border_updates(node, false);
         news.acks.into_iter().for_each(|ack| Self::send_ack(node, ack));
         news.posted.into_iter().for_each(|to| self.dispatch(node, to));
     }

@@ -68,6 +68,10 @@ impl Host for Zone {
         self.select(table, |cells| matches!(cells.place(), Place::At(at) if near(at)))
     }
 
+    fn nearby(&mut self, table: TableId, centre: Point, radius_mm: i32) -> Result<Vec<Row>, String> {
+        Ok(self.within(table, centre, radius_mm))
+    }
+
     fn between(
         &self,
         table: TableId,

@@ -1,5 +1,6 @@
 //! A few shards wired together in memory, each with a follower that must always agree with its writer.
 
+mod borders;
 mod call_records;
 mod calls;
 mod exchanges;

@@ -33,6 +33,7 @@ macro_rules! deeds {
             }
 
             pub fn is_in(self, edition: Edition) -> bool {
+                let edition = if edition == Edition::Ticking { Extended } else { edition };
                 match self {
                     $(Self::$deed => matches!(edition, $editions),)*
                 }

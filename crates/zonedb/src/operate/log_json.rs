@@ -39,6 +39,10 @@ pub fn batch(
         if !txn.needs.is_empty() {
             line["needs"] = txn.needs.iter().map(|need| (need.shard.to_string(), json!(need.now))).collect();
         }
+        if !story.reads.is_empty() {
+            line["reads"] =
+                story.reads.iter().map(|(shard, position)| (shard.to_string(), json!(position))).collect();
+        }
         if !story.sent.is_empty() {
             let sent =
                 story.sent.iter().map(|sent| with(letter(schema, &sent.letter), "via", json!(sent.via)));

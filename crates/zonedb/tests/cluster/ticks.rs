@@ -1,9 +1,10 @@
-//! Ticks, repeating timers and start hooks on real processes: the guide's game, failovers, and what operators are told.
+//! Ticks, repeating timers, start hooks and seeing over borders on real processes: the guide's game, failovers, and what operators are told.
 
-use crate::harness::{Cluster, Shape, eventually};
+use crate::harness::{Cluster, Shape, eventually, node_id};
 use zonedb_client::json;
 use zonedb_model::log::{Cause, Story};
-use zonedb_model::{Key, ShardId};
+use zonedb_model::map::Map;
+use zonedb_model::{Key, ShardId, Value};
 use zonedb_script::Sources;
 
 /// The TypeScript blocks of a guide, joined.
@@ -79,4 +80,48 @@ async fn ticks_that_fail_or_are_late_go_on_and_show_in_the_log_the_metrics_and_t
     };
     eventually("the status to show both troubles", is_late).await;
     eventually("late runs", async || writer.metric("tick_late_total").await.filter(|it| *it > 0.0)).await;
+}
+
+#[tokio::test]
+async fn logic_sees_its_neighbours_rows_through_failovers_and_never_waits_for_a_stopped_zone() {
+    let more = "export const put = call(player, { at: t.point() }, (ctx, { at }) => { \
+        ctx.insert(sheep, { at, heading: 0 }); });";
+    let guide = code_of(include_str!("../../../../docs/guides/tick.md"));
+    // Without these two, the only sheep are the test's, and they stand still.
+    let still = guide
+        .replace("export const wander", "const wander")
+        .replace("export const populate", "const populate");
+    let game = zonedb_script::compile(&Sources::single(&(still + more)), None).unwrap();
+    // The player stands in the last zone, at the corner that all four share. The first zone has nodes of its own.
+    let arrange = |map: &mut Map| {
+        for (index, placement) in map.placements.iter_mut().chain([&mut map.directory]).enumerate() {
+            for (seat, (_, node)) in placement.replicas.iter_mut().enumerate() {
+                *node = node_id(if index == 0 { seat } else { 3 + seat });
+            }
+            placement.writer = placement.replicas[index % 3].1;
+        }
+    };
+    let mut cluster = Cluster::start(Shape { game: Some(game), nodes: 6, arrange, ..Shape::default() }).await;
+    let grid = cluster.shape.grid;
+    let client = cluster.client((1..).map(Key).find(|key| grid.home(*key) == ShardId(3)).unwrap()).await;
+    eventually("the call", async || client.call("rest", json!({})).await.ok()).await;
+    let corner = f64::from(grid.zone_mm) / 1000.0;
+    for (x, y) in [(-5.0, -5.0), (5.0, -5.0), (-5.0, 5.0), (5.0, 5.0), (-30.0, 0.0)] {
+        client.call("put", json!({ "at": { "x": corner + x, "y": corner + y } })).await.unwrap();
+    }
+    let sees = async |count: i64| {
+        let is_so =
+            async || client.call("shout", json!({})).await.ok().filter(|it| it.value == Value::Int(count));
+        eventually(&format!("the player to see {count} sheep"), is_so).await;
+    };
+    sees(4).await;
+
+    let writer = cluster.writer(ShardId(3)).await;
+    cluster.nodes[writer].kill();
+    sees(4).await;
+    let holders = [vec![cluster.writer(ShardId(0)).await], cluster.followers(ShardId(0)).await].concat();
+    holders.iter().for_each(|node| cluster.nodes[*node].kill());
+    sees(3).await;
+    holders.iter().for_each(|node| cluster.nodes[*node].start());
+    sees(4).await;
 }

@@ -246,6 +246,15 @@ impl Timeline {
         rest.take_while(move |version| version.from <= position)
     }
 
+    /// The rows that had departed by a position, and had not been released.
+    pub fn in_transit(&self, position: Position) -> impl Iterator<Item = &Version> {
+        self.departures.values().flat_map(move |all| {
+            let released = all.partition_point(|index| self.version(*index).until <= position);
+            let rest = all[released..].iter().map(|index| self.version(*index));
+            rest.take_while(move |version| version.from <= position)
+        })
+    }
+
     /// The last envelope that had been taken from a shard by a position.
     pub fn reached(&self, from: ShardId, position: Position) -> Seq {
         let all = self.receipts.get(&from).map_or(&[][..], Vec::as_slice);

@@ -1,0 +1,115 @@
+//! Carries updates of the rows near a border between the writers of adjacent zones.
+//!
+//! Nothing is acknowledged or sent again. A writer sends each neighbour its changes as they commit, and an empty update
+//! as a heartbeat. A writer that finds a gap asks for a snapshot. One that hears nothing asks all the neighbour's replicas,
+//! which is also how two writers find each other.
+
+use super::{Replica, on_grid};
+use crate::commons::Commons;
+use crate::wire::Item;
+use std::time::Duration;
+use zonedb_model::{FastMap, Moment, NodeId, ShardId, rare};
+use zonedb_shard::{BorderReception, BorderUpdate};
+
+const HEARTBEAT_EVERY: Duration = Duration::from_millis(250);
+/// A neighbour that has been silent for this long is looked for at each heartbeat.
+const LOOK_AFTER: Duration = Duration::from_millis(400);
+/// Its rows are then still seen for long enough that a failover does not make them vanish.
+const FORGET_AFTER: Duration = Duration::from_secs(2);
+/// One neighbour is sent snapshots at no more than this rate, and no more often than `SNAPSHOT_GAP`.
+const SNAPSHOT_BYTES_A_SECOND: f64 = 4e6;
+const SNAPSHOT_GAP: Duration = Duration::from_millis(100);
+
+/// What a writer knows of the writers of adjacent zones. It stays empty unless the game sees over borders.
+#[derive(Default)]
+pub struct Neighbours {
+    links: FastMap<ShardId, Link>,
+    heartbeat_at: Moment,
+}
+
+#[derive(Default)]
+struct Link {
+    /// Where the neighbour's writer was last heard from.
+    node: Option<NodeId>,
+    /// When the shard last took one of its updates, while it has copies of its rows.
+    updated: Option<Moment>,
+    /// When it may next be sent a snapshot.
+    snapshot_at: Moment,
+}
+
+impl Replica {
+    /// Sends heartbeats, and looks for silent neighbours. Returns when to do so again.
+    pub(super) fn tend_borders(&mut self, node: &mut Commons) -> Option<Moment> {
+        let (neighbours, shard) = (&mut self.writer.as_mut()?.neighbours, self.machine.shard());
+        if !shard.sees_over_borders() {
+            return None;
+        }
+        if node.now < neighbours.heartbeat_at {
+            return Some(neighbours.heartbeat_at);
+        }
+        let next = on_grid(node.now + HEARTBEAT_EVERY, HEARTBEAT_EVERY);
+        neighbours.heartbeat_at = next;
+        for other in shard.neighbours() {
+            let link = neighbours.links.entry(other).or_default();
+            if link.updated.take_if(|updated| node.now - *updated >= FORGET_AFTER).is_some() {
+                rare!("node: a silent neighbour's rows were forgotten");
+                shard.forget_neighbour(other);
+            }
+            if link.updated.is_none_or(|updated| node.now - updated >= LOOK_AFTER) {
+                for replica in node.placement(other.into()).nodes().collect::<Vec<_>>() {
+                    node.post(replica, Item::BorderWanted { from: shard.id(), to: other });
+                }
+            }
+        }
+        // A writer that cannot commit may have been replaced, so it lets its neighbours' copies expire.
+        if !self.is_stalled(node.now) {
+            self.send_border_updates(node, true);
+        }
+        Some(next)
+    }
+
+    /// Sends the neighbours what has committed since their last updates.
+    pub(super) fn send_border_updates(&mut self, node: &mut Commons, even_if_empty: bool) {
+        let Some(writer) = &mut self.writer else { return };
+        for update in self.machine.shard().take_border_updates(even_if_empty) {
+            let link = writer.neighbours.links.entry(update.to).or_default();
+            if let Some(bytes) = update.snapshot_bytes() {
+                let transfer = Duration::from_secs_f64(bytes as f64 / SNAPSHOT_BYTES_A_SECOND);
+                link.snapshot_at = node.now + transfer.max(SNAPSHOT_GAP);
+            }
+            if let Some(to) = link.node {
+                node.post(to, Item::Border(update));
+            }
+        }
+    }
+
+    /// The writer of the zone `from`, which is on the node `sender`, has sent an update.
+    pub fn on_border_update(&mut self, node: &mut Commons, sender: NodeId, update: BorderUpdate) {
+        let Some(writer) = &mut self.writer else { return };
+        let (from, to) = (update.from, update.to);
+        match self.machine.shard().receive_border_update(update) {
+            BorderReception::Taken => {
+                let link = writer.neighbours.links.entry(from).or_default();
+                (link.node, link.updated) = (Some(sender), Some(node.now));
+            }
+            BorderReception::Gap => node.post(sender, Item::BorderWanted { from: to, to: from }),
+            BorderReception::Ignored => {}
+        }
+    }
+
+    /// The writer of the zone `from`, which is on the node `sender`, asks for a snapshot.
+    pub fn on_border_wanted(&mut self, node: &mut Commons, sender: NodeId, from: ShardId) {
+        let is_stalled = self.is_stalled(node.now);
+        let Some(writer) = self.writer.as_mut().filter(|_| !is_stalled) else { return };
+        let (shard, link) = (self.machine.shard(), writer.neighbours.links.entry(from).or_default());
+        if link.node.replace(sender) != Some(sender) {
+            // A new writer sends nothing until it is asked.
+            node.post(sender, Item::BorderWanted { from: shard.id(), to: from });
+        } else if node.now < link.snapshot_at {
+            return;
+        }
+        link.snapshot_at = node.now + SNAPSHOT_GAP;
+        shard.send_border_snapshot(from);
+        self.send_border_updates(node, false);
+    }
+}

@@ -1,0 +1,191 @@
+//! Seeing over borders: a writer's copies of the rows that are near its zone, and the updates that keep them fresh.
+//!
+//! Each writer sends each adjacent zone's writer the committed changes to its rows within reach of that zone. A copy is
+//! therefore exactly the neighbour's rows at one committed position. Logic reads whatever copies there are, and never
+//! waits. Nothing here is durable or replicated, because followers copy a transaction's effects and do not run it.
+//!
+//! Rows in transit count as their source's until they are released, so a row that crosses a border does not vanish
+//! meanwhile. It can then be in two copies for a moment, and the one that has made more journeys is the newer.
+
+mod copies;
+mod outbound;
+mod search;
+
+pub use outbound::BorderUpdate;
+
+use crate::state::State;
+use copies::{Copies, RowCopy, Slot};
+use outbound::Outbound;
+use zonedb_model::log::{Change, Transit};
+use zonedb_model::schema::Schema;
+use zonedb_model::{FastMap, Position, Rect, RowId, Seq, ShardId, TableId, rare};
+
+/// How far each table is visible across borders, in millimetres.
+type Reaches = Vec<(TableId, i32)>;
+
+/// What became of a [`BorderUpdate`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BorderReception {
+    /// The copies are now at its position.
+    Taken,
+    /// It is older than the copies, or was made for another game.
+    Ignored,
+    /// It does not follow on from the copies. Ask its sender for a snapshot.
+    Gap,
+}
+
+/// Only the writers of a game that has a table visible across borders have this.
+pub struct Borders {
+    reaches: Reaches,
+    neighbours: Vec<Neighbour>,
+    /// This shard's rows that some neighbour can see, committed or not.
+    shown: FastMap<Slot, RowCopy>,
+    /// This shard's rows in transit that are still within its own reach.
+    departed: Copies,
+}
+
+struct Neighbour {
+    id: ShardId,
+    area: Rect,
+    /// Its rows, and the position of its log that they are from.
+    copies: Option<(Position, Copies)>,
+    outbound: Outbound,
+}
+
+impl Borders {
+    /// Returns what a writer needs for this game. It keeps `before` if the game's reaches have not changed.
+    pub fn for_game(before: Option<Box<Self>>, state: &State, schema: &Schema) -> Option<Box<Self>> {
+        let (grid, is_zone) = (state.grid, usize::from(state.id.0) < state.grid.zone_count());
+        let reaches: Reaches = schema.reaches().map(|(table, mm)| (table, mm.min(grid.zone_mm))).collect();
+        if reaches.is_empty() || !is_zone || before.as_ref().is_some_and(|it| it.reaches == reaches) {
+            return before.filter(|it| it.reaches == reaches);
+        }
+        let adjacent = grid.shards_in(grid.area(state.id).grown(1)).filter(|id| *id != state.id);
+        let neighbour =
+            |id| Neighbour { id, area: grid.area(id), copies: None, outbound: Outbound::default() };
+        let neighbours = adjacent.map(neighbour).collect();
+        let mut borders =
+            Self { reaches, neighbours, shown: FastMap::default(), departed: Copies::default() };
+        for &id in state.rows.keys() {
+            borders.show_resident(state, id);
+        }
+        for envelope in state.books.outbox.values().flat_map(|queue| queue.after(Seq(0))) {
+            for (transit, hops) in envelope.transits().zip(envelope.hops()) {
+                borders.show_transit(state, &transit, Some(hops));
+            }
+        }
+        Some(Box::new(borders))
+    }
+
+    /// The adjacent zones.
+    pub fn neighbours(&self) -> impl Iterator<Item = ShardId> {
+        self.neighbours.iter().map(|neighbour| neighbour.id)
+    }
+
+    /// Follows the transaction that has just brought `state` to its position.
+    pub fn observe(&mut self, state: &State, changes: &[Change]) {
+        for change in changes {
+            match change {
+                Change::Depart { transit, .. } => {
+                    let id = transit.row.id;
+                    self.show_resident(state, id);
+                    self.show_transit(state, transit, Some(state.books.pointers[&id].hops));
+                }
+                Change::Release(transit) => self.show_transit(state, transit, None),
+                _ => self.show_resident(state, change.row()),
+            }
+        }
+    }
+
+    /// Shows a row as the shard now holds it, or as gone.
+    fn show_resident(&mut self, state: &State, id: RowId) {
+        let Some(reach) = reach_of(&self.reaches, id.table()) else { return };
+        let hops = || state.books.trails.get(&id).map_or(0, |trail| trail.hops);
+        let copy = state.rows.get(&id).map(|cells| RowCopy { cells: cells.clone(), hops: hops() });
+        self.show(state.position, Slot { id, transit: None }, copy, reach);
+    }
+
+    /// Shows a row as in transit after so many journeys, or without `hops` as released.
+    fn show_transit(&mut self, state: &State, Transit { row, to, seq }: &Transit, hops: Option<u64>) {
+        let Some(reach) = reach_of(&self.reaches, row.id.table()) else { return };
+        let slot = Slot { id: row.id, transit: Some((*to, *seq)) };
+        let copy = hops.map(|hops| RowCopy { cells: row.cells.clone(), hops });
+        let own_reach = state.grid.area(state.id).grown(reach);
+        self.departed.set(slot, copy.clone().filter(|copy| copy.is_in(own_reach)), reach);
+        self.show(state.position, slot, copy, reach);
+    }
+
+    fn show(&mut self, position: Position, slot: Slot, copy: Option<RowCopy>, reach: i32) {
+        let points = [self.shown.remove(&slot).as_ref(), copy.as_ref()].map(|copy| copy?.point());
+        let mut is_shown = false;
+        for neighbour in &mut self.neighbours {
+            let strip = neighbour.area.grown(reach);
+            let [was_in, is_in] = points.map(|point| point.is_some_and(|point| strip.contains(point)));
+            if was_in || is_in {
+                neighbour.outbound.push(position, slot, copy.clone().filter(|_| is_in));
+                is_shown |= is_in;
+            }
+        }
+        self.shown.extend(copy.filter(|_| is_shown).map(|copy| (slot, copy)));
+    }
+
+    /// Makes the next update for this neighbour a snapshot. A neighbour is sent nothing before its first.
+    pub fn send_snapshot(&mut self, to: ShardId, position: Position) {
+        let Some(neighbour) = self.neighbours.iter_mut().find(|it| it.id == to) else { return };
+        let is_near = |(slot, copy): &(&Slot, &RowCopy)| {
+            reach_of(&self.reaches, slot.id.table()).is_some_and(|mm| copy.is_in(neighbour.area.grown(mm)))
+        };
+        let rows = self.shown.iter().filter(is_near).map(|(slot, copy)| (*slot, copy.clone()));
+        neighbour.outbound = Outbound::from_snapshot(position, rows);
+    }
+
+    /// The updates that have committed. With `even_if_empty`, each neighbour that has had its snapshot gets one.
+    pub fn take_updates(
+        &mut self,
+        from: ShardId,
+        committed: Position,
+        even_if_empty: bool,
+    ) -> Vec<BorderUpdate> {
+        let update = |neighbour: &mut Neighbour| {
+            let (after, rows) = neighbour.outbound.take(committed, even_if_empty)?;
+            let reaches = self.reaches.clone();
+            Some(BorderUpdate { from, to: neighbour.id, reaches, after, position: committed, rows })
+        };
+        self.neighbours.iter_mut().filter_map(update).collect()
+    }
+
+    pub fn receive(&mut self, update: BorderUpdate) -> BorderReception {
+        let neighbour = self.neighbours.iter_mut().find(|it| it.id == update.from);
+        let Some(Neighbour { copies, .. }) = neighbour.filter(|_| update.reaches == self.reaches) else {
+            return BorderReception::Ignored;
+        };
+        // What is at a committed position never changes, so it does not matter which writer sent the last update.
+        let have = copies.as_ref().map(|(position, _)| *position);
+        if have > Some(update.position) {
+            return BorderReception::Ignored;
+        }
+        if update.after.is_none() {
+            *copies = None;
+        } else if update.after != have {
+            rare!("shard: a gap in a neighbour's updates");
+            return BorderReception::Gap;
+        }
+        let (position, copies) = copies.get_or_insert_default();
+        *position = update.position;
+        for (slot, copy) in update.rows {
+            if let Some(reach) = reach_of(&self.reaches, slot.id.table()) {
+                copies.set(slot, copy, reach);
+            }
+        }
+        BorderReception::Taken
+    }
+
+    /// Drops the copies of a neighbour's rows.
+    pub fn forget(&mut self, from: ShardId) {
+        self.neighbours.iter_mut().filter(|it| it.id == from).for_each(|it| it.copies = None);
+    }
+}
+
+fn reach_of(reaches: &Reaches, table: TableId) -> Option<i32> {
+    reaches.iter().find(|(other, _)| *other == table).map(|(_, reach_mm)| *reach_mm)
+}
