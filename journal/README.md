@@ -11,6 +11,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 | **Gateways** | [One way to make a frame](frames.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [floods through an edge](floods.md), [waiting for memory](gateway-cache.md), [far zones](far-zones.md), [several threads](gateway-threads.md), [sockets](client-sockets.md), [from accept to WebSocket](listener.md), [the cost of TLS](tls-cost.md), [budgets](client-budgets.md), [sharing a gateway among players](gateway-isolation.md) |
 | **Edges** | [One connection for a player](edges.md), [their benchmarks](edge-measurements.md), [on separate machines](scale-with-edges.md) |
 | **Clients** | [The wire format](wire-format.md), [two clients alike](typescript-client.md), [what the clients got wrong](client-defects.md), [leaving a dead or stopping server](client-failover.md), [a client for Unity](csharp-client.md) |
+| **Access** | [Kicks and bans](kicks-and-bans.md), [calls over HTTP](http-calls.md), [rotating secrets](rotating-secrets.md) |
 | **Checking** | [The checker](checker.md), [the simulator](simulator.md), [edges in the simulator](simulating-edges.md), [the independent audit](independent-audit.md), [test switches](test-switches.md), [faults on separate machines](faults-on-machines.md), [every bug found](bugs.md) |
 | **Measuring** | [How latency is measured](measuring-latency.md), [the baseline](baseline.md), [a machine's first run](cold-memory.md), [ten minutes](ten-minutes.md), [many machines](scale.md), [how they are coordinated](separate-machines.md), [their runs](scale-runs.md) |
 
@@ -73,5 +74,6 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - The systemd units in the operations guide have not been run.
 
 ### Security
-- A JWT cannot be revoked before it expires. Limits are for each gateway, not for the cluster.
-- Whoever has the cluster's secret can claim to be any node, and the secret cannot be changed while the cluster runs.
+- One JWT cannot be revoked before it expires, except by the game's `onAdmit` hook. Only a game that has that hook can ban a player ([kicks-and-bans.md](kicks-and-bans.md#not-covered)). Limits are for each gateway, not for the cluster.
+- Whoever has the cluster's secret can claim to be any node.
+- A new signing secret reaches resume tokens only when a gateway restarts, and then resets streams. After its leak, a forged guest cannot be told from a real one ([rotating-secrets.md](rotating-secrets.md#not-covered)).

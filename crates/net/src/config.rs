@@ -1,9 +1,10 @@
 //! Who a process is, and what it knows that lets it in.
 
-use ring::hmac;
 use ring::rand::SystemRandom;
+use std::fmt;
 use std::net::IpAddr;
 use std::str::FromStr;
+use std::sync::Arc;
 use zonedb_model::Peer;
 
 #[derive(Clone, Debug)]
@@ -31,13 +32,34 @@ impl Config {
     }
 }
 
-/// Never sent and never printed.
-#[derive(Clone, Debug)]
-pub struct Secret(pub(crate) hmac::Key);
+/// The most secrets of one kind that a process may hold at once. Their proofs must fit in a handshake's note.
+pub const SECRETS_MAX: usize = 4;
+
+/// One kind of secret, of which there are several while it is rotated. It is never sent and never printed.
+#[derive(Clone)]
+pub struct Secret(Arc<dyn Fn() -> Vec<String> + Send + Sync>);
 
 impl Secret {
+    /// A secret that never changes.
     pub fn new(text: &str) -> Self {
-        Self(hmac::Key::new(hmac::HMAC_SHA256, text.as_bytes()))
+        let text = text.to_owned();
+        Self::rotating(move || vec![text.clone()])
+    }
+
+    /// `current` gives the secrets that are in force, and is asked several times a second. Two ends need one in
+    /// common. A link is closed once none of those that its peer has proved is in force.
+    pub fn rotating(current: impl Fn() -> Vec<String> + Send + Sync + 'static) -> Self {
+        Self(Arc::new(current))
+    }
+
+    pub(crate) fn current(&self) -> Vec<String> {
+        self.0().into_iter().take(SECRETS_MAX).collect()
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret")
     }
 }
 

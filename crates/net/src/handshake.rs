@@ -10,10 +10,14 @@
 //! A proof is an HMAC of both hellos, its sender's side and the TLS session, so it cannot be replayed,
 //! reflected or relayed. Its key is the admin token if the dialler is an operator, and otherwise the
 //! cluster's secret. The dialler goes first, so that a stranger is given nothing to guess against.
+//!
+//! While a secret is rotated, the dialler sends a proof for each one that it holds, and the node answers for those that
+//! it holds too.
 
 use crate::link::Stream;
 use crate::tls::{self, Binding};
 use crate::{Config, Secret, random};
+use ring::digest::SHA256_OUTPUT_LEN;
 use ring::hmac;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -80,6 +84,22 @@ pub(crate) struct Greeted {
     pub history: Option<HistoryId>,
     /// What the end that was dialled named as its branch.
     pub branch: Branch,
+    pub proved: Proved,
+}
+
+/// The secrets that a peer has shown that it knows.
+#[derive(Default)]
+pub(crate) struct Proved {
+    are_admin_tokens: bool,
+    secrets: Vec<String>,
+}
+
+impl Proved {
+    /// Whether none of them is among those in force any more.
+    pub fn is_revoked(&self, cluster_secrets: &[String], admin_tokens: &[String]) -> bool {
+        let in_force = if self.are_admin_tokens { admin_tokens } else { cluster_secrets };
+        !self.secrets.iter().any(|secret| in_force.contains(secret))
+    }
 }
 
 #[derive(Clone)]
@@ -131,25 +151,36 @@ impl Transcript<'_> {
         codec::encode(&("zonedb handshake", side, self.dialler, self.node, self.binding))
     }
 
-    fn prove(&self, side: Side) -> Vec<u8> {
-        hmac::sign(&self.secret().0.0, &self.text(side)).as_ref().to_vec()
+    /// One tag after another, for each of `secrets`.
+    fn prove(&self, side: Side, secrets: &[String]) -> Vec<u8> {
+        let text = self.text(side);
+        secrets.iter().flat_map(|secret| hmac::sign(&key(secret), &text).as_ref().to_vec()).collect()
     }
 
     /// Both ends judge alike, and the proof first.
-    fn judge(&self, side: Side, proof: &[u8]) -> Result<(), Refusal> {
-        let (secret, wrong) = self.secret();
-        hmac::verify(&secret.0, &self.text(side), proof).map_err(|_| wrong)?;
+    fn judge(&self, side: Side, proof: &[u8]) -> Result<Proved, Refusal> {
+        let ((held, wrong), text) = (self.secret(), self.text(side));
+        let mut secrets = held.current();
+        secrets.retain(|secret| {
+            proof.chunks(SHA256_OUTPUT_LEN).any(|tag| hmac::verify(&key(secret), &text, tag).is_ok())
+        });
         let (dialler, node) = (self.dialler, self.node);
-        if dialler.version != node.version {
+        if secrets.is_empty() {
+            Err(wrong)
+        } else if dialler.version != node.version {
             Err(Refusal::Version)
         } else if dialler.history.zip(node.history).is_some_and(|(one, other)| one != other) {
             Err(Refusal::OtherCluster)
         } else if dialler.peer == node.peer {
             Err(Refusal::SameId)
         } else {
-            Ok(())
+            Ok(Proved { are_admin_tokens: wrong == Refusal::AdminToken, secrets })
         }
     }
+}
+
+fn key(secret: &str) -> hmac::Key {
+    hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes())
 }
 
 /// Whether another process with the node id `config.me` answers at `address`.
@@ -198,10 +229,10 @@ impl Identity {
             _ => return Err(nonsense().into()),
         }
         let transcript = Transcript { dialler: &dialler, node: &node, binding, config: &self.config };
-        write_note(&mut stream, &transcript.prove(Side::Dialler)).await?;
+        write_note(&mut stream, &transcript.prove(Side::Dialler, &transcript.secret().0.current())).await?;
         let (proof, branch) = read_note::<Result<(Vec<u8>, Branch), Refusal>>(&mut stream).await??;
-        transcript.judge(Side::Node, &proof)?;
-        Ok(Greeted { stream, peer: node.peer, history: node.history, branch })
+        let proved = transcript.judge(Side::Node, &proof)?;
+        Ok(Greeted { stream, peer: node.peer, history: node.history, branch, proved })
     }
 
     async fn admit(&self, socket: TcpStream) -> Result<Greeted, Failure> {
@@ -225,9 +256,16 @@ impl Identity {
             true => transcript.judge(Side::Dialler, &proof),
             false => Err(Refusal::WrongPort),
         };
-        write_note(&mut stream, &verdict.map(|()| (transcript.prove(Side::Node), self.branch))).await?;
-        verdict?;
-        Ok(Greeted { stream, peer: dialler.peer, history: dialler.history, branch: self.branch })
+        let answer =
+            verdict.as_ref().map(|proved| (transcript.prove(Side::Node, &proved.secrets), self.branch));
+        write_note(&mut stream, &answer).await?;
+        Ok(Greeted {
+            stream,
+            peer: dialler.peer,
+            history: dialler.history,
+            branch: self.branch,
+            proved: verdict?,
+        })
     }
 
     fn hello(&self) -> Hello {

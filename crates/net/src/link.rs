@@ -5,6 +5,7 @@
 //! many checks is dead. Counting checks means that a process which was itself paused blames nobody.
 
 use crate::frame::{Inbox, Outbox};
+use crate::handshake::Proved;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
@@ -30,6 +31,7 @@ pub(crate) struct Link {
     pub peer: Peer,
     /// The cluster that the peer said it is of.
     pub history: Option<HistoryId>,
+    pub proved: Proved,
     /// `None` while dialling.
     pub stream: Option<Stream>,
     pub outbox: Outbox,
@@ -57,6 +59,7 @@ impl Link {
         Self {
             peer,
             history: None,
+            proved: Proved::default(),
             stream: None,
             outbox: Outbox::default(),
             listed: false,

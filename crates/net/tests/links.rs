@@ -166,6 +166,33 @@ async fn each_kind_of_stranger_is_refused_unheard() {
 }
 
 #[tokio::test]
+async fn one_secret_in_common_is_enough_and_a_link_ends_when_its_secrets_are_removed() {
+    let holding = |me, secrets: &[&str]| {
+        let secrets = Arc::new(Mutex::new(secrets.iter().map(|it| it.to_string()).collect::<Vec<_>>()));
+        let held = secrets.clone();
+        (
+            Config { cluster_secret: Secret::rotating(move || held.lock().unwrap().clone()), ..config(me) },
+            secrets,
+        )
+    };
+    let (both, secrets) = holding(ONE, &["new", "old"]);
+    let (mut one, address) = node(both).await;
+    let mut thief = dialler(holding(GATEWAY, &["guess", "old"]).0, &address);
+    let mut two = dialler(holding(TWO, &["old", "a", "b", "new"]).0, &address);
+    for (net, name) in [(&mut thief, GATEWAY), (&mut two, TWO)] {
+        net.send(ONE, &Message::Ping);
+        assert_eq!(hear(1, &mut one, net).await.0, [Event::Message(name, Message::Ping)]);
+    }
+
+    secrets.lock().unwrap().pop();
+    assert_eq!(hear(1, &mut thief, &mut one).await.0, [Event::Broken(ONE)]);
+    thief.send(ONE, &Message::Ping);
+    assert_eq!(hear(1, &mut thief, &mut one).await.0, [Event::Refused(ONE, Refusal::Secret)]);
+    one.send(TWO, &Message::Ping);
+    assert_eq!(hear(1, &mut two, &mut one).await.0, [Event::Message(ONE, Message::Ping)]);
+}
+
+#[tokio::test]
 async fn a_recorded_connection_cannot_be_replayed_and_with_tls_cannot_be_read() {
     let words = b"the player's private words";
     for (encryption, readable) in [(Encryption::Never, true), (Encryption::Always, false)] {

@@ -1,5 +1,6 @@
 //! The flags that say where a cluster is and prove the right to talk to it.
 
+use crate::secrets::{Secrets, SecretsFile, or_flag};
 use anyhow::{Result, ensure};
 use ring::hmac;
 use std::net::SocketAddr;
@@ -7,7 +8,7 @@ use zonedb_model::Peer;
 use zonedb_net::{Config, Encryption, Secret};
 
 /// A shorter secret could be guessed from one recorded handshake.
-const SECRET_BYTES_MIN: usize = 16;
+pub const SECRET_BYTES_MIN: usize = 16;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Reaching the cluster")]
@@ -21,6 +22,8 @@ pub struct Access {
     /// What an operator needs in order to publish, inspect or change the cluster.
     #[arg(long, env = "ZONEDB_ADMIN_TOKEN", hide_env_values = true, value_name = "TOKEN")]
     pub admin_token: Option<String>,
+    #[command(flatten)]
+    pub secrets_file: SecretsFile,
     /// Which connections to and between nodes use TLS: always, remote (all but loopback) or never.
     #[arg(long, env = "ZONEDB_ENCRYPT", default_value = "remote", value_name = "WHEN")]
     pub encrypt: Encryption,
@@ -28,32 +31,50 @@ pub struct Access {
 
 impl Access {
     pub fn net_config(&self, me: Peer) -> Config {
-        let secret = |text: &Option<String>| Secret::new(text.as_deref().unwrap_or_default());
+        let (for_servers, for_operators, nobodys) = (self.clone(), self.clone(), zonedb_net::random_secret());
+        // With a secret and no token nobody is an operator, rather than everybody.
+        let lacking =
+            if self.secrets(&self.secrets_file.current()) == [""] { String::new() } else { nobodys };
+        let admin_tokens = move || match for_operators.admin_tokens() {
+            tokens if tokens.is_empty() => vec![lacking.clone()],
+            tokens => tokens,
+        };
         Config {
             me,
             seeds: self.join.clone(),
-            cluster_secret: secret(&self.secret),
-            // With a secret and no token nobody is an operator, rather than everybody.
-            admin_token: match (&self.secret, &self.admin_token) {
-                (Some(_), None) => Secret::new(&zonedb_net::random_secret()),
-                (_, token) => secret(token),
-            },
+            cluster_secret: Secret::rotating(move || {
+                for_servers.secrets(&for_servers.secrets_file.current())
+            }),
+            admin_token: Secret::rotating(admin_tokens),
             encryption: self.encrypt,
         }
     }
 
-    /// Tells one cluster secret from another. It is too short to give the secret away.
-    pub fn secret_fingerprint(&self) -> u32 {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, self.secret.as_deref().unwrap_or_default().as_bytes());
-        let tag = hmac::sign(&key, b"zonedb data folder");
-        u32::from_le_bytes(*tag.as_ref().first_chunk().expect("a tag has 32 bytes"))
+    /// The cluster's secrets, given what the secrets file holds. A cluster without one has the empty secret.
+    pub fn secrets(&self, file: &Secrets) -> Vec<String> {
+        or_flag(&file.secret, &Some(self.secret.clone().unwrap_or_default()))
+    }
+
+    /// The admin tokens that are in force now.
+    pub fn admin_tokens(&self) -> Vec<String> {
+        or_flag(&self.secrets_file.current().admin_token, &self.admin_token)
+    }
+
+    /// Tells the cluster's secrets from others. A fingerprint is too short to give its secret away.
+    pub fn secret_fingerprints(&self) -> Vec<u32> {
+        let fingerprint = |secret: &String| {
+            let tag = derive_key(secret, "zonedb data folder");
+            u32::from_le_bytes(*tag.as_ref().first_chunk().expect("a tag has 32 bytes"))
+        };
+        self.secrets(&self.secrets_file.current()).iter().map(fingerprint).collect()
     }
 
     /// Only a server that nobody else can reach may go without secrets.
     pub fn check_for_listening(&self, address: SocketAddr) -> Result<()> {
+        let are_strong = |secrets: Vec<String>| is_strong(secrets.first().map(String::as_str));
         ensure!(
             address.ip().is_loopback()
-                || is_strong(self.secret.as_deref()) && is_strong(self.admin_token.as_deref()),
+                || are_strong(self.secrets(&self.secrets_file.current())) && are_strong(self.admin_tokens()),
             "other machines can reach {address}, so it needs --secret and --admin-token (or ZONEDB_SECRET and \
              ZONEDB_ADMIN_TOKEN), each of {SECRET_BYTES_MIN} characters or more and the same on every server. \
              `openssl rand -hex 16` makes one"

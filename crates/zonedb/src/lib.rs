@@ -15,6 +15,7 @@ mod node;
 pub mod operate;
 mod play;
 mod project;
+pub mod secrets;
 pub mod signals;
 mod site;
 pub mod sockets;

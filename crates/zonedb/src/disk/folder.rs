@@ -175,18 +175,18 @@ impl Folder {
     /// Fails if the folder has left the world with this secret to run in a copy of it. The two share a cluster's id
     /// and its early history, so no node could tell that their later logs, maps and incarnations do not belong together.
     ///
-    /// A folder need not know that it is in a copy, so it also fails if the secret is not the one that it last ran with,
+    /// A folder need not know that it is in a copy, so it also fails if no secret is the one that it last ran with,
     /// unless `previous` names that one. No live configuration names a staging world's secret.
-    pub fn check_secret(&self, fingerprint: u32, previous: Option<u32>) -> Result<()> {
+    pub fn check_secret(&self, fingerprints: &[u32], previous: Option<u32>) -> Result<()> {
         ensure!(
-            !self.identity.left_secrets.contains(&fingerprint),
+            !self.identity.left_secrets.iter().any(|left| fingerprints.contains(left)),
             "{} has run in a copy of the world that has this --secret, and would damage that world. Start it with \
              the copy's secret and --join, or empty it. Only if no node of the original is left, delete its \
              {IDENTITY} and start again",
             self.path.display()
         );
         match self.identity.held_with {
-            Some((last, _)) if last != fingerprint && previous != Some(last) => bail!(
+            Some((last, _)) if !fingerprints.contains(&last) && previous != Some(last) => bail!(
                 "{} last ran with another --secret. If it is a staging world's folder, it would damage the live \
                  world: start it with the staging configuration. If you are making a staging world from it, or \
                  changing the secret of its whole cluster, add --previous-secret-id {last:08x}",
@@ -196,16 +196,16 @@ impl Folder {
         }
     }
 
-    /// Records that the node holds its id under this secret. A folder that has changed both its address and its secret
-    /// is taken for part of a staging world. One that has changed only its secret may change it back.
-    pub fn record_secret(&mut self, fingerprint: u32) -> io::Result<()> {
-        let held_with = Some((fingerprint, self.identity.address.clone()));
+    /// Records that the node holds its id under the first of these secrets. A folder that has changed both its address
+    /// and its secret is taken for part of a staging world. One that has changed only its secret may change it back.
+    pub fn record_secret(&mut self, fingerprints: &[u32]) -> io::Result<()> {
+        let held_with = Some((fingerprints[0], self.identity.address.clone()));
         if self.identity.held_with == held_with {
             return Ok(());
         }
         let mut identity = Identity { held_with, ..self.identity.clone() };
         if let Some((secret, address)) = &self.identity.held_with
-            && *secret != fingerprint
+            && !fingerprints.contains(secret)
             && *address != identity.address
         {
             identity.left_secrets.push(*secret);

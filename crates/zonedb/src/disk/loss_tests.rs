@@ -236,8 +236,8 @@ fn a_folder_may_go_back_to_a_secret_unless_it_moved_when_it_left_it() {
     let last = std::cell::Cell::new(None);
     let run = |address, secret| {
         let mut folder = claim(folder.path(), 1, address).unwrap();
-        let checked = folder.check_secret(secret, last.get()).inspect(|()| last.set(Some(secret)));
-        checked.map(|()| folder.record_secret(secret).unwrap()).is_ok()
+        let checked = folder.check_secret(&[secret], last.get()).inspect(|()| last.set(Some(secret)));
+        checked.map(|()| folder.record_secret(&[secret]).unwrap()).is_ok()
     };
     assert!(run("here", 1) && run("here", 2) && run("here", 1) && run("there", 1));
     assert!(run("staging", 3) && !run("staging", 1) && !run("there", 1) && run("staging", 3));
@@ -250,11 +250,11 @@ fn a_copy_of_format_2_that_has_run_with_one_secret_takes_another_only_if_the_fir
     let path = stored(1, 0);
     turn_into_format_2(path.path());
     let mut folder = claim(path.path(), 1, "staging").unwrap();
-    folder.check_secret(3, None).map(|()| folder.record_secret(3).unwrap()).unwrap();
+    folder.check_secret(&[3], None).map(|()| folder.record_secret(&[3]).unwrap()).unwrap();
     drop(folder);
     for address in ["staging", "live"] {
         let folder = claim(path.path(), 1, address).unwrap();
-        let accepted = [None, Some(2), Some(3)].map(|previous| folder.check_secret(1, previous).is_ok());
+        let accepted = [None, Some(2), Some(3)].map(|previous| folder.check_secret(&[1], previous).is_ok());
         assert_eq!(accepted, [false, false, true]);
     }
 }

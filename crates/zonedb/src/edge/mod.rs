@@ -11,11 +11,12 @@ pub mod network;
 use crate::access::derive_key;
 use crate::clock::Clock;
 use crate::monitor::Monitor;
+use crate::secrets::{Secrets, SecretsFile};
 use crate::signals::Stop;
 use crate::sockets::{self, Inlet, Listener, Sockets};
 use crate::switches::Switches;
 use crate::workers::{self, Port};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clients::Clients;
 use driver::{Driver, Hub};
 use metrics::Metrics;
@@ -24,7 +25,7 @@ use std::io::Write;
 use std::net::SocketAddr;
 use zonedb_edge::{Config, Edge, Limits};
 use zonedb_model::{EdgeId, Peer};
-use zonedb_net::Encryption;
+use zonedb_net::{Encryption, Secret};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,6 +34,8 @@ pub struct Args {
     gateways: Vec<String>,
     #[command(flatten)]
     secret: EdgeSecret,
+    #[command(flatten)]
+    secrets_file: SecretsFile,
     /// Which connections to gateways use TLS: always, remote (all but loopback) or never.
     #[arg(long, env = "ZONEDB_ENCRYPT", default_value = "remote", value_name = "WHEN")]
     encrypt: Encryption,
@@ -51,8 +54,11 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    args.secret.check(args.sockets.address()?, None)?;
-    let (key, threads) = (args.secret.key(""), args.threads.count()?);
+    let (file, threads) = (args.secrets_file.clone(), args.threads.count()?);
+    check_secrets(&file.current())?;
+    args.secret.check(args.sockets.address()?, &file.current(), &[])?;
+    // Without an edge secret, it can join only the gateways of a cluster that has no secret either.
+    let keys = move || args.secret.keys(&file.current(), &[String::new()]);
     let (id, clock, monitor) = (EdgeId(zonedb_net::random()).process(), Clock::start(), Monitor::default());
     if let Some(address) = args.metrics {
         let listener = tokio::net::TcpListener::bind(address).await;
@@ -60,7 +66,8 @@ pub async fn run(args: Args) -> Result<()> {
         tracing::info!(address = %listener.local_addr()?, "serving metrics");
         tokio::spawn(axum::serve(listener, monitor.routes()).into_future());
     }
-    let tickets = derive_key(&key, "TLS tickets");
+    args.secrets_file.follow(monitor.clone(), check_secrets)?;
+    let tickets = derive_key(&keys()[0], "TLS tickets");
     let (listener, inlets) =
         Listener::start(args.sockets, threads, tickets.as_ref(), |url| args.page.routes(url))?;
 
@@ -79,7 +86,7 @@ pub async fn run(args: Args) -> Result<()> {
     // Only now, because with --testing the process ends as soon as its standard input does.
     let switches = Switches::new(args.testing);
     let hub = Hub {
-        network: Network::new(Peer::Edge(id), threads, args.gateways, &key, args.encrypt),
+        network: Network::new(Peer::Edge(id), threads, args.gateways, Secret::rotating(keys), args.encrypt),
         listener,
         stop,
         switches,
@@ -87,6 +94,17 @@ pub async fn run(args: Args) -> Result<()> {
         clock,
     };
     workers::run("edge", hub, workers, work).await
+}
+
+/// An edge faces the internet, so it refuses a file that was meant for nodes and gateways.
+fn check_secrets(file: &Secrets) -> Result<()> {
+    for (name, listed) in file.kinds() {
+        ensure!(
+            name == "edge-secret" || listed.is_empty(),
+            "an edge must not hold `{name}`: give it a secrets file of its own"
+        );
+    }
+    Ok(())
 }
 
 async fn work((config, inlet, clock): (Config, Inlet, Clock), hub: Port<Hub>) -> Result<()> {

@@ -3,6 +3,8 @@
 //! They are a network of their own, with its own secret, so an edge cannot speak to a node. Edges dial and gateways
 //! listen. A gateway's process does both, because each of its threads has an edge for the clients that come directly.
 
+use crate::access::{derive_key, is_strong};
+use crate::secrets::{Secrets, or_flag};
 use anyhow::{Result, ensure};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -43,21 +45,24 @@ pub struct EdgeSecret {
 }
 
 impl EdgeSecret {
-    /// Gateways that are given none reach each other with one that is derived from the cluster's secret.
-    pub fn key(&self, cluster_secret: &str) -> String {
-        let derived = || format!("{:x?}", crate::access::derive_key(cluster_secret, "edges").as_ref());
-        self.edge_secret.clone().unwrap_or_else(derived)
+    /// The secrets that edges and gateways prove, given the secrets file and the cluster's secrets. Gateways that are
+    /// given none reach each other with ones that are derived from the cluster's.
+    pub fn keys(&self, file: &Secrets, cluster_secrets: &[String]) -> Vec<String> {
+        let derived = |secret: &String| format!("{:x?}", derive_key(secret, "edges").as_ref());
+        let given = or_flag(&file.edge_secret, &self.edge_secret);
+        if given.is_empty() { cluster_secrets.iter().map(derived).collect() } else { given }
     }
 
     /// Only a server that nobody else can reach may have a weak secret.
-    pub fn check(&self, address: SocketAddr, cluster_secret: Option<&str>) -> Result<()> {
-        let given = self.edge_secret.as_deref();
+    pub fn check(&self, address: SocketAddr, file: &Secrets, cluster_secrets: &[String]) -> Result<()> {
+        let given = or_flag(&file.edge_secret, &self.edge_secret);
         ensure!(
-            given.is_none() || given != cluster_secret,
+            !given.iter().any(|secret| cluster_secrets.contains(secret)),
             "--edge-secret is the same as --secret, which would let an edge join the cluster as a node"
         );
         ensure!(
-            address.ip().is_loopback() || crate::access::is_strong(given.or(cluster_secret)),
+            address.ip().is_loopback()
+                || is_strong(given.iter().chain(cluster_secrets).next().map(String::as_str)),
             "other machines can reach {address}, so it needs an --edge-secret (or ZONEDB_EDGE_SECRET) that is long \
              enough, and the same on every edge and gateway. `openssl rand -hex 16` makes one"
         );
@@ -80,15 +85,14 @@ pub struct Network {
 
 impl Network {
     /// `me` is this process's first thread, and `seeds` are the addresses of some gateways.
-    pub fn new(me: Peer, threads: usize, seeds: Vec<String>, key: &str, encryption: Encryption) -> Self {
+    pub fn new(me: Peer, threads: usize, seeds: Vec<String>, secret: Secret, encryption: Encryption) -> Self {
         let (Peer::Edge(EdgeId(process)) | Peer::Gateway(GatewayId(process))) = me else {
             unreachable!("only edges and gateways are on this network")
         };
         let now = Instant::now();
         let dialled = (0..).zip(&seeds).map(|(seed, it)| (Peer::Seed(seed), (it.clone(), now))).collect();
         let admin_token = Secret::new(&zonedb_net::random_secret());
-        let mut net =
-            Net::new(Config { me, seeds, cluster_secret: Secret::new(key), admin_token, encryption });
+        let mut net = Net::new(Config { me, seeds, cluster_secret: secret, admin_token, encryption });
         net.dial_as(Peer::Edge(EdgeId(process)));
         Self { net, process, threads, events: Vec::new(), held: Vec::new(), next_write: now, dialled }
     }

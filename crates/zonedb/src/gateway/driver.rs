@@ -184,6 +184,10 @@ impl Driver {
         while let Some(id) = self.sign_in.next_expired(now, self.clock.wall()) {
             self.dismiss(id, Error::new(ErrorCode::Expired, "the JWT has expired: resume with a new one"));
         }
+        for id in self.sign_in.take_revoked() {
+            let why = "the credential's key has been removed: resume with a new credential";
+            self.dismiss(id, Error::new(ErrorCode::Expired, why));
+        }
         self.core.on_edge_load(self.edges.edge_load());
         self.figures.unready = match self.exit.is_requested() {
             true => Some("stopping"),

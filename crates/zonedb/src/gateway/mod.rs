@@ -35,7 +35,7 @@ use zonedb_edge::{Edge, EdgeLinks};
 use zonedb_gateway::{Config, Gateway};
 use zonedb_model::map::GatewayEntry;
 use zonedb_model::{EdgeId, GatewayId, Peer};
-use zonedb_net::Net;
+use zonedb_net::{Net, Secret};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -93,10 +93,18 @@ pub async fn run(args: Args) -> Result<()> {
     let threads = args.threads.count()?;
     let edge_listener = listen_for_edges(&args, wanted).await?;
 
-    let secret = args.access.secret.as_deref().unwrap_or_default();
     let (id, clock, monitor) =
         (GatewayId(zonedb_net::random()).process(), Clock::start(), Monitor::default());
-    let sign_in = SignIn::new(args.sign_in, derive_key(secret, "guests").as_ref())?;
+    let (access, edge_secret) = (args.access.clone(), args.edge_secret.clone());
+    let file = access.secrets_file.current();
+    // Resume tokens and TLS tickets keep their keys until the process ends.
+    let secret = &args.sign_in.signing_secrets(&file, access.secrets(&file))?[0];
+    let sign_in = SignIn::new(args.sign_in, &file, access.secrets(&file))?;
+    let (authenticator, edge_address) = (sign_in.authenticator(), edge_listener.local_addr()?);
+    args.access.secrets_file.follow(monitor.clone(), move |file| {
+        edge_secret.check(edge_address, file, &access.secrets(file))?;
+        authenticator.replace_keys(file, access.secrets(file))
+    })?;
     let (call_route, http_calls) = http_calls::routes(sign_in.authenticator());
     let routes = |url: &str| {
         monitor.routes().merge(call_route).merge(crate::site::routes(args.site, &args.access, url))
@@ -127,8 +135,8 @@ pub async fn run(args: Args) -> Result<()> {
     let workers = inlets.into_iter().enumerate().map(worker).collect();
     let net = Net::new(args.access.net_config(Peer::Gateway(id)));
     let metrics = metrics::Metrics::new(monitor, listener, threads);
-    let edge_key = args.edge_secret.key(secret);
-    let mut edges = Network::new(Peer::Gateway(id), threads, Vec::new(), &edge_key, args.access.encrypt);
+    let edge_secret = rotating_edge_secret(args.edge_secret, args.access.clone());
+    let mut edges = Network::new(Peer::Gateway(id), threads, Vec::new(), edge_secret, args.access.encrypt);
     edges.net.listen(edge_listener);
     let stop = Stop::watch()?;
 
@@ -142,6 +150,13 @@ pub async fn run(args: Args) -> Result<()> {
     expulsion.get().map_or(Ok(()), |why| Err((*why).into()))
 }
 
+fn rotating_edge_secret(edge_secret: EdgeSecret, access: Access) -> Secret {
+    Secret::rotating(move || {
+        let file = access.secrets_file.current();
+        edge_secret.keys(&file, &access.secrets(&file))
+    })
+}
+
 async fn listen_for_edges(args: &Args, for_clients: SocketAddr) -> Result<TcpListener> {
     let wanted = args.edge_listen.clone().unwrap_or_else(|| SocketAddr::new(for_clients.ip(), 0).to_string());
     let listener = TcpListener::bind(&wanted).await;
@@ -149,7 +164,8 @@ async fn listen_for_edges(args: &Args, for_clients: SocketAddr) -> Result<TcpLis
     let address = listener.local_addr()?;
     args.access.check_for_listening(address)?;
     args.sign_in.check_for_listening(address)?;
-    args.edge_secret.check(address, args.access.secret.as_deref())?;
+    let file = args.access.secrets_file.current();
+    args.edge_secret.check(address, &file, &args.access.secrets(&file))?;
     Ok(listener)
 }
 

@@ -6,6 +6,7 @@ use super::metrics;
 use super::stopwatch::Stopwatch;
 use super::watchdog::WatchedNet;
 use super::welcome::Welcome;
+use crate::access::Access;
 use crate::clock::Clock;
 use crate::disk::{Disk, Folder, Medium, Memory, Report, Scrubber, has_lost_files};
 use crate::logging::one_line;
@@ -48,7 +49,7 @@ pub struct Driver {
     net: WatchedNet,
     storage: Storage,
     folder: Folder,
-    secret_fingerprint: u32,
+    access: Access,
     medium: Medium,
     scrubber: Scrubber,
     /// The log is being written again. The scrubber forgets its damage as soon as its files are closed.
@@ -104,7 +105,7 @@ impl Driver {
         config: Config,
         mut net: Net,
         folder: Folder,
-        secret_fingerprint: u32,
+        access: Access,
         scrubber: Scrubber,
         monitor: Monitor,
         shortest_round: Duration,
@@ -123,7 +124,7 @@ impl Driver {
             net: WatchedNet::new(net, clock)?,
             storage: Storage::Working(disk),
             folder,
-            secret_fingerprint,
+            access,
             medium,
             scrubber,
             is_repairing_log: false,
@@ -283,9 +284,15 @@ impl Driver {
         {
             tracing::warn!("cannot yet record which cluster this is: {error}");
         }
-        if holds_id && let Err(error) = self.folder.record_secret(self.secret_fingerprint) {
+        if let Err(error) = self.record_secret() {
             tracing::warn!("cannot yet record which secret this folder runs with: {error}");
         }
+    }
+
+    /// It writes only if the secret has changed.
+    fn record_secret(&mut self) -> std::io::Result<()> {
+        let holds_id = self.followed.1;
+        if holds_id { self.folder.record_secret(&self.access.secret_fingerprints()) } else { Ok(()) }
     }
 
     fn on_report(&mut self, report: Report) {
@@ -358,6 +365,8 @@ impl Driver {
             Some(_) => Ok(()),
         });
         metrics::publish(&self.monitor, &core, self.net.lock().traffic(), disk_works);
+        // A disk that fails is reported elsewhere, and this is tried again.
+        let _ = self.record_secret();
         metrics::publish_troubles(&self.monitor, &self.node);
         let help = "Heartbeats that the watchdog sent because a turn of the loop took over 55 ms";
         self.monitor.counter("watchdog_heartbeats_total", help, self.net.heartbeats());

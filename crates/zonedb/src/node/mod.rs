@@ -93,8 +93,7 @@ pub async fn run(args: Args) -> Result<()> {
     let address = args.advertise.clone().unwrap_or_else(|| local.to_string());
     let hashed = NodeId(crc32fast::hash(address.as_bytes()).max(1));
     let folder = Folder::claim(&args.data, args.id.map(NodeId), hashed, &address)?;
-    let secret_fingerprint = args.access.secret_fingerprint();
-    folder.check_secret(secret_fingerprint, args.previous_secret_id)?;
+    folder.check_secret(&args.access.secret_fingerprints(), args.previous_secret_id)?;
     let net_config = args.access.net_config(Peer::Node(folder.node()));
     let fence = Fence::check(folder.node(), args.data.clone(), folder.cluster().is_some())?;
     if let Some(advertised) = &args.advertise {
@@ -103,6 +102,7 @@ pub async fn run(args: Args) -> Result<()> {
     let listener = listen(socket, "--listen")?;
 
     let monitor = Monitor::default();
+    args.access.secrets_file.follow(monitor.clone(), |_| Ok(()))?;
     if let Some(http) = args.http {
         let listener = listen(bind(http, "--http")?, "--http")?;
         tokio::spawn(axum::serve(listener, monitor.routes()).into_future());
@@ -112,8 +112,7 @@ pub async fn run(args: Args) -> Result<()> {
     let config = config(&args, folder.node(), address);
     tracing::info!(id = %config.id, address = config.address, machine = config.machine, "starting");
     let scrubber = Scrubber::start(folder.path(), &folder.medium(), args.scrub_every)?;
-    let driver =
-        Driver::new(config, net, folder, secret_fingerprint, scrubber, monitor, args.shortest_round)?;
+    let driver = Driver::new(config, net, folder, args.access, scrubber, monitor, args.shortest_round)?;
     println!("listening on {local}");
     driver.run(stop, switches).await?.map_or(Ok(()), |why| Err(fence.stop(why)))
 }

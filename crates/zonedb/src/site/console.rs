@@ -54,11 +54,13 @@ async fn admit(State(console): State<Arc<Console>>, request: Request, next: Next
         request.headers().get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
     // Digests, so that how long a comparison takes says nothing about the token.
     let same = |a: &[u8], b: &[u8]| digest(&SHA256, a).as_ref() == digest(&SHA256, b).as_ref();
-    match console.access.admin_token.as_ref().filter(|token| !token.is_empty()) {
-        None => (StatusCode::FORBIDDEN, "start this gateway with --admin-token to use its console")
-            .into_response(),
-        Some(token) if given.is_some_and(|given| same(given, token.as_bytes())) => next.run(request).await,
-        Some(_) => (StatusCode::UNAUTHORIZED, "the console needs the cluster's admin token").into_response(),
+    let tokens = console.access.admin_tokens();
+    if tokens.iter().all(String::is_empty) {
+        (StatusCode::FORBIDDEN, "start this gateway with --admin-token to use its console").into_response()
+    } else if given.is_some_and(|given| tokens.iter().any(|token| same(given, token.as_bytes()))) {
+        next.run(request).await
+    } else {
+        (StatusCode::UNAUTHORIZED, "the console needs the cluster's admin token").into_response()
     }
 }
 

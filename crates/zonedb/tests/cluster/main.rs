@@ -33,6 +33,7 @@ mod presence;
 mod publishing;
 mod reshaping;
 mod resuming;
+mod rotating;
 mod runaway_scripts;
 mod starting;
 mod status_check;

@@ -2,13 +2,13 @@
 //! not tried as a shared secret, and nothing unsigned is taken.
 
 use super::key_set::KeySet;
+use super::keys::{KeyId, Keys};
 use super::{Args, unauthorized};
-use anyhow::{Context, Result};
+use anyhow::Result;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::Deserialize;
 use serde_json::{Map, Value};
-use std::path::Path;
 use std::time::Duration;
 use zonedb_model::{Timestamp, access};
 use zonedb_protocol::Error;
@@ -17,10 +17,9 @@ use zonedb_protocol::Error;
 const LEEWAY_SECONDS: u64 = 30;
 /// A gateway keeps each connection's claims, and may send them along with every call.
 const CLAIMS_BYTES_MAX: usize = 16 << 10;
+const WRONG_SIGNATURE: &str = "has a wrong signature";
 
 pub struct Verifier {
-    secret: Option<DecodingKey>,
-    public_key: Option<DecodingKey>,
     key_set: Option<KeySet>,
     validation: Validation,
 }
@@ -94,29 +93,28 @@ impl Verifier {
             validation.required_spec_claims.insert("iss".into());
         }
         let follow = |url| KeySet::follow(url, args.jwt_key_set_trust.as_deref());
-        let secret = args.jwt_secret.as_ref().filter(|secret| !secret.is_empty());
-        Ok(Self {
-            secret: secret.map(|secret| DecodingKey::from_secret(secret.as_bytes())),
-            public_key: args.jwt_public_key.as_deref().map(read_public_key).transpose()?,
-            key_set: args.jwt_key_set.clone().map(follow).transpose()?,
-            validation,
-        })
+        Ok(Self { key_set: args.jwt_key_set.clone().map(follow).transpose()?, validation })
     }
 
-    pub fn claims(&self, token: &str) -> Result<Claims, Error> {
+    /// Also returns which of `keys` has verified the token, unless a key of the provider's key set has.
+    pub fn claims(&self, token: &str, keys: &Keys) -> Result<(Claims, Option<KeyId>), Error> {
         let header = jsonwebtoken::decode_header(token);
         let header = header.map_err(|_| unauthorized("the credential is not a signed JWT"))?;
         let shared = matches!(header.alg, Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512);
-        let own_key = if shared { &self.secret } else { &self.public_key };
-        let outcome = own_key.as_ref().map(|key| self.check(token, header.alg, key));
-        match (outcome, &self.key_set) {
-            (Some(Ok(claims)), _) => Ok(claims),
-            (_, Some(key_set)) if !shared => {
-                self.check(token, header.alg, &key_set.key(header.kid.as_deref())?)
+        let mut refusal = None;
+        for (id, key) in if shared { &keys.jwt_secrets } else { &keys.jwt_public_keys } {
+            match self.check(token, header.alg, key) {
+                Ok(claims) => return Ok((claims, Some(*id))),
+                // The key that fits has more to say than those that do not.
+                Err(error) if error.message.ends_with(WRONG_SIGNATURE) => _ = refusal.get_or_insert(error),
+                Err(error) => refusal = Some(error),
             }
-            (Some(refusal), _) => refusal,
-            (None, _) => Err(unauthorized(format!("this gateway has no key for {:?} JWTs", header.alg))),
         }
+        if let Some(key_set) = self.key_set.as_ref().filter(|_| !shared) {
+            return Ok((self.check(token, header.alg, &key_set.key(header.kid.as_deref())?)?, None));
+        }
+        Err(refusal
+            .unwrap_or_else(|| unauthorized(format!("this gateway has no key for {:?} JWTs", header.alg))))
     }
 
     fn check(&self, token: &str, algorithm: Algorithm, key: &DecodingKey) -> Result<Claims, Error> {
@@ -135,17 +133,9 @@ impl Verifier {
                 ErrorKind::MissingRequiredClaim(_) | ErrorKind::Json(_) => {
                     "lacks `sub`, `exp`, `aud` or `iss`, or has a claim of the wrong type"
                 }
-                _ => "has a wrong signature",
+                _ => WRONG_SIGNATURE,
             },
         };
         Err(unauthorized(format!("the JWT {why}")))
     }
-}
-
-fn read_public_key(path: &Path) -> Result<DecodingKey> {
-    let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    DecodingKey::from_rsa_pem(&pem)
-        .or_else(|_| DecodingKey::from_ec_pem(&pem))
-        .or_else(|_| DecodingKey::from_ed_pem(&pem))
-        .with_context(|| format!("{} is not an RSA, ECDSA or Ed25519 public key in PEM", path.display()))
 }

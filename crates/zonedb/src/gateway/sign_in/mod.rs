@@ -6,17 +6,20 @@
 mod expiries;
 mod jwt;
 mod key_set;
+mod keys;
 
-use anyhow::{Result, ensure};
+use crate::secrets::{Secrets, or_flag};
+use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use expiries::{Expiries, Expiry};
 use jwt::Verifier;
+use keys::{KeyId, Keys};
 use ring::{digest, hmac};
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 use zonedb_gateway::{Admitted, ConnectionId};
 use zonedb_model::access::Claims;
@@ -37,6 +40,9 @@ pub struct Args {
     /// Whether a client without a credential gets a new identity.
     #[arg(long, env = "ZONEDB_GUESTS", default_value = "on", value_parser = ["on", "off"])]
     guests: String,
+    /// Signs guests' credentials and resume tokens. Set it to the old --secret before you change that [default: --secret].
+    #[arg(long, env = "ZONEDB_SIGNING_SECRET", hide_env_values = true, value_name = "SECRET")]
+    signing_secret: Option<String>,
     /// Take JWTs that are signed with this secret (HS256, HS384 or HS512).
     #[arg(long, env = "ZONEDB_JWT_SECRET", hide_env_values = true, value_name = "SECRET")]
     jwt_secret: Option<String>,
@@ -73,7 +79,35 @@ impl Args {
             address.ip().is_loopback() || !weak,
             "other machines can reach {address}, so --jwt-secret needs {JWT_SECRET_BYTES_MIN} characters or more"
         );
+        let weak = self.signing_secret.as_ref().is_some_and(|secret| secret.len() < JWT_SECRET_BYTES_MIN);
+        ensure!(
+            address.ip().is_loopback() || !weak,
+            "other machines can reach {address}, so --signing-secret needs {JWT_SECRET_BYTES_MIN} characters or more"
+        );
         Ok(())
+    }
+
+    /// Never empty. Unless one is given it is the cluster's secret, which then cannot be rotated.
+    pub fn signing_secrets(&self, file: &Secrets, cluster_secrets: Vec<String>) -> Result<Vec<String>> {
+        let given = or_flag(&file.signing_secret, &self.signing_secret);
+        ensure!(
+            !given.is_empty() || cluster_secrets.len() == 1,
+            "guests' credentials and resume tokens are signed with the old `secret`, and must stay good when that is \
+             gone: set `signing-secret` to it"
+        );
+        Ok(if given.is_empty() { cluster_secrets } else { given })
+    }
+
+    fn keys(&self, file: &Secrets, cluster_secrets: Vec<String>) -> Result<Keys> {
+        let read = |path: &PathBuf| {
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let public_key = self.jwt_public_key.as_ref().map(read).transpose()?;
+        Keys::new(
+            &self.signing_secrets(file, cluster_secrets)?,
+            &or_flag(&file.jwt_secret, &self.jwt_secret),
+            &or_flag(&file.jwt_public_key, &public_key),
+        )
     }
 }
 
@@ -81,20 +115,25 @@ pub struct Pass {
     pub admitted: Admitted,
     /// A guest's never does.
     expires: Option<Expiry>,
+    /// The key that the credential rests on, unless that is in a provider's key set.
+    key: Option<KeyId>,
 }
 
 impl Pass {
-    fn guest(caller: Key, credential: Option<String>) -> Self {
+    fn guest(caller: Key, credential: Option<String>, key: KeyId) -> Self {
+        let (claims, edge) = Default::default();
         Self {
-            admitted: Admitted {
-                caller,
-                is_guest: true,
-                credential,
-                claims: Arc::default(),
-                edge: EdgeId::default(),
-            },
+            admitted: Admitted { caller, is_guest: true, credential, claims, edge },
             expires: None,
+            key: Some(key),
         }
+    }
+
+    /// With a credential that the first signing secret has signed.
+    fn signed_guest(caller: Key, keys: &Keys) -> Self {
+        let (id, key) = &keys.guests[0];
+        let signature = BASE64_URL_SAFE_NO_PAD.encode(hmac::sign(key, &caller.0.to_le_bytes()));
+        Self::guest(caller, Some(format!("{GUEST_PREFIX}{caller}.{signature}")), *id)
     }
 }
 
@@ -102,7 +141,9 @@ impl Pass {
 pub struct SignIn {
     shared: Arc<Shared>,
     worker: usize,
-    callers: FastMap<ConnectionId, Key>,
+    callers: FastMap<ConnectionId, (Key, Option<KeyId>)>,
+    /// The shared keys, as of the last `take_revoked`.
+    checked_keys: Arc<Keys>,
     expiries: Expiries,
 }
 
@@ -110,7 +151,7 @@ pub struct SignIn {
 struct Shared {
     args: Args,
     verifier: Verifier,
-    guest_key: hmac::Key,
+    keys: RwLock<Arc<Keys>>,
     usage: Mutex<Usage>,
 }
 
@@ -128,19 +169,34 @@ struct Usage {
 pub type WorkerConnection = (usize, ConnectionId);
 
 impl Shared {
+    fn keys(&self) -> Arc<Keys> {
+        self.keys.read().expect("no holder of this lock panics").clone()
+    }
+
     fn usage(&self) -> MutexGuard<'_, Usage> {
         self.usage.lock().expect("no holder of this lock panics")
     }
 }
 
-/// Checks the JWTs of requests that come without a connection, on any thread.
+/// What any thread may do: check the JWT of a request that comes without a connection, and replace the keys.
 #[derive(Clone)]
 pub struct Authenticator(Arc<Shared>);
 
 impl Authenticator {
     pub fn identify(&self, jwt: &str) -> Result<(Key, Claims), Error> {
-        let claims = self.0.verifier.claims(jwt)?;
+        let (claims, _) = self.0.verifier.claims(jwt, &self.0.keys())?;
         Ok((key_of_subject(&claims.sub), claims.for_game(&self.0.args.jwt_roles_claim)?))
+    }
+
+    /// Takes up a new secrets file, or changes nothing.
+    pub fn replace_keys(&self, file: &Secrets, cluster_secrets: Vec<String>) -> Result<()> {
+        let keys = self.0.args.keys(file, cluster_secrets)?;
+        ensure!(
+            keys.shares_a_guest_key(&self.0.keys()),
+            "this would lock every guest out: keep the secret that has signed their credentials under `signing-secret`"
+        );
+        *self.0.keys.write().expect("no holder of this lock panics") = keys.into();
+        Ok(())
     }
 }
 
@@ -150,20 +206,19 @@ impl SignIn {
     }
 
     /// Makes the first worker's.
-    pub fn new(args: Args, guest_key: &[u8]) -> Result<Self> {
-        let (verifier, guest_key) = (Verifier::new(&args)?, hmac::Key::new(hmac::HMAC_SHA256, guest_key));
-        let shared = Arc::new(Shared { args, verifier, guest_key, usage: Mutex::default() });
-        Ok(Self { shared, worker: 0, callers: FastMap::default(), expiries: Expiries::default() })
+    pub fn new(args: Args, file: &Secrets, cluster_secrets: Vec<String>) -> Result<Self> {
+        let (verifier, keys) = (Verifier::new(&args)?, RwLock::new(args.keys(file, cluster_secrets)?.into()));
+        Ok(Self::of(Arc::new(Shared { args, verifier, keys, usage: Mutex::default() }), 0))
     }
 
     /// Makes another worker's.
     pub fn for_worker(&self, worker: usize) -> Self {
-        Self {
-            shared: self.shared.clone(),
-            worker,
-            callers: FastMap::default(),
-            expiries: Expiries::default(),
-        }
+        Self::of(self.shared.clone(), worker)
+    }
+
+    fn of(shared: Arc<Shared>, worker: usize) -> Self {
+        let (callers, expiries) = Default::default();
+        Self { checked_keys: shared.keys(), shared, worker, callers, expiries }
     }
 
     pub fn admit(
@@ -173,9 +228,10 @@ impl SignIn {
         address: IpAddr,
         credential: &str,
     ) -> Result<Pass, Error> {
+        let keys = self.shared.keys();
         match credential.strip_prefix(GUEST_PREFIX) {
             None if !credential.is_empty() => {
-                let claims = self.shared.verifier.claims(credential)?;
+                let (claims, key) = self.shared.verifier.claims(credential, &keys)?;
                 let admitted = Admitted {
                     caller: key_of_subject(&claims.sub),
                     is_guest: false,
@@ -184,11 +240,11 @@ impl SignIn {
                     edge: EdgeId::default(),
                 };
                 let lasts = claims.lasts(wall);
-                Ok(Pass { admitted, expires: Some((now + lasts, wall + lasts)) })
+                Ok(Pass { admitted, expires: Some((now + lasts, wall + lasts)), key })
             }
             _ if self.shared.args.guests == "off" => Err(unauthorized("guests are not allowed: bring a JWT")),
-            None => self.new_guest(now, address),
-            Some(signed) => self.old_guest(signed).map(|caller| Pass::guest(caller, None)).ok_or_else(|| {
+            None => Ok(Pass::signed_guest(self.new_guest(now, address)?, &keys)),
+            Some(signed) => old_guest(signed, &keys).ok_or_else(|| {
                 unauthorized("this guest's credential is not from this cluster: leave it out to get another")
             }),
         }
@@ -198,7 +254,7 @@ impl SignIn {
     /// the others may be dead without our knowing. One that the newest replaces goes before the oldest.
     pub fn remember(&mut self, id: ConnectionId, pass: &Pass, hello: &Hello) -> Option<WorkerConnection> {
         let Admitted { caller, is_guest, .. } = pass.admitted;
-        self.callers.insert(id, caller);
+        self.callers.insert(id, (caller, pass.key));
         pass.expires.into_iter().for_each(|expires| self.expiries.insert(id, expires));
         let mut usage = self.shared.usage();
         let connections = usage.connections.entry(caller).or_default();
@@ -215,8 +271,19 @@ impl SignIn {
         self.expiries.take_due(now, wall)
     }
 
+    /// The connections to close, because the key that let them in has been removed since the last call.
+    pub fn take_revoked(&mut self) -> Vec<ConnectionId> {
+        let earlier = std::mem::replace(&mut self.checked_keys, self.shared.keys());
+        if Arc::ptr_eq(&earlier, &self.checked_keys) {
+            return Vec::new();
+        }
+        let revoked =
+            self.callers.iter().filter(|(_, (_, key))| key.is_some_and(|key| !self.checked_keys.has(key)));
+        revoked.map(|(id, _)| *id).collect()
+    }
+
     pub fn forget(&mut self, id: ConnectionId) {
-        let Some(caller) = self.callers.remove(&id) else { return };
+        let Some((caller, _)) = self.callers.remove(&id) else { return };
         self.expiries.remove(id);
         let mut usage = self.shared.usage();
         let connections = usage.connections.entry(caller).or_default();
@@ -226,7 +293,7 @@ impl SignIn {
         }
     }
 
-    fn new_guest(&mut self, now: Moment, address: IpAddr) -> Result<Pass, Error> {
+    fn new_guest(&mut self, now: Moment, address: IpAddr) -> Result<Key, Error> {
         let mut usage = self.shared.usage();
         if now - usage.minute_began > Duration::from_secs(60) {
             (usage.minute_began, usage.new_guests) = (now, HashMap::new());
@@ -236,24 +303,21 @@ impl SignIn {
             return Err(Error::new(ErrorCode::Limit, "too many new guests from this address"));
         }
         *count += 1;
-        drop(usage);
-        let caller = Key(FIRST_GUEST + zonedb_net::random() % RANGE);
-        let signature =
-            BASE64_URL_SAFE_NO_PAD.encode(hmac::sign(&self.shared.guest_key, &caller.0.to_le_bytes()));
-        Ok(Pass::guest(caller, Some(format!("{GUEST_PREFIX}{caller}.{signature}"))))
+        Ok(Key(FIRST_GUEST + zonedb_net::random() % RANGE))
     }
+}
 
-    fn old_guest(&self, signed: &str) -> Option<Key> {
-        let (key, signature) = signed.split_once('.')?;
-        let key = key.parse().ok().filter(|key| (FIRST_GUEST..FIRST_GUEST + RANGE).contains(key))?;
-        hmac::verify(
-            &self.shared.guest_key,
-            &u64::to_le_bytes(key),
-            &BASE64_URL_SAFE_NO_PAD.decode(signature).ok()?,
-        )
-        .ok()?;
-        Some(Key(key))
-    }
+/// A guest whose credential is not signed with the first key is given one that is.
+fn old_guest(signed: &str, keys: &Keys) -> Option<Pass> {
+    let (caller, signature) = signed.split_once('.')?;
+    let caller = Key(caller.parse().ok().filter(|key| (FIRST_GUEST..FIRST_GUEST + RANGE).contains(key))?);
+    let signature = BASE64_URL_SAFE_NO_PAD.decode(signature).ok()?;
+    let index = keys
+        .guests
+        .iter()
+        .position(|(_, key)| hmac::verify(key, &caller.0.to_le_bytes(), &signature).is_ok())?;
+    let renewed = (index > 0).then(|| Pass::signed_guest(caller, keys).admitted.credential).flatten();
+    Some(Pass::guest(caller, renewed, keys.guests[index].0))
 }
 
 /// Who a JWT with these claims would name, for a game's tests, which sign nothing.
@@ -307,7 +371,8 @@ mod tests {
 
     #[test]
     fn an_address_gets_only_so_many_guests_a_minute() {
-        let mut sign_in = SignIn::new(Flags::parse_from(["", "--guests-a-minute=2"]).args, b"key").unwrap();
+        let args = Flags::parse_from(["", "--guests-a-minute=2"]).args;
+        let mut sign_in = SignIn::new(args, &Secrets::default(), vec!["key".into()]).unwrap();
         let mut ask = |seconds: u64, address: &str| {
             sign_in.admit(Moment(seconds * 1_000_000), Timestamp(0), address.parse().unwrap(), "").is_ok()
         };

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::task::JoinHandle;
-use zonedb_client::{Client, Committed, Error, Event, Subscription, json};
+use zonedb_client::{Builder, Client, Committed, Error, Event, Subscription, json};
 use zonedb_model::log::Cause;
 use zonedb_model::request::Outcome;
 use zonedb_model::{Grid, Key, Position, ShardId, Value};
@@ -47,6 +47,11 @@ pub struct Tally {
 impl Crowd {
     /// Returns once every player has had calls committed.
     pub async fn start(cluster: &Cluster) -> Self {
+        Self::start_with(cluster, |key| cluster.client_builder(key)).await
+    }
+
+    /// The same, with each player's client made by `builder`.
+    pub async fn start_with(cluster: &Cluster, builder: impl Fn(Key) -> Builder) -> Self {
         let grid = cluster.shape.grid;
         let zone = |key: u64| ShardId((key % grid.zone_count() as u64) as u16);
         cluster.load_players((1..=PLAYERS).map(|key| (Key(key), cluster.centre(zone(key))))).await;
@@ -58,7 +63,7 @@ impl Crowd {
                     shared.events.lock().unwrap().push(event.clone());
                 }
             };
-            let client = cluster.client_builder(key).on_event(record).connect().await.unwrap();
+            let client = builder(key).on_event(record).connect().await.unwrap();
             let purse = patiently("a snapshot", client.subscribe("inventory", json!({}))).await.unwrap();
             crowd.tasks.push(tokio::spawn(play(client.clone(), grid, crowd.shared.clone())));
             crowd.players.push((client, purse));

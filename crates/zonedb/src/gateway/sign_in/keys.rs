@@ -1,0 +1,61 @@
+//! The keys that verify credentials. They are replaced together when the secrets file changes.
+
+use crate::access::derive_key;
+use anyhow::{Context, Result};
+use jsonwebtoken::DecodingKey;
+use ring::hmac;
+
+/// Tells keys apart, so that the connections which a key let in can be closed when it is removed.
+#[derive(Clone, Copy, PartialEq)]
+pub struct KeyId([u8; 8]);
+
+impl KeyId {
+    fn of(secret: &str, purpose: &str) -> Self {
+        Self(*derive_key(secret, purpose).as_ref().first_chunk().expect("a tag has 32 bytes"))
+    }
+}
+
+pub struct Keys {
+    /// Never empty. The first signs guests' credentials.
+    pub guests: Vec<(KeyId, hmac::Key)>,
+    pub jwt_secrets: Vec<(KeyId, DecodingKey)>,
+    pub jwt_public_keys: Vec<(KeyId, DecodingKey)>,
+}
+
+impl Keys {
+    /// `public_keys` are in PEM.
+    pub fn new(signing_secrets: &[String], jwt_secrets: &[String], public_keys: &[String]) -> Result<Self> {
+        let guest = |secret: &String| {
+            (
+                KeyId::of(secret, "guest key id"),
+                hmac::Key::new(hmac::HMAC_SHA256, derive_key(secret, "guests").as_ref()),
+            )
+        };
+        let shared =
+            |secret: &String| (KeyId::of(secret, "JWT key id"), DecodingKey::from_secret(secret.as_bytes()));
+        let public =
+            |pem: &String| Ok((KeyId::of(pem.trim(), "JWT key id"), read_public_key(pem.as_bytes())?));
+        Ok(Self {
+            guests: signing_secrets.iter().map(guest).collect(),
+            jwt_secrets: jwt_secrets.iter().filter(|secret| !secret.is_empty()).map(shared).collect(),
+            jwt_public_keys: public_keys.iter().map(public).collect::<Result<_>>()?,
+        })
+    }
+
+    pub fn has(&self, key: KeyId) -> bool {
+        let mut of_jwts = self.jwt_secrets.iter().chain(&self.jwt_public_keys);
+        self.guests.iter().any(|(id, _)| *id == key) || of_jwts.any(|(id, _)| *id == key)
+    }
+
+    /// Whether some guests' credentials are good under both.
+    pub fn shares_a_guest_key(&self, other: &Self) -> bool {
+        self.guests.iter().any(|(id, _)| other.has(*id))
+    }
+}
+
+fn read_public_key(pem: &[u8]) -> Result<DecodingKey> {
+    DecodingKey::from_rsa_pem(pem)
+        .or_else(|_| DecodingKey::from_ec_pem(pem))
+        .or_else(|_| DecodingKey::from_ed_pem(pem))
+        .context("the `jwt-public-key` is not an RSA, ECDSA or Ed25519 public key in PEM")
+}

@@ -1,0 +1,189 @@
+//! Secrets are rotated while the cluster runs, in the steps that `docs/operations.md` gives.
+
+use crate::front_door::{Wire, hello};
+use crate::harness::{
+    ADMIN_TOKEN, Cluster, Crowd, EDGE_SECRET, JWT_SECRET, PATIENCE, Process, SECRET, Shape, Tally,
+    eventually, get_with,
+};
+use serde_json::json;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use zonedb_client::{Client, sign_jwt};
+use zonedb_model::{GatewayId, Key, Message, Peer};
+use zonedb_net::{Config, Event, Net, Refusal, Secret};
+use zonedb_operator::Operator;
+use zonedb_protocol::ErrorCode;
+
+const NEW_SECRET: &str = "the second secret of a test's cluster";
+const NEW_ADMIN_TOKEN: &str = "the second admin token of a test";
+const NEW_EDGE_SECRET: &str = "the second secret of a test's edges";
+const NEW_JWT_SECRET: &str = "the second key of a test's JWTs";
+const NEW_SIGNING_SECRET: &str = "the second signing secret of a test";
+
+/// A cluster in which each server has a secrets file of its own, so that they can take up a change one by one.
+struct Rotation {
+    cluster: Cluster,
+    version: u32,
+    secrets: BTreeMap<&'static str, Vec<&'static str>>,
+}
+
+impl Rotation {
+    async fn start() -> Self {
+        let mut cluster = Cluster::start(Shape { gateways: 2, edges: 2, ..Shape::default() }).await;
+        let folder = cluster.folder().to_owned();
+        for server in cluster.edges.iter_mut().chain(&mut cluster.gateways).chain(&mut cluster.nodes) {
+            let file = folder.join(format!("{}.toml", server.name));
+            std::fs::write(&file, "").unwrap();
+            server.set("--secrets-file", file.display());
+            server.kill();
+            server.start();
+        }
+        cluster.wait_ready().await;
+        Self { cluster, version: 0, secrets: BTreeMap::new() }
+    }
+
+    fn file_of(&self, server: &Process) -> PathBuf {
+        self.cluster.folder().join(format!("{}.toml", server.name))
+    }
+
+    fn text_for(&self, server: &Process) -> String {
+        let is_held = |name: &str| name == "edge-secret" || !server.name.starts_with("edge");
+        let held = self.secrets.iter().filter(|(name, _)| is_held(name));
+        held.fold(format!("version = {}\n", self.version), |text, (name, listed)| {
+            format!("{text}{name} = {listed:?}\n")
+        })
+    }
+
+    /// Gives the servers these secrets, each once the last has taken them up.
+    async fn roll_out(&mut self, changes: &[(&'static str, &[&'static str])]) {
+        self.version += 1;
+        self.secrets.extend(changes.iter().map(|(name, listed)| (*name, listed.to_vec())));
+        for server in self.cluster.nodes.iter().chain(&self.cluster.gateways).chain(&self.cluster.edges) {
+            std::fs::write(self.file_of(server), self.text_for(server)).unwrap();
+            let has_it =
+                async || (server.metric("secrets_version").await? == f64::from(self.version)).then_some(());
+            eventually(&format!("{} to take up its secrets", server.name), has_it).await;
+        }
+    }
+
+    fn seeds(&self) -> Vec<String> {
+        self.cluster.join().split(',').map(String::from).collect()
+    }
+}
+
+/// Why a server refuses a peer that has only this secret.
+async fn refusal(address: String, me: Peer, secret: &str) -> Refusal {
+    let config =
+        Config { me, cluster_secret: Secret::new(secret), ..Config::operator(vec![address], secret) };
+    let (mut net, mut events) = (Net::new(config), Vec::new());
+    net.send(Peer::Seed(0), &Message::Ping);
+    tokio::time::timeout(PATIENCE, net.receive(&mut events)).await.expect("the peer is refused");
+    let [Event::Refused(_, refusal)] = events[..] else { panic!("{events:?}") };
+    refusal
+}
+
+#[tokio::test]
+async fn every_secret_is_rotated_under_load_with_no_failed_call_and_no_reset() {
+    let mut rotation = Rotation::start().await;
+    let issuing = Arc::new(Mutex::new(JWT_SECRET));
+    let crowd = Crowd::start_with(&rotation.cluster, |key| {
+        let issuing = issuing.clone();
+        let renew = move || sign_jwt(&issuing.lock().unwrap(), &key.to_string(), Duration::from_secs(3600));
+        rotation.cluster.client_builder(key).renew_credential(renew)
+    })
+    .await;
+    let (_, absent_guest) = Wire::greet(&rotation.cluster.edges[0], hello("")).await.unwrap();
+
+    rotation.roll_out(&[("secret", &[NEW_SECRET, SECRET]), ("signing-secret", &[SECRET])]).await;
+    rotation.roll_out(&[("secret", &[NEW_SECRET])]).await;
+    crowd.carry_on().await;
+    rotation.roll_out(&[("admin-token", &[NEW_ADMIN_TOKEN, ADMIN_TOKEN])]).await;
+    rotation.cluster.operator = Operator::new(rotation.seeds(), NEW_ADMIN_TOKEN);
+    rotation.roll_out(&[("admin-token", &[NEW_ADMIN_TOKEN])]).await;
+    crowd.carry_on().await;
+    rotation.roll_out(&[("edge-secret", &[NEW_EDGE_SECRET, EDGE_SECRET])]).await;
+    rotation.roll_out(&[("edge-secret", &[NEW_EDGE_SECRET])]).await;
+    crowd.carry_on().await;
+    rotation.roll_out(&[("jwt-secret", &[NEW_JWT_SECRET, JWT_SECRET])]).await;
+    *issuing.lock().unwrap() = NEW_JWT_SECRET;
+    let (mut thief, _) =
+        Wire::greet(&rotation.cluster.edges[0], hello(rotation.cluster.jwt(Key(99)))).await.unwrap();
+    rotation.roll_out(&[("jwt-secret", &[NEW_JWT_SECRET])]).await;
+    assert_eq!(thief.goodbye().await, ErrorCode::Expired);
+    crowd.carry_on().await;
+
+    // Servers that start afresh have only the new secrets, and take the tokens that the old ones made.
+    let cluster = &mut rotation.cluster;
+    for index in 0..2 {
+        for server in [&mut cluster.nodes[index], &mut cluster.gateways[index]] {
+            server.terminate().await;
+            server.start();
+            server.wait_ready().await;
+        }
+        cluster.wait_ready().await;
+        crowd.carry_on().await;
+    }
+    assert_eq!(crowd.audit(cluster).await, Tally::default());
+
+    let (_, back) = Wire::greet(&cluster.edges[1], hello(absent_guest.credential.unwrap())).await.unwrap();
+    assert_eq!(back.caller, absent_guest.caller);
+    let (node, gateway) = (cluster.nodes[2].address.to_string(), &cluster.gateways[0]);
+    assert_eq!(refusal(node.clone(), Peer::Gateway(GatewayId(0)), SECRET).await, Refusal::Secret);
+    assert_eq!(refusal(node, Peer::Operator(1), ADMIN_TOKEN).await, Refusal::AdminToken);
+    let as_edge = Peer::Edge(Default::default());
+    assert_eq!(refusal(gateway.private.to_string(), as_edge, EDGE_SECRET).await, Refusal::EdgeSecret);
+    assert_eq!(Wire::greet(gateway, hello(cluster.jwt(Key(99)))).await.err(), Some(ErrorCode::Unauthorized));
+    for (token, status) in [(ADMIN_TOKEN, 401), (NEW_ADMIN_TOKEN, 200)] {
+        let header = format!("Authorization: Bearer {token}\r\n");
+        assert_eq!(get_with(gateway.http, "/console/api/status", &header).await.unwrap().0, status);
+    }
+}
+
+#[tokio::test]
+async fn a_guest_who_visits_while_the_signing_secret_is_rotated_keeps_its_character() {
+    let mut rotation = Rotation::start().await;
+    let urls = rotation.cluster.urls();
+    let connect = async |credential: String| {
+        Client::builder(urls.iter()).credential(credential).patience(PATIENCE).connect().await
+    };
+    let playing = connect(String::new()).await.unwrap();
+    let (caller, first) = (playing.caller(), playing.credential());
+    drop(playing);
+
+    rotation.roll_out(&[("signing-secret", &[SECRET, NEW_SIGNING_SECRET])]).await;
+    rotation.roll_out(&[("signing-secret", &[NEW_SIGNING_SECRET, SECRET])]).await;
+    let playing = connect(first.clone()).await.unwrap();
+    rotation.roll_out(&[("signing-secret", &[NEW_SIGNING_SECRET])]).await;
+    playing.call("join", json!({})).await.unwrap();
+    assert_eq!(connect(playing.credential()).await.unwrap().caller(), caller);
+    assert!(connect(first).await.is_err());
+}
+
+#[tokio::test]
+async fn a_faulty_file_changes_nothing_and_is_reported_without_its_secrets() {
+    let mut rotation = Rotation::start().await;
+    rotation.roll_out(&[("admin-token", &[ADMIN_TOKEN])]).await;
+    let (gateway, edge) = (&rotation.cluster.gateways[0], &rotation.cluster.edges[0]);
+    let good = rotation.text_for(gateway).replace("version = 1", "version = 2");
+    for (server, text, says) in [
+        (gateway, format!("{good}secret = \"{NEW_SECRET}"), "gateway-1.toml:3"),
+        (gateway, format!("{good}secert = {NEW_SECRET:?}"), "unknown field `secert`"),
+        (gateway, format!("{good}secret = \"short\""), "needs 16 characters"),
+        (gateway, String::new(), "`admin-token` is gone"),
+        (gateway, format!("{good}secret = {:?}", [NEW_SECRET, SECRET]), "set `signing-secret` to it"),
+        (gateway, format!("{good}secret = {NEW_SECRET:?}"), "would lock every guest out"),
+        (gateway, format!("{good}edge-secret = {SECRET:?}"), "the same as --secret"),
+        (gateway, format!("{good}jwt-public-key = {NEW_SECRET:?}"), "public key in PEM"),
+        (edge, good.clone(), "an edge must not hold `admin-token`"),
+    ] {
+        std::fs::write(rotation.file_of(server), text).unwrap();
+        server.wait_for_log(says).await;
+        eventually("the alarm", async || server.metric("secrets_refused").await.filter(|it| *it == 1.0))
+            .await;
+        assert_eq!(server.metric("secrets_version").await, Some(1.0));
+        assert!(!server.log().contains(NEW_SECRET));
+    }
+    rotation.cluster.client(Key(1)).await.call("join", json!({})).await.unwrap();
+}

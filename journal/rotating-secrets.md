@@ -1,0 +1,40 @@
+# Rotating secrets
+
+## The problem
+
+Every secret could be changed only by stopping all servers. The cluster's secret also keyed guests' credentials and resume tokens, so a new one locked every guest out of
+its character for good.
+
+## What was chosen
+
+A server reads a secrets file twice a second. Each kind of secret is a list, and any entry is accepted.
+
+- **The handshake proves every secret in the list.** The usual design signs with the first and accepts any, which takes three rollouts: accept, sign, remove. A handshake has
+  room for several 32-byte proofs, so two rollouts are enough, and the order of a list cannot cause an outage. With one secret the bytes are as before.
+- **A link remembers which secrets its peer proved,** and is closed when none is left in force. Without this, a thief's open connection would outlive the rotation that was
+  meant to end it. The same holds for a player's connection and the key of its JWT. The price is that each server redials its peers once.
+- **The signing secret is separate from the cluster's.** It defaults to the cluster's secret, so old credentials stay good. A gateway refuses a list of cluster secrets without
+  a signing secret, and refuses a reload that shares no signing secret with the last. So the mistake that loses every guest cannot be made on a running cluster.
+
+## What was not chosen
+
+None of these was built.
+
+| Option | Why not |
+|---|---|
+| Lists in flags, and rolling restarts | Two restarts of every node make a leak last for many minutes, and each restart moves writers and clients |
+| Reloading on SIGHUP | A secret that an orchestrator mounts changes with no signal. Reading a small file twice a second costs less than the rule to remember |
+| Keeping the guests' key in the directory | It needs no step from the operator, but it puts a secret into every backup, and into every staging world that is copied from the live one |
+| Deriving guests' keys from every listed cluster secret | A guest who is away during the rotation would still be locked out |
+
+## What was measured
+
+`every_secret_is_rotated_under_load_with_no_failed_call_and_no_reset` rotates four secrets, one server at a time, under twelve players who each make up to 50 calls a second,
+and then restarts nodes and gateways with only the new secrets. It holds every answer against the logs, and allows no refusal, no unknown outcome and no reset.
+
+## Not covered
+
+- Resume tokens and TLS tickets keep the key that their process started with. A query's fingerprint is keyed too, so accepting two keys would mean planning each resumed query twice.
+- A guest's credential proves only knowledge of the signing secret. After that has leaked, no design can tell a real guest from a forged one.
+- A key that disappears from an OIDC provider's key set ends no open connection. Those end when their JWTs expire.
+- A gateway that is started with a new cluster secret and no signing secret has nothing to compare with, and refuses the old guests until it is given the old secret as its signing secret.
