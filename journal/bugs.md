@@ -233,3 +233,7 @@
 | A gateway sent a newcomer on while it had calls under way. If their shard had stopped, the edge had to report them as unknown, and not as refused (C8) | The simulator, seeds 9791, 20064 and 46851 | `a_newcomer_is_not_sent_on_while_it_has_a_call_under_way` |
 | An edge that closed a connection before its `Welcome` dropped the refusals that it had held back (C8) | The simulator, seed 76023 | `a_client_that_is_closed_without_a_welcome_still_gets_its_refusals` |
 | When an edge moved several sessions of one player at once, only the last was excused from paying for its repeated subscriptions again | The simulator, seed 9784 | `each_of_a_players_sessions_may_repeat_its_subscriptions_after_a_move` |
+| An overloaded edge served a player on the strength of old packets, or of another gateway's, while its gateway counted it as away (C10) | Reading the code | `an_overloaded_edge_does_not_serve_a_player_on_the_strength_of_old_packets`, `a_gateway_that_answers_but_has_not_welcomed_a_player_does_not_keep_it_connected`, `a_player_s_time_away_begins_only_when_its_edge_can_no_longer_be_serving_it` |
+| A node that had never heard of a gateway ended its leases after 3 s (C10) | Reading the code | `a_node_that_has_never_heard_of_a_gateway_waits_as_long_for_it_as_for_any_other` |
+| A gateway that was cut off together with one node kept its players for ever, while the rest of the cluster ran their `onDisconnect` (C10) | Reading the code | `a_gateway_that_nobody_vouches_for_keeps_a_player_only_while_the_player_s_shard_confirms_it` |
+| An edge learnt of new gateways only from those that it was using. When the last of them was cut off, it closed its clients, although a restarted gateway had been usable for 2 s (L4) | The simulator, seed 59192 | `an_edge_finds_a_new_gateway_that_its_only_gateway_has_never_heard_of` |

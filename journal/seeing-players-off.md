@@ -3,7 +3,7 @@
 `onDisconnect` runs when a row's last lease has ended. The independent audit found more bugs here than anywhere else, and [bugs.md](bugs.md) lists them.
 Most have one shape: the news that a player is back is late, and the news that it had left is not.
 
-Most of the remedies below have since been replaced by [one rule](#one-rule-in-place-of-the-exceptions), which the last section describes.
+Most of the remedies below have since been replaced by [one rule](#one-rule-in-place-of-the-exceptions), and by [a chain of holds](#a-chain-of-holds), which closed the gaps that the sections before it list as left.
 
 | When a writer may not have heard | Outcome |
 |---|---|
@@ -134,3 +134,38 @@ offline 12 s later, as documented. The check had counted its 75 s from the momen
   Had that player stayed away, `onDisconnect` could have run about 8 s after that heartbeat (reasoned). To close the gap, the client's own gateway would have to quote the edge's clock, as it quotes a node's.
 - A node that has been up for ten seconds, and has neither had a report from a gateway nor seen it on the map, orphans that gateway's leases at once and ends them 3 s later. This needs a gateway that cannot reach the directory,
   and either dies before its first report or cannot reach the node to which the row or its zone then moves (reasoned).
+
+
+## A chain of holds
+
+**The problem.** Three cases were left in which `onDisconnect` could run for a player who was connected, or had not been away for ten seconds: an overloaded edge, a node that had never heard of a gateway,
+and a gateway that the directory had declared dead while it still heard one node. All three have one cause. A server went on serving a player until it *learnt* that it should stop, and that news can be late without limit.
+
+**The rule** is that of any lease. A server may serve a player only for a fixed time after it *sent* a message that the next server has confirmed, and the next server waits for that time before it begins to count.
+Each time is measured on one steady clock. A confirmation that waits in a queue, or for a paused process, is therefore worth less when it is read, and never more.
+
+| Who serves | Confirmed by | For | Who waits |
+|---|---|--:|---|
+| An edge | The gateway that has welcomed the client, by acknowledging a packet | 2 s | The gateway begins its ten seconds when the edge closes the route or the channel ends, and adds 2 s unless the client has left |
+| A gateway, for all players | Every node with a zone, by answering a report | 3 s | A node waits for a gateway until 15 s after its last report |
+| The same | The directory's writer, for as long as some node answers | 12 s | The directory keeps a silent gateway for 10 s, or for 19 s if a node is silent too. Nodes wait 5 s more |
+| A gateway, for one player | The player's shard, by committing a transaction | 3 s | The lease records since when no writer has heard its gateway, and lasts 15 s from then |
+
+The last row is used only while the two before it fail, so a healthy cluster pays nothing new. A node that has restarted also ends no lease until the directory has confirmed its map, since its saved map may lack a gateway that it once answered.
+
+| Option | Outcome |
+|---|---|
+| A node that has seen a gateway die ends its leases at once, and other nodes wait | Not built. The row may have come a moment ago from a node that hears that gateway |
+| A gateway keeps its players only while it hears a majority of the nodes | Not built. Two dead nodes of three would disconnect everybody, and the directory can be in a minority of the nodes |
+| No gateway counts as dead while any node is silent | Not built. After the loss of a whole machine, its players would stay online until an operator came |
+| A hold of 3 s from the directory too | Built first. When two machines of three were out for 8 s, every player whose zone had stopped was disconnected. 7 of 1,500 seeds broke C8, because the edge had to report the calls under way as unknown |
+| A hold of 20 s | Built second. After a machine was lost, players who had left were still online 25 s later, in 2 of 2,500 seeds |
+| **A hold of 12 s from the directory, and a longer wait only while a node is silent** | Kept. A gateway that must give a player up first refuses the calls that cannot have run |
+
+**What it costs.** A gateway that hears one node cannot tell a partition from an outage of the others, so something must give. After 12 s without the directory, it disconnects the players whose own zone it cannot reach.
+A dead gateway's players go offline after about 18 s instead of 15 s, and after about 27 s if a node has failed with it. Every other `onDisconnect` can wait for that gateway too.
+A gateway that is silent for 1.5 s costs each of its players two small transactions. An edge that is paused for 2 s closes its clients, if the game has hooks.
+
+**A wrong guess.** Two seconds seemed ample for an edge to move a player. One seed in 1,500 left a player at a gateway that was holding its welcome back, while another gateway had become usable (L4). The edge now tries another gateway 400 ms before the hold ends.
+
+**What it assumes.** The servers' steady clocks run at about the same rate, and count the time for which a process is paused. The 15 s in a lease are measured by writers' wall clocks, so a clock that jumps ahead shortens them. The node's own wait does not depend on that clock.

@@ -53,6 +53,8 @@ pub struct GroupNews {
 
 pub struct News {
     listening_since: Moment,
+    /// When each gateway last gave any sign of life.
+    signs_of_life: BTreeMap<GatewayId, Moment>,
     nodes: FastMap<NodeId, NodeNews>,
     groups: FastMap<Group, GroupNews>,
     gateways: BTreeMap<GatewayId, (Moment, GatewayReport)>,
@@ -65,6 +67,7 @@ impl News {
             nodes: FastMap::default(),
             groups: FastMap::default(),
             gateways: BTreeMap::new(),
+            signs_of_life: BTreeMap::new(),
         }
     }
 
@@ -111,6 +114,7 @@ impl News {
 
     pub fn on_gateway_report(&mut self, now: Moment, report: GatewayReport) {
         if self.gateways.len() < REPORTERS_MAX {
+            self.hear_gateway(now, report.id);
             self.gateways.insert(report.id, (now, report));
         }
     }
@@ -151,11 +155,22 @@ impl News {
         self.gateways.contains_key(&gateway)
     }
 
-    pub fn gateway_silence(&self, now: Moment, gateway: GatewayId) -> Duration {
-        now - self.gateways.get(&gateway).map_or(self.listening_since, |(heard, _)| *heard)
+    /// Takes a sign of life. The caller bounds the number of gateways.
+    pub fn hear_gateway(&mut self, now: Moment, gateway: GatewayId) {
+        self.signs_of_life.insert(gateway, now);
     }
 
-    pub fn forget_gateways(&mut self, now: Moment, silent_for: Duration) {
+    pub fn gateway_silence(&self, now: Moment, gateway: GatewayId) -> Duration {
+        now - self.signs_of_life.get(&gateway).copied().unwrap_or(self.listening_since)
+    }
+
+    /// Whether a node has lately reported, or has had too little time to.
+    pub fn hears(&self, now: Moment, node: NodeId) -> bool {
+        now - self.nodes.get(&node).map_or(self.listening_since, |news| news.heard) <= SILENT_AFTER
+    }
+
+    pub fn forget_gateways(&mut self, now: Moment, silent_for: Duration, map: &Map) {
         self.gateways.retain(|_, (heard, _)| now - *heard <= silent_for);
+        self.signs_of_life.retain(|id, heard| now - *heard <= silent_for || map.gateways.contains_key(id));
     }
 }

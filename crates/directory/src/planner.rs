@@ -7,13 +7,16 @@ use crate::orders::{self, Verdict};
 use crate::placement::Placer;
 use crate::regions::Surveyor;
 use std::time::Duration;
-use zonedb_model::map::{Delta, Edit, GatewayEntry, GatewayReport, LEASE, Map};
+use zonedb_model::map::{Delta, Edit, GATEWAY_HOLD, GatewayEntry, GatewayReport, LEASE, Map, PARTITION_HOLD};
 use zonedb_model::operator::{DirectoryOrder, GatewayLoad, NodeReport, Overview, Response};
-use zonedb_model::{Grid, Moment, Peer, ShardId, codec, rare};
+use zonedb_model::{GatewayId, Grid, Moment, Peer, ShardId, codec, rare};
 
 const ROUND_EVERY: Duration = Duration::from_millis(500);
 /// A proposal that has not been applied by then is planned again.
 const PROPOSAL_LOST_AFTER: Duration = Duration::from_secs(2);
+/// How long a silent gateway stays on the map if it may be cut off with a node. It gets a `LEASE` from the end of its
+/// `PARTITION_HOLD`, as any other gateway does from the end of its `GATEWAY_HOLD`.
+const PARTITION_TIMEOUT: Duration = PARTITION_HOLD.saturating_sub(GATEWAY_HOLD).saturating_add(LEASE);
 /// Further orders are dropped, and their senders ask again.
 const ORDERS_MAX: usize = 2048;
 
@@ -53,6 +56,10 @@ pub struct Planner {
     proposed: (u64, Moment),
     next_round: Moment,
     last_poll: Moment,
+    /// After a pause, another writer may have been elected. By this moment a deposed one has found that out.
+    doubts_itself_until: Moment,
+    /// In a game with hooks: a node has lately been silent, and a silent gateway may be cut off together with it.
+    may_be_partitioned_until: Moment,
     /// The next round takes every gateway off the map.
     dismisses_gateways: bool,
     effects: Vec<Effect>,
@@ -69,6 +76,8 @@ impl Planner {
             proposed: (0, now),
             next_round: now,
             last_poll: now,
+            doubts_itself_until: now,
+            may_be_partitioned_until: now,
             dismisses_gateways: false,
             effects: Vec::new(),
         }
@@ -92,6 +101,19 @@ impl Planner {
         self.news.on_gateway_report(now, report);
     }
 
+    /// Counts a sign of life from a gateway. Returns whether that gateway is sure to stay on the map for a `LEASE`.
+    pub fn renew_gateway(&mut self, now: Moment, map: &Map, gateway: GatewayId) -> bool {
+        let is_writer = now >= self.doubts_itself_until && now - self.last_poll <= SILENT_AFTER / 2;
+        // A gateway that has been silent for longer may be in a removal that has been proposed and not yet applied.
+        let is_kept = map.gateways.contains_key(&gateway)
+            && !self.dismisses_gateways
+            && self.news.gateway_silence(now, gateway) <= LEASE;
+        if is_writer && is_kept {
+            self.news.hear_gateway(now, gateway);
+        }
+        is_writer && is_kept
+    }
+
     pub fn on_order(&mut self, from: Peer, ticket: u64, order: DirectoryOrder) {
         self.orders.retain(|(asker, earlier, _)| (*asker, *earlier) != (from, ticket));
         if self.orders.len() < ORDERS_MAX {
@@ -106,6 +128,7 @@ impl Planner {
             // This process was paused, so the silence that it heard was its own.
             rare!("planner paused");
             self.news = News::new(now);
+            self.doubts_itself_until = now + SILENT_AFTER;
         }
         let (version, lost_at) = self.proposed;
         if map.version < version && now < lost_at {
@@ -165,10 +188,14 @@ impl Planner {
     /// Puts gateways on the map as they report, and takes off those whose lease has run out.
     fn leases(&mut self, now: Moment, map: &Map) -> Vec<Edit> {
         let are_dismissed = std::mem::take(&mut self.dismisses_gateways);
+        if map.game.schema.presence.is_some() && !map.nodes.keys().all(|node| self.news.hears(now, *node)) {
+            self.may_be_partitioned_until = now + LEASE;
+        }
+        let timeout = if now < self.may_be_partitioned_until { PARTITION_TIMEOUT } else { LEASE };
         let expired =
-            map.gateways.keys().filter(|id| are_dismissed || self.news.gateway_silence(now, **id) > LEASE);
+            map.gateways.keys().filter(|id| are_dismissed || self.news.gateway_silence(now, **id) > timeout);
         let mut edits: Vec<_> = expired.map(|id| Edit::Gateway(*id, None)).collect();
-        self.news.forget_gateways(now, LEASE);
+        self.news.forget_gateways(now, LEASE, map);
         for GatewayReport { id, url, edge_address, .. } in self.news.gateways() {
             let entry = GatewayEntry { url: url.clone(), edge_address: edge_address.clone() };
             if !url.is_empty() && map.gateways.get(id) != Some(&entry) {

@@ -13,7 +13,8 @@ use zonedb_model::schema::Schema;
 use zonedb_model::{EdgeId, FastMap, GatewayId, Moment, prefetch, rare};
 use zonedb_protocol::{ClientMessage, ConnectionId, Error, ErrorCode, Hello, ServerMessage};
 
-/// What a gateway learns from its edges. For each connection there is a `Hello`, then any others, then one `Gone`.
+/// What a gateway learns from its edges. For each connection there is a `Hello`, then any others, then one `Gone`, and
+/// then one `Released`.
 #[derive(Debug)]
 pub enum Input {
     /// A client has come, through this edge and from this address.
@@ -26,6 +27,13 @@ pub enum Input {
     Drained(ConnectionId),
     /// The client has left, or the gateway has ended its connection.
     Gone(ConnectionId),
+    /// The edge has learnt that the connection is gone, or its channel has ended.
+    Released {
+        /// The connection.
+        id: ConnectionId,
+        /// The client has left its edge. Otherwise the edge may go on serving it for up to `EDGE_HOLD`.
+        has_left: bool,
+    },
     /// Says whether the window of this edge's channel is full. While it is, its clients' turns must wait.
     Congested(EdgeId, bool),
     /// This edge could move a client to these gateways, which are in the order of their ids.
@@ -54,6 +62,8 @@ pub struct EdgeLinks {
 struct Link {
     channel: Channel,
     routes: FastMap<Route, ConnectionId>,
+    /// The routes that the gateway has ended, and that the edge has yet to close.
+    ended: FastMap<Route, ConnectionId>,
     /// The game whose schema it was last sent.
     game_version: u64,
     busy_percent: u8,
@@ -149,7 +159,9 @@ impl EdgeLinks {
     pub fn on_message(&mut self, message: EdgeMessage) {
         match message {
             EdgeMessage::Up(packet) if packet.channel.gateway == self.me.0 => self.on_packet(packet),
-            EdgeMessage::Discover(edge) => {
+            EdgeMessage::Discover(edge)
+                if self.links.get(&edge).is_none_or(|link| link.channel.is_silent()) =>
+            {
                 self.outgoing.push((edge, EdgeMessage::Discovered(edge, self.list.clone())))
             }
             _ => {}
@@ -178,6 +190,7 @@ impl EdgeLinks {
         let mut link = Link {
             channel,
             routes: FastMap::default(),
+            ended: FastMap::default(),
             game_version: 0,
             busy_percent: 0,
             is_congested: false,
@@ -196,10 +209,12 @@ impl EdgeLinks {
 
     fn close_link(&mut self, edge: EdgeId) -> Option<ChannelId> {
         let link = self.links.remove(&edge)?;
-        for id in link.routes.into_values() {
+        for &id in link.routes.values() {
             self.clients.remove(&id);
             self.inputs.push_back(Input::Gone(id));
         }
+        let released = link.routes.into_values().chain(link.ended.into_values());
+        self.inputs.extend(released.map(|id| Input::Released { id, has_left: false }));
         self.inputs.push_back(Input::EdgeGone(edge));
         Some(link.channel.id)
     }
@@ -246,7 +261,7 @@ impl EdgeLinks {
                 client.note_blocking(id, &link.channel, &mut self.inputs);
             }
             Up::Open(route, open) => self.open(edge, route, *open),
-            Up::Close(route) => self.drop_route(edge, route),
+            Up::Close { route, has_left } => self.release_route(edge, route, has_left),
             Up::Load { window, busy_percent } => {
                 (link.channel.sender.window, link.busy_percent) =
                     (window.max(self.limits.least_window), busy_percent);
@@ -257,7 +272,7 @@ impl EdgeLinks {
     }
 
     fn open(&mut self, edge: EdgeId, route: Route, open: Open) {
-        self.drop_route(edge, route);
+        self.release_route(edge, route, false);
         self.last_client += 1;
         let id = ConnectionId(self.last_client);
         self.links.get_mut(&edge).expect("its channel has just been read").routes.insert(route, id);
@@ -273,9 +288,17 @@ impl EdgeLinks {
         let Some(link) = self.links.get_mut(&edge) else { return };
         link.channel.forget(route);
         if let Some(id) = link.routes.remove(&route) {
+            link.ended.insert(route, id);
             self.clients.remove(&id);
             self.inputs.push_back(Input::Gone(id));
         }
+    }
+
+    /// The edge is done with a route.
+    fn release_route(&mut self, edge: EdgeId, route: Route, has_left: bool) {
+        self.drop_route(edge, route);
+        let released = self.links.get_mut(&edge).and_then(|link| link.ended.remove(&route));
+        self.inputs.extend(released.map(|id| Input::Released { id, has_left }));
     }
 
     /// The next input. All of them must be taken before the gateway makes another frame.
@@ -341,6 +364,7 @@ impl EdgeLinks {
         let Some(Client { edge, route, .. }) = self.clients.remove(&id) else { return };
         let link = self.links.get_mut(&edge).expect("a client has a link");
         link.routes.remove(&route);
+        link.ended.insert(route, id);
         link.channel.sender.send(route, &last_record(route));
         self.inputs.push_back(Input::Gone(id));
     }

@@ -1,15 +1,15 @@
 //! The gateways that an edge knows of, and its channel to each.
 
 use crate::edge::Effect;
-use crate::limits::{GATEWAY_SILENT_CHECKS, Limits, STEADY_AFTER_CHECKS};
+use crate::limits::{CHECK_EVERY, Limits, STEADY_AFTER_CHECKS};
 use crate::link::{Channel, Up};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use zonedb_model::edge::{ChannelId, EdgeMessage, GatewayList};
-use zonedb_model::map::{GatewayEntry, Share};
+use zonedb_model::map::{EDGE_HOLD, GatewayEntry, Share};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::{EdgeId, GatewayId, Peer, SessionId};
+use zonedb_model::{EdgeId, GatewayId, Moment, Peer, SessionId};
 
 pub struct Gateways {
     edge: EdgeId,
@@ -39,11 +39,37 @@ pub struct Gateway {
     checks_until_steady: u32,
     /// Its channel was not yet steady when it last broke.
     is_flapping: bool,
+    /// Some of the packets that it has yet to confirm: the sequence number of each, and when it was sent.
+    unconfirmed: VecDeque<(u64, Moment)>,
+    /// When the last of those that it has confirmed was sent.
+    confirmed_at: Moment,
 }
 
 impl Gateway {
     pub fn is_silent(&self) -> bool {
-        self.channel.silent_checks >= GATEWAY_SILENT_CHECKS
+        self.channel.is_silent()
+    }
+
+    /// Until when the edge may serve the clients that this gateway has welcomed, or `None` if the game has no hooks.
+    ///
+    /// The gateway had not yet begun to count their time away when it took the last packet that it has confirmed. That
+    /// packet's age is measured from its sending, so the time that the confirmation waited for this edge counts too.
+    pub fn may_serve_until(&self) -> Option<Moment> {
+        self.schema.presence.map(|_| self.confirmed_at + EDGE_HOLD)
+    }
+
+    /// Call it after its channel has taken a packet.
+    pub fn note_confirmations(&mut self) {
+        while let Some((_, sent)) = self.unconfirmed.pop_front_if(|(it, _)| *it <= self.channel.confirmed) {
+            self.confirmed_at = sent;
+        }
+    }
+
+    fn note_sent(&mut self, now: Moment, sequence: u64) {
+        while self.unconfirmed.pop_front_if(|(_, sent)| now - *sent > EDGE_HOLD).is_some() {}
+        if self.unconfirmed.back().is_none_or(|(_, sent)| now - *sent >= CHECK_EVERY) {
+            self.unconfirmed.push_back((sequence, now));
+        }
     }
 
     pub fn is_usable(&self) -> bool {
@@ -119,6 +145,8 @@ impl Gateways {
             told_usable: Vec::new(),
             checks_until_steady: 0,
             is_flapping: false,
+            unconfirmed: VecDeque::new(),
+            confirmed_at: Moment(0),
         };
         self.all.insert(id, gateway);
     }
@@ -139,6 +167,7 @@ impl Gateways {
             |gateway: &Gateway| Bug::EdgePassesOnOldFrames.is_planted() && gateway.is_silent();
         if let Some(gateway) = self.get(id).filter(|gateway| !keeps_channel(gateway)) {
             (gateway.channel, gateway.told_usable) = (channel, Vec::new());
+            gateway.unconfirmed.clear();
             gateway.is_ready &= is_alive;
             gateway.is_flapping =
                 std::mem::replace(&mut gateway.checks_until_steady, STEADY_AFTER_CHECKS) > 0;
@@ -174,9 +203,10 @@ impl Gateways {
     }
 
     /// Sends a packet on each channel that has a reason for one.
-    pub fn flush(&mut self, effects: &mut Vec<Effect>) {
+    pub fn flush(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         for (id, gateway) in &mut self.all {
             if let Some(packet) = gateway.channel.take_packet() {
+                gateway.note_sent(now, packet.sequence);
                 effects.push(Effect::Send(Peer::Gateway(id.process()), EdgeMessage::Up(packet)));
             }
         }

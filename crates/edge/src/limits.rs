@@ -58,6 +58,9 @@ pub const CUT_OFF_CHECKS: u32 = 24;
 pub const CUT_OFF_AFTER: Duration = CHECK_EVERY.saturating_mul(GATEWAY_SILENT_CHECKS + CUT_OFF_CHECKS);
 /// An edge that is too overloaded even to find its gateways silent stops its heartbeats after this long without a packet.
 pub const HEARTBEATS_END_AFTER: Duration = Duration::from_secs(2);
+/// An edge asks the gateways that it was started with for their lists once in this many checks, even while it has usable
+/// gateways. Those may be cut off from the cluster, and would never tell it of a gateway that has started since.
+pub const DISCOVER_CHECKS: u32 = 5;
 /// A channel that breaks twice within this many checks gets no clients until it has lasted as long. Each resume
 /// repeats a client's open requests, which costs its gateway work.
 pub const STEADY_AFTER_CHECKS: u32 = 4;
@@ -68,6 +71,8 @@ pub const BACKED_UP_RECORDS: usize = 8;
 /// A gateway that has turned a client away is asked to take it at most once in this time. It is the time for which
 /// a gateway must have been healthy to count as usable (L4).
 pub const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// A player that has waited for a gateway's welcome until this long before the end of its `EDGE_HOLD` is tried elsewhere.
+pub const LAST_CHANCE: Duration = Duration::from_millis(400);
 /// A client goes back to such gateways this often at most before its stream advances. One whose positions no gateway
 /// can reach must be told so in the end.
 pub const RETURNS_MAX: u32 = 2;

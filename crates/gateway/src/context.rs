@@ -12,7 +12,7 @@ use crate::metrics::Metrics;
 use crate::router::Router;
 use crate::stream::{TokenKeys, Workbench};
 use std::sync::Arc;
-use zonedb_model::map::Map;
+use zonedb_model::map::{GATEWAY_HOLD, Map};
 use zonedb_model::schema::Schema;
 use zonedb_model::{Moment, ShardId, Timestamp};
 
@@ -24,8 +24,8 @@ pub struct Context {
     pub config: Config,
     pub token_keys: TokenKeys,
     pub cluster: Cluster,
-    /// This gateway is on the map, and since then every node with a zone has answered one of its reports.
-    pub is_known_to_nodes: bool,
+    /// Until then this gateway may serve any player without that player's shard, since every node waits for it.
+    pub may_serve_until: Moment,
     pub edges: Edges,
     /// The schema of the map's game, which every `Welcome` shares.
     pub schema: Arc<Schema>,
@@ -46,13 +46,19 @@ impl Context {
             token_keys: TokenKeys::new(&config.seal_key),
             config,
             cluster,
-            is_known_to_nodes: false,
+            may_serve_until: Moment(0),
             edges: Edges::default(),
             schema: Arc::default(),
             effects: Effects::default(),
             metrics: Metrics::default(),
             feed_openings: 0,
         }
+    }
+
+    /// Whether the cluster has lately confirmed that every node waits for this gateway. While it has not, each player of
+    /// a game with hooks must be confirmed by its own shard.
+    pub fn is_known_to_nodes(&self) -> bool {
+        self.now + GATEWAY_HOLD / 2 < self.may_serve_until
     }
 
     pub fn has_regions(&self) -> bool {

@@ -9,7 +9,7 @@ use crate::fairness::Fairness;
 use crate::feeds::Feeds;
 use crate::hub::News;
 use crate::intake::{Intake, Rounds};
-use crate::presences::Presences;
+use crate::presences::{Departure, Presences};
 use crate::router::Router;
 use crate::service_calls::{ServiceCall, ServiceCalls};
 use crate::stream::Workbench;
@@ -24,7 +24,7 @@ use zonedb_model::map::{GatewayReport, Map, MapUpdate};
 use zonedb_model::request::Ask;
 use zonedb_model::schema::Schema;
 use zonedb_model::usage::Cost;
-use zonedb_model::{FastMap, Key, Message, Moment, NodeId, Peer, Timestamp, rare};
+use zonedb_model::{FastMap, FastSet, Key, Message, Moment, NodeId, Peer, Timestamp, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, Hello, ServerMessage};
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(50);
@@ -65,7 +65,7 @@ impl Gateway {
             services: None,
             clients: Clients::default(),
             drafts: FastMap::default(),
-            presences: Presences::default(),
+            presences: Presences::new(now),
             kicks: FastMap::default(),
             service_calls: ServiceCalls::default(),
             next_upkeep: now,
@@ -98,7 +98,7 @@ impl Gateway {
             (Message::Reply(reply), Some(services)) => services.router.on_reply(cx, reply),
             (Message::RowsFound(found), Some(services)) => services.router.on_rows_found(now, &found),
             (Message::Pong { map_version }, _) => cx.cluster.on_pong(now, node, map_version, &mut cx.effects),
-            (Message::NodeTime(time), _) => self.presences.on_node_time(node, time),
+            (Message::PresenceAck(ack), _) if ack.gateway == cx.config.id => self.presences.on_ack(node, ack),
             (Message::Kicks(kicks), _) => self.on_kicks(node, kicks),
             (Message::Map(update), _) => self.on_map(update),
             (Message::Writing(shards), _) => {
@@ -168,7 +168,6 @@ impl Gateway {
         });
         if is_listed != was_listed {
             self.presences.forget_answers();
-            self.cx.is_known_to_nodes = false;
         }
         schema.iter().for_each(|schema| self.cx.schema = schema.clone());
         if schema.is_none() && !announces {
@@ -182,6 +181,9 @@ impl Gateway {
                 }
                 if announces {
                     connection.announce(cx, services);
+                }
+                if hooks != old_hooks {
+                    connection.excuse_past(cx.now);
                 }
                 Ok(())
             });
@@ -287,16 +289,21 @@ impl Gateway {
             Input::Message(id, message) => self.on_client(now, id, message),
             Input::Blocked(id) => self.on_blocked(id),
             Input::Drained(id) => self.on_drained(now, id),
-            Input::Gone(id) => self.on_disconnect(now, id),
+            Input::Gone(id) => {
+                self.cx.now = now;
+                self.forget(id);
+            }
+            Input::Released { id, has_left } => self.presences.release(now, id, has_left),
             Input::Congested(edge, is_congested) => self.cx.edges.set_congested(edge, is_congested),
             Input::Usable(edge, gateways) => self.cx.edges.set_usable(edge, gateways),
             Input::EdgeGone(edge) => self.cx.edges.forget(edge),
         }
     }
 
+    /// The client has closed its connection.
     pub fn on_disconnect(&mut self, now: Moment, id: ConnectionId) {
-        self.cx.now = now;
-        self.forget(id);
+        self.on_edge_input(now, Input::Gone(id));
+        self.on_edge_input(now, Input::Released { id, has_left: true });
     }
 
     /// The driver has been at work for this long, by the clock.
@@ -435,12 +442,13 @@ impl Gateway {
                 services.router.start(cx, client, presence.row, Ask::Presence(presence));
             }
         }
-        if !cx.is_known_to_nodes && cx.map().gateways.contains_key(&cx.config.id) {
-            cx.is_known_to_nodes = self.presences.is_answered_by_all(cx.map());
-        }
+        self.presences.renew(cx);
         self.presences.report(cx, self.clients.iter().filter_map(Connection::unconfirmed_row));
         if now >= self.next_report {
             self.report();
+        }
+        if self.cx.schema.presence.is_some() && !self.cx.is_known_to_nodes() {
+            self.renew_leases();
         }
         if self.cx.cluster.is_cut_off() && self.clients.len() > 0 {
             rare!("gateway: cut off from the cluster");
@@ -450,6 +458,19 @@ impl Gateway {
             self.send_away("this gateway is stopping", |connection| {
                 now - since > SHUTDOWN_GRACE || !connection.has_unanswered_calls()
             });
+        }
+    }
+
+    /// Has each player's own shard confirm its connection, and hands back the clients for which that has failed.
+    fn renew_leases(&mut self) {
+        let expiring = self.clients.iter().filter(|connection| connection.is_expiring(&self.cx));
+        let expiring: FastSet<_> = expiring.map(|connection| connection.client).collect();
+        if let Some(services) = self.services.as_mut().filter(|_| !expiring.is_empty()) {
+            services.router.refuse_calls_of(&mut self.cx, &expiring);
+            self.hand_out_answers();
+        }
+        for client in self.clients.iter().map(|connection| connection.client).collect::<Vec<_>>() {
+            self.with(client, Connection::renew_lease);
         }
     }
 
@@ -571,7 +592,7 @@ impl Gateway {
         }
         for presence in connection.departures(&self.cx) {
             let is_confirmed = connection.unconfirmed_row() != Some(presence.row);
-            self.presences.leave(self.cx.now, (connection.client, presence), is_confirmed);
+            self.presences.leave(id, Departure { news: (connection.client, presence), is_confirmed });
         }
     }
 
@@ -582,7 +603,7 @@ impl Gateway {
     /// Takes the effects: those for clients go to their edges, and those for nodes to `send`.
     pub fn carry_out(&mut self, edges: &mut EdgeLinks, mut send: impl FnMut(Peer, Message)) {
         // An edge must know that this gateway is not ready before it gets any client back.
-        edges.set_may_delay(!self.cx.is_known_to_nodes && self.cx.schema.presence.is_some());
+        edges.set_may_delay(!self.cx.is_known_to_nodes() && self.cx.schema.presence.is_some());
         edges.set_state(self.map(), self.is_ready());
         for effect in &self.cx.effects.0 {
             if let Effect::Tell(id, _) = effect {
@@ -612,7 +633,7 @@ impl Gateway {
 
     /// Whether every node has answered its reports. Until then it may turn away players of a game that has hooks.
     pub fn is_known_to_nodes(&self) -> bool {
-        self.cx.is_known_to_nodes
+        self.cx.is_known_to_nodes()
     }
 
     /// Sends every client elsewhere, each once its calls are answered. Done when `is_finished`.

@@ -26,7 +26,7 @@ use std::time::Duration;
 use zonedb_model::leg::CallSite;
 use zonedb_model::log::Receipt;
 use zonedb_model::request::{Answer, ArchiveSearch, Ask, Decline, Limit, Outcome, Reply, Request};
-use zonedb_model::{FastMap, Grid, Message, Moment, NodeId, Position, RowId, ShardId, rare};
+use zonedb_model::{FastMap, FastSet, Grid, Message, Moment, NodeId, Position, RowId, ShardId, rare};
 
 /// Longer than a failover, and short enough for C8's two seconds.
 const REFUSE_AFTER: Duration = Duration::from_millis(1500);
@@ -363,6 +363,22 @@ impl Router {
             self.pause_for(cx.now, serial, RESEND_AFTER);
         } else {
             self.finish(cx, serial, Err(Refusal::Overloaded));
+        }
+    }
+
+    /// Refuses those of these clients' calls that have no open attempt.
+    pub fn refuse_calls_of(&mut self, cx: &mut Context, clients: &FastSet<ClientId>) {
+        let calls = self
+            .dispatches
+            .iter()
+            .filter(|(_, it)| matches!(it.ask, Ask::Call(_)) && clients.contains(&it.client));
+        let mut serials: Vec<_> = calls.map(|(serial, _)| *serial).collect();
+        // From the back, so that ending one does not send the next.
+        serials.sort_unstable_by_key(|serial| Reverse(*serial));
+        for serial in serials {
+            if self.dispatches[&serial].open.is_empty() {
+                self.finish(cx, serial, Err(Refusal::Unavailable));
+            }
         }
     }
 

@@ -14,7 +14,8 @@ pub enum EdgeMessage {
     Down(Packet),
     /// From a gateway that has missed a packet of this channel, or has given the channel up.
     Reset(ChannelId),
-    /// From an edge that has no usable gateway, to every thread of a gateway whose address it was started with.
+    /// From an edge, to every thread of a gateway whose address it was started with. A thread that has a working
+    /// channel to that edge does not answer, since the channel carries its list.
     Discover(EdgeId),
     /// The answer to `Discover`.
     Discovered(EdgeId, GatewayList),

@@ -6,8 +6,8 @@ use crate::feed::{FeedEvent, FeedRequest};
 use crate::fencing::Fencing;
 use crate::map::{GatewayReport, MapUpdate};
 use crate::operator::{NodeReport, Order, Response};
-use crate::request::{PresenceReport, Reply, Request};
-use crate::{EdgeId, GatewayId, NodeId, RowId, ShardId, Timestamp};
+use crate::request::{PresenceAck, PresenceReport, Reply, Request};
+use crate::{EdgeId, GatewayId, NodeId, RowId, ShardId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -52,10 +52,9 @@ pub enum Message {
     /// It is not sent empty.
     RowsFound(Vec<(RowId, ShardId)>),
     GatewayReport(GatewayReport),
-    /// From every gateway to every node, twice a second while the game has hooks. The node answers `NodeTime`.
+    /// From every gateway to every node, twice a second while the game has hooks. The node answers `PresenceAck`.
     PresenceReport(PresenceReport),
-    /// The node's wall clock, for the gateway to quote in its next `PresenceReport`.
-    NodeTime(Timestamp),
+    PresenceAck(PresenceAck),
     /// To the directory's writer, which answers `ReportTaken`.
     NodeReport(NodeReport),
     ReportTaken {

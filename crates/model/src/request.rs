@@ -7,8 +7,8 @@ use crate::access::Claims;
 use crate::leg::CallSite;
 use crate::log::Receipt;
 use crate::{
-    CallId, Cells, Frontier, GatewayId, Key, NodeId, Position, RowId, SessionId, ShardId, TableId, Timestamp,
-    Value,
+    CallId, Cells, Frontier, GatewayId, Key, Moment, NodeId, Position, RowId, SessionId, ShardId, TableId,
+    Timestamp, Value,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -129,8 +129,23 @@ pub struct PresenceReport {
     /// The last time that the receiving node told this gateway, or zero. It proves that the report is no older,
     /// by that node's own clock and however long the report was on its way.
     pub made_after: Timestamp,
+    /// When the gateway sent it, by its own clock. The answer quotes this.
+    pub sent_at: Moment,
     /// The rows for which an opening `Presence` is unanswered, in ascending order.
     pub unconfirmed: Vec<RowId>,
+}
+
+/// A node's answer to a [`PresenceReport`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PresenceAck {
+    /// The thread that reported.
+    pub gateway: GatewayId,
+    /// The report's `sent_at`.
+    pub sent_at: Moment,
+    /// The node's wall clock, for the gateway to quote in its next report.
+    pub node_time: Timestamp,
+    /// The node writes the directory, and keeps the gateway on the map for a `LEASE` from now.
+    pub is_renewed: bool,
 }
 
 /// Many new rows in one transaction, without running the game. It may be sent again safely.

@@ -2,36 +2,57 @@
 //! and that a kick has been delivered.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use zonedb_model::access::{Kick, KickId};
-use zonedb_model::map::{LEASE, Map};
+use zonedb_model::map::{GATEWAY_TIMEOUT, LEASE, Map};
 use zonedb_model::request::PresenceReport;
 use zonedb_model::{GatewayId, Moment, RowId, Timestamp};
 use zonedb_shard::Gateways;
 
-/// The last report of each gateway that may be running.
+/// The directory takes a gateway off the map after a `LEASE` of silence. This is the rest of its `GATEWAY_TIMEOUT`.
+const AFTER_REMOVAL: Duration = GATEWAY_TIMEOUT.saturating_sub(LEASE);
+/// A gateway counts as heard for the time of three reports.
+const HEARD_FOR: Duration = Duration::from_millis(1500);
+
+/// The gateways that may have served a player within the last `LEASE`.
 pub struct GatewayReports {
     /// Until then a gateway that is not on the map, and has made no report, may be running all the same.
     map_doubted_until: Moment,
-    /// Each with the moment at which it came.
-    reports: BTreeMap<GatewayId, (Moment, PresenceReport)>,
     /// For each kick that this node has lately sent: when it last did, and the gateways that have acknowledged it.
     kicks: BTreeMap<KickId, (Moment, BTreeSet<GatewayId>)>,
+    /// Whether the directory has confirmed the map since the start. A saved map may lack gateways that rely on this node.
+    has_confirmed_map: bool,
+    known: BTreeMap<GatewayId, Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    awaited_until: Moment,
+    /// Its last report, with the moment at which that came.
+    report: Option<(Moment, PresenceReport)>,
 }
 
 impl GatewayReports {
     /// For a node that has just started. Any gateway may have reported to it a moment before.
     pub fn new(now: Moment) -> Self {
-        Self { map_doubted_until: now + LEASE, reports: BTreeMap::new(), kicks: BTreeMap::new() }
+        Self {
+            map_doubted_until: now + GATEWAY_TIMEOUT,
+            has_confirmed_map: false,
+            kicks: BTreeMap::new(),
+            known: BTreeMap::new(),
+        }
     }
 
-    /// Takes no gateway for dead before `until`, since there may have been no directory to put it on the map.
+    /// Does not trust the map before `until`, since there may have been no directory to put a gateway on it.
     pub fn doubt_map(&mut self, until: Moment) {
-        self.map_doubted_until = self.map_doubted_until.max(until);
+        self.map_doubted_until = self.map_doubted_until.max(until + AFTER_REMOVAL);
     }
 
     /// A report that overtakes another does no harm, since each says how old it is.
     pub fn record(&mut self, now: Moment, report: PresenceReport) {
-        self.reports.insert(report.gateway, (now, report));
+        let gateway = report.gateway;
+        self.known
+            .insert(gateway, Known { awaited_until: now + GATEWAY_TIMEOUT, report: Some((now, report)) });
     }
 
     /// Notes that these kicks are being sent. Returns each gateway process that still lacks some, with those.
@@ -41,7 +62,7 @@ impl GatewayReports {
             let (sent, acknowledged) = self.kicks.entry(kick.id).or_default();
             *sent = now;
             for gateway in
-                map.gateways.keys().chain(self.reports.keys()).filter(|it| !acknowledged.contains(it))
+                map.gateways.keys().chain(self.known.keys()).filter(|it| !acknowledged.contains(it))
             {
                 lacking.entry(gateway.process()).or_default().insert(index);
             }
@@ -58,61 +79,81 @@ impl GatewayReports {
         }
     }
 
-    /// Forgets the gateways that neither the directory nor this node has heard from for the length of a lease.
-    pub fn forget_dead(&mut self, now: Moment, map: &Map) {
+    /// Forgets the gateways that neither the directory nor this node has heard for a `GATEWAY_TIMEOUT`.
+    pub fn forget_dead(&mut self, now: Moment, map: &Map, is_map_confirmed: bool) {
+        self.has_confirmed_map |= is_map_confirmed;
+        // Gateways do not report for a game that has no hooks.
+        for gateway in map.gateways.keys().take_while(|_| map.game.schema.presence.is_some()) {
+            let known = self.known.entry(*gateway).or_default();
+            known.awaited_until = known.awaited_until.max(now + AFTER_REMOVAL);
+        }
         // A shard keeps a kick for one lease. Acknowledgements that are forgotten too early only cause a repeat.
         self.kicks.retain(|_, (sent, _)| now - *sent < 2 * LEASE);
         if now >= self.map_doubted_until {
-            self.reports
-                .retain(|gateway, (came, _)| map.gateways.contains_key(gateway) || now - *came < LEASE);
+            self.known.retain(|_, known| now < known.awaited_until);
         }
     }
 
     /// The gateways as they seem at this moment.
     pub fn view<'a>(&'a self, now: Moment, wall: Timestamp, map: &'a Map) -> impl Gateways + 'a {
-        View {
-            reports: &self.reports,
-            kicks: &self.kicks,
-            map,
-            is_map_doubted: now < self.map_doubted_until,
-            wall,
-        }
+        View { reports: self, map, now, wall }
+    }
+
+    fn of(&self, gateway: GatewayId) -> Option<&(Moment, PresenceReport)> {
+        self.known.get(&gateway)?.report.as_ref()
     }
 }
 
 struct View<'a> {
-    reports: &'a BTreeMap<GatewayId, (Moment, PresenceReport)>,
-    kicks: &'a BTreeMap<KickId, (Moment, BTreeSet<GatewayId>)>,
+    reports: &'a GatewayReports,
     map: &'a Map,
-    is_map_doubted: bool,
+    now: Moment,
     wall: Timestamp,
 }
 
+impl View<'_> {
+    fn has_hooks(&self) -> bool {
+        self.map.game.schema.presence.is_some()
+    }
+}
+
 impl Gateways for View<'_> {
+    fn is_heard(&self, gateway: GatewayId) -> bool {
+        match self.has_hooks() {
+            true => self.reports.of(gateway).is_some_and(|(came, _)| self.now - *came < HEARD_FOR),
+            false => self.map.gateways.contains_key(&gateway),
+        }
+    }
+
     fn may_be_running(&self, gateway: GatewayId) -> bool {
-        self.is_map_doubted || self.map.gateways.contains_key(&gateway) || self.reports.contains_key(&gateway)
+        self.now < self.reports.map_doubted_until
+            || self.map.gateways.contains_key(&gateway)
+            || self.reports.known.contains_key(&gateway)
     }
 
     fn have_all_reported_since(&self, time: Timestamp) -> bool {
         // A report that seems to be from the future quotes a clock that has been set back, and proves nothing.
-        let is_recent = |gateway| {
+        let is_recent = |gateway: &GatewayId| {
             self.reports
-                .get(gateway)
+                .of(*gateway)
                 .is_some_and(|(_, report)| (time..=self.wall).contains(&report.made_after))
         };
-        // Gateways do not report for a game that has no hooks.
-        self.map.game.schema.presence.is_none()
-            || self.map.gateways.keys().chain(self.reports.keys()).all(is_recent)
+        let mut gateways = self.map.gateways.keys().chain(self.reports.known.keys());
+        !self.has_hooks() || self.reports.has_confirmed_map && gateways.all(is_recent)
     }
 
     fn have_all_acknowledged(&self, kick: KickId) -> bool {
-        self.kicks.get(&kick).is_some_and(|(_, acknowledged)| {
-            self.map.gateways.keys().chain(self.reports.keys()).all(|gateway| acknowledged.contains(gateway))
+        self.reports.kicks.get(&kick).is_some_and(|(_, acknowledged)| {
+            self.map
+                .gateways
+                .keys()
+                .chain(self.reports.known.keys())
+                .all(|gateway| acknowledged.contains(gateway))
         })
     }
 
     fn is_unconfirmed(&self, row: RowId) -> bool {
-        let lists = |(_, report): &(Moment, PresenceReport)| report.unconfirmed.binary_search(&row).is_ok();
-        self.map.game.schema.presence.is_some() && self.reports.values().any(lists)
+        let mut reports = self.reports.known.values().filter_map(|known| known.report.as_ref());
+        self.has_hooks() && reports.any(|(_, report)| report.unconfirmed.binary_search(&row).is_ok())
     }
 }

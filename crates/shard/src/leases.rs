@@ -21,19 +21,21 @@ use std::time::Duration;
 use zonedb_model::access::KickId;
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
+use zonedb_model::map::GATEWAY_TIMEOUT;
 use zonedb_model::planted::Bug;
 use zonedb_model::request::{Answer, Decline, Outcome, Presence};
 use zonedb_model::{Cells, GatewayId, RowId, SessionId, Timestamp, Value, rare};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
-/// A closed lease is kept this long, so that the news of its opening cannot come after it is gone.
-const CLOSED_LINGERS: Duration = Duration::from_secs(1);
-/// A gateway that is not on the map may only be newer than this node's copy of it.
-const MAP_LAG: Duration = Duration::from_secs(3);
+/// A lease that has lapsed is kept this long, so that the news of its opening cannot come after it is gone.
+const LAPSED_LINGERS: Duration = Duration::from_secs(1);
 
 /// What a writer's node knows of the gateways.
 pub trait Gateways {
-    /// Whether this gateway may still be serving clients.
+    /// Whether this gateway is reporting to the node.
+    fn is_heard(&self, gateway: GatewayId) -> bool;
+
+    /// Whether this gateway may have served a client within the last `LEASE`, by all that the node and the directory know.
     fn may_be_running(&self, gateway: GatewayId) -> bool;
 
     /// Whether every running gateway has made a report at `time` or later, by the writer's clock.
@@ -98,8 +100,11 @@ enum Status {
     Open,
     /// Its gateway closed it at this time.
     Closed(Timestamp),
-    /// Its gateway has seemed to be dead since this time. The lease opens again if that proves wrong.
+    /// Its gateway has counted as dead since this time. The lease opens again if that proves wrong.
     Orphaned(Timestamp),
+    /// No writer of its row has heard its gateway since this time. The silence is counted here and not in the node,
+    /// because the row's last writer may have heard a gateway that this one never has.
+    Unheard(Timestamp),
 }
 
 impl Leases {
@@ -125,7 +130,7 @@ impl Leases {
         }
         let current = self.held.iter().map(|lease| lease.at(wall, gateways));
         let (mut over, mut left): (Vec<_>, Vec<_>) = current.partition(|lease| lease.is_over(wall, gateways));
-        if left.iter().all(|lease| lease.status != Status::Open) && gateways.is_unconfirmed(row) {
+        if left.iter().all(Lease::has_lapsed) && gateways.is_unconfirmed(row) {
             rare!("shard: lease renewed for an unconfirmed connection");
             left.extend(over.pop().map(|lease| lease.renewed(wall)));
         }
@@ -138,24 +143,30 @@ impl Lease {
         matches!(self.status, Status::Closed(_))
     }
 
+    fn has_lapsed(&self) -> bool {
+        matches!(self.status, Status::Closed(_) | Status::Orphaned(_))
+    }
+
     /// This lease with its status brought up to date. The clock that dated it may have been hours ahead.
     fn at(self, wall: Timestamp, gateways: &dyn Gateways) -> Self {
         let status = match self.status {
             Status::Closed(since) => Status::Closed(since.min(wall)),
-            _ if gateways.may_be_running(self.gateway) => Status::Open,
-            Status::Open => Status::Orphaned(wall),
+            _ if gateways.is_heard(self.gateway) => Status::Open,
+            Status::Open => Status::Unheard(wall),
+            Status::Unheard(since)
+                if wall - since < GATEWAY_TIMEOUT || gateways.may_be_running(self.gateway) =>
+            {
+                Status::Unheard(since.min(wall))
+            }
+            Status::Unheard(_) => Status::Orphaned(wall),
             Status::Orphaned(since) => Status::Orphaned(since.min(wall)),
         };
         Self { status, ..self }
     }
 
     fn is_over(&self, wall: Timestamp, gateways: &dyn Gateways) -> bool {
-        let (since, grace) = match self.status {
-            Status::Open => return false,
-            Status::Closed(since) => (since, CLOSED_LINGERS),
-            Status::Orphaned(since) => (since, MAP_LAG),
-        };
-        wall - since >= grace && gateways.have_all_reported_since(since)
+        let (Status::Closed(since) | Status::Orphaned(since)) = self.status else { return false };
+        wall - since >= LAPSED_LINGERS && gateways.have_all_reported_since(since)
     }
 
     /// A lease that is over, as if it had lapsed only at `wall`.
@@ -205,7 +216,7 @@ impl Transaction<'_> {
         let mut leases = self.state.books.leases.get(&news.row).cloned().unwrap_or_default();
         // Within one connection, an opening says more than a presumed death, and a closing more than either.
         let rank = |status| match status {
-            Status::Orphaned(_) => 0,
+            Status::Unheard(_) | Status::Orphaned(_) => 0,
             Status::Open => 1,
             Status::Closed(_) => 2,
         };
@@ -214,6 +225,11 @@ impl Transaction<'_> {
         let known = |lease: &Lease| {
             lease.session == session && (lease.connection, rank(lease.status)) >= (connection, rank(status))
         };
+        // A gateway goes on serving the player on the strength of this answer. A transaction proves that the
+        // writer has not been deposed, which an answer from its memory would not.
+        if leases.held.contains(&Lease { session, connection, gateway, status: Status::Open }) && online {
+            return self.answer(Cause::Upkeep, done);
+        }
         if leases.held.iter().any(known) || !online && Bug::NeverCloseLeases.is_planted() {
             // Without a transaction of its own, a deposed writer could admit a player whom its successor has banned.
             if news.needs_admission {

@@ -5,11 +5,15 @@
 use crate::agenda::Host;
 use crate::dice::millis;
 use crate::gateways::GatewayThread;
+use crate::network::node_index;
 use crate::servers::Thread;
 use crate::sim::Sim;
 use std::time::Duration;
+use zonedb_checker::ShardLog;
 use zonedb_gateway::Gateway;
-use zonedb_model::{FastMap, GatewayId, Moment};
+use zonedb_model::log::Change;
+use zonedb_model::map::GATEWAY_HOLD;
+use zonedb_model::{FastMap, GatewayId, Key, Moment, NodeId};
 use zonedb_protocol::ServerMessage;
 
 /// A process or a link counts as healthy once its last fault has been over for this long.
@@ -21,6 +25,8 @@ const LONGEST_SILENCE: Duration = millis(600);
 pub struct Fitness {
     /// When it was last unready, or last learned of a new game.
     unsettled_at: Moment,
+    /// When it last needed each player's own shard to confirm that player.
+    unknown_at: Moment,
     map_version: u64,
     pub game_version: u64,
     listed_since: FastMap<GatewayId, Moment>,
@@ -28,14 +34,23 @@ pub struct Fitness {
 
 impl Fitness {
     pub fn new(now: Moment) -> Self {
-        Self { unsettled_at: now, map_version: 0, game_version: 0, listed_since: FastMap::default() }
+        Self {
+            unsettled_at: now,
+            unknown_at: now,
+            map_version: 0,
+            game_version: 0,
+            listed_since: FastMap::default(),
+        }
     }
 
     /// Call it before the gateway's effects are carried out.
     pub fn observe(&mut self, now: Moment, core: &Gateway) {
         let has_hooks = core.map().is_some_and(|map| map.game.schema.presence.is_some());
-        if !core.is_ready() || has_hooks && !core.is_known_to_nodes() {
+        if !core.is_ready() {
             self.unsettled_at = now;
+        }
+        if has_hooks && !core.is_known_to_nodes() {
+            self.unknown_at = now;
         }
         let Some(map) = core.map().filter(|map| map.version != self.map_version) else { return };
         self.map_version = map.version;
@@ -57,8 +72,10 @@ impl Sim {
         if may_redirect || must_learn_the_time {
             return;
         }
-        if let Some(gateway) = self.healthy_edge_of(id).and_then(|edge| self.usable_gateway(host, edge)) {
-            let caller = self.connections[id].caller;
+        let caller = self.connections[id].caller;
+        if let Some(gateway) =
+            self.healthy_edge_of(id).and_then(|edge| self.usable_gateway(host, edge, caller))
+        {
             self.fail(format!(
                 "{host:?} sent client {caller} away, though it could use {gateway:?}: {message:?} (L4)"
             ));
@@ -97,23 +114,65 @@ impl Sim {
     }
 
     /// A gateway that is healthy and ready, has the newest game, is on the map, and has a good link to this edge.
-    fn usable_gateway(&self, host: Host, edge: &Thread) -> Option<Host> {
+    /// One that some node may not know must also be able to reach the player's own shard.
+    fn usable_gateway(&self, host: Host, edge: &Thread, player: Key) -> Option<Host> {
         let all =
             || self.gateways.iter().flat_map(|server| &server.threads).flat_map(|it| it.gateway.as_deref());
         // An edge learns of gateways from the maps of those that it is in touch with.
         let informants = || all().filter(|gateway| gateway.core.is_ready()).chain(edge.gateway.as_deref());
-        let is_fit = |gateway: &GatewayThread| {
+        let is_fit = |at: Host, gateway: &GatewayThread| {
             let is_listed = |other: &GatewayThread| {
                 other.fitness.listed_since.get(&gateway.id).is_some_and(|since| self.is_over(*since))
             };
             self.is_over(gateway.fitness.unsettled_at)
                 && gateway.fitness.game_version == self.newest_game
                 && informants().all(is_listed)
+                && (self.is_over(gateway.fitness.unknown_at) || self.reaches_shard_of(at, player))
         };
         self.gateway_hosts().into_iter().find(|&other| {
             let mut threads = self.server(other).threads.iter();
             (other == host || self.is_over(self.network.troubled_until(host, other)))
-                && threads.any(|it| self.is_healthy(other, it) && it.gateway.as_deref().is_some_and(is_fit))
+                && threads.any(|it| {
+                    self.is_healthy(other, it) && it.gateway.as_deref().is_some_and(|it| is_fit(other, it))
+                })
         })
+    }
+
+    /// Whether a player's shard could have confirmed a connection at this gateway for all of a `GATEWAY_HOLD`.
+    ///
+    /// That takes the row's home, and each shard that has had the row meanwhile. A row that has all its leases taken,
+    /// as only the runs with extra sessions make it, confirms no more connections.
+    fn reaches_shard_of(&self, gateway: Host, player: Key) -> bool {
+        let Some(map) = self.newest_map().filter(|_| self.scenario.extra_sessions == 0) else { return false };
+        let is_calm = |trouble: Moment| self.now - trouble >= GATEWAY_HOLD;
+        let is_reachable = |node: NodeId| {
+            let (index, host) = (node_index(node), Host::Node(node_index(node)));
+            self.nodes.get(index).is_some_and(|it| it.core.is_some() && is_calm(it.process.troubled_until))
+                && is_calm(self.network.troubled_until(gateway, host))
+        };
+        let is_committing = |log: &ShardLog| {
+            let times = log.commit_times.iter().rev().map(|(_, time)| *time);
+            let steps = std::iter::once(self.now).chain(times.clone()).zip(times);
+            let mut recent = steps.take_while(|(later, _)| !is_calm(*later));
+            !log.commit_times.is_empty() && recent.all(|(later, earlier)| later - earlier < SETTLED_AFTER)
+        };
+        let has_had_row = |log: &ShardLog| {
+            let changes = log.batches.iter().zip(&log.commit_times).rev().find_map(|(batch, (_, time))| {
+                let changes = batch.txns().flatten().flat_map(|txn| txn.changes);
+                let last = changes
+                    .filter(|it| {
+                        Some(it.row().table()) == map.game.schema.presence && it.row().key() == player
+                    })
+                    .last()?;
+                Some((matches!(last, Change::Release(_)), *time))
+            });
+            changes.is_some_and(|(has_left, time)| !has_left || !is_calm(time))
+        };
+        let mut logs = self
+            .auditor
+            .logs
+            .iter()
+            .filter(|log| log.shard == map.world.grid.home(player) || has_had_row(log));
+        logs.all(|log| is_committing(log) && map.placement(log.shard).nodes().all(is_reachable))
     }
 }

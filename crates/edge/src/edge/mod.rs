@@ -5,8 +5,8 @@ mod table;
 
 use crate::gateways::Gateways;
 use crate::limits::{
-    BUFFERED_BYTES_MAX, CHECK_EVERY, CLIENTS_A_SCAN, CUT_OFF_AFTER, CUT_OFF_CHECKS, HEARTBEATS_END_AFTER,
-    Limits, SHUTDOWN_GRACE, SHUTDOWN_SPREAD, UNITS_A_TURN,
+    BUFFERED_BYTES_MAX, CHECK_EVERY, CLIENTS_A_SCAN, CUT_OFF_AFTER, CUT_OFF_CHECKS, DISCOVER_CHECKS,
+    HEARTBEATS_END_AFTER, Limits, SHUTDOWN_GRACE, SHUTDOWN_SPREAD, UNITS_A_TURN,
 };
 use crate::link::{Down, Received, Route, Turns, units};
 use crate::session::{Output, Session};
@@ -98,11 +98,14 @@ pub struct Edge {
     /// The sessions that wait for a usable gateway, and those whose credit may need renewing. Some may have closed.
     detached: Vec<Slot>,
     to_credit: Vec<Slot>,
+    /// In a game with hooks: the moves of welcomed clients that their new gateway may not have answered yet.
+    awaiting_welcome: Vec<(Slot, GatewayId, Route)>,
     unanswered_bytes: usize,
     last_check: Moment,
     /// The time at work since the last check, and a moving average of its share.
     worked: Duration,
     busy: f32,
+    checks: u32,
     checks_without_gateway: u32,
     /// When a packet last came on a current channel of any gateway.
     heard_gateway: Moment,
@@ -127,10 +130,12 @@ impl Edge {
             effects,
             detached: Vec::new(),
             to_credit: Vec::new(),
+            awaiting_welcome: Vec::new(),
             unanswered_bytes: 0,
             last_check: now,
             worked: Duration::ZERO,
             busy: 0.0,
+            checks: 0,
             checks_without_gateway: 0,
             heard_gateway: now,
             next_scan: (now, 0),
@@ -196,7 +201,10 @@ impl Edge {
                 let Some(gateway) = self.gateways.of_channel(packet.channel) else { return };
                 self.heard_gateway = now;
                 match gateway.channel.on_packet(packet) {
-                    Ok(()) => self.turns.offer(id, &gateway.channel),
+                    Ok(()) => {
+                        gateway.note_confirmations();
+                        self.turns.offer(id, &gateway.channel);
+                    }
                     Err(_) => self.restart_channels(&[id], true),
                 }
             }
@@ -237,7 +245,7 @@ impl Edge {
         if now >= self.next_scan.0 {
             self.scan_clients();
         }
-        self.gateways.flush(&mut self.effects);
+        self.gateways.flush(now, &mut self.effects);
         if !self.turns.is_empty() || !self.to_credit.is_empty() {
             return now;
         }
@@ -317,6 +325,9 @@ impl Edge {
             return;
         }
         let is_welcome = matches!(message, ServerMessage::Welcome(_));
+        if is_welcome && let Some(session) = self.sessions.get(route.slot) {
+            session.attachment.iter_mut().for_each(|attachment| attachment.is_welcomed = true);
+        }
         let schema = self.gateways.get(from).filter(|_| is_welcome).map(|gateway| gateway.schema.clone());
         self.with(route.slot, |session, out| match (message, schema) {
             (ServerMessage::Welcome(welcome), Some(schema)) => session.on_welcome(*welcome, schema, out),
@@ -329,6 +340,15 @@ impl Edge {
         let Some(session) = self.sessions.get(slot) else { return };
         let gateway =
             session.attachment.as_ref().and_then(|attachment| self.gateways.get(attachment.gateway));
+        let may_be_served_until = match session.attachment.as_ref().zip(gateway.as_deref()) {
+            Some((attachment, gateway)) if attachment.is_welcomed => gateway.may_serve_until(),
+            _ => session.may_be_served_until,
+        };
+        if may_be_served_until.is_some_and(|until| self.now > until) {
+            rare!("edge: a client is closed before its gateway can count it as away");
+            let error = unavailable("no gateway has confirmed this connection in time");
+            return self.close(slot, ServerMessage::Goodbye(error));
+        }
         let told = self.effects.len();
         let mut out = Output {
             now: self.now,
@@ -355,7 +375,7 @@ impl Edge {
     }
 
     fn remove(&mut self, slot: Slot) -> Option<ConnectionId> {
-        self.detach(slot, u64::MAX);
+        self.end_route(slot, u64::MAX, true);
         let session = self.sessions.remove(slot)?;
         self.unanswered_bytes -= session.unanswered_bytes();
         Some(session.id)
@@ -367,15 +387,20 @@ impl Edge {
         self.busy += (busy - self.busy) / 4.0;
         self.gateways.check((self.busy * 100.0) as u8);
         self.shed_memory();
-        if self.gateways.usable().next().is_some() {
+        self.move_unwelcomed();
+        self.checks = self.checks.wrapping_add(1);
+        let has_gateway = self.gateways.usable().next().is_some();
+        if !has_gateway || self.checks.is_multiple_of(DISCOVER_CHECKS) {
+            let discover = |seed| Effect::Send(Peer::Seed(seed), EdgeMessage::Discover(self.config.id));
+            self.effects.extend((0..self.config.seeds).map(discover));
+        }
+        if has_gateway {
             self.checks_without_gateway = 0;
             let silent =
                 self.gateways.iter().filter(|(_, gateway)| gateway.is_silent() && gateway.clients > 0);
             self.restart_channels(&silent.map(|(id, _)| id).collect::<Vec<_>>(), false);
             return self.attach_detached();
         }
-        let discover = |seed| Effect::Send(Peer::Seed(seed), EdgeMessage::Discover(self.config.id));
-        self.effects.extend((0..self.config.seeds).map(discover));
         self.checks_without_gateway = self.checks_without_gateway.saturating_add(1);
         if self.checks_without_gateway >= CUT_OFF_CHECKS || self.now - self.heard_gateway >= CUT_OFF_AFTER {
             // A gateway that is stopping still answers its clients' calls, and hands them back when it has.

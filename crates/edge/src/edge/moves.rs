@@ -5,7 +5,8 @@
 
 use super::Edge;
 use super::table::Slot;
-use crate::limits::{ASK_AGAIN_AFTER, RETURNS_MAX};
+use crate::gateways::Gateway;
+use crate::limits::{ASK_AGAIN_AFTER, LAST_CHANCE, RETURNS_MAX};
 use crate::link::Up;
 use zonedb_model::planted::Bug;
 use zonedb_model::{GatewayId, rare};
@@ -64,16 +65,55 @@ impl Edge {
             route,
             self.config.limits.client_credit_bytes,
         );
+        if self.sessions.get(slot).is_some_and(|session| session.may_be_served_until.is_some()) {
+            self.awaiting_welcome.push((slot, id, route));
+        }
         self.with(slot, |session, out| session.resume(was_sent, out));
+    }
+
+    /// Gives a last chance to the players that must soon be closed because their new gateway has not welcomed them.
+    pub(super) fn move_unwelcomed(&mut self) {
+        for (slot, id, route) in std::mem::take(&mut self.awaiting_welcome) {
+            if !self.sessions.is_attached(id, route) {
+                continue;
+            }
+            let session = self.sessions.get(slot).expect("it is attached");
+            if session.attachment.as_ref().is_some_and(|attachment| attachment.is_welcomed) {
+                continue;
+            }
+            let is_due = session.may_be_served_until.is_some_and(|until| self.now + LAST_CHANCE >= until)
+                && self.now - session.attached_at >= LAST_CHANCE / 2;
+            let is_better = |other, gateway: &Gateway| {
+                other != id && !gateway.may_delay && !session.declined_by.contains(&other)
+            };
+            match is_due.then(|| self.gateways.pick(session.session, None, is_better)).flatten() {
+                Some(other) => {
+                    rare!("edge: a client is moved off a gateway that has not welcomed it");
+                    self.metrics.failovers += 1;
+                    self.detach(slot, u64::MAX);
+                    self.attach(slot, other, false);
+                }
+                None => self.awaiting_welcome.push((slot, id, route)),
+            }
+        }
     }
 
     /// Takes a client off its gateway, which has not seen any call above `last_call`, and returns that gateway.
     pub(super) fn detach(&mut self, slot: Slot, last_call: u64) -> Option<GatewayId> {
-        let attachment = self.sessions.get(slot)?.detach(last_call)?;
+        self.end_route(slot, last_call, false)
+    }
+
+    /// The same as `detach`. `has_left` says that the client's own connection is closing.
+    pub(super) fn end_route(&mut self, slot: Slot, last_call: u64, has_left: bool) -> Option<GatewayId> {
+        let session = self.sessions.get(slot)?;
+        let attachment = session.detach(last_call)?;
         let gateway = self.gateways.get(attachment.gateway).expect("a gateway with clients is kept");
+        if attachment.is_welcomed {
+            session.may_be_served_until = gateway.may_serve_until();
+        }
         gateway.clients -= 1;
         gateway.channel.forget(attachment.route);
-        gateway.channel.sender.send_control(&Up::Close(attachment.route));
+        gateway.channel.sender.send_control(&Up::Close { route: attachment.route, has_left });
         Some(attachment.gateway)
     }
 

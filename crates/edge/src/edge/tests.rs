@@ -3,7 +3,7 @@
 use super::*;
 use crate::{EdgeLinks, Input};
 use std::net::Ipv4Addr;
-use zonedb_model::{Frontier, Grid, HistoryId, Key, SessionId, Timestamp};
+use zonedb_model::{Frontier, Grid, HistoryId, Key, SessionId, TableId, Timestamp};
 use zonedb_protocol::{Answer, Frame, Welcome};
 
 const CLIENT: ConnectionId = ConnectionId(1);
@@ -17,6 +17,10 @@ struct Rig {
     hellos: Vec<(usize, ConnectionId, bool)>,
     /// The clients whose frames a gateway was told may go on.
     drained: Vec<ConnectionId>,
+    /// Each connection that the edge has released, and whether its client had left.
+    released: Vec<(ConnectionId, bool)>,
+    /// The game that the gateways welcome the client to.
+    schema: Option<Arc<Schema>>,
     /// The answers that the client has been told.
     answers: Vec<Answer>,
     /// The last message of its connection.
@@ -36,6 +40,8 @@ impl Rig {
             links,
             hellos: Vec::new(),
             drained: Vec::new(),
+            released: Vec::new(),
+            schema: None,
             answers: Vec::new(),
             closed: None,
         };
@@ -83,6 +89,7 @@ impl Rig {
                     match input {
                         Input::Hello(id, _, _, hello) => self.hellos.push((gateway, id, hello.redirected)),
                         Input::Drained(id) => self.drained.push(id),
+                        Input::Released { id, has_left } => self.released.push((id, has_left)),
                         _ => {}
                     }
                 }
@@ -110,10 +117,20 @@ impl Rig {
             grid: Grid { columns: 1, rows: 1, zone_mm: 64_000 },
             time: Timestamp(0),
             game_version: 1,
-            schema: None,
+            schema: self.schema.clone(),
         };
         self.links[gateway].tell(id, ServerMessage::Welcome(Box::new(welcome)));
         self.run(Duration::from_millis(5));
+    }
+
+    /// The client has been welcomed to a game with hooks.
+    fn with_hooks(gateways: u16) -> Self {
+        let mut rig = Self::new(gateways);
+        rig.schema = Some(Arc::new(Schema { presence: Some(TableId(0)), ..Schema::default() }));
+        rig.welcome();
+        rig.run(Duration::from_secs(5));
+        assert_eq!(rig.closed, None);
+        rig
     }
 
     fn break_link(&mut self) {
@@ -218,4 +235,67 @@ fn a_client_that_is_closed_without_a_welcome_still_gets_its_refusals() {
     rig.hand_over(Err(unavailable("it cannot welcome the client")));
     assert!(rig.closed.is_some());
     assert_eq!(rig.answers, [answer]);
+}
+
+#[test]
+fn an_overloaded_edge_does_not_serve_a_player_on_the_strength_of_old_packets() {
+    let mut rig = Rig::with_hooks(1);
+    let mut packets = Vec::new();
+    for _ in 0..4 {
+        rig.now = rig.now + CHECK_EVERY;
+        rig.links[0].tell(rig.hellos[0].1, ServerMessage::Stalled(Vec::new()));
+        rig.links[0].poll(rig.now);
+        packets.extend(rig.links[0].outgoing().map(|(_, packet)| packet));
+    }
+    // The edge reads one of them a second. Its gateway may have dropped the client right after the last.
+    let is_told = packets.into_iter().map(|packet| {
+        rig.now = rig.now + Duration::from_secs(1);
+        rig.edge.on_message(rig.now, packet);
+        rig.edge.poll(rig.now);
+        rig.edge.effects().any(|effect| matches!(effect, Effect::Tell(..)))
+    });
+    assert_eq!(is_told.collect::<Vec<_>>(), [true, false, false, false]);
+}
+
+#[test]
+fn a_gateway_that_answers_but_has_not_welcomed_a_player_does_not_keep_it_connected() {
+    let mut rig = Rig::with_hooks(2);
+    rig.hand_over(Err(unavailable("it is stopping")));
+    rig.run(Duration::from_millis(1500));
+    assert_eq!(rig.closed, None);
+    rig.run(Duration::from_millis(1000));
+    assert!(rig.closed.is_some());
+}
+
+#[test]
+fn a_gateway_learns_when_the_edge_has_released_a_connection_and_whether_its_client_has_left() {
+    let mut rig = Rig::new(2);
+    rig.hand_over(Err(unavailable("it is stopping")));
+    assert_eq!(rig.released, [(rig.hellos[0].1, false)]);
+    rig.edge.on_disconnect(CLIENT);
+    rig.run(Duration::from_millis(5));
+    assert_eq!(rig.released[1..], [(rig.hellos[1].1, true)]);
+}
+
+#[test]
+fn an_edge_finds_a_new_gateway_that_its_only_gateway_has_never_heard_of() {
+    let mut rig = Rig::new(1);
+    rig.welcome();
+    let entry = GatewayEntry { url: "ws://new".into(), edge_address: "new".into() };
+    rig.links.push(EdgeLinks::new(GatewayId(1), entry, Limits::default()));
+    rig.links[1].set_state(None, true);
+    rig.run(Duration::from_millis(500));
+    rig.links[0].set_state(None, false);
+    assert_eq!((rig.hand_over(Err(unavailable("it is cut off"))).0, rig.closed), (1, None));
+}
+
+#[test]
+fn a_player_whose_new_gateway_does_not_welcome_it_is_tried_on_another_before_it_is_closed() {
+    let mut rig = Rig::with_hooks(3);
+    let (slow, _) = rig.hand_over(Err(unavailable("it is stopping")));
+    rig.run(Duration::from_millis(1700));
+    assert_eq!((rig.hellos.len(), rig.hellos.last().unwrap().0 == slow), (3, false));
+    rig.welcome();
+    rig.run(Duration::from_secs(5));
+    assert_eq!(rig.closed, None);
 }

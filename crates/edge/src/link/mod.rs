@@ -19,7 +19,7 @@ pub use receiver::{Received, Receiver};
 pub use records::{Down, Open, Route, Up, frame_bytes};
 pub use sender::Sender;
 
-use crate::limits::{BYTES_A_UNIT, Limits, UNITS_A_TURN};
+use crate::limits::{BYTES_A_UNIT, GATEWAY_SILENT_CHECKS, Limits, UNITS_A_TURN};
 use std::collections::VecDeque;
 use zonedb_model::edge::{ChannelId, Packet};
 
@@ -76,7 +76,7 @@ pub struct Channel {
     /// The checks since the other end last confirmed a packet. A peer that talks and cannot hear counts as silent.
     pub silent_checks: u32,
     /// The last packet that the other end has confirmed.
-    confirmed: u64,
+    pub confirmed: u64,
     /// The next `take_packet` gives one, even if it is empty.
     owes_packet: bool,
 }
@@ -111,6 +111,11 @@ impl Channel {
         }
         self.sender.on_acknowledged(packet.acknowledged);
         self.receiver.push(packet)
+    }
+
+    /// Whether the other end has lately confirmed no packet.
+    pub fn is_silent(&self) -> bool {
+        self.silent_checks >= GATEWAY_SILENT_CHECKS
     }
 
     /// Call it every `CHECK_EVERY`.

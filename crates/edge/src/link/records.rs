@@ -36,8 +36,12 @@ pub enum Up {
     Message(Route, ClientMessage),
     /// The gateway may make frames for this client until they total this many bytes. Zero stops them at once.
     Credit(Route, u64),
-    /// The client has gone.
-    Close(Route),
+    /// The edge has ended this route. It says so of every route, also of one that the gateway has ended.
+    Close {
+        route: Route,
+        /// The client's own connection has closed too.
+        has_left: bool,
+    },
     /// The gateway's share of the edge's window, and how much of its time the edge's thread is at work.
     Load {
         window: u32,

@@ -46,11 +46,13 @@ pub struct Session {
     /// How often it has gone back to one of those, and been turned away again.
     pub returns: u32,
     /// When it was last attached to a gateway.
-    attached_at: Moment,
+    pub attached_at: Moment,
     /// Its socket is full.
     pub is_blocked: bool,
     /// When it was asked to leave, because the edge is stopping.
     pub asked_to_leave: Option<Moment>,
+    /// In a game with hooks: when the gateway that last welcomed it may begin to count it as away.
+    pub may_be_served_until: Option<Moment>,
     client: Client,
     credential: String,
     connection: u64,
@@ -71,6 +73,8 @@ pub struct Session {
 pub struct Attachment {
     pub gateway: GatewayId,
     pub route: Route,
+    /// Whether this gateway has welcomed the client.
+    pub is_welcomed: bool,
     /// The bytes of frames that have come, and the total that the gateway was last allowed.
     received_bytes: u64,
     credit: u64,
@@ -105,6 +109,7 @@ impl Session {
             attached_at: Moment(0),
             is_blocked: false,
             asked_to_leave: None,
+            may_be_served_until: None,
             client,
             credential,
             // A number with no room for the moves is treated like 0, which says that connections are not counted.
@@ -172,8 +177,14 @@ impl Session {
     }
 
     pub fn attach(&mut self, gateway: GatewayId, route: Route, allowance: u64) {
-        self.attachment =
-            Some(Attachment { gateway, route, received_bytes: 0, credit: allowance, allowance });
+        self.attachment = Some(Attachment {
+            gateway,
+            route,
+            is_welcomed: false,
+            received_bytes: 0,
+            credit: allowance,
+            allowance,
+        });
     }
 
     /// Resumes on the gateway to which it has just been attached. `was_sent` says that this gateway was named for it.

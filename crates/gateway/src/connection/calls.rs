@@ -129,6 +129,7 @@ impl Connection {
                     (arrival.row, arrival.needs_admission) == (news.row, news.needs_admission)
                 };
                 if self.arrival.take_if(is_latest).is_some() {
+                    self.confirmed_at = self.announced_at;
                     return self.on_verdict(cx, outcome);
                 }
             }

@@ -2,19 +2,25 @@
 //!
 //! A node waits for the reports of every gateway that it knows before it takes a player offline. A gateway that some
 //! node may not know has no such protection. So it welcomes a player only once the player's shard has confirmed the
-//! connection, and sends the client elsewhere if that takes too long. Every gateway does the same in a game whose
-//! `onAdmit` hook can refuse the connection.
+//! connection, and sends the client elsewhere if that takes too long. It also has the shard confirm the connection again
+//! and again, because a node that cannot hear this gateway will take it for dead once the directory does.
+//! Every gateway holds the `Welcome` back in a game whose `onAdmit` hook can refuse the connection.
 
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
 use crate::work::Step;
 use std::time::Duration;
-use zonedb_model::rare;
+use zonedb_model::map::GATEWAY_HOLD;
+use zonedb_model::{Moment, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, ServerMessage, Token, Welcome};
 
 /// The longest that a client waits for its shard to confirm it. A change of writer takes less, and a call that waits
 /// with it must be refused within two seconds (C8).
 const WAIT_MAX: Duration = Duration::from_millis(1500);
+/// How often a connection is confirmed, while the gateway depends on that.
+const RENEW_EVERY: Duration = Duration::from_secs(1);
+/// An expiring connection has this long for its calls to be refused. Its edge would have to report them as unknown (C8).
+const EXPIRY_MARGIN: Duration = Duration::from_millis(300);
 /// The most that is kept of what a client sends before its `Welcome`, in bytes.
 const EARLY_BYTES_MAX: usize = 8 << 20;
 
@@ -50,7 +56,7 @@ impl Connection {
     ) -> Result<(), Farewell> {
         services.feeds.work.add(Step::Opening, 1);
         let greeting = Greeting { credential, token, early: Vec::new(), early_bytes: 0 };
-        if self.access.is_admitted() && (cx.is_known_to_nodes || cx.map().game.schema.presence.is_none()) {
+        if self.access.is_admitted() && (cx.is_known_to_nodes() || cx.map().game.schema.presence.is_none()) {
             self.welcome(cx, services, greeting)?;
         } else {
             rare!("gateway: a welcome waits for the player's shard");
@@ -67,7 +73,7 @@ impl Connection {
 
     /// Welcomes a waiting client if that has become safe. On `Err` the connection is to be closed.
     pub fn welcome_if_due(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
-        let is_safe = || self.access.is_admitted() && (self.arrival.is_none() || cx.is_known_to_nodes);
+        let is_safe = || self.access.is_admitted() && (self.arrival.is_none() || cx.is_known_to_nodes());
         if let Some(greeting) = self.greeting.take_if(|_| is_safe()) {
             self.welcome(cx, services, *greeting)?;
         } else if self.greeting.is_some() && cx.now - self.connected.0 > WAIT_MAX {
@@ -90,6 +96,33 @@ impl Connection {
                 cx.effects.tell(self.id, ServerMessage::Answer { number: call.number, answer });
             }
         }
+    }
+
+    /// Call it often while the gateway is not known to every node. On `Err` the connection is to be closed.
+    pub fn renew_lease(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
+        if self.is_expiring(cx) && (!self.has_unanswered_calls() || cx.now >= self.expiry(cx)) {
+            rare!("gateway: neither the directory nor a player's shard confirms its connection");
+            let why = "this gateway can reach neither the directory nor this player's zone";
+            return Err(Farewell::HandOver(Err(Error::new(ErrorCode::Unavailable, why))));
+        }
+        if self.arrival.is_none() && cx.now - self.announced_at >= RENEW_EVERY {
+            self.announce_again(cx, services);
+        }
+        Ok(())
+    }
+
+    /// Whether the gateway is about to lose the right to serve this player.
+    pub fn is_expiring(&self, cx: &Context) -> bool {
+        self.is_welcomed() && cx.now + EXPIRY_MARGIN >= self.expiry(cx)
+    }
+
+    fn expiry(&self, cx: &Context) -> Moment {
+        cx.may_serve_until.max(self.confirmed_at + GATEWAY_HOLD)
+    }
+
+    /// The game has just gained its hooks, so nobody has had a reason to confirm this connection before now.
+    pub fn excuse_past(&mut self, now: Moment) {
+        self.confirmed_at = now;
     }
 
     fn welcome(

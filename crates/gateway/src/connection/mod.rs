@@ -65,6 +65,10 @@ pub struct Connection {
     greeting: Option<Box<greeting::Greeting>>,
     /// The news that the player is here, until its shard has answered. Calls to that row carry it meanwhile.
     arrival: Option<Box<Presence>>,
+    /// When that news was first sent.
+    announced_at: Moment,
+    /// When the last such news that the shard has answered was first sent.
+    confirmed_at: Moment,
     /// The tables in which it has asked for a lease. Publishing can move a game's hooks, or remove them.
     leased: SmallVec<[TableId; 1]>,
     stream: Stream,
@@ -107,6 +111,8 @@ impl Connection {
             access: admission::Access::new(cx, admitted.claims.clone()),
             greeting: None,
             arrival: None,
+            announced_at: Moment(0),
+            confirmed_at: Moment(0),
             leased: SmallVec::new(),
             stream: Stream::new(trusted(&hello.floors), trusted(&hello.answered)),
             connected: (cx.now, wall),
@@ -153,8 +159,23 @@ impl Connection {
         if !self.leased.contains(&table) {
             self.leased.push(table);
         }
-        let news = self.presence(cx, table, true);
-        self.arrival = Some(news.clone().into());
+        self.send_arrival(cx, services, self.presence(cx, table, true));
+    }
+
+    /// Has the player's shard confirm the connection once more. The game's `onAdmit` hook does not run again.
+    fn announce_again(&mut self, cx: &mut Context, services: &mut Services) {
+        let Some(table) = cx.map().game.schema.presence else { return };
+        self.send_arrival(
+            cx,
+            services,
+            Presence { needs_admission: false, ..self.presence(cx, table, true) },
+        );
+    }
+
+    fn send_arrival(&mut self, cx: &mut Context, services: &mut Services, news: Presence) {
+        if self.arrival.replace(news.clone().into()).is_none_or(|earlier| earlier.row != news.row) {
+            self.announced_at = cx.now;
+        }
         services.router.start(cx, self.client, news.row, Ask::Presence(news));
     }
 

@@ -17,7 +17,6 @@ mod tests;
 
 use feeds::Feeds;
 use pings::Pings;
-use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_model::map::{Atlas, Map};
 use zonedb_model::{FastMap, Message, Moment, NodeId, Peer};
@@ -64,8 +63,6 @@ pub struct Hub {
 #[derive(Default)]
 struct Link {
     pings: Pings,
-    /// The threads whose presence reports the node has yet to answer.
-    awaiting_time: BTreeSet<usize>,
     /// When every thread was last told that the node is alive.
     heard: Moment,
 }
@@ -91,9 +88,6 @@ impl Hub {
                 request.ticket = request.ticket * self.threads as u64 + thread as u64;
             }
             (Message::Ping, Peer::Node(node)) if !self.link(node).pings.must_send(now, thread) => return,
-            (Message::PresenceReport(_), Peer::Node(node)) => {
-                _ = self.link(node).awaiting_time.insert(thread)
-            }
             _ => {}
         }
         match (message, to) {
@@ -119,10 +113,8 @@ impl Hub {
             Message::FeedEvent(event) if self.shares_feeds() => {
                 self.feeds.on_event(node, event, &mut self.outputs);
             }
-            Message::NodeTime(time) => {
-                for thread in std::mem::take(&mut self.link(node).awaiting_time) {
-                    self.outputs.deliver(thread, node, News::Message(Message::NodeTime(time)));
-                }
+            Message::PresenceAck(ack) if ack.gateway.thread_index() < self.threads => {
+                self.outputs.deliver(ack.gateway.thread_index(), node, News::Message(message));
             }
             // Every thread is given every change, in order, so each has the hub's map once it has caught up.
             Message::Map(update) => {

@@ -3,9 +3,12 @@
 use crate::rig::{Rig, goodbye};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use zonedb_model::request::{Answer, Ask, Decline, Outcome};
+use zonedb_edge::Input;
+use zonedb_model::request::{Answer, Ask, Decline, Outcome, PresenceAck};
 use zonedb_model::schema::{CallDef, Schema};
-use zonedb_model::{Cells, Key, Message, Position, ShardId, TableId, Timestamp, Value};
+use zonedb_model::{
+    Cells, GatewayId, Key, Message, NodeId, Peer, Position, ShardId, TableId, Timestamp, Value,
+};
 use zonedb_protocol::{Call, ClientMessage, ErrorCode, ServerMessage};
 
 const LIMIT: usize = 200;
@@ -16,14 +19,14 @@ fn done() -> Answer {
 
 /// The directory puts the gateway on the map.
 fn list(rig: &mut Rig) {
-    rig.is_listed = true;
+    (rig.is_listed, rig.acks_as_directory) = (true, None);
     rig.publish(rig.gateway.map().unwrap().game.schema.clone());
 }
 
-/// The node answers one of the gateway's reports.
+/// From now on the node answers the gateway's reports.
 fn answer_report(rig: &mut Rig) {
-    rig.hear(Message::NodeTime(Timestamp(1)));
-    rig.pass(Duration::from_millis(100), |_| Err(Decline::Overloaded));
+    rig.acks_as_directory = Some(false);
+    rig.pass(Duration::from_millis(600), |_| Err(Decline::Overloaded));
 }
 
 /// A player connects and leaves. The error is why it was turned away.
@@ -160,4 +163,87 @@ fn it_welcomes_a_player_once_the_shard_has_confirmed_it_and_then_runs_the_calls_
         "{told:?}"
     );
     assert_eq!(goodbye(&told), None);
+}
+
+/// A gateway that every node has known, with one player whom the shard has confirmed.
+fn with_one_player() -> Rig {
+    let mut rig = Rig::new(Schema { presence: Some(TableId(0)), ..Schema::default() }, |_| {});
+    list(&mut rig);
+    answer_report(&mut rig);
+    rig.connect(1, None);
+    assert_eq!(goodbye(&rig.pass(Duration::from_secs(5), |_| Ok(done()))), None);
+    rig
+}
+
+/// Its pings are still answered, as they are by a node that is cut off with it. The others will take it for dead.
+#[test]
+fn a_gateway_that_nobody_vouches_for_keeps_a_player_only_while_the_player_s_shard_confirms_it() {
+    let mut rig = with_one_player();
+    rig.acks_as_directory = None;
+    assert_eq!(goodbye(&rig.pass(Duration::from_secs(30), |_| Ok(done()))), None);
+    let told = rig.pass(Duration::from_millis(3100), |_| Err(Decline::Overloaded));
+    assert_eq!(goodbye(&told), Some(ErrorCode::Unavailable));
+}
+
+#[test]
+fn a_gateway_that_the_nodes_answer_keeps_a_player_whose_shard_has_stopped_and_asks_it_nothing() {
+    let told = with_one_player().pass(Duration::from_secs(30), |ask| panic!("{ask:?}"));
+    assert_eq!(goodbye(&told), None);
+}
+
+#[test]
+fn a_player_s_time_away_begins_only_when_its_edge_can_no_longer_be_serving_it() {
+    for (has_left, seconds) in [(true, 10), (false, 12)] {
+        let (mut rig, id) = (with_one_player(), zonedb_gateway::ConnectionId(1));
+        let is_closed_within = |rig: &mut Rig, millis| {
+            let mut is_closed = false;
+            rig.pass(Duration::from_millis(millis), |ask| {
+                is_closed |= matches!(ask, Ask::Presence(news) if !news.online);
+                Ok(done())
+            });
+            is_closed
+        };
+        rig.gateway.on_edge_input(rig.now, Input::Gone(id));
+        assert!(
+            !is_closed_within(&mut rig, 20_000),
+            "the edge has yet to read that the connection has ended"
+        );
+        rig.gateway.on_edge_input(rig.now, Input::Released { id, has_left });
+        assert!(!is_closed_within(&mut rig, seconds * 1000 - 10));
+        assert!(is_closed_within(&mut rig, 100));
+    }
+}
+
+#[test]
+fn the_calls_of_a_player_that_a_gateway_must_give_up_are_refused_first() {
+    let calls = vec![CallDef { name: "own".into(), table: TableId(0), key: None, params: Vec::new() }];
+    let mut rig = with_one_player();
+    rig.publish(Schema { presence: Some(TableId(0)), calls, ..Schema::default() });
+    rig.acks_as_directory = None;
+    assert_eq!(goodbye(&rig.pass(Duration::from_secs(2), |_| Err(Decline::Early))), None);
+    let call =
+        Call { number: 1, name: "own".into(), args: Cells::default(), settled_below: 1, born: Timestamp(0) };
+    rig.gateway.on_client(rig.now, zonedb_gateway::ConnectionId(1), ClientMessage::Call(call));
+    let told = rig.pass(Duration::from_secs(1), |_| Err(Decline::Early));
+    let is_refusal =
+        |it: &_| matches!(it, ServerMessage::Answer { answer: zonedb_protocol::Answer::Refused(_), .. });
+    assert!(goodbye(&told).is_some() && told.iter().any(is_refusal), "{told:?}");
+}
+
+/// The gateway is cut off with a node that has no zone, or else the directory and the player's zone have both stopped.
+#[test]
+fn a_gateway_that_hears_only_some_node_keeps_its_players_for_twelve_seconds_after_the_directory_heard_it() {
+    let mut rig = with_one_player();
+    rig.acks_as_directory = Some(true);
+    rig.pass(Duration::from_secs(30), |_| Ok(done()));
+    rig.acks_as_directory = None;
+    let mut pass = |seconds| {
+        let each_second = (0..seconds).flat_map(|_| {
+            let ack = PresenceAck { gateway: GatewayId(1), sent_at: rig.now, ..PresenceAck::default() };
+            rig.gateway.on_message(rig.now, Peer::Node(NodeId(2)), Message::PresenceAck(ack));
+            rig.pass(Duration::from_secs(1), |_| Err(Decline::Early))
+        });
+        goodbye(&each_second.collect::<Vec<_>>())
+    };
+    assert_eq!((pass(11), pass(1)), (None, Some(ErrorCode::Unavailable)));
 }

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
 use zonedb_model::feed::{FeedEvent, FeedRequest};
-use zonedb_model::map::{GatewayEntry, GatewayReport, Map, MapUpdate, Placement, Share, World};
-use zonedb_model::request::{Answer, Ask, Decline, Reply};
+use zonedb_model::map::{
+    GatewayEntry, GatewayReport, Holds, Map, MapUpdate, Member, Placement, Share, World,
+};
+use zonedb_model::request::{Answer, Ask, Decline, PresenceAck, PresenceReport, Reply};
 use zonedb_model::schema::{Game, Schema};
 use zonedb_model::*;
 use zonedb_protocol::{ErrorCode, Hello, Known, ServerMessage, Token};
@@ -36,6 +38,8 @@ pub struct Rig {
     pub connection: u64,
     /// Whether the next map lists this gateway, even if it serves no zone.
     pub is_listed: bool,
+    /// How the node answers presence reports, if it does: whether as the directory's writer.
+    pub acks_as_directory: Option<bool>,
 }
 
 impl Rig {
@@ -66,6 +70,7 @@ impl Rig {
             reports: Vec::new(),
             connection: 1,
             is_listed: false,
+            acks_as_directory: None,
         };
         rig.publish(schema);
         rig
@@ -83,7 +88,7 @@ impl Rig {
         let map = Map {
             version: self.map_version,
             world: World { history: HISTORY, grid, replicas: 1, retention: Duration::from_secs(60) },
-            nodes: BTreeMap::new(),
+            nodes: BTreeMap::from([(NODE, Member::new("node", "machine", Holds::Both))]),
             gateways: gateways.map(|id| (id, GatewayEntry::from(id.0.to_string()))).collect(),
             directory: placement.clone(),
             placements: vec![placement; grid.zone_count()],
@@ -142,6 +147,17 @@ impl Rig {
                     }
                     Effect::Send(_, Message::FeedRequest(request)) => self.feed_requests.push(request),
                     Effect::Send(_, Message::GatewayReport(report)) => self.reports.push(report),
+                    Effect::Send(_, Message::PresenceReport(PresenceReport { gateway, sent_at, .. })) => {
+                        if let Some(is_renewed) = self.acks_as_directory {
+                            let node_time = Timestamp(self.now.0);
+                            self.hear(Message::PresenceAck(PresenceAck {
+                                gateway,
+                                sent_at,
+                                node_time,
+                                is_renewed,
+                            }));
+                        }
+                    }
                     Effect::Tell(_, message) => told.push(message),
                     Effect::HandOver { to: Ok(to), .. } => {
                         told.push(ServerMessage::Redirect { url: to.to_string() })

@@ -233,3 +233,14 @@ pub struct GatewayReport {
 
 /// How long a player stays online without a connection.
 pub const LEASE: Duration = Duration::from_secs(10);
+/// In a game with hooks, a gateway serves a player for at most this long after sending the last message that the
+/// cluster has confirmed.
+pub const GATEWAY_HOLD: Duration = Duration::from_secs(3);
+/// In a game with hooks, an edge serves a player for at most this long after sending the last packet that the player's
+/// gateway has confirmed.
+pub const EDGE_HOLD: Duration = Duration::from_secs(2);
+/// A gateway that still hears some node may serve every player for this long after the directory last heard it. It cannot
+/// tell a stopped directory from a partition, so the directory waits longer for a gateway while any node is silent.
+pub const PARTITION_HOLD: Duration = Duration::from_secs(12);
+/// The players of a gateway that nobody has heard for this long have been without a connection for a whole `LEASE`.
+pub const GATEWAY_TIMEOUT: Duration = GATEWAY_HOLD.saturating_add(EDGE_HOLD).saturating_add(LEASE);

@@ -314,8 +314,9 @@ impl Node {
             self.keep_in_touch();
             self.search();
         }
+        let is_map_confirmed = self.has_confirmed_map();
         if let Some(map) = self.commons.atlas.map() {
-            self.commons.gateways.forget_dead(now, map);
+            self.commons.gateways.forget_dead(now, map, is_map_confirmed);
         }
     }
 

@@ -45,10 +45,7 @@ impl Node {
             (Message::GatewayReport(report), _) => self.on_gateway_report(from, report),
             (Message::FindRows(rows), _) => self.on_find_rows(from, &rows),
             (Message::RowsFound(found), Peer::Node(_)) => self.on_rows_found(&found),
-            (Message::PresenceReport(report), Peer::Gateway(_)) => {
-                self.commons.gateways.record(self.commons.now, report);
-                self.commons.send(from, Message::NodeTime(self.commons.wall));
-            }
+            (Message::PresenceReport(report), Peer::Gateway(_)) => self.on_presence_report(from, report),
             (Message::KicksTaken { gateway, kicks }, Peer::Gateway(_)) => {
                 self.commons.gateways.on_kicks_taken(gateway, &kicks)
             }

@@ -25,6 +25,20 @@ fn presence(player: u64, online: bool) -> Request {
     Request { ticket: 0, shard: ZONE, awaiting: None, ask }
 }
 
+fn gateway_report() -> Message {
+    Message::GatewayReport(GatewayReport {
+        edge_address: String::new(),
+        id: GatewayId(1),
+        url: "ws://gateway".into(),
+        clients: 1,
+        mirrors: 0,
+        client_cost: None,
+        heaviest: Vec::new(),
+        is_full: false,
+        crowds: Vec::new(),
+    })
+}
+
 /// A cluster whose game has hooks, with one gateway that reports to it. Player 1's lease has just been closed.
 struct Parting {
     rig: Rig,
@@ -55,10 +69,15 @@ impl Parting {
         for _ in 0..span.as_millis() / 250 {
             for (node, time) in self.times.iter_mut().enumerate() {
                 let unconfirmed = unconfirmed.iter().copied().map(row_of).collect();
-                let report = PresenceReport { gateway: GatewayId(2), made_after: *time, unconfirmed };
+                let report = PresenceReport {
+                    gateway: GatewayId(2),
+                    made_after: *time,
+                    unconfirmed,
+                    ..Default::default()
+                };
                 let report = Message::PresenceReport(report);
-                if let Some(Message::NodeTime(told)) = self.rig.ask_as(GATEWAY, node, report).pop() {
-                    *time = told;
+                if let Some(Message::PresenceAck(ack)) = self.rig.ask_as(GATEWAY, node, report).pop() {
+                    *time = ack.node_time;
                 }
             }
             self.rig.run(ms(250));
@@ -110,9 +129,9 @@ fn but_no_other() {
 }
 
 #[test]
-fn a_gateway_that_has_died_is_waited_for_only_as_long_as_a_lease_lasts() {
+fn a_gateway_that_has_died_is_waited_for_only_until_its_players_have_been_away_for_a_lease() {
     let mut rig = Parting::new().rig;
-    assert!(rig.until("the lease ends", ms(12_000), |rig| rig.auditor.has_seen_off(row_of(1))) > ms(9000));
+    assert!(rig.until("the lease ends", ms(17_000), |rig| rig.auditor.has_seen_off(row_of(1))) > ms(14_000));
 }
 
 /// The gateway is not on the map, so its reports were all that the nodes knew of it.
@@ -123,7 +142,60 @@ fn a_restart_does_not_shorten_the_wait_for_a_silent_gateway() {
     rig.run(ms(200));
     rig.hosts.iter_mut().for_each(|host| host.crash());
     (0..rig.hosts.len()).for_each(|host| rig.restart(host));
-    assert!(rig.until("the lease ends", ms(16_000), |rig| rig.auditor.has_seen_off(row_of(2))) > ms(12_000));
+    assert!(rig.until("the lease ends", ms(19_000), |rig| rig.auditor.has_seen_off(row_of(2))) > ms(15_000));
+}
+
+/// The gateway may have died before its first report, or the row may have come from a node that hears it.
+#[test]
+fn a_node_that_has_never_heard_of_a_gateway_waits_as_long_for_it_as_for_any_other() {
+    let mut parting = Parting::new();
+    parting.stays_for(ms(20_000), &[]);
+    parting.rig.ask(parting.writer, Message::Request(presence(2, true)));
+    parting.stays_for(ms(15_000), &[]);
+    assert!(!parting.rig.auditor.has_seen_off(row_of(2)));
+    parting.stays_for(ms(4000), &[]);
+    assert!(parting.rig.auditor.has_seen_off(row_of(2)));
+}
+
+/// The gateway may be cut off together with that node, and it then serves its players for twelve seconds.
+#[test]
+fn a_silent_gateway_stays_on_the_map_for_longer_while_a_node_is_silent_too() {
+    for (is_node_silent, seconds) in [(false, 10), (true, 19)] {
+        let mut rig = Parting::new().rig;
+        let map = |rig: &Rig, host: usize| rig.hosts[host].node.as_ref().unwrap().map().unwrap().clone();
+        let keeper = map(&rig, 0).directory.writer.0 as usize;
+        rig.ask_as(GATEWAY, keeper, gateway_report());
+        if is_node_silent {
+            let other = (keeper + 1) % rig.hosts.len();
+            rig.hosts[other].crash();
+        }
+        rig.run(ms(seconds * 1000 - 500));
+        assert_eq!(map(&rig, keeper).gateways.len(), 1);
+        rig.run(ms(1500));
+        assert_eq!(map(&rig, keeper).gateways.len(), 0);
+    }
+}
+
+#[test]
+fn only_the_directory_s_writer_renews_a_gateway_and_only_one_that_is_on_the_map() {
+    let mut rig = Parting::new().rig;
+    let renewals = |rig: &mut Rig| {
+        let report = Message::PresenceReport(PresenceReport { gateway: GatewayId(1), ..Default::default() });
+        let acks: Vec<_> =
+            (0..rig.hosts.len()).flat_map(|node| rig.ask_as(GATEWAY, node, report.clone())).collect();
+        acks.iter().filter(|ack| matches!(ack, Message::PresenceAck(ack) if ack.is_renewed)).count()
+    };
+    assert_eq!(renewals(&mut rig), 0);
+    rig.ask_as(GATEWAY, 0, gateway_report());
+    // These reports alone keep it on the map.
+    for _ in 0..15 {
+        rig.run(ms(1000));
+        assert_eq!(renewals(&mut rig), 1);
+    }
+    rig.hosts.iter_mut().for_each(|host| host.paused = true);
+    rig.run(ms(3000));
+    rig.hosts.iter_mut().for_each(|host| host.paused = false);
+    assert_eq!(renewals(&mut rig), 0, "another writer may have been elected meanwhile");
 }
 
 #[test]
@@ -154,7 +226,7 @@ impl Apart {
     fn new() -> Self {
         let mut rig = Rig::new(Shape { nodes: 12, columns: 12, ..Shape::default() });
         rig.players.active = false;
-        rig.run(ms(11_000));
+        rig.run(ms(16_000));
         let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
         let mut keepers: Vec<_> = map.directory.nodes().map(|node| node.0 as usize).collect();
         keepers.sort_by_key(|keeper| *keeper != map.directory.writer.0 as usize);
@@ -184,7 +256,7 @@ fn a_gateway_that_is_not_on_the_map_keeps_its_players_until_the_directory_is_bac
     let mut apart = Apart::new();
     apart.keepers.iter().for_each(|keeper| apart.rig.hosts[*keeper].crash());
     apart.arrive();
-    assert!(apart.stays_for(ms(15_000)));
+    assert!(apart.stays_for(ms(25_000)));
     apart.keepers.iter().for_each(|keeper| apart.rig.restart(*keeper));
     assert!(apart.stays_for(ms(4000)));
     assert!(!apart.stays_for(ms(20_000)));
@@ -194,21 +266,9 @@ fn a_gateway_that_is_not_on_the_map_keeps_its_players_until_the_directory_is_bac
 fn and_while_the_directory_answers_but_cannot_commit() {
     let mut apart = Apart::new();
     apart.keepers[1..].iter().for_each(|keeper| apart.rig.hosts[*keeper].sync_time = ms(60_000));
-    let (id, url) = (GatewayId(1), "ws://gateway".into());
-    let report = GatewayReport {
-        edge_address: String::new(),
-        id,
-        url,
-        clients: 1,
-        mirrors: 0,
-        client_cost: None,
-        heaviest: Vec::new(),
-        is_full: false,
-        crowds: Vec::new(),
-    };
-    apart.rig.ask(apart.keepers[0], Message::GatewayReport(report));
+    apart.rig.ask(apart.keepers[0], gateway_report());
     apart.arrive();
-    assert!(apart.stays_for(ms(15_000)));
+    assert!(apart.stays_for(ms(25_000)));
 }
 
 #[test]
@@ -216,7 +276,7 @@ fn but_not_because_the_directory_s_answers_are_late() {
     let mut apart = Apart::new();
     apart.keepers.iter().for_each(|keeper| apart.rig.hosts[*keeper].crash());
     apart.arrive();
-    for _ in 0..10 {
+    for _ in 0..21 {
         // From a node that it cannot be waiting for.
         let (host, late) = (&mut apart.rig.hosts[apart.writer], Peer::Node(NodeId(99)));
         host.inbox

@@ -187,7 +187,9 @@ fn a_lease_outlasts_a_resume_a_move_and_late_news_but_not_its_gateway() {
     world.wait(30);
     assert_eq!(marks(&world, key), 1);
     world.gateways.pop();
-    world.wait(5);
+    world.wait(15);
+    assert_eq!(marks(&world, key), 1, "its gateway and its edge may have served it for five more seconds");
+    world.wait(4);
     assert_eq!(marks(&world, key), 101);
 }
 
@@ -217,7 +219,9 @@ fn players_are_seen_off_though_the_clock_is_set_back() {
     presence(&mut world, leaves, 1, 1, false);
     world.wall.0 -= 7_200_000_000;
     world.wait(5);
-    assert_eq!((marks(&world, leaves), marks(&world, is_lost)), (101, 101));
+    assert_eq!((marks(&world, leaves), marks(&world, is_lost)), (101, 1));
+    world.wait(14);
+    assert_eq!(marks(&world, is_lost), 101);
 }
 
 #[test]
@@ -275,13 +279,15 @@ fn a_player_whose_places_are_all_held_by_a_dead_gateway_is_not_seen_off_while_it
     (1..=50).for_each(|session| _ = arrive(&mut world, session, 1));
     assert!(!arrive(&mut world, 51, 2));
     world.gateways.remove(0);
-    world.wait(8);
+    world.wait(22);
     assert_eq!(marks(&world, key), 1, "its gateway may be slow to ask again");
     assert!(arrive(&mut world, 51, 2));
     world.wait(30);
     assert_eq!(marks(&world, key), 1);
     world.gateways.clear();
-    world.wait(5);
+    world.wait(15);
+    assert_eq!(marks(&world, key), 1);
+    world.wait(4);
     assert_eq!(marks(&world, key), 101);
 }
 

@@ -3,6 +3,7 @@
 use crate::game::{MARKS, int, player};
 use crate::world::{SHARDS, World, middle};
 use std::time::Duration;
+use zonedb_model::map::GATEWAY_TIMEOUT;
 use zonedb_model::request::{Ask, Presence};
 use zonedb_model::{GatewayId, SessionId, ShardId};
 
@@ -45,7 +46,8 @@ fn a_dead_gateway_s_lease_ends_on_time_however_often_its_row_moves() {
         tell(&mut world, key, 1, 1, true);
         world.gateways.remove(0);
         let (died, mut zones) = (world.wall, [B, A].into_iter().cycle());
-        while world.wall - died < Duration::from_secs(8) {
+        while world.wall - died < GATEWAY_TIMEOUT + Duration::from_secs(5) {
+            assert!(world.wall - died >= GATEWAY_TIMEOUT || hooks(&world, key) == (1, 0));
             world.call(key, "move", &[middle(zones.next().unwrap())]).unwrap();
             world.wall = world.wall + stay;
             world.settle();
@@ -82,4 +84,16 @@ fn a_lease_opens_again_if_its_gateway_was_only_late_to_come_on_the_map() {
     world.gateways.push(GatewayId(1));
     world.wait(30);
     assert_eq!(hooks(&world, key), (1, 0));
+}
+
+/// A deposed writer could answer from its memory, but it cannot commit.
+#[test]
+fn confirming_an_open_lease_again_takes_a_transaction() {
+    let mut world = World::default();
+    world.gateways = vec![GatewayId(1)];
+    let key = world.join(A, A);
+    tell(&mut world, key, 1, 1, true);
+    let before = world.zone(A).writer.committed();
+    assert!(tell(&mut world, key, 1, 1, true));
+    assert_eq!((world.zone(A).writer.committed(), hooks(&world, key)), (before.next(), (1, 0)));
 }

@@ -57,6 +57,10 @@ impl Gateways for Reports {
         true
     }
 
+    fn is_heard(&self, gateway: GatewayId) -> bool {
+        self.running.contains(&gateway)
+    }
+
     fn may_be_running(&self, gateway: GatewayId) -> bool {
         self.running.contains(&gateway)
     }
