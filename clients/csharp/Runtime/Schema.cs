@@ -120,6 +120,8 @@ namespace ZoneDb
         internal readonly int Id;
         public readonly string Name, KeyName;
         public readonly IReadOnlyList<Field> Columns;
+        /// <summary>The order that the query gives its rows.</summary>
+        internal Order Order = Order.ByKey;
         readonly Dictionary<string, int> indexByName = new Dictionary<string, int>();
         readonly int[] indexById = Enumerable.Repeat(-1, 256).ToArray();
 
@@ -205,9 +207,11 @@ namespace ZoneDb
                 var query = new Signature(ref reader, isWide);
                 for (int selects = reader.Count(); selects > 0; selects--)
                 {
+                    int first = query.Shown.Count;
                     for (int sources = reader.Count(); sources > 0; sources--)
                         query.Shown.Add(TableAt(TableId(ref reader, isWide)).Showing(reader.Unsigned()));
-                    SkipConditions(ref reader, isWide);
+                    var order = ReadConditions(ref reader, isWide);
+                    foreach (var table in query.Shown.Skip(first)) table.Order = order;
                 }
                 queries.Add(query);
             }
@@ -265,31 +269,39 @@ namespace ZoneDb
             return tables[id];
         }
 
-        /// <summary>Reads past the parts of a select that only a gateway evaluates.</summary>
-        static void SkipConditions(ref Reader reader, bool isWide)
+        /// <summary>Reads past the parts of a select that only a gateway evaluates, and returns its order.</summary>
+        static Order ReadConditions(ref Reader reader, bool isWide)
         {
-            const int Within = 0, Rect = 1, OwnedBy = 3;
-            if (reader.Bool()) SkipOperand(ref reader);
-            int scope = reader.Choice(4);
+            const int Within = 0, Rect = 1, OwnedBy = 3, Ordered = 4;
+            if (reader.Bool()) SkipOperand(ref reader, isWide);
+            int scope = reader.Choice(5);
+            bool isOrdered = scope == Ordered;
+            if (isOrdered) scope = reader.Choice(4);
             bool namesTable = scope == OwnedBy || (scope == Within && reader.Choice(2) == 1);
             if (namesTable) TableId(ref reader, isWide);
-            SkipOperand(ref reader);
-            if (scope == Within || scope == Rect) SkipOperand(ref reader);
-            if (scope == Within && reader.Bool()) SkipOperand(ref reader);
+            SkipOperand(ref reader, isWide);
+            if (scope == Within || scope == Rect) SkipOperand(ref reader, isWide);
+            if (scope == Within && reader.Bool()) SkipOperand(ref reader, isWide);
+            var order = isOrdered ? new Order(reader.Text(), reader.Bool()) : Order.ByKey;
+            if (isOrdered && reader.Bool()) SkipOperand(ref reader, isWide); // The limit.
             for (int filters = reader.Count(); filters > 0; filters--)
             {
                 reader.Bytes(); // The column's name.
                 reader.Unsigned(); // The comparison.
-                SkipOperand(ref reader);
+                SkipOperand(ref reader, isWide);
             }
+            return order;
         }
 
-        static void SkipOperand(ref Reader reader)
+        static void SkipOperand(ref Reader reader, bool isWide)
         {
-            const int Constant = 0, Parameter = 1;
-            int kind = reader.Choice(3);
+            const int Constant = 0, Parameter = 1, Column = 3;
+            // A column is its table, the operand that gives its row's key, and its id.
+            int kind, columns = 0;
+            for (; (kind = reader.Choice(4)) == Column; columns++) TableId(ref reader, isWide);
             if (kind == Constant) reader.Bytes();
             if (kind == Parameter) reader.Byte();
+            for (; columns > 0; columns--) reader.Byte();
         }
     }
 }

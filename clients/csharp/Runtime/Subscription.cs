@@ -38,6 +38,9 @@ namespace ZoneDb
         /// <summary>A table's rows by key, as of the client's frontier. Ask again after each update.</summary>
         public IReadOnlyDictionary<long, Row> Rows(string table) => RowsOf(table);
 
+        /// <summary>A new list of a table's rows, in the order of the query's <c>.orderBy()</c>, or by key if it has none.</summary>
+        public List<Row> Sorted(string table) => Order.Sort(RowsOf(table).Values);
+
         /// <summary>The rows stay, and stay true, until the server has ended the subscription. Then each is reported as leaving.</summary>
         public void Unsubscribe() => Client.Unsubscribe(this);
 
@@ -103,6 +106,9 @@ namespace ZoneDb
             row = subscription.RowsOf(table).TryGetValue(key, out found) ? wrap(found) : default(T);
             return found != null;
         }
+
+        /// <summary>A new list of the rows, in the order of the query's <c>.orderBy()</c>, or by key if it has none.</summary>
+        public List<T> Sorted() => subscription.Sorted(table).ConvertAll(row => wrap(row));
 
         public Enumerator GetEnumerator() => new Enumerator(subscription.RowsOf(table).GetEnumerator(), wrap);
         IEnumerator<T> IEnumerable<T>.GetEnumerator() => GetEnumerator();

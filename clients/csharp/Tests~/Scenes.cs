@@ -135,6 +135,7 @@ namespace ZoneDb.Tests
                 case "call": Call(first.Text, input[2].ToArguments("y")); break;
                 case "subscribe": core.Subscribe(first.Text, Packing.Pack(core.World.Schema.Queries, first.Text, input[2].ToArguments("y"))); break;
                 case "unsubscribe": core.Unsubscribe(first.Int); break;
+                case "sorted": Check.Equal(input[3], Order.Sort(core.Stream.ResultOf(first.Int).AllRows).Select(row => row.Key)); break;
                 case "receive": Receive(first.Hex); break;
                 case "bad call":
                     Arguments arguments;

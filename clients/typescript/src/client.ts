@@ -161,7 +161,8 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
       });
     };
     const result = () => (this.subscriptions.has(id) ? this.core.stream.result(id) : undefined);
-    const subscription = new Subscription<any>(result, unsubscribe);
+    const shown = () => this.schema.queries.find((query) => query.name === name)?.tables ?? [];
+    const subscription = new Subscription<any>(result, shown, unsubscribe);
     this.subscriptions.set(id, subscription);
     return subscription;
   }

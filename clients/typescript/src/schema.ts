@@ -31,6 +31,8 @@ export interface Table {
   name: string;
   keyName: string;
   columns: Field[];
+  /** In a query's view of a table: the query's `.orderBy()`. */
+  order?: { column: string; descending: boolean };
 }
 
 export interface Signature {
@@ -143,19 +145,27 @@ function readType(reader: Reader, tableId: ReadTableId): Type {
   return { kind };
 }
 
-/** Keeps the sources, and passes over what only a gateway evaluates. */
+/** Keeps the sources and their order, and passes over what only a gateway evaluates. */
 function readSelect(reader: Reader, tables: Table[], tableId: ReadTableId): Table[] {
   const sources = reader.list(() => {
     const [table, shown] = [tables[tableId()], reader.bits()];
     return { ...table, columns: table.columns.filter((column) => shown.includes(column.id)) };
   });
-  const operand = (): unknown => reader.oneOf([reader.bytes, reader.byte, () => "the caller"])();
   const row = () => [tableId(), operand()];
+  const operand = (): unknown => reader.oneOf([reader.bytes, reader.byte, () => "the caller", column])();
+  const column = () => [row(), reader.byte()];
   const within = () => [reader.oneOf([operand, row])(), operand(), reader.option(operand)];
   reader.option(operand);
-  reader.oneOf([within, () => [operand(), operand()], operand, row])();
+  let order: Table["order"];
+  const ordered = () => {
+    scope();
+    order = { column: reader.text(), descending: reader.bool() };
+    reader.option(operand);
+  };
+  const scope = (): unknown => reader.oneOf([within, () => [operand(), operand()], operand, row, ordered])();
+  scope();
   reader.list(() => [reader.text(), reader.varint(), operand()]);
-  return sources;
+  return order ? sources.map((table) => ({ ...table, order })) : sources;
 }
 
 /** Names the row that a call is addressed to, or gives `undefined` if the schema has no such call. */

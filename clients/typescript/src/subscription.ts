@@ -3,6 +3,8 @@
 import { Emitter } from "./emitter.js";
 import type { Result } from "./events.js";
 import type { Refusal } from "./messages.js";
+import { sortRows } from "./order.js";
+import type { Table } from "./schema.js";
 import type { Key } from "./values.js";
 
 type Inserted<Tables> = { [Name in keyof Tables]: [table: Name, row: Tables[Name]] }[keyof Tables];
@@ -32,6 +34,7 @@ export class Subscription<Tables> extends Emitter<Events<Tables>> {
   /** @internal */
   constructor(
     private readonly result: () => Result | undefined,
+    private readonly shown: () => Table[],
     /** The rows stay, and stay true, until the gateway has ended it. Then each is deleted. */
     readonly unsubscribe: () => void,
   ) {
@@ -47,5 +50,12 @@ export class Subscription<Tables> extends Emitter<Events<Tables>> {
   /** A table's rows by key, as of the client's frontier. Ask again after each frame. */
   rows<Name extends keyof Tables & string>(table: Name): ReadonlyMap<Key, Tables[Name]> {
     return (this.result()?.[table] ?? NO_ROWS) as ReadonlyMap<Key, any>;
+  }
+
+  /** A new array of a table's rows, in the order of the query's `.orderBy()`, or by key if it has none. */
+  sorted<Name extends keyof Tables & string>(table: Name): Tables[Name][] {
+    const rows = [...(this.result()?.[table]?.values() ?? [])];
+    const shown = this.shown().find(({ name }) => name === table);
+    return (shown ? sortRows(rows, shown) : rows) as any[];
   }
 }

@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { Core } from "../src/core.js";
 import { DEFAULTS, type Effect, type Event } from "../src/events.js";
 import { encode } from "../src/messages.js";
+import { sortRows } from "../src/order.js";
 import type { Saved } from "../src/stream.js";
 import { packArguments } from "../src/values.js";
 
@@ -84,6 +85,14 @@ function player({ session, resend, gateways, attempts_at_once }: Scene) {
     wait: (ms) => core.poll((now += ms)),
     call: (name, args) => core.call(now, name, pack("calls", name, args)),
     subscribe: (name, args) => core.subscribe(name, pack("queries", name, args)),
+    sorted: (id, query, keys) => {
+      const [table] = core.world!.schema.queries.find(({ name }) => name === query)!.tables;
+      const rows = sortRows(core.stream.result(id)![table.name].values(), table);
+      assert.deepEqual(
+        rows.map((row) => row[table.keyName]),
+        keys,
+      );
+    },
     unsubscribe: (id) => core.unsubscribe(id),
     receive: (hex) => core.onBytes(now, new Uint8Array(Buffer.from(hex, "hex"))),
   };

@@ -219,13 +219,16 @@ impl<'h> Stream<'h> {
     /// What each subscription that it still wants is owed, from its frontier to `end`.
     pub fn debts<'s>(&'s self, end: &'s Frontier) -> impl Iterator<Item = (&'s Watch, Debt<'h>)> {
         let wanted = self.watches.iter().filter(|(id, _)| !self.unsubscribed.contains(id));
-        wanted.filter_map(|(id, (watch, _))| Some((&**watch, self.debt(*id, end)?)))
+        wanted.filter_map(|(id, (watch, _))| Some((&**watch, self.debt(*id, &[], end)?)))
     }
 
-    fn debt(&self, id: SubscriptionId, end: &Frontier) -> Option<Debt<'h>> {
+    /// `next` is the subscription's aims after a frame to `end`, or empty.
+    fn debt(&self, id: SubscriptionId, next: &[Aim], end: &Frontier) -> Option<Debt<'h>> {
         let (cut, (watch, aims)) = (self.cut.as_ref()?, self.watches.get(&id)?);
         let mut debt = Debt::default();
-        watch.lenses().iter().zip(aims).for_each(|(lens, aim)| debt.add(lens, aim, cut, end));
+        for (index, (lens, aim)) in watch.lenses().iter().zip(aims).enumerate() {
+            debt.add(lens, aim, next.get(index), cut, end);
+        }
         Some(debt)
     }
 
@@ -323,11 +326,13 @@ impl<'h> Stream<'h> {
         let part = |watch: Rc<Watch>| {
             let id = watch.subscription.id;
             let index = frame.sections.iter().position(|section| section.subscription == id);
+            let aims = to.as_ref().map(|cut| watch.aims(cut)).unwrap_or_default();
+            let next = if frame.reset.is_none() { &aims[..] } else { &[] };
             Part {
                 section: index.map(|index| &frame.sections[index]),
                 skimmed_changes: skimmed.map(|changes| index.map_or(0, |index| changes[index])),
-                debt: reach.as_ref().and_then(|reach| self.debt(id, reach)),
-                aims: to.as_ref().map(|cut| watch.aims(cut)).unwrap_or_default(),
+                debt: reach.as_ref().and_then(|reach| self.debt(id, next, reach)),
+                aims,
                 watch,
             }
         };

@@ -1,24 +1,44 @@
 //! A query with its arguments filled in: all that a stream needs to know of it.
 
+mod limit;
+mod reference;
+
+pub use limit::{IndexRange, Limit};
+pub use reference::{Reference, Resolved};
+
 use crate::Limits;
 use serde::Serialize;
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 use std::cmp::Ordering;
+use zonedb_model::planted::Bug;
 use zonedb_model::query::{self, Operand, QueryDef, Test};
 use zonedb_model::schema::{self, Field, Schema};
 use zonedb_model::{Cells, ColumnSet, Grid, Key, Point, Rect, RowId, Sieve, TableId, Value, codec};
 use zonedb_protocol::{Error, ErrorCode, Subscription};
 
+#[derive(Clone)]
 pub struct Plan {
     pub selections: Vec<Selection>,
     /// Equal for plans that match the same rows and show the same columns. Clients cannot compute it.
     pub fingerprint: u64,
     /// It has no aim: what it matches never moves.
     pub is_fixed: bool,
+    /// Some selection reads its keys from a column.
+    pub has_references: bool,
 }
 
 impl Plan {
+    /// Forgets all that depends on a frontier: what references named, and the cutoffs of limits.
+    pub fn clear_aim(&mut self) {
+        for selection in &mut self.selections {
+            selection.limit.iter_mut().for_each(|limit| limit.cutoff = None);
+            if let Some(reference) = &selection.reference {
+                selection.aim_at(reference.unresolved());
+            }
+        }
+    }
+
     pub fn anchors(&self) -> impl Iterator<Item = RowId> {
         self.selections.iter().flat_map(Selection::anchors).copied()
     }
@@ -32,18 +52,25 @@ impl Plan {
     }
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct Selection {
     pub scope: Scope,
     pub tables: SmallVec<[TableId; 8]>,
     /// One for each of `tables`.
     rules: SmallVec<[Rule; 4]>,
+    /// It has a filter or a limit.
     pub is_filtered: bool,
     /// Those of `tables` whose ids are below 256, a bit each.
     table_bits: [u64; 4],
+    // These two are left out of the fingerprints of other queries, whose tokens are older than they are.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<Box<Limit>>,
+    /// If it has one, that decides `scope`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reference: Option<Box<Reference>>,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub enum Scope {
     Within { centre: Centre, radius: i32, nearest: Option<usize> },
     Rect(Rect),
@@ -57,7 +84,7 @@ pub enum Centre {
     Row(RowId),
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 struct Rule {
     columns: ColumnSet,
     filters: Vec<(Field, Test, Value)>,
@@ -66,6 +93,9 @@ struct Rule {
 impl Selection {
     /// The rows whose whereabouts decide what this selection reads.
     pub fn anchors(&self) -> &[RowId] {
+        if let Some(reference) = &self.reference {
+            return &reference.anchors;
+        }
         match &self.scope {
             Scope::Within { centre: Centre::Row(row), .. } | Scope::OwnedBy(row) => std::slice::from_ref(row),
             Scope::Keys(rows) => rows,
@@ -102,6 +132,11 @@ impl Selection {
         }
     }
 
+    /// The row whose rows it selects, if it is by owner.
+    pub fn owner(&self) -> Option<RowId> {
+        if let Scope::OwnedBy(row) = self.scope { Some(row) } else { None }
+    }
+
     pub fn nearest(&self) -> Option<usize> {
         if let Scope::Within { nearest, .. } = self.scope { nearest } else { None }
     }
@@ -120,8 +155,15 @@ impl Selection {
         self.rule(id).columns
     }
 
+    /// Whether a row passes the filters, and is within the cutoff if there is one.
     #[inline]
     pub fn passes(&self, id: RowId, cells: &Cells) -> bool {
+        let is_within = |limit: &Limit| limit.cutoff.is_none() || limit.admits(&limit.rank(id, cells));
+        !self.is_filtered || self.limit.as_deref().is_none_or(is_within) && self.passes_filters(id, cells)
+    }
+
+    #[inline]
+    pub fn passes_filters(&self, id: RowId, cells: &Cells) -> bool {
         !self.is_filtered
             || self
                 .rule(id)
@@ -133,7 +175,14 @@ impl Selection {
     /// Whether a change of these columns can alter what `passes` says.
     #[inline]
     pub fn filters_on(&self, id: RowId, columns: ColumnSet) -> bool {
-        self.rule(id).filters.iter().any(|(field, _, _)| columns.contains(field.id))
+        self.limit.is_some() || self.rule(id).filters.iter().any(|(field, _, _)| columns.contains(field.id))
+    }
+
+    /// Whether a change can move the cutoff of its limit, given whether the row matched before it and after it.
+    #[inline]
+    pub fn moves_cutoff(&self, id: RowId, was: bool, is: bool) -> bool {
+        let is_counted = is || !Bug::LimitIgnoresRemovals.is_planted();
+        self.limit.as_ref().is_some_and(|limit| was != is && is_counted || limit.ends_at(id))
     }
 
     #[inline]
@@ -178,10 +227,11 @@ impl Planner<'_> {
         // A client decodes structs and enums by their types, so it needs its rows again when those change.
         self.schema.compound_types_shown(query).for_each(|kind| codec::append(kind, &mut definition));
         let fingerprint = SipHasher13::new_with_key(self.seal_key).hash(&definition);
-        let is_fixed = selections
-            .iter()
-            .all(|selection| selection.anchors().is_empty() && selection.nearest().is_none());
-        Ok(Plan { selections, fingerprint, is_fixed })
+        let is_fixed = selections.iter().all(|selection| {
+            selection.anchors().is_empty() && selection.nearest().is_none() && selection.limit.is_none()
+        });
+        let has_references = selections.iter().any(|selection| selection.reference.is_some());
+        Ok(Plan { selections, fingerprint, is_fixed, has_references })
     }
 }
 
@@ -216,6 +266,7 @@ impl Binding<'_> {
             .filter(|(filter, value)| *value != Value::Null || !matches!(filter.value, Operand::Param(_)))
             .collect();
         let (mut tables, mut rules, mut table_bits) = (SmallVec::new(), SmallVec::new(), [0; 4]);
+        let (order, mut ranges) = (select.scope.order(), Vec::new());
         for (source, table) in sources {
             let wanted = only.as_ref().is_none_or(|names| names.iter().any(|name| named(name, table)));
             let bound = filters.iter().map(|(filter, value)| {
@@ -226,16 +277,43 @@ impl Binding<'_> {
                 if let Some(bits) = table_bits.get_mut(usize::from(table.id.0 / 64)) {
                     *bits |= 1 << (table.id.0 % 64);
                 }
-                rules.push(Rule { columns: source.columns, filters });
+                let rule = Rule { columns: source.columns, filters };
+                ranges.extend(order.map(|order| IndexRange::new(order, table, &rule)));
+                rules.push(rule);
             }
         }
-        Ok(Selection {
-            scope: self.scope(&select.scope, &tables)?,
+        let count = self.count("limit", order.and_then(|order| order.limit.as_ref()))?;
+        let mut selection = Selection {
+            scope: Scope::Keys(SmallVec::new()),
             tables,
             rules,
-            is_filtered: !filters.is_empty(),
+            is_filtered: !filters.is_empty() || count.is_some(),
             table_bits,
-        })
+            limit: count.map(|count| Box::new(Limit { count, ranges, cutoff: None })),
+            reference: self.reference(select.scope.unordered())?.map(Box::new),
+        };
+        match &selection.reference {
+            Some(reference) => selection.aim_at(reference.unresolved()),
+            None => selection.scope = self.scope(&select.scope, &selection.tables)?,
+        }
+        Ok(selection)
+    }
+
+    /// `None` unless the scope reads its keys from a column.
+    fn reference(&self, scope: &query::Scope) -> Result<Option<Reference>, Error> {
+        let (mut operand, owner) = match scope {
+            query::Scope::Keys(keys) if scope.reads_a_column() => (keys, None),
+            query::Scope::OwnedBy { table, key } if scope.reads_a_column() => (key, Some(*table)),
+            _ => return Ok(None),
+        };
+        let mut columns = Vec::new();
+        while let Operand::Column { table, key, column } = operand {
+            let field = self.planner.schema.table(*table).and_then(|table| table.column(*column));
+            columns.insert(0, (*table, field.ok_or_else(|| bad("the game has no such column"))?.clone()));
+            operand = key;
+        }
+        let (key, found) = (key(&self.value(operand))?, Resolved::default());
+        Ok(Some(Reference { key, columns, owner, found, anchors: Vec::new() }))
     }
 
     fn scope(&self, scope: &query::Scope, tables: &[TableId]) -> Result<Scope, Error> {
@@ -250,7 +328,7 @@ impl Binding<'_> {
                 let radius =
                     self.value(radius).as_number().and_then(Point::millimetres).filter(|radius| *radius >= 0);
                 let radius = radius.ok_or_else(|| bad("a radius is from 0 to 1,000,000 metres"))?;
-                Scope::Within { centre, radius, nearest: self.nearest(nearest.as_ref())? }
+                Scope::Within { centre, radius, nearest: self.count("nearest", nearest.as_ref())? }
             }
             query::Scope::Rect { min, max } => {
                 Scope::Rect(Rect { min: self.point(min)?, max: self.point(max)? })
@@ -267,21 +345,20 @@ impl Binding<'_> {
                         format!("a query may follow at most {limit} keys"),
                     ));
                 }
-                let mut rows: Vec<_> =
-                    keys.iter().flat_map(|key| tables.iter().map(|table| RowId::new(*table, *key))).collect();
-                rows.sort_unstable();
-                rows.dedup();
-                Scope::Keys(rows.into())
+                Scope::Keys(rows_of(&keys, tables).into())
             }
+            query::Scope::Ordered { scope, .. } => self.scope(scope, tables)?,
         })
     }
 
-    fn nearest(&self, operand: Option<&Operand>) -> Result<Option<usize>, Error> {
+    fn count(&self, name: &str, operand: Option<&Operand>) -> Result<Option<usize>, Error> {
         let Some(value) = operand.map(|count| self.value(count)).filter(|count| *count != Value::Null) else {
             return Ok(None);
         };
         let count = value.as_number().filter(|count| *count >= 1.0 && count.fract() == 0.0);
-        count.map(|count| Some(count as usize)).ok_or_else(|| bad("`nearest` is a whole number, at least 1"))
+        count
+            .map(|count| Some(count as usize))
+            .ok_or_else(|| bad(format!("`{name}` is a whole number, at least 1")))
     }
 
     fn point(&self, operand: &Operand) -> Result<Point, Error> {
@@ -299,8 +376,18 @@ impl Binding<'_> {
                 .find(|param| param.id == *id)
                 .map(|param| param.read(self.args))
                 .unwrap_or_default(),
+            Operand::Column { .. } => Value::Null,
         }
     }
+}
+
+/// The rows with these keys in these tables, in order.
+fn rows_of(keys: &[Key], tables: &[TableId]) -> Vec<RowId> {
+    let mut rows: Vec<_> =
+        keys.iter().flat_map(|key| tables.iter().map(|table| RowId::new(*table, *key))).collect();
+    rows.sort_unstable();
+    rows.dedup();
+    rows
 }
 
 pub fn key(value: &Value) -> Result<Key, Error> {

@@ -18,6 +18,7 @@ pub mod logic;
 pub mod map;
 mod message;
 pub mod operator;
+pub mod order;
 pub mod planted;
 mod prefetch;
 pub mod query;

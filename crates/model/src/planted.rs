@@ -64,6 +64,10 @@ pub enum Bug {
     ShowNeighboursUncommitted,
     /// A search over a border finds a row in each copy that has it.
     SeeCrossingRowTwice,
+    /// A result with a limit is not filled up again when one of its rows is removed.
+    LimitIgnoresRemovals,
+    /// The frame in which a column stops naming a row still has that row's changes.
+    ChangesOutlastAccess,
 }
 
 #[cfg(feature = "planted")]
@@ -72,7 +76,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 33] = [
+    pub const ALL: [Self; 35] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -106,6 +110,8 @@ impl Bug {
         Self::StartZoneAgain,
         Self::ShowNeighboursUncommitted,
         Self::SeeCrossingRowTwice,
+        Self::LimitIgnoresRemovals,
+        Self::ChangesOutlastAccess,
     ];
 
     #[cfg(not(feature = "planted"))]

@@ -1,5 +1,6 @@
 //! Live queries as a game declares them. `docs/guarantees.md` says what each one matches.
 
+use crate::order::Order;
 use crate::schema::Field;
 use crate::{ColumnId, ColumnSet, TableId, Value};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,12 @@ impl QueryDef {
     pub fn columns(&self, table: TableId) -> ColumnSet {
         let mut sources = self.selects.iter().flat_map(|select| &select.sources);
         sources.find(|source| source.table == table).map_or(ColumnSet::NONE, |source| source.columns)
+    }
+
+    /// The order of the select that reads a table, if it has one.
+    pub fn order(&self, table: TableId) -> Option<&Order> {
+        let reads = |select: &&Select| select.sources.iter().any(|source| source.table == table);
+        self.selects.iter().find(reads)?.scope.order()
     }
 }
 
@@ -48,6 +55,26 @@ pub enum Scope {
     Keys(Operand),
     /// Rows whose place is this owner.
     OwnedBy { table: TableId, key: Operand },
+    /// The rows of another scope that pass the filters, in an order and perhaps only the first of them.
+    Ordered { scope: Box<Scope>, order: Order },
+}
+
+impl Scope {
+    /// Its order, if it has one.
+    pub fn order(&self) -> Option<&Order> {
+        if let Self::Ordered { order, .. } = self { Some(order) } else { None }
+    }
+
+    /// The scope without its order.
+    pub fn unordered(&self) -> &Self {
+        if let Self::Ordered { scope, .. } = self { scope } else { self }
+    }
+
+    /// Whether its keys are read from a column.
+    pub fn reads_a_column(&self) -> bool {
+        let (Self::Keys(key) | Self::OwnedBy { key, .. }) = self.unordered() else { return false };
+        matches!(key, Operand::Column { .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,4 +113,11 @@ pub enum Operand {
     Param(ColumnId),
     /// The caller's key.
     Caller,
+    /// The key, or list of keys, that a column of one row holds at each frontier. There are none while that row does
+    /// not exist. Only `Scope::Keys`, `Scope::OwnedBy` and another `Column` take their keys from one.
+    Column {
+        table: TableId,
+        key: Box<Operand>,
+        column: ColumnId,
+    },
 }

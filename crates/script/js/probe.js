@@ -87,7 +87,11 @@
 
   /** `selectsFor(q, args)` runs the query's function. */
   globalThis.__zonedb_probe = (selectsFor, builder, params, operands) => {
-    const q = { ...builder, caller: placeholder(builder.caller, "the caller") };
+    const row = (on, key) => {
+      const columns = Object.entries(builder.row(on, key));
+      return Object.fromEntries(columns.map(([name, column]) => [name, placeholder(column, `\`${name}\``)]));
+    };
+    const q = { ...builder, row, caller: placeholder(builder.caller, "the caller") };
     const args = Object.fromEntries(
       params.map(({ name }) => [name, placeholder(operands[name], `\`${name}\``)]),
     );

@@ -257,6 +257,10 @@ declare module "zonedb" {
     readonly __argument: T;
   }
   type Operand<T> = T | Argument<T>;
+  /** Stands for what a column of one row holds at each moment. Pass it on, without testing or reading it. */
+  export interface Column<T> {
+    readonly __column: T;
+  }
 
   export interface Select {
     /** Narrows the tables to those named, unless the argument is null. */
@@ -271,11 +275,17 @@ declare module "zonedb" {
     };
     /** From `min` up to, and not including, `max`. */
     inside(min: Operand<Point>, max: Operand<Point>): Scoped;
-    keys(keys: Operand<Key> | Operand<Key[]>): Scoped;
-    ownedBy(table: AnyTable, key: Operand<Key>): Scoped;
+    keys(keys: Operand<Key> | Operand<Key[]> | Column<Key | Key[] | null>): Scoped;
+    ownedBy(table: AnyTable, key: Operand<Key> | Column<Key | null>): Scoped;
   }
   export interface Scoped extends Select {
     readonly __scoped: true;
+    /** By the key, or a number or string that the query shows. Nulls come last, and equal values go by key. */
+    orderBy(column: string, direction?: "asc" | "desc"): Ordered;
+  }
+  export interface Ordered extends Scoped {
+    /** Only the first rows of those that pass the filters, unless the argument is null. */
+    limit(count: Operand<number | null>): Scoped;
   }
   export interface Around extends Scoped {
     /** Only that many, of those that pass the filters. */
@@ -284,6 +294,11 @@ declare module "zonedb" {
   export interface QueryBuilder {
     readonly caller: Argument<Key>;
     from(...tables: Source[]): Unscoped;
+    /** A row whose columns aim `.ownedBy()` or `.keys()`. The query turns when the column changes. */
+    row<T extends AnyTable>(
+      table: T,
+      key: Operand<Key> | Column<Key | null>,
+    ): { readonly [C in Exclude<keyof Row<T>, "id">]: Column<Row<T>[C]> };
   }
 
   /** What clients may watch. `build` runs once, when the game is published. A list of selects is their union. */

@@ -132,7 +132,7 @@ function runnable(run) {
 
 class Source {
   constructor(table, shown, names) {
-    Object.assign(this, { table: table.number, shown, names });
+    Object.assign(this, { table: table.number, fields: table.spec.table, shown, names });
   }
 }
 
@@ -263,7 +263,38 @@ class Operand {
   }
 }
 
-const operand = (value) => (value instanceof Operand ? value.spec : { constant: value ?? null });
+function operand(value) {
+  need(
+    !(value instanceof Operand && value.spec.column),
+    "only .ownedBy(), .keys() and q.row() take a column of q.row(): give the others an argument or a constant",
+  );
+  return value instanceof Operand ? value.spec : { constant: value ?? null };
+}
+
+/** An operand that may also be a column of `q.row()`: one that holds a key or, if `takesList`, a list of them. */
+function keyOperand(value, takesList = false) {
+  if (!(value instanceof Operand && value.spec.column)) return operand(value);
+  need(
+    value.holds === "key" || (takesList && value.holds.list === "key"),
+    `\`${value.spec.column[2]}\` cannot aim this query: declare it as t.key(), or for .keys() as t.list(t.key())`,
+  );
+  return value.spec;
+}
+
+/** Checks that clients can sort one of a select's tables by a column. */
+function needOrder({ fields, shown, names }, column) {
+  const index = fields.findIndex(({ name }) => name === column);
+  need(index >= 0, `.orderBy() needs a column that each of its tables has, and one has no \`${column}\``);
+  const { kind } = fields[index];
+  need(
+    kind.int || ["float", "key", "string"].includes(kind),
+    `\`${column}\` has no order: order by a number, a key or a string`,
+  );
+  need(
+    index === 0 || names.includes(column) === shown,
+    `clients sort by \`${column}\`, so this query must show it`,
+  );
+}
 
 class Select {
   constructor(spec) {
@@ -288,19 +319,35 @@ class Select {
   }
   nearest(count) {
     need(this.spec.scope?.within, ".nearest() follows .within(radius).of(...)");
+    need(!this.spec.order?.limit, "a select takes .nearest() or .limit(), not both");
     return new Select({
       ...this.spec,
       scope: { within: { ...this.spec.scope.within, nearest: operand(count) } },
     });
   }
+  orderBy(column, direction = "asc") {
+    need(!this.spec.order, "a select has one .orderBy(), and rows with equal values are ordered by key");
+    need(["asc", "desc"].includes(direction), 'the direction of .orderBy() is "asc" or "desc"');
+    this.spec.sources.forEach((source) => needOrder(source, column));
+    return new Select({ ...this.spec, order: { column, descending: direction === "desc" } });
+  }
+  limit(count) {
+    need(this.spec.order, ".limit() follows .orderBy(column), which says which rows come first");
+    need(!this.spec.scope?.within?.nearest, "a select takes .nearest() or .limit(), not both");
+    need(
+      count == null || count instanceof Operand || (Number.isSafeInteger(count) && count >= 1),
+      ".limit() takes a whole number, at least 1",
+    );
+    return new Select({ ...this.spec, order: { ...this.spec.order, limit: operand(count) } });
+  }
   inside(min, max) {
     return scoped(this, { inside: [operand(min), operand(max)] });
   }
   keys(keys) {
-    return scoped(this, { keys: operand(keys) });
+    return scoped(this, { keys: keyOperand(keys, true) });
   }
   ownedBy(owner, key) {
-    return scoped(this, { owned: [numberOf(owner), operand(key)] });
+    return scoped(this, { owned: [numberOf(owner), keyOperand(key)] });
   }
 }
 
@@ -313,9 +360,17 @@ const builder = {
   caller: new Operand("caller"),
   from(...tables) {
     const sources = tables.map((on) =>
-      on instanceof Source ? on : { table: numberOf(on), shown: false, names: [] },
+      on instanceof Source ? on : { table: numberOf(on), fields: on.spec.table, shown: false, names: [] },
     );
     return new Select({ sources, filters: [] });
+  },
+  row(on, key) {
+    const row = [numberOf(on), keyOperand(key)];
+    const column = ({ name, kind }) => [
+      name,
+      Object.assign(new Operand({ column: [...row, name] }), { holds: kind }),
+    ];
+    return Object.fromEntries(on.spec.table.slice(1).map(column));
   },
 };
 

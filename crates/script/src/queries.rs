@@ -3,6 +3,7 @@
 use crate::convert::expected;
 use crate::declare::{self, Number, Purpose, Reading};
 use serde::Deserialize;
+use zonedb_model::order::Order;
 use zonedb_model::query::{Centre, Filter, Operand, QueryDef, Scope, Select, Source, Test};
 use zonedb_model::schema::{Field, Schema, Table, Type};
 use zonedb_model::{ColumnId, ColumnSet, FastSet, TableId};
@@ -13,6 +14,14 @@ pub(crate) struct SelectSpec {
     only: Option<OperandSpec>,
     scope: ScopeSpec,
     filters: Vec<FilterSpec>,
+    order: Option<OrderSpec>,
+}
+
+#[derive(Deserialize)]
+struct OrderSpec {
+    column: String,
+    descending: bool,
+    limit: Option<OperandSpec>,
 }
 
 #[derive(Deserialize)]
@@ -53,6 +62,8 @@ enum OperandSpec {
     /// By its place in the declaration.
     Param(u8),
     Caller,
+    /// A table, the key of one of its rows, and a column's name.
+    Column(Number, Box<OperandSpec>, String),
 }
 
 pub(crate) fn read(
@@ -88,6 +99,13 @@ impl Reader<'_> {
         let tables: Vec<_> =
             spec.sources.iter().map(|source| self.table(source.table)).collect::<Result<_, _>>()?;
         let names = Type::List(Box::new(Type::Text));
+        let mut scope = self.scope(&spec.scope, &tables)?;
+        if let Some(OrderSpec { column, descending, limit }) = &spec.order {
+            let count = Type::Int { min: 0, max: i64::MAX };
+            let limit = limit.as_ref().map(|limit| self.operand(".limit()", limit, &count)).transpose()?;
+            let order = Order { column: column.clone(), descending: *descending, limit };
+            scope = Scope::Ordered { scope: Box::new(scope), order };
+        }
         Ok(Select {
             sources: spec
                 .sources
@@ -96,7 +114,7 @@ impl Reader<'_> {
                 .map(|(spec, table)| source(spec, table))
                 .collect::<Result<_, _>>()?,
             only: spec.only.as_ref().map(|only| self.operand(".only()", only, &names)).transpose()?,
-            scope: self.scope(&spec.scope, &tables)?,
+            scope,
             filters: spec
                 .filters
                 .iter()
@@ -189,6 +207,12 @@ impl Reader<'_> {
                 .get(usize::from(*id))
                 .filter(|param| fits(&param.kind))
                 .map(|param| Operand::Param(param.id)),
+            OperandSpec::Column(table, key, name) => {
+                let (table, key) =
+                    (self.table(*table)?, Box::new(self.required("q.row()", key, &Type::Key)?));
+                let column = table.column_named(name).filter(|column| fits(&column.kind));
+                column.map(|column| Operand::Column { table: table.id, key, column: column.id })
+            }
             OperandSpec::Caller => fits(&Type::Key).then_some(Operand::Caller),
         };
         operand.ok_or_else(|| format!("{user} needs {}", expected(kind)))

@@ -66,13 +66,13 @@ fn constants(schema: &mut Schema) -> impl Iterator<Item = &mut Value> {
                 }
                 Scope::Within { radius, .. } => operands.push(radius),
                 Scope::Rect { min, max } => operands.extend([min, max]),
-                Scope::Keys(_) | Scope::OwnedBy { .. } => {}
+                Scope::Keys(_) | Scope::OwnedBy { .. } | Scope::Ordered { .. } => {}
             }
         }
     }
     let operands = operands.into_iter().filter_map(|operand| match operand {
         Operand::Constant(value) => Some(value),
-        Operand::Param(_) | Operand::Caller => None,
+        Operand::Param(_) | Operand::Caller | Operand::Column { .. } => None,
     });
     fields.into_iter().filter_map(|field| field.default.as_mut()).chain(operands)
 }

@@ -59,6 +59,7 @@ fn extended() -> String {
         DRIFTMERE,
         include_str!("extension.ts"),
         include_str!("exchanges.ts"),
+        include_str!("ordered.ts"),
     ]
     .concat()
 }

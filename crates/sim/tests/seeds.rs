@@ -111,6 +111,16 @@ fn it_finds_acknowledging_before_the_sync() {
 }
 
 #[test]
+fn it_finds_a_limit_that_is_not_filled_up_again() {
+    is_found(Bug::LimitIgnoresRemovals, &["R6"]);
+}
+
+#[test]
+fn it_finds_changes_that_outlast_access() {
+    is_found(Bug::ChangesOutlastAccess, &["R7"]);
+}
+
+#[test]
 fn it_finds_feeding_uncommitted_entries() {
     is_found(Bug::FeedUncommitted, &["C2"]);
 }

@@ -14,9 +14,11 @@
 //! | `accounts` | the sums of calls, over the parts of a run | C3 |
 //! | `streams` | the changes in a frame | S1 to S7, C2, C4 |
 //! | `results` | the results after a frame | R1 to R5 |
+//! | `aims` | the results of queries with a limit, or aimed by a column | R6, R7 |
 //! | `progress` | what was late or never came | L1 to L3 |
 
 mod accounts;
+mod aims;
 mod answers;
 mod borders;
 mod exchanges;
@@ -142,6 +144,8 @@ fn check_step(step: &Step, caches: &mut Caches, verdict: &mut Verdict) {
     results::r3_never_twice(step, &flaws, verdict);
     results::r4_never_nowhere(step, &flaws, verdict);
     results::r5_forward(step, &flaws, verdict);
+    aims::r6_first_rows(step, &flaws, verdict);
+    aims::r7_access_follows_the_column(step, &flaws, verdict);
     progress::frame_was_prompt(step, verdict);
     let counts = &mut verdict.counts;
     counts.frames += 1;

@@ -2,7 +2,7 @@
 
 use crate::calls::CallStory;
 use crate::stream::{Step, Stream};
-use crate::truth::{Due, History, Shape};
+use crate::truth::{Due, Held, History, Shape};
 use crate::{Promise, Setting, Verdict, Violation};
 use std::time::Duration;
 use zonedb_model::{Frontier, Moment, ShardId, Timestamp};
@@ -37,8 +37,20 @@ pub fn l1_converges(stream: &Stream, verdict: &mut Verdict) {
             let what = format!("subscription {id} went quiet, still owed {} changes", debt.dues.len());
             stuck(Promise::L1.broken(what).row(first.id()).at(first.at()));
         }
-        let around = watch.lenses().iter().filter(|lens| matches!(lens.shape, Shape::Around { .. }));
-        for centre in around.flat_map(|lens| lens.anchors()).filter_map(|id| stream.cut.as_ref()?.row(*id)) {
+        let aimed = watch.lenses().iter().zip(&stream.watches[&watch.subscription.id].1);
+        for (row, column) in aimed.clone().flat_map(|(lens, aim)| lens.columns_read(aim)) {
+            let Some(Held { timeline, version }) = stream.cut.as_ref().and_then(|cut| cut.row(row)) else {
+                continue;
+            };
+            let last = timeline.resident(row, end.get(timeline.shard).unwrap_or_default());
+            if last.is_some_and(|last| column.read(&last.cells) != column.read(&version.cells)) {
+                stuck(Promise::L1.broken(format!("subscription {id} never followed its column")).row(row));
+            }
+        }
+        let around = aimed.filter(|(lens, _)| matches!(lens.shape, Shape::Around { .. }));
+        for centre in
+            around.flat_map(|(lens, aim)| lens.anchors(aim)).filter_map(|id| stream.cut.as_ref()?.row(id))
+        {
             let (timeline, version) = (centre.timeline, centre.version);
             let mut later = timeline.versions_between(
                 version.id,

@@ -52,11 +52,11 @@ pub fn r2_one_frontier(step: &Step, verdict: &mut Verdict) {
                 format!("subscription {} touches shard {shard}, which the frontier lacks", part.id().0);
             verdict.add(Violation { row, ..step.breaks(Promise::R2, what) });
         }
-        let anchors = part.watch.lenses().iter().flat_map(|lens| lens.anchors());
-        for id in anchors.filter(|id| cut.row(**id).is_none() && !is_known_absent(step, part, cut, **id)) {
+        let anchors = part.watch.lenses().iter().zip(&part.aims).flat_map(|(lens, aim)| lens.anchors(aim));
+        for id in anchors.filter(|id| cut.row(*id).is_none() && !is_known_absent(step, part, cut, *id)) {
             verdict.add(
                 step.breaks(Promise::R2, "the frontier lacks the shard that holds this row, or its home")
-                    .row(*id),
+                    .row(id),
             );
         }
     }
@@ -66,7 +66,7 @@ pub fn r2_one_frontier(step: &Step, verdict: &mut Verdict) {
 fn touched<'a>(step: &'a Step, part: &'a Part) -> impl Iterator<Item = (Option<RowId>, ShardId)> {
     let aims = part.watch.lenses().iter().zip(&part.aims).filter(|(lens, _)| !lens.is_blind());
     let zones =
-        aims.flat_map(|(_, aim)| aim.zones(&step.stream.history.setting.grid)).map(|zone| (None, zone));
+        aims.flat_map(|(_, aim)| aim.area.zones(&step.stream.history.setting.grid)).map(|zone| (None, zone));
     let followed = part.debt.iter().filter(|_| !part.is_fresh()).flat_map(|debt| {
         let ends = debt.followed.iter().flat_map(|Held { timeline, version }| {
             [Some(timeline.shard), version.bound().map(|(to, _)| to)]

@@ -11,7 +11,34 @@ use zonedb_protocol::Subscription;
 #[derive(Clone, Debug)]
 pub struct Lens {
     tables: Vec<Shown>,
+    /// If the keys are read from a column, this names none, and each `Aim` has a shape of its own.
     pub shape: Shape,
+    reference: Option<Reference>,
+    limit: Option<Limit>,
+}
+
+/// The columns that give a select its keys: each holds the key of the next one's row.
+#[derive(Clone, Debug)]
+struct Reference {
+    first_key: Key,
+    columns: Vec<(TableId, Field)>,
+    owner: Option<TableId>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Limit {
+    count: usize,
+    descending: bool,
+}
+
+/// Where a select points at one frontier.
+#[derive(Clone, Debug)]
+pub struct Aim {
+    pub area: Area,
+    /// What a column names, and the rows that were read to find that out.
+    named: Option<(Shape, Vec<RowId>)>,
+    /// The value and id of the last row of a result that has reached its limit.
+    cutoff: Option<(Value, RowId)>,
 }
 
 #[derive(Clone, Debug)]
@@ -19,6 +46,8 @@ struct Shown {
     table: TableId,
     columns: ColumnSet,
     tests: Vec<(Field, Test, Value)>,
+    /// The column that it is ordered by, unless that is the key.
+    ordered_by: Option<Field>,
 }
 
 #[derive(Clone, Debug)]
@@ -37,7 +66,7 @@ pub enum Middle {
 
 /// Where an area lies at one frontier.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Aim {
+pub enum Area {
     /// The lens is not an area, or its centre is nowhere.
     Nowhere,
     Rect(Rect),
@@ -49,7 +78,7 @@ pub enum Aim {
     },
 }
 
-impl Aim {
+impl Area {
     fn disc(centre: Point, radius_mm: i32) -> Self {
         Self::Disc { centre, radius_mm, last: (u64::from(radius_mm.unsigned_abs()).pow(2), RowId::LAST) }
     }
@@ -83,6 +112,7 @@ impl Lens {
         let query = schema.query_named(&subscription.query)?;
         let value = |operand: &Operand| match operand {
             Operand::Constant(value) => value.clone(),
+            Operand::Column { .. } => Value::Null,
             Operand::Caller => Value::Int(caller.0 as i64),
             Operand::Param(id) => {
                 let param = query.params.iter().find(|param| param.id == *id);
@@ -105,10 +135,44 @@ impl Lens {
             let tests = select.filters.iter().filter(|filter| !is_off(filter)).map(|filter| {
                 Some((table.column_named(&filter.column)?.clone(), filter.test, value(&filter.value)))
             });
-            Some(Shown { table: table.id, columns: source.columns, tests: tests.collect::<Option<_>>()? })
+            let ordered_by =
+                select.scope.order().and_then(|order| table.column_named(&order.column)).cloned();
+            Some(Shown {
+                table: table.id,
+                columns: source.columns,
+                ordered_by,
+                tests: tests.collect::<Option<_>>()?,
+            })
         };
         let tables: Vec<_> = select.sources.iter().filter_map(shown).collect();
-        Some(Self { shape: shape(&select.scope, &tables, value)?, tables })
+        let limit = select.scope.order().and_then(|order| {
+            let count = usize::try_from(value(order.limit.as_ref()?).as_int()?).ok()?;
+            Some(Limit { count, descending: order.descending })
+        });
+        if select.scope.reads_a_column() {
+            let reference = Some(reference(schema, select.scope.unordered(), value)?);
+            return Some(Self { shape: Shape::Rows(Vec::new()), tables, reference, limit });
+        }
+        Some(Self { shape: shape(&select.scope, &tables, value)?, tables, reference: None, limit })
+    }
+
+    pub fn has_limit(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    pub fn reads_a_column(&self) -> bool {
+        self.reference.is_some()
+    }
+
+    /// Its shape at the frontier of `aim`.
+    pub fn shape<'s>(&'s self, aim: &'s Aim) -> &'s Shape {
+        aim.named.as_ref().map_or(&self.shape, |(shape, _)| shape)
+    }
+
+    /// The rows that were read to aim it, each with the column that was read.
+    pub fn columns_read<'s>(&'s self, aim: &'s Aim) -> impl Iterator<Item = (RowId, &'s Field)> {
+        let columns = self.reference.iter().flat_map(|reference| &reference.columns).map(|(_, field)| field);
+        aim.named.iter().flat_map(|(_, read)| read).copied().zip(columns)
     }
 
     pub fn is_blind(&self) -> bool {
@@ -124,12 +188,29 @@ impl Lens {
     /// `point` is the version's own.
     #[inline]
     pub fn matches(&self, aim: &Aim, version: &Version, point: Option<Point>) -> bool {
-        let in_scope = match &self.shape {
+        let in_scope = match self.shape(aim) {
             Shape::Rows(ids) => ids.contains(&version.id),
             Shape::OwnedBy(owner) => version.place() == Place::With(*owner),
-            _ => point.is_some_and(|point| aim.covers(version.id, point)),
+            _ => point.is_some_and(|point| aim.area.covers(version.id, point)),
         };
-        in_scope && self.admits(version)
+        let is_within = |cutoff| self.compare(&self.sort_key(version), cutoff).is_le();
+        in_scope && self.admits(version) && aim.cutoff.as_ref().is_none_or(is_within)
+    }
+
+    fn sort_key(&self, version: &Version) -> (Value, RowId) {
+        let shown = self.tables.iter().find(|shown| shown.table == version.id.table());
+        let column = shown.and_then(|shown| shown.ordered_by.as_ref());
+        (column.map_or(Value::Int(version.id.key().0 as i64), |it| it.read(&version.cells)), version.id)
+    }
+
+    fn compare(&self, (one, one_id): &(Value, RowId), (other, other_id): &(Value, RowId)) -> Ordering {
+        let class = |value: &Value| (*value == Value::Null, matches!(value, Value::Text(_)));
+        let order = match (one, other) {
+            (Value::Text(one), Value::Text(other)) => one.bytes().take(64).cmp(other.bytes().take(64)),
+            _ => one.as_number().partial_cmp(&other.as_number()).expect("floats are finite"),
+        };
+        let order = if self.limit.is_some_and(|limit| limit.descending) { order.reverse() } else { order };
+        class(one).cmp(&class(other)).then(order).then(one_id.cmp(other_id))
     }
 
     fn admits(&self, version: &Version) -> bool {
@@ -140,28 +221,56 @@ impl Lens {
     }
 
     /// The rows that decide which shards a frontier needs, beside its area.
-    pub fn anchors(&self) -> &[RowId] {
-        match &self.shape {
+    pub fn anchors<'s>(&'s self, aim: &'s Aim) -> impl Iterator<Item = RowId> {
+        let named: &[RowId] = match self.shape(aim) {
             Shape::Around { centre: Middle::Row(id), .. } | Shape::OwnedBy(id) => std::slice::from_ref(id),
             Shape::Rows(ids) => ids,
             _ => &[],
-        }
+        };
+        named.iter().copied().chain(self.columns_read(aim).map(|(row, _)| row))
     }
 
     pub fn aim(&self, cut: &Cut) -> Aim {
+        let named = self.reference.as_ref().map(|reference| self.named_by(reference, cut));
+        let mut aim = Aim { area: self.area(cut), named, cutoff: None };
+        if let Some(Limit { count, .. }) = self.limit {
+            let mut rows = Vec::new();
+            self.rows(cut, &aim, &mut rows);
+            let mut keys: Vec<_> = rows.iter().map(|held| self.sort_key(held.version)).collect();
+            keys.sort_by(|one, other| self.compare(one, other));
+            aim.cutoff = count.checked_sub(1).and_then(|last| keys.into_iter().nth(last));
+        }
+        aim
+    }
+
+    fn named_by(&self, reference: &Reference, cut: &Cut) -> (Shape, Vec<RowId>) {
+        let (mut value, mut read) = (Value::Int(reference.first_key.0 as i64), Vec::new());
+        for (table, column) in &reference.columns {
+            let Some(id) = key(&value).map(|key| RowId::new(*table, key)) else { break };
+            read.push(id);
+            value = cut.row(id).map_or(Value::Null, |held| column.read(&held.version.cells));
+        }
+        let shape = match reference.owner {
+            Some(table) => key(&value).map(|key| Shape::OwnedBy(RowId::new(table, key))),
+            None => rows(value, &self.tables),
+        };
+        (shape.unwrap_or(Shape::Rows(Vec::new())), read)
+    }
+
+    fn area(&self, cut: &Cut) -> Area {
         let (centre, radius_mm, nearest) = match self.shape {
-            Shape::Rect(rect) => return Aim::Rect(rect),
-            Shape::Rows(_) | Shape::OwnedBy(_) => return Aim::Nowhere,
+            Shape::Rect(rect) => return Area::Rect(rect),
+            Shape::Rows(_) | Shape::OwnedBy(_) => return Area::Nowhere,
             Shape::Around { centre, radius_mm, nearest } => (centre, radius_mm, nearest),
         };
         let centre = match centre {
             Middle::Point(point) => Some(point),
             Middle::Row(id) => cut.row(id).and_then(|held| held.version.point()),
         };
-        let Some(centre) = centre else { return Aim::Nowhere };
+        let Some(centre) = centre else { return Area::Nowhere };
         match nearest.and_then(|count| self.kth(cut, centre, radius_mm, count)) {
-            Some(last) => Aim::Disc { centre, radius_mm, last },
-            None => Aim::disc(centre, radius_mm),
+            Some(last) => Area::Disc { centre, radius_mm, last },
+            None => Area::disc(centre, radius_mm),
         }
     }
 
@@ -171,7 +280,7 @@ impl Lens {
         [radius_mm / 16, radius_mm / 8, radius_mm / 4, radius_mm / 2, radius_mm].into_iter().find_map(
             |reach| {
                 found.clear();
-                self.in_area(cut, &Aim::disc(centre, reach), |held, point| {
+                self.in_area(cut, &Area::disc(centre, reach), |held, point| {
                     found.push((centre.distance_squared(point), held.version.id));
                 });
                 let index = count.checked_sub(1).filter(|index| *index < found.len())?;
@@ -182,20 +291,25 @@ impl Lens {
 
     /// The result over the true state.
     pub fn rows<'a>(&self, cut: &Cut<'a>, aim: &Aim, out: &mut Vec<Held<'a>>) {
-        let admitted = |held: &Held| self.admits(held.version);
-        match &self.shape {
+        let is_within = |held: &Held| {
+            aim.cutoff
+                .as_ref()
+                .is_none_or(|cutoff| self.compare(&self.sort_key(held.version), cutoff).is_le())
+        };
+        let admitted = |held: &Held| self.admits(held.version) && is_within(held);
+        match self.shape(aim) {
             Shape::Around { nearest: Some(0), .. } => {}
             Shape::Rows(ids) => out.extend(ids.iter().filter_map(|id| cut.row(*id)).filter(admitted)),
             Shape::OwnedBy(owner) => out.extend(cut.owned_by(*owner).filter(admitted)),
-            _ => self.in_area(cut, aim, |held, _| out.push(held)),
+            _ => self.in_area(cut, &aim.area, |held, _| out.extend(Some(held).filter(is_within))),
         }
     }
 
-    fn in_area<'a>(&self, cut: &Cut<'a>, aim: &Aim, mut each: impl FnMut(Held<'a>, Point)) {
+    fn in_area<'a>(&self, cut: &Cut<'a>, aim: &Area, mut each: impl FnMut(Held<'a>, Point)) {
         let bounds = match *aim {
-            Aim::Nowhere => return,
-            Aim::Rect(rect) => rect,
-            Aim::Disc { centre, last: (squared, _), .. } => Rect::around(centre, squared.isqrt() as i32),
+            Area::Nowhere => return,
+            Area::Rect(rect) => rect,
+            Area::Disc { centre, last: (squared, _), .. } => Rect::around(centre, squared.isqrt() as i32),
         };
         for shown in &self.tables {
             cut.within(shown.table, bounds, |held, point| {
@@ -209,7 +323,6 @@ impl Lens {
 }
 
 fn shape(scope: &Scope, tables: &[Shown], value: &impl Fn(&Operand) -> Value) -> Option<Shape> {
-    let key = |value: &Value| Some(Key(u64::try_from(value.as_int()?).ok()?));
     let row = |table: &TableId, operand| Some(RowId::new(*table, key(&value(operand))?));
     Some(match scope {
         Scope::Within { centre, radius, nearest } => Shape::Around {
@@ -224,18 +337,40 @@ fn shape(scope: &Scope, tables: &[Shown], value: &impl Fn(&Operand) -> Value) ->
             Shape::Rect(Rect { min: value(min).as_point()?, max: value(max).as_point()? })
         }
         Scope::OwnedBy { table, key } => Shape::OwnedBy(row(table, key)?),
-        Scope::Keys(keys) => {
-            let keys: Vec<Key> = match value(keys) {
-                Value::List(keys) => keys.iter().map(key).collect::<Option<_>>()?,
-                one => vec![key(&one)?],
-            };
-            let in_each_table = |key| tables.iter().map(move |shown| RowId::new(shown.table, key));
-            let mut ids: Vec<_> = keys.into_iter().flat_map(in_each_table).collect();
-            ids.sort_unstable();
-            ids.dedup();
-            Shape::Rows(ids)
-        }
+        Scope::Keys(keys) => rows(value(keys), tables)?,
+        Scope::Ordered { scope, .. } => shape(scope, tables, value)?,
     })
+}
+
+fn key(value: &Value) -> Option<Key> {
+    Some(Key(u64::try_from(value.as_int()?).ok()?))
+}
+
+/// The rows with one key, or with a list of them.
+fn rows(keys: Value, tables: &[Shown]) -> Option<Shape> {
+    let keys: Vec<Key> = match keys {
+        Value::List(keys) => keys.iter().map(key).collect::<Option<_>>()?,
+        one => vec![key(&one)?],
+    };
+    let in_each_table = |key| tables.iter().map(move |shown| RowId::new(shown.table, key));
+    let mut ids: Vec<_> = keys.into_iter().flat_map(in_each_table).collect();
+    ids.sort_unstable();
+    ids.dedup();
+    Some(Shape::Rows(ids))
+}
+
+fn reference(schema: &Schema, scope: &Scope, value: &impl Fn(&Operand) -> Value) -> Option<Reference> {
+    let (mut operand, owner) = match scope {
+        Scope::Keys(keys) => (keys, None),
+        Scope::OwnedBy { table, key } => (key, Some(*table)),
+        _ => return None,
+    };
+    let mut columns = Vec::new();
+    while let Operand::Column { table, key, column } = operand {
+        columns.insert(0, (*table, schema.table(*table)?.column(*column)?.clone()));
+        operand = key;
+    }
+    Some(Reference { first_key: key(&value(operand))?, columns, owner })
 }
 
 fn passes(cell: &Value, test: Test, value: &Value) -> bool {

@@ -48,13 +48,19 @@ pub struct Debt<'a> {
 }
 
 impl<'a> Debt<'a> {
-    pub fn add(&mut self, lens: &Lens, aim: &Aim, from: &Cut<'a>, end: &Frontier) {
+    /// `next` is the aim at the frame's frontier, if there is a frame. What a column no longer names there is owed nothing.
+    pub fn add(&mut self, lens: &Lens, aim: &Aim, next: Option<&Aim>, from: &Cut<'a>, end: &Frontier) {
+        let is_kept = |id: &RowId| match lens.shape(next.filter(|_| lens.reads_a_column()).unwrap_or(aim)) {
+            Shape::Rows(ids) => ids.binary_search(id).is_ok(),
+            shape => matches!(shape, Shape::OwnedBy(owner) if owner == id),
+        };
         let mut reckoning = Reckoning { debt: self, lens, aim, from, end, passed: Vec::new() };
-        match &lens.shape {
+        match lens.shape(aim) {
             Shape::Around { nearest: Some(0), .. } => {}
             Shape::Around { .. } | Shape::Rect(_) => reckoning.area(),
-            Shape::Rows(ids) => ids.iter().for_each(|id| reckoning.key(*id)),
-            Shape::OwnedBy(owner) => reckoning.owner(*owner),
+            Shape::Rows(ids) => ids.iter().filter(|id| is_kept(id)).for_each(|id| reckoning.key(*id)),
+            Shape::OwnedBy(owner) if is_kept(owner) => reckoning.owner(*owner),
+            Shape::OwnedBy(_) => {}
         }
     }
 }
@@ -85,7 +91,7 @@ impl<'a> Reckoning<'a, '_> {
             for index in timeline.edits_between(after, last) {
                 let edit = timeline.edit(index);
                 let inside =
-                    |point: Option<Point>| point.is_some_and(|point| self.aim.covers(edit.id, point));
+                    |point: Option<Point>| point.is_some_and(|point| self.aim.area.covers(edit.id, point));
                 let was_in_transit =
                     matches!(edit.kind, Kind::Arrive(source) if self.from.frontier.contains(source));
                 if edit.points().into_iter().any(inside) && !was_in_transit {
@@ -177,7 +183,8 @@ impl<'a> Reckoning<'a, '_> {
                 self.owe(timeline, index, edit.before());
             }
             let Some(version) = edit.after().map(|index| timeline.version(index)) else { return };
-            if matches!(self.lens.shape, Shape::OwnedBy(owner) if version.place() != Place::With(owner)) {
+            if matches!(self.lens.shape(self.aim), Shape::OwnedBy(owner) if version.place() != Place::With(*owner))
+            {
                 return;
             }
             held = Held { timeline, version };

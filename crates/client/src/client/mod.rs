@@ -265,6 +265,11 @@ impl Subscription {
         row::all(&self.client.shared.lock().core, self.id)
     }
 
+    /// One table's rows in the order of the query's `.orderBy()`, or by key if it has none.
+    pub fn sorted(&self, table: &str) -> Vec<Row> {
+        row::sorted(&self.client.shared.lock().core, self.id, table)
+    }
+
     pub fn row(&self, table: &str, key: Key) -> Option<Row> {
         row::one(&self.client.shared.lock().core, self.id, table, key)
     }

@@ -86,6 +86,18 @@ pub(super) fn all(core: &Core, subscription: SubscriptionId) -> Vec<Row> {
     rows
 }
 
+/// One table's rows in the order of the query's `.orderBy()`, or by key if it has none.
+pub(super) fn sorted(core: &Core, subscription: SubscriptionId, table: &str) -> Vec<Row> {
+    let (schema, mut rows) = (core.schema_of_results(), all(core, subscription));
+    rows.retain(|row| row.table() == table);
+    let query = core.wanted(subscription).and_then(|wanted| schema.query_named(&wanted.query));
+    let key = schema.table_named(table).and_then(|table| Some(query?.order(table.id)?.of(table)));
+    if let Some(key) = key {
+        rows.sort_by_cached_key(|row| key.rank(row.id, &row.cells));
+    }
+    rows
+}
+
 pub(super) fn one(core: &Core, subscription: SubscriptionId, table: &str, key: Key) -> Option<Row> {
     let schema = core.schema_of_results();
     let id = RowId::new(schema.table_named(table)?.id, key);

@@ -3,6 +3,7 @@
 //! After a deliberate change: `UPDATE_VECTORS=1 cargo test -p zonedb-client --test vectors`.
 
 mod failover;
+mod ordered;
 mod recorder;
 mod version_2;
 
@@ -385,7 +386,8 @@ fn the_shared_vectors_are_what_this_client_does() {
         .chain(slow_starts())
         .chain([bad_arguments(), settling()])
         .chain(failover::scenes())
-        .chain(version_2::scenes());
+        .chain(version_2::scenes())
+        .chain([ordered::scene()]);
     let scenes: Vec<_> = scenes.map(|scene| scene.finish()).collect();
     let text = format!("[\n{}\n]\n", scenes.join(",\n"));
     serde_json::from_str::<Json>(&text).unwrap();

@@ -187,6 +187,19 @@ impl Scene {
         self.record(json!(["subscribe", name, args]))
     }
 
+    /// Checks the order of the keys in a result of one table.
+    pub fn sorted(&mut self, id: u32, keys: &[u64]) -> &mut Self {
+        let (subscription, rows) = self.core.results().find(|(it, _)| it.id.0 == id).unwrap();
+        let (name, schema) = (subscription.query.clone(), &self.schema);
+        let rank = |(row, cells): (RowId, CellsRef)| {
+            let order = schema.query_named(&name).unwrap().order(row.table()).unwrap();
+            order.of(schema.table(row.table()).unwrap()).rank(row, &cells.to_cells())
+        };
+        let ranks: std::collections::BTreeSet<_> = rows.iter().map(rank).collect();
+        assert_eq!(Vec::from_iter(ranks.iter().map(|rank| rank.id.key().0)), keys);
+        self.record(json!(["sorted", id, name, keys]))
+    }
+
     pub fn unsubscribe(&mut self, id: u32) -> &mut Self {
         self.core.unsubscribe(SubscriptionId(id));
         self.record(json!(["unsubscribe", id]))

@@ -202,7 +202,7 @@ impl Connection {
         Ok(())
     }
 
-    /// Asks where the next few of the starting subscriptions' anchors are.
+    /// Asks where the next few of the rows are that the stream is about to follow.
     fn search(&mut self, cx: &mut Context, services: &mut Services) {
         let rows = self.stream.take_searches(SEARCHES_AT_ONCE - self.searches_under_way);
         self.searches_under_way += rows.len();
@@ -275,6 +275,17 @@ impl Connection {
                 self.stream.reset(Reset::Expired);
             }
             Lack::Search(row) => self.stream.end_search(row, None),
+            Lack::Rows(rows) => {
+                let rates = services.fairness.rates(self.caller, cx.config.limits_of(self.is_guest));
+                self.stream.want_rows(&rows, || rates.anchors.take(cx.now));
+                self.search(cx, services);
+                return None;
+            }
+            Lack::Room(id) => {
+                self.stream.remove(id);
+                let why = "a column names more rows than this query, or this connection, may follow";
+                self.fail(cx, id, Error::new(ErrorCode::Limit, why));
+            }
         }
         self.is_urgent = true;
         None

@@ -134,6 +134,10 @@ impl Mirror {
             Some(version) => self.rows.insert(id, version),
             None => self.rows.remove(&id),
         };
+        if !self.sorted.is_empty() {
+            let [old, new] = [old.as_ref(), self.rows.get(&id)].map(|row| row.map(|row| &row.cells));
+            self.sorted.update(id, old, new);
+        }
         match (old.as_ref().map(|version| version.cells.place()), to) {
             (from, to) if from == to => {}
             (Some(Place::At(from)), Some(Place::At(to))) => self.buckets(id.table()).shift(id, from, to),

@@ -11,11 +11,13 @@ mod history;
 mod index;
 mod picture;
 mod reel;
+mod sorted;
 mod timeline;
 
 pub use history::{Event, History, Kind, Mark, Packed, Spot, Version};
 pub use index::Clue;
 pub use picture::Picture;
+pub use sorted::{Extent, SortedBy};
 
 use buckets::Buckets;
 use std::collections::{BTreeSet, VecDeque};
@@ -35,6 +37,7 @@ pub struct Mirror {
     placed: Vec<Buckets>,
     /// Each owned row, after its owner and its table.
     owned: BTreeSet<(RowId, TableId, RowId)>,
+    sorted: sorted::SortedIndexes,
     /// Rows in transit, each with the position of its departure.
     departed: Vec<(Transit, Position)>,
     /// The same for those since released, each with the position of its release, in that order.
@@ -71,6 +74,7 @@ impl Mirror {
             rows: FastMap::default(),
             placed: Vec::new(),
             owned: BTreeSet::new(),
+            sorted: Default::default(),
             departed: Vec::new(),
             released: VecDeque::new(),
             needs: Timeline::default(),

@@ -104,10 +104,10 @@ impl<'s> Lens<'s> {
     pub fn sees(&self, id: RowId, cells: &Cells) -> bool {
         self.selection.reads(id)
             && point_of(Some(cells)).is_some_and(|point| self.covers(id, point))
-            && self.selection.passes(id, cells)
+            && self.selection.passes_filters(id, cells)
     }
 
-    /// Notes the changes from `start` to `end` that match. Returns whether a nearest K must be counted again.
+    /// Notes the changes from `start` to `end` that match. Returns whether a nearest K or a limit must be counted again.
     pub fn changes<'a>(&self, start: &Cut<'a>, end: &Cut<'a>, section: &mut Section<'a, '_>) -> bool {
         let mut is_disturbed = false;
         let tables = &self.selection.tables;
@@ -121,7 +121,7 @@ impl<'s> Lens<'s> {
         is_disturbed
     }
 
-    /// Notes one change of a frame from `start`, if it matches. Returns whether a nearest K must be counted again.
+    /// Notes one change of a frame from `start`, if it matches. Returns whether a nearest K or a limit must be counted again.
     #[inline(always)]
     pub fn change<'a>(
         &self,
@@ -137,14 +137,18 @@ impl<'s> Lens<'s> {
         {
             return false;
         }
+        let mut moves_cutoff = false;
         if selection.is_filtered {
             let passes = |cells: Option<&Cells>| cells.is_some_and(|cells| selection.passes(id, cells));
             let is_same = was && is && !selection.filters_on(id, event.changed);
             is = is && passes(event.new.as_ref());
             was = if is_same { is } else { was && passes(event.old()) };
+            moves_cutoff = selection.moves_cutoff(id, was, is);
         }
         section.change(selection.columns(id), event, was, is);
-        (was != is) | self.region.circle.is_some_and(|(_, (_, last_in_view))| last_in_view == id)
+        (was != is)
+            | moves_cutoff
+            | self.region.circle.is_some_and(|(_, (_, last_in_view))| last_in_view == id)
     }
 
     /// Visits the matching rows within `strip` in the true state at `cut`, each with the shard that has it.

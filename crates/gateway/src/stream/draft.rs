@@ -6,9 +6,10 @@
 use super::area::{Lens, Reach};
 use super::cut::Cut;
 use super::follow::Anchor;
+use super::references::{Keyed, NextPlans};
 use super::scan::{Scan, Turn};
 use super::section::Section;
-use super::survey::{Survey, index_of};
+use super::survey::Survey;
 use super::{Query, Request, Workbench};
 use crate::feeds::Feeds;
 use crate::plan::Scope;
@@ -16,6 +17,7 @@ use crate::work::Step;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::collections::VecDeque;
+use zonedb_model::order::Rank;
 use zonedb_model::{Frontier, ShardId, Sieve, rare};
 use zonedb_protocol::{Ops, SubscriptionId};
 
@@ -89,6 +91,12 @@ pub struct Draft {
     pub has_turned: bool,
     /// The frontier may have a shard that no live query needs, or lack one that an owned row will.
     pub may_shrink: bool,
+    /// The plans whose references have changed.
+    pub next: NextPlans,
+    /// The new cutoffs, each with its subscription and the index of its selection. A later one overrides an earlier.
+    pub cutoffs: Vec<(SubscriptionId, usize, Option<Rank>)>,
+    /// Some scan reads the frame's start, so the mirrors must keep that too.
+    pub reads_start: bool,
 }
 
 /// What writing a draft needs during one turn.
@@ -128,6 +136,8 @@ impl Draft {
         self.unfinished.retain(|section| section.id != id);
         self.snapshots.retain(|other| *other != id);
         self.too_large.retain(|other| *other != id);
+        self.next.0.retain(|(other, _)| *other != id);
+        self.cutoffs.retain(|(other, ..)| *other != id);
         self.may_shrink = true;
     }
 
@@ -158,10 +168,13 @@ impl Draft {
         let (id, room) = (query.subscription.id, self.room(fresh, desk.request));
         let rows = Step::Lookup.within(desk.request.slice);
         while !scans.is_empty() && desk.workbench.bytes.len() <= room {
-            let (selection, scan) = &mut scans[0];
+            let (index, scan) = &mut scans[0];
+            let selections = [&query.plan, self.next.of(query)].map(|plan| &plan.selections[*index]);
             let mut section = Section::resume(&mut desk.workbench.bytes, room);
-            if scan.step(&query.plan.selections[*selection], desk.turn, rows, &mut section) {
-                scans.remove(0);
+            if scan.step(selections, desk.turn, rows, &mut section)
+                && let (index, Scan::Top(top)) = scans.remove(0)
+            {
+                self.cutoffs.push((id, index, top.cutoff));
             }
             if !scans.is_empty() && !desk.has_time() {
                 return self.set_aside(id, scans, desk.workbench);
@@ -211,20 +224,17 @@ impl Draft {
         let (Turn { after: cut, grid, .. }, anchors) = (desk.turn, desk.anchors);
         let mut section = Section::new(&mut desk.workbench.bytes, self.room(true, desk.request));
         let mut scans = Scans::new();
-        for (index, (selection, reach)) in query.plan.selections.iter().zip(&mut query.reaches).enumerate() {
+        let (id, mut reaches) = (query.subscription.id, std::mem::take(&mut query.reaches));
+        for (index, (selection, reach)) in self.next.of(query).selections.iter().zip(&mut reaches).enumerate()
+        {
             match &selection.scope {
-                Scope::Keys(rows) => {
-                    cut.work.add(Step::Lookup, rows.len());
-                    for &id in rows {
-                        let cells = anchors[index_of(anchors, id)].whereabouts.cells(id, cut);
-                        if let Some(cells) = cells.filter(|cells| selection.passes(id, cells)) {
-                            section.enter(selection, id, cells);
-                        }
-                    }
+                Scope::Keys(_) => {
+                    let cutoff = Keyed { selection, anchors, cut }.write(None, &mut section);
+                    self.cutoffs.extend(cutoff.map(|cutoff| (id, index, Some(cutoff))));
                 }
                 Scope::OwnedBy(owner) => {
                     self.may_shrink = true;
-                    scans.push((index, Scan::of_owner(*owner)));
+                    scans.push((index, Scan::of_owner(selection, *owner)));
                 }
                 Scope::Within { .. } | Scope::Rect(_) => {
                     let aim = |reach| Lens::new(selection, anchors, reach, grid).expect("it is by area");
@@ -232,10 +242,11 @@ impl Draft {
                     *reach = selection
                         .nearest()
                         .and_then(|count| aim(None).reach_of(count, None, cut, grid, near));
-                    scans.push((index, Scan::of_region(aim(*reach).region)));
+                    scans.push((index, Scan::of_region(selection, aim(*reach).region)));
                 }
             }
         }
+        query.reaches = reaches;
         scans
     }
 }

@@ -1,21 +1,25 @@
 //! Makes a stream's next frame.
 
-use super::area::{Lens, Reach};
+use super::area::{Lens, Reach, Region};
 use super::cut::Cut;
 use super::draft::{Desk, Draft, Scans, Suspended, Target};
 use super::follow::Anchor;
 use super::owned::Owner;
+use super::references::{Keyed, NextPlans};
 use super::scan::{Scan, Turn};
 use super::section::Section;
 use super::survey::{Survey, index_of};
+use super::top::Top;
 use super::{Lack, Query, Sealer, Stream, Workbench};
 use crate::Limits;
 use crate::feeds::Feeds;
-use crate::mirror::Kind;
+use crate::mirror::{Event, Kind};
 use crate::plan::{Scope, Selection};
 use smallvec::SmallVec;
 use std::time::Duration;
-use zonedb_model::{Cells, Frontier, ShardId, rare};
+use zonedb_model::order::Rank;
+use zonedb_model::planted::Bug;
+use zonedb_model::{Cells, FastSet, Frontier, RowId, ShardId, rare};
 use zonedb_protocol::{Frame, SubscriptionId};
 
 /// What a connection asks of its stream in one turn.
@@ -61,8 +65,15 @@ impl Stream {
         request: &Request,
         workbench: &mut Workbench,
     ) -> Result<Option<Progress>, Lack> {
-        let end = self.suspended.as_ref().and_then(|suspended| suspended.end(request.feeds));
-        let Some(end) = end else {
+        let cuts = self.suspended.as_ref().and_then(|suspended| {
+            let end = suspended.end(request.feeds)?;
+            let start = match suspended.draft.reads_start {
+                true => Cut::exactly(request.feeds, &self.frontier)?,
+                false => end.back_to(&Frontier::default()),
+            };
+            Some((start, end))
+        });
+        let Some((start, end)) = cuts else {
             self.discard_draft();
             if let Some(progress) = self.advance_steadily(request, workbench) {
                 return Ok(Some(progress));
@@ -72,7 +83,7 @@ impl Stream {
         let mut suspended = self.suspended.take().expect("its end has just been found");
         let Suspended { target, draft, .. } = &mut *suspended;
         let reshaped = reshape(&self.frontier, &end, &target.frontier);
-        let turn = turn(&end, reshaped.as_ref(), request);
+        let turn = turn(&start, &end, reshaped.as_ref(), request);
         let mut desk = Desk { turn, anchors: &target.anchors, request, workbench };
         draft.proceed(&self.live, &mut self.starting, &mut desk);
 
@@ -106,22 +117,26 @@ impl Stream {
     ) -> Result<Option<Progress>, Lack> {
         let feeds = request.feeds;
         let cap = self.cap(feeds, &workbench.logs, changes_max);
-        let capped = cap.and_then(|cap| self.survey(feeds, false, Some(cap)).ok());
+        let capped = cap.and_then(|cap| self.survey(feeds, request.limits, false, Some(cap)).ok());
         // A shard that joins may need more of the others than the cap allows. Then the frame must be long.
         let capped = capped.filter(|survey| survey.end.frontier != self.frontier);
+        let capped = capped.filter(|survey| self.may_end_early(survey, feeds, request.limits));
         let (is_cut_short, with_snapshots) = (capped.is_some(), request.with_snapshots && capped.is_none());
-        let survey = capped.map_or_else(|| self.survey(feeds, with_snapshots, None), Ok)?;
+        let mut survey =
+            capped.map_or_else(|| self.survey(feeds, request.limits, with_snapshots, None), Ok)?;
         if is_cut_short {
             rare!("gateway: a frame is cut short");
         }
 
         let old_reaches: SmallVec<[Option<Reach>; 8]> =
             self.live.iter().flat_map(|query| query.reaches.iter().copied()).collect();
-        let reshaped = reshape(&self.frontier, &survey.end, &survey.frontier);
-        let turn = turn(&survey.end, reshaped.as_ref(), request);
-        let mut desk = Desk { turn, anchors: &survey.anchors, request, workbench };
         let mut draft = Draft::default();
-        (draft.has_turned, draft.is_reset) = (reshaped.is_some(), self.reset.is_some());
+        draft.next = std::mem::take(&mut survey.next);
+        let reshaped = reshape(&self.frontier, &survey.end, &survey.frontier);
+        let turn = turn(&survey.start, &survey.end, reshaped.as_ref(), request);
+        let mut desk = Desk { turn, anchors: &survey.anchors, request, workbench };
+        (draft.has_turned, draft.is_reset) =
+            (reshaped.is_some() || !draft.next.0.is_empty(), self.reset.is_some());
         for query in &mut self.live {
             write_live(query, &survey, &self.anchors, &mut draft, &mut desk);
         }
@@ -162,7 +177,7 @@ impl Stream {
         workbench: &mut Workbench,
     ) -> Progress {
         let Target { end, frontier, anchors, may_shrink, held_by, is_cut_short, .. } = target;
-        let Draft { sections, too_large, has_turned, .. } = draft;
+        let Draft { sections, too_large, has_turned, next, cutoffs, .. } = draft;
         let anchors_travelled = !anchors
             .iter()
             .map(|anchor| anchor.whereabouts)
@@ -176,6 +191,9 @@ impl Stream {
                 |query: &mut Query| sections.iter().any(|it| it.subscription == query.subscription.id);
             self.live.extend(self.starting.extract_if(.., has_section));
             self.live.sort_by_key(|query| query.subscription.id);
+        }
+        if !(next.0.is_empty() && cutoffs.is_empty() && self.named.is_empty()) {
+            self.take_aims(next, cutoffs);
         }
         too_large.iter().for_each(|id| _ = self.remove(*id));
         if has_snapshots || draft.may_shrink {
@@ -194,6 +212,26 @@ impl Stream {
         let is_cut_short = is_cut_short || has_snapshots && self.has_snapshots_ready();
         Progress { frame, is_cut_short, held_by, anchors_travelled, too_large }
     }
+
+    /// Gives the live queries the plans and the cutoffs that a finished frame has found for them.
+    fn take_aims(&mut self, next: NextPlans, cutoffs: Vec<(SubscriptionId, usize, Option<Rank>)>) {
+        let index_of =
+            |live: &[Query], id| live.binary_search_by_key(&id, |query| query.subscription.id).ok();
+        for (id, plan) in next.0 {
+            if let Some(query) = index_of(&self.live, id) {
+                self.live[query].plan = plan;
+            }
+        }
+        for (id, selection, cutoff) in cutoffs {
+            let Some(query) = index_of(&self.live, id) else { continue };
+            if let Some(limit) = &mut self.live[query].plan.selections[selection].limit {
+                limit.cutoff = cutoff;
+            }
+        }
+        let (awaited, anchors) = (self.has_snapshots_ready(), &self.anchors);
+        self.named
+            .retain(|row, _| awaited && anchors.binary_search_by_key(row, |anchor| anchor.row).is_err());
+    }
 }
 
 /// If the frontier gains or loses shards: the frame's end over its old ones, and over its new ones.
@@ -205,9 +243,14 @@ fn reshape<'a>(old: &Frontier, end: &Cut<'a>, new: &Frontier) -> Option<[Cut<'a>
     })
 }
 
-fn turn<'c, 'a>(end: &'c Cut<'a>, reshaped: Option<&'c [Cut<'a>; 2]>, request: &Request<'c>) -> Turn<'c, 'a> {
+fn turn<'c, 'a>(
+    start: &'c Cut<'a>,
+    end: &'c Cut<'a>,
+    reshaped: Option<&'c [Cut<'a>; 2]>,
+    request: &Request<'c>,
+) -> Turn<'c, 'a> {
     let (before, after) = reshaped.map_or((end, end), |[before, after]| (before, after));
-    Turn { before, after, grid: &request.feeds.world().grid }
+    Turn { start, before, after, grid: &request.feeds.world().grid }
 }
 
 /// Writes the section of a query that has had its snapshot: its changes, and then the rows that enter and leave.
@@ -218,7 +261,7 @@ fn write_live<'a>(
     draft: &mut Draft,
     desk: &mut Desk<'_, 'a>,
 ) {
-    let (Turn { before, after, grid }, room) = (desk.turn, draft.room(false, desk.request));
+    let (Turn { start, before, after, grid }, room) = (desk.turn, draft.room(false, desk.request));
     let is_reshaped = !std::ptr::eq(before, after);
     if query.plan.is_fixed && !is_reshaped {
         let ops = desk.workbench.changes_of_fixed(&query.plan, &survey.start, &survey.end, room, grid);
@@ -226,18 +269,24 @@ fn write_live<'a>(
     }
 
     let mut section = Section::new(&mut desk.workbench.bytes, room);
+    let (id, mut reaches) = (query.subscription.id, std::mem::take(&mut query.reaches));
+    let selections = query.plan.selections.iter().zip(&draft.next.of(query).selections);
     let mut lenses = SmallVec::<[_; 2]>::new();
-    for (selection, reach) in query.plan.selections.iter().zip(&query.reaches) {
+    for ((selection, next), reach) in selections.clone().zip(&reaches) {
         let lens = Lens::new(selection, old_anchors, *reach, grid);
-        lenses.push(lens.map(|lens| (lens, lens.changes(&survey.start, &survey.end, &mut section))));
-        followed_changes(selection, survey, old_anchors, &mut section);
+        let is_disturbed = match lens {
+            Some(lens) => lens.changes(&survey.start, &survey.end, &mut section),
+            None => followed_changes(selection, next, survey, old_anchors, &mut section),
+        };
+        lenses.push((lens, is_disturbed));
     }
     section.end_changes();
 
     let mut scans = Scans::new();
-    let selections = query.plan.selections.iter().zip(&mut query.reaches).zip(lenses);
-    for (index, ((selection, reach), old)) in selections.enumerate() {
-        if let Some((old, is_disturbed)) = old {
+    for (index, (((selection, next), reach), (old, is_disturbed))) in
+        selections.zip(&mut reaches).zip(lenses).enumerate()
+    {
+        if let Some(old) = old {
             let aim = |reach| Lens::new(selection, &survey.anchors, reach, grid).expect("it is by area");
             let mut new = aim(*reach);
             if let Some(count) =
@@ -246,44 +295,77 @@ fn write_live<'a>(
                 *reach = aim(None).reach_of(count, *reach, after, grid, &mut desk.workbench.near);
                 new = aim(*reach);
             }
-            if is_reshaped || new.region != old.region {
-                draft.has_turned = true;
-                scans.extend(Scan::of_turn(old.region, new.region, is_reshaped).map(|scan| (index, scan)));
+            let has_turned = is_reshaped || new.region != old.region;
+            draft.has_turned |= has_turned;
+            match &selection.limit {
+                Some(limit) if has_turned || is_disturbed => {
+                    scans
+                        .push((index, Top::refill(limit, old.region, new.region, FastSet::default()).into()));
+                }
+                None if has_turned => {
+                    scans
+                        .extend(Scan::of_turn(old.region, new.region, is_reshaped).map(|scan| (index, scan)));
+                }
+                _ => {}
             }
-        } else if let (Scope::OwnedBy(row), true) = (&selection.scope, is_reshaped) {
-            let owner = Owner { row: *row, selection };
-            for (id, cells) in owner.brought_in(before, after, survey.belongings_of(selection)) {
+        } else if selection.owner() != next.owner() {
+            rare!("gateway: a query turns to another owner");
+            (draft.may_shrink, draft.reads_start) = (true, true);
+            scans.extend(selection.owner().map(|owner| (index, Scan::of_former_owner(selection, owner))));
+            scans.extend(next.owner().map(|owner| (index, Scan::of_owner(next, owner))));
+        } else if let Some(row) = selection.owner() {
+            let (owner, mut lacked) = (Owner { row, selection }, FastSet::default());
+            let brought =
+                is_reshaped.then(|| owner.brought_in(before, after, survey.belongings_of(selection)));
+            for (id, cells) in brought.into_iter().flatten() {
                 rare!("gateway: an owned row enters with its shard");
                 draft.may_shrink = true;
-                if selection.passes(id, cells) {
+                if selection.limit.is_some() {
+                    lacked.insert(id);
+                } else if selection.passes(id, cells) {
                     section.enter(selection, id, cells);
                 }
             }
+            if let Some(limit) = selection.limit.as_ref().filter(|_| is_disturbed || !lacked.is_empty()) {
+                scans.push((index, Top::refill(limit, Region::default(), Region::default(), lacked).into()));
+            }
+        } else if is_disturbed || !std::ptr::eq(selection, next) {
+            let old = Keyed { selection, anchors: old_anchors, cut: start };
+            let new = Keyed { selection: next, anchors: &survey.anchors, cut: after };
+            draft.cutoffs.push((id, index, new.write(Some(old), &mut section)));
         }
     }
     drop(section);
+    query.reaches = reaches;
     draft.scan_if_time(query, scans, desk);
 }
 
-/// Notes the changes of a selection by key or by owner. The survey has already found them.
+/// Notes the changes of a selection by key or by owner, as far as it is still aimed at them when it has become `next`.
+/// The survey has already found them. Returns whether a limit must be counted again.
 fn followed_changes<'a>(
     selection: &Selection,
+    next: &Selection,
     survey: &Survey<'a>,
     old_anchors: &[Anchor],
     section: &mut Section<'a, '_>,
-) {
+) -> bool {
+    let mut is_disturbed = false;
+    let mut note = |event: &'a Event, was, is| {
+        section.change(selection.columns(event.id), event, was, is);
+        is_disturbed |= selection.moves_cutoff(event.id, was, is);
+    };
     match &selection.scope {
         Scope::Keys(rows) => {
-            let events = rows.iter().flat_map(|row| &survey.paths[index_of(old_anchors, *row)]);
+            let is_kept = |row: &&RowId| {
+                matches!(&next.scope, Scope::Keys(kept) if std::ptr::eq(kept, rows) || kept.binary_search(row).is_ok())
+                    || Bug::ChangesOutlastAccess.is_planted()
+            };
+            let events =
+                rows.iter().filter(is_kept).flat_map(|row| &survey.paths[index_of(old_anchors, *row)]);
             for event in events.filter(|event| !matches!(event.kind, Kind::Arrive { .. })) {
                 let matches =
                     |cells: Option<&Cells>| cells.is_some_and(|cells| selection.passes(event.id, cells));
-                section.change(
-                    selection.columns(event.id),
-                    event,
-                    matches(event.old()),
-                    matches(event.new.as_ref()),
-                );
+                note(event, matches(event.old()), matches(event.new.as_ref()));
             }
         }
         Scope::OwnedBy(row) => {
@@ -294,14 +376,10 @@ fn followed_changes<'a>(
                 let matches = |cells: Option<&Cells>| {
                     cells.is_some_and(|cells| owner.owns(cells) && selection.passes(event.id, cells))
                 };
-                section.change(
-                    selection.columns(event.id),
-                    event,
-                    was_followed && matches(event.old()),
-                    matches(event.new.as_ref()),
-                );
+                note(event, was_followed && matches(event.old()), matches(event.new.as_ref()));
             }
         }
         Scope::Within { .. } | Scope::Rect(_) => {}
     }
+    is_disturbed
 }

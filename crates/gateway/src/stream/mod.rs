@@ -11,7 +11,8 @@
 //! 3. `frame` writes each subscription's changes, and aims it anew.
 //!
 //! The rows that enter a result may be very many, so `scan` reads them a slice at a time, and the frame waits as a
-//! `draft` meanwhile.
+//! `draft` meanwhile. `top` does the same for a result with a limit, and `references` aims the queries that read their
+//! keys from a column.
 
 mod area;
 mod cut;
@@ -19,12 +20,14 @@ mod draft;
 mod follow;
 mod frame;
 mod owned;
+mod references;
 mod scan;
 mod seal;
 mod section;
 mod shared;
 mod steady;
 mod survey;
+mod top;
 mod wants;
 mod workbench;
 
@@ -57,6 +60,8 @@ pub struct Stream {
     starting: Vec<Query>,
     /// The search for each anchor of those.
     searches: BTreeMap<RowId, Search>,
+    /// The search for each row that a column has come to name, until a frame makes it an anchor.
+    named: BTreeMap<RowId, Search>,
     ended: Vec<SubscriptionId>,
     reset: Option<Reset>,
     /// The frontier may have shards that no query needs any more.
@@ -98,6 +103,10 @@ pub enum Lack {
     Past(ShardId, Since),
     /// History no longer reaches to where this row was found.
     Search(RowId),
+    /// Columns name these rows, which are in order and are not anchors yet. Not all of them have been found.
+    Rows(Vec<RowId>),
+    /// A column names more rows than this subscription, or its connection, may follow.
+    Room(SubscriptionId),
 }
 
 impl Stream {
@@ -173,7 +182,8 @@ impl Stream {
         self.answered.raise(shard, position);
     }
 
-    pub fn subscribe(&mut self, subscription: Subscription, plan: Plan) {
+    pub fn subscribe(&mut self, subscription: Subscription, mut plan: Plan) {
+        plan.clear_aim();
         for row in plan.anchors() {
             let search = self.searches.entry(row).or_insert(Search::Wanted);
             *search = if matches!(search, Search::Asked | Search::AskAgain) {
@@ -233,23 +243,30 @@ impl Stream {
 
     /// Up to `most` of the rows that the writers should now be asked about.
     pub fn take_searches(&mut self, most: usize) -> Vec<RowId> {
-        let wanted = self.searches.iter_mut().filter(|(_, search)| matches!(search, Search::Wanted));
+        let wanted = self
+            .searches
+            .iter_mut()
+            .chain(&mut self.named)
+            .filter(|(_, search)| matches!(search, Search::Wanted));
         wanted.take(most).map(|(row, search)| (*search = Search::Asked, *row).1).collect()
     }
 
     /// `found` is `None` if the search failed, or has gone stale.
     pub fn end_search(&mut self, row: RowId, found: Option<(ShardId, Position, bool)>) {
-        let Some(search) = self.searches.get_mut(&row) else { return };
-        *search = match (found, &*search) {
-            (Some((shard, position, exists)), Search::Asked) => Search::Found { shard, position, exists },
-            _ => Search::Wanted,
-        };
+        for search in self.searches.get_mut(&row).into_iter().chain(self.named.get_mut(&row)) {
+            *search = match (found, &*search) {
+                (Some(_), Search::Found { .. }) => continue,
+                (Some((shard, position, exists)), Search::Asked) => Search::Found { shard, position, exists },
+                _ => Search::Wanted,
+            };
+        }
     }
 
     /// The rows that have not been found yet.
     pub fn open_searches(&self) -> impl Iterator<Item = RowId> {
         self.searches
             .iter()
+            .chain(&self.named)
             .filter(|(_, search)| !matches!(search, Search::Found { .. }))
             .map(|(row, _)| *row)
     }
@@ -261,11 +278,12 @@ impl Stream {
 
     /// How many rows it follows or is looking for.
     pub fn anchor_count(&self) -> usize {
-        self.anchors.len() + self.searches.len()
+        self.anchors.len() + self.searches.len() + self.named.len()
     }
 
     pub fn has_snapshots_ready(&self) -> bool {
-        !self.starting.is_empty() && self.open_searches().next().is_none()
+        !self.starting.is_empty()
+            && self.searches.values().all(|search| matches!(search, Search::Found { .. }))
     }
 
     /// Whether it can have no frame without snapshots.

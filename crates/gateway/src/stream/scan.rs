@@ -7,12 +7,15 @@ use super::area::{Lens, Region, search, top_strip};
 use super::cut::Cut;
 use super::owned::Owner;
 use super::section::Section;
+use super::top::Top;
 use crate::plan::Selection;
 use zonedb_model::{Grid, Rect, RowId};
 
-/// The two cuts between which a query is aimed anew. They agree wherever both have a shard.
+/// The cuts between which a query is aimed anew. `before` and `after` agree wherever both have a shard.
 #[derive(Clone, Copy)]
 pub struct Turn<'c, 'a> {
+    /// The frame's start. Only a selection that turns away from an owner reads it.
+    pub start: &'c Cut<'a>,
     /// The frame's end, over the shards of the stream's old frontier.
     pub before: &'c Cut<'a>,
     /// The frame's end, over the shards of its new frontier.
@@ -24,8 +27,11 @@ pub struct Turn<'c, 'a> {
 pub enum Scan {
     /// The rows in `rest` that are in one of two regions and not in the other.
     Area { old: Region, new: Region, pass: Pass, rest: Rect },
-    /// An owner's rows in the selection's tables from the `table`-th on, beginning with `next`.
-    Owned { owner: RowId, table: usize, next: RowId },
+    /// An owner's rows in the selection's tables from the `table`-th on, beginning with `next`. They enter as they are
+    /// at the frame's end or, if `is_dropped`, leave as they were at its start.
+    Owned { owner: RowId, table: usize, next: RowId, is_dropped: bool },
+    /// The first rows of a selection with a limit.
+    Top(Box<Top>),
 }
 
 /// Which rows a scan of an area looks for.
@@ -38,13 +44,27 @@ pub enum Pass {
 
 impl Scan {
     /// Scans for a snapshot of an area.
-    pub fn of_region(new: Region) -> Self {
+    pub fn of_region(selection: &Selection, new: Region) -> Self {
+        if let Some(limit) = &selection.limit {
+            return Top::snapshot(limit, new).into();
+        }
         Self::Area { old: Region::default(), new, pass: Pass::Entering, rest: new.bounds }
     }
 
     /// Scans for a snapshot of an owner's rows.
-    pub fn of_owner(owner: RowId) -> Self {
-        Self::Owned { owner, table: 0, next: RowId::default() }
+    pub fn of_owner(selection: &Selection, owner: RowId) -> Self {
+        match &selection.limit {
+            Some(limit) => Top::snapshot(limit, Region::default()).into(),
+            None => Self::Owned { owner, table: 0, next: RowId::default(), is_dropped: false },
+        }
+    }
+
+    /// Scans for the rows of an owner that the selection has turned away from.
+    pub fn of_former_owner(selection: &Selection, owner: RowId) -> Self {
+        match &selection.limit {
+            Some(limit) => Top::dropping(limit).into(),
+            None => Self::Owned { owner, table: 0, next: RowId::default(), is_dropped: true },
+        }
     }
 
     /// The scans for a view that turns from `old` to `new`. One is enough if the two overlap well.
@@ -60,9 +80,18 @@ impl Scan {
         scans.into_iter().flatten()
     }
 
-    /// Reads about `rows` more rows. Returns whether the scan is finished.
-    pub fn step(&mut self, selection: &Selection, turn: Turn, rows: usize, section: &mut Section) -> bool {
+    /// Reads about `rows` more rows, given the selection at the frame's start and at its end. Returns whether the scan
+    /// is finished.
+    pub fn step(
+        &mut self,
+        selections: [&Selection; 2],
+        turn: Turn,
+        rows: usize,
+        section: &mut Section,
+    ) -> bool {
+        let [_, selection] = selections;
         match self {
+            Self::Top(top) => top.step(selections, turn, rows, section),
             Self::Area { old, new, pass, rest } => {
                 let cut = if matches!(pass, Pass::Leaving) { turn.before } else { turn.after };
                 let strip = top_strip(selection, *rest, rows, cut, turn.grid);
@@ -71,13 +100,17 @@ impl Scan {
                 rest.min.y = strip.max.y;
                 rest.min.y >= rest.max.y
             }
-            Self::Owned { owner, table, next } => {
+            Self::Owned { owner, table, next, is_dropped } => {
                 let Some(&id) = selection.tables.get(*table) else { return true };
-                let rest = Owner { row: *owner, selection }.read(turn.after, id, *next, rows, |id, cells| {
-                    if selection.passes(id, cells) {
-                        section.enter(selection, id, cells);
-                    }
-                });
+                let cut = if *is_dropped { turn.start } else { turn.after };
+                let rest =
+                    Owner { row: *owner, selection }.read(cut, id, *next, rows, |id, cells| match selection
+                        .passes(id, cells)
+                    {
+                        true if *is_dropped => section.leave(id),
+                        true => section.enter(selection, id, cells),
+                        false => {}
+                    });
                 (*table, *next) = rest.map_or((*table + 1, RowId::default()), |next| (*table, next));
                 *table == selection.tables.len()
             }
@@ -85,8 +118,14 @@ impl Scan {
     }
 }
 
+impl From<Top> for Scan {
+    fn from(top: Top) -> Self {
+        Self::Top(Box::new(top))
+    }
+}
+
 fn read_strip([old, new]: [Lens; 2], pass: Pass, strip: Rect, turn: Turn, section: &mut Section) {
-    let (selection, Turn { before, after, grid }) = (new.selection, turn);
+    let (selection, Turn { before, after, grid, .. }) = (new.selection, turn);
     match pass {
         Pass::Leaving => old.search(strip, before, grid, |found, _| {
             if !new.covers(found.id, found.point) {

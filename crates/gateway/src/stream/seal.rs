@@ -114,17 +114,20 @@ impl Sealer<'_> {
         };
         scratch.clear();
         codec::append(&aim, scratch);
+        stream.live.iter().for_each(|query| append_aim_of(&query.plan, scratch));
         let tag = self.tag(&stream.frontier, scratch);
         self.apply_keystream(tag, scratch);
         scratch.extend_from_slice(&tag.to_le_bytes());
         scratch
     }
 
-    fn open(&self, frontier: &Frontier, seal: &[u8]) -> Option<Aim> {
+    /// Returns the aim, and what `append_aim_of` wrote after it.
+    fn open(&self, frontier: &Frontier, seal: &[u8]) -> Option<(Aim, Vec<u8>)> {
         let (ciphertext, tag) = seal.split_last_chunk()?;
         let (mut aim, tag) = (ciphertext.to_vec(), u64::from_le_bytes(*tag));
         self.apply_keystream(tag, &mut aim);
-        (tag == self.tag(frontier, &aim)).then(|| codec::decode(&aim).ok())?
+        let mut rest = Some(&aim[..]).filter(|aim| tag == self.tag(frontier, aim))?;
+        Some((codec::take(&mut rest).ok()?, rest.to_vec()))
     }
 
     fn tag(&self, frontier: &Frontier, aim: &[u8]) -> u64 {
@@ -155,6 +158,30 @@ impl Sealer<'_> {
     }
 }
 
+/// Appends what a plan's references name and where its limits end. Other plans add nothing to a seal.
+///
+/// These have no fixed width. A cutoff is of a row and a column that the client sees, and the length of the rest
+/// reveals little more than how many keys a column holds.
+fn append_aim_of(plan: &Plan, out: &mut Vec<u8>) {
+    for selection in &plan.selections {
+        selection.reference.iter().for_each(|reference| codec::append(&reference.found, out));
+        selection.limit.iter().for_each(|limit| codec::append(&limit.cutoff, out));
+    }
+}
+
+/// Reads what `append_aim_of` wrote for a plan with the same fingerprint.
+fn take_aim_of(plan: &mut Plan, bytes: &mut &[u8]) -> Result<(), codec::Malformed> {
+    for selection in &mut plan.selections {
+        if selection.reference.is_some() {
+            selection.aim_at(codec::take(bytes)?);
+        }
+        if let Some(limit) = &mut selection.limit {
+            limit.cutoff = codec::take(bytes)?;
+        }
+    }
+    Ok(())
+}
+
 impl Stream {
     /// Takes up a token. If it is not good for these queries, the stream is reset instead, and says why.
     pub fn resume(
@@ -171,7 +198,12 @@ impl Stream {
             self.frontier = frontier;
         }
         let expected = sealer.digest(queries.iter().map(|(subscription, plan)| (subscription.id, plan)));
-        let Some(Aim { anchors, reaches, .. }) = aim.filter(|aim| aim.queries_digest == expected) else {
+        let aim = aim.filter(|(aim, rest)| {
+            let mut rest = &rest[..];
+            aim.queries_digest == expected
+                && queries.iter_mut().all(|(_, plan)| take_aim_of(plan, &mut rest).is_ok())
+        });
+        let Some((Aim { anchors, reaches, .. }, _)) = aim else {
             rare!("gateway: a bad token");
             queries.into_iter().for_each(|(subscription, plan)| self.subscribe(subscription, plan));
             self.reset(Reset::BadToken);
@@ -214,7 +246,7 @@ mod tests {
 
     #[test]
     fn the_digest_of_queries_takes_the_key_to_compute() {
-        let plan = Plan { selections: Vec::new(), fingerprint: 7, is_fixed: true };
+        let plan = Plan { selections: Vec::new(), fingerprint: 7, is_fixed: true, has_references: false };
         let digest = |key, id| {
             let sealer = Sealer { keys: &TokenKeys::new(&[key; 16]), history: HistoryId(1), caller: Key(1) };
             sealer.digest([(SubscriptionId(id), &plan)].into_iter())

@@ -38,8 +38,9 @@ impl Stream {
         let (mut lenses, mut around) = (SmallVec::<[_; 4]>::new(), None);
         for query in &self.live {
             for lens in query.lenses(&self.anchors, grid) {
-                // A nearest K may have to be counted again, and a fixed area is shared with others.
-                if lens.selection.nearest().is_some() || query.plan.is_fixed {
+                // A nearest K or a limit may have to be counted again, and a fixed area is shared with others.
+                if lens.selection.nearest().is_some() || lens.selection.limit.is_some() || query.plan.is_fixed
+                {
                     return None;
                 }
                 around = Some(around.map_or(lens.region.bounds, |all: Rect| all.joined(lens.region.bounds)));

@@ -4,17 +4,19 @@ use super::area::Lens;
 use super::cut::{Cut, counted_marks};
 use super::follow::{Anchor, Trace, Whereabouts, point_of};
 use super::owned::{Belongings, Owner};
+use super::references::NextPlans;
 use super::shared::SharedLogs;
 use super::wants::Reads;
 use super::{Lack, Query, Search, Stream};
+use crate::Limits;
 use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Event, Mark, Spot};
-use crate::plan::{Scope, Selection};
+use crate::plan::{Plan, Scope, Selection};
 use crate::work::Step;
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
-use zonedb_model::{Frontier, Grid, RowId, Sieve, Stamp, rare};
+use zonedb_model::{Frontier, Grid, Position, RowId, ShardId, Sieve, Stamp, rare};
 
 /// An anchor's changes within a frame.
 type Path<'a> = SmallVec<[&'a Event; 2]>;
@@ -33,6 +35,7 @@ pub struct Survey<'a> {
     pub paths: SmallVec<[Path<'a>; 1]>,
     /// For the selections by owner to which anything happened.
     pub belongings: Vec<(*const Selection, Belongings<'a>)>,
+    pub next: NextPlans,
 }
 
 pub fn index_of(anchors: &[Anchor], row: RowId) -> usize {
@@ -43,6 +46,7 @@ impl Stream {
     pub(super) fn survey<'a>(
         &self,
         feeds: &'a Feeds,
+        limits: &Limits,
         with_snapshots: bool,
         cap: Option<Stamp>,
     ) -> Result<Survey<'a>, Lack> {
@@ -78,6 +82,7 @@ impl Stream {
             match self.survey_to(
                 Cut::latest(feeds, &self.frontier, &lowest, cap)?,
                 with_snapshots,
+                limits,
                 &feeds.world().grid,
             ) {
                 Err(Lack::Shards(mut more)) => {
@@ -105,7 +110,13 @@ impl Stream {
         Ok(())
     }
 
-    fn survey_to<'a>(&self, end: Cut<'a>, with_snapshots: bool, grid: &Grid) -> Result<Survey<'a>, Lack> {
+    fn survey_to<'a>(
+        &self,
+        end: Cut<'a>,
+        with_snapshots: bool,
+        limits: &Limits,
+        grid: &Grid,
+    ) -> Result<Survey<'a>, Lack> {
         let mut survey = Survey {
             start: end.back_to(&self.frontier),
             frontier: end.frontier.clone(),
@@ -114,6 +125,7 @@ impl Stream {
             anchors: self.anchors.clone(),
             paths: SmallVec::new(),
             belongings: Vec::new(),
+            next: NextPlans::default(),
         };
         survey.end.work.add(Step::Lookup, self.anchors.len() + self.live.len());
         let mut missing = Vec::new();
@@ -127,8 +139,15 @@ impl Stream {
         if !missing.is_empty() {
             return Err(Lack::Shards(missing));
         }
-        for selection in self.live.iter().flat_map(|query| &query.plan.selections) {
-            let Scope::OwnedBy(row) = selection.scope else { continue };
+        let queries = self.live.iter().chain(if with_snapshots { &self.starting[..] } else { &[] });
+        let next = match queries.clone().any(|query| query.plan.has_references) {
+            true => self.resolve_references(queries.clone(), &mut survey, limits, grid)?,
+            false => NextPlans::default(),
+        };
+        for (selection, then) in
+            self.live.iter().flat_map(|it| it.plan.selections.iter().zip(&next.of(it).selections))
+        {
+            let Some(row) = selection.owner().filter(|row| then.owner() == Some(*row)) else { continue };
             let (owner, path) = (Owner { row, selection }, &survey.paths[index_of(&self.anchors, row)]);
             let has_travelled = path.iter().any(|event| !self.frontier.contains(event.at.shard));
             if self.may_shrink || has_travelled || owner.is_touched(&survey.start, &survey.end) {
@@ -137,20 +156,22 @@ impl Stream {
         }
         let is_settled = survey.anchors == self.anchors
             && survey.belongings.is_empty()
+            && next.0.is_empty()
             && survey.frontier.len() == self.frontier.len();
-        let queries = self.live.iter().chain(if with_snapshots { &self.starting[..] } else { &[] });
+        let plans = queries.map(|query| next.of(query));
         if with_snapshots || self.may_shrink || !is_settled {
-            survey.choose_shards(queries.clone(), grid)?;
+            survey.choose_shards(plans.clone(), grid)?;
         }
         if survey.end.iter().any(|(mirror, _)| mirror.sieve != Sieve::ALL) {
             survey.end.work.add(Step::Lookup, survey.anchors.len() + survey.end.frontier.len());
-            let old = Reads::new(self.live.iter(), &self.anchors, grid);
-            let new = Reads::new(queries, &survey.anchors, grid);
+            let old = Reads::new(self.live.iter().map(|query| &query.plan), &self.anchors, grid);
+            let new = Reads::new(plans, &survey.anchors, grid);
             for (mirror, _) in survey.end.iter().filter(|(mirror, _)| mirror.sieve != Sieve::ALL) {
                 let (shard, sieve) = (mirror.shard, old.sieve(mirror.shard) | new.sieve(mirror.shard));
                 missing.extend((!mirror.sieve.includes(sieve)).then_some(Want { shard, since: None, sieve }));
             }
         }
+        survey.next = next;
         if missing.is_empty() { Ok(survey) } else { Err(Lack::Shards(missing)) }
     }
 
@@ -162,20 +183,9 @@ impl Stream {
                 unreachable!("snapshots wait for searches")
             };
             let Err(index) = survey.anchors.binary_search_by_key(&row, |anchor| anchor.row) else { continue };
-            let mirror = survey.end.at(shard).0;
-            if position < mirror.history.oldest() {
-                rare!("gateway: a search went stale");
-                return Err(Lack::Search(row));
+            if let Some(anchor) = anchor_from(row, (shard, position, exists), &survey.end, grid, missing)? {
+                survey.anchors.insert(index, anchor);
             }
-            let whereabouts = if exists { Whereabouts::Held(shard) } else { Whereabouts::Gone(shard) };
-            let mut anchor = Anchor { row, whereabouts, point: point_of(mirror.row_at(position, row)) };
-            let trace = Trace::from(&[(shard, position)].into_iter().collect(), row, whereabouts, grid);
-            let path = advance(&mut anchor, trace, &survey.end, grid).map_err(|lack| match lack {
-                Lack::Past(..) => Lack::Search(row),
-                other => other,
-            });
-            gather(path, missing)?;
-            survey.anchors.insert(index, anchor);
         }
         Ok(())
     }
@@ -222,6 +232,30 @@ impl Stream {
         });
         caps.min()
     }
+}
+
+/// Follows a row to `end` from where a search found it, or found that it does not exist. The result is `None` if that
+/// takes more shards, which are added to `missing`.
+pub fn anchor_from(
+    row: RowId,
+    (shard, position, exists): (ShardId, Position, bool),
+    end: &Cut,
+    grid: &Grid,
+    missing: &mut Vec<Want>,
+) -> Result<Option<Anchor>, Lack> {
+    let mirror = end.at(shard).0;
+    if position < mirror.history.oldest() {
+        rare!("gateway: a search went stale");
+        return Err(Lack::Search(row));
+    }
+    let whereabouts = if exists { Whereabouts::Held(shard) } else { Whereabouts::Gone(shard) };
+    let mut anchor = Anchor { row, whereabouts, point: point_of(mirror.row_at(position, row)) };
+    let trace = Trace::from(&[(shard, position)].into_iter().collect(), row, whereabouts, grid);
+    let path = advance(&mut anchor, trace, end, grid).map_err(|lack| match lack {
+        Lack::Past(..) => Lack::Search(row),
+        other => other,
+    });
+    Ok(gather(path, missing)?.map(|_| anchor))
 }
 
 /// Makes one want of those for the same shard, so that its mirror is not fetched again for each row.
@@ -284,10 +318,10 @@ impl<'a> Survey<'a> {
 
     fn choose_shards<'q>(
         &mut self,
-        queries: impl Iterator<Item = &'q Query> + Clone,
+        plans: impl Iterator<Item = &'q Plan> + Clone,
         grid: &Grid,
     ) -> Result<(), Lack> {
-        let selections = queries.clone().flat_map(|query| &query.plan.selections);
+        let selections = plans.clone().flat_map(|plan| &plan.selections);
         let lenses: SmallVec<[_; 4]> =
             selections.filter_map(|selection| Lens::new(selection, &self.anchors, None, grid)).collect();
         let mut needed = Frontier::default();
@@ -319,7 +353,7 @@ impl<'a> Survey<'a> {
         if !missing.is_empty() {
             missing.sort_unstable();
             missing.dedup();
-            let reads = Reads::new(queries, &self.anchors, grid);
+            let reads = Reads::new(plans, &self.anchors, grid);
             let want = |shard| Want { shard, since: None, sieve: reads.sieve(shard) };
             return Err(Lack::Shards(missing.into_iter().map(want).collect()));
         }

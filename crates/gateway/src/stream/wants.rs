@@ -1,11 +1,12 @@
 //! What a stream needs mirrored: now, and soon.
 
+use super::Stream;
 use super::area::Lens;
 use super::follow::{Anchor, Whereabouts, point_of};
 use super::survey::index_of;
-use super::{Query, Stream};
 use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Kind};
+use crate::plan::Plan;
 use smallvec::SmallVec;
 use zonedb_model::feed::Since;
 use zonedb_model::{Grid, Position, Rect, RowId, ShardId, Sieve};
@@ -13,7 +14,7 @@ use zonedb_model::{Grid, Position, Rect, RowId, ShardId, Sieve};
 impl Stream {
     /// What the stream reads in each shard of its frontier, and its position there.
     pub fn sieves(&self, grid: &Grid) -> impl Iterator<Item = (ShardId, Position, Sieve)> {
-        let reads = Reads::new(self.live.iter(), &self.anchors, grid);
+        let reads = Reads::new(self.live.iter().map(|query| &query.plan), &self.anchors, grid);
         self.frontier.iter().map(move |(shard, position)| (shard, position, reads.sieve(shard)))
     }
 
@@ -53,7 +54,7 @@ impl Stream {
                 .filter_map(|it| Lens::new(it, &anchors, None, grid));
             lenses.for_each(|lens| arrivals.extend(lens.zones(grid).map(|zone| (zone, None))));
         }
-        let reads = Reads::new(self.live.iter(), &anchors, grid);
+        let reads = Reads::new(self.live.iter().map(|query| &query.plan), &anchors, grid);
         let want = |(shard, since)| Want { shard, since, sieve: reads.sieve(shard) };
         arrivals.into_iter().map(want).collect()
     }
@@ -81,9 +82,9 @@ pub struct Reads<'q> {
 }
 
 impl<'q> Reads<'q> {
-    pub fn new(queries: impl Iterator<Item = &'q Query>, anchors: &[Anchor], grid: &Grid) -> Self {
+    pub fn new(plans: impl Iterator<Item = &'q Plan>, anchors: &[Anchor], grid: &Grid) -> Self {
         let (mut everywhere, mut lenses) = (Sieve::default(), SmallVec::new());
-        for selection in queries.flat_map(|query| &query.plan.selections) {
+        for selection in plans.flat_map(|plan| &plan.selections) {
             match Lens::new(selection, anchors, None, grid) {
                 Some(lens) => lenses.push(lens),
                 None => everywhere = everywhere | selection.sieve(),

@@ -2,6 +2,7 @@
 
 mod isolation;
 mod large_results;
+mod limits;
 mod presence;
 mod refusals;
 mod rig;

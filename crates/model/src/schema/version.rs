@@ -18,6 +18,10 @@ impl Schema {
         if self.tables.len() > TableId::VERSION_1_LIMIT {
             return Some("more than 256 tables");
         }
+        let mut scopes = self.queries.iter().flat_map(|query| &query.selects).map(|select| &select.scope);
+        if scopes.any(|scope| scope.order().is_some() || scope.reads_a_column()) {
+            return Some("queries with `.orderBy()` or `q.row()`");
+        }
         let declared = self.extensions.iter().find_map(Extension::client_feature);
         declared.or(self.access().has_admit_hook.then_some("an `onAdmit` hook"))
     }

@@ -10,6 +10,7 @@ mod driftmere;
 mod imports;
 mod leaks;
 mod no_state;
+mod ordered;
 mod placeholders;
 mod requests;
 mod secrets;

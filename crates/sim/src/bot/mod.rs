@@ -1,6 +1,7 @@
 //! What a player does. It keeps to borders and corners, asks for things that cannot be, and waits for nothing.
 
 mod evolving;
+mod ordered;
 
 use crate::agenda::Event;
 use crate::clients::Client;
@@ -72,6 +73,8 @@ deeds! {
     Borrow: 8 in Extended | Evolving(_),
     /// Sends ordered messages, which move their sender and their receiver.
     Recite: 6 in Extended | Evolving(_),
+    /// Changes the columns that aim the queries of `ordered.ts`.
+    Badge: 6 in Extended | Evolving(_),
     /// A call that returns its arguments by name.
     Echo: 20 in Evolving(_),
     /// A call whose address changes between revisions.
@@ -220,6 +223,7 @@ impl Bot {
                     vec![(); 3].into_iter().map(|()| unminted(around, dice)).collect(),
                 )]),
             ),
+            3..6 => ordered::query(scenario, dice),
             _ => query(scenario, dice),
         };
         core.subscribe(name, args)
@@ -284,6 +288,7 @@ impl Bot {
                 4..7 => ("haul", vec![vault(core, around, dice), Value::Point(anywhere(grid, dice))]),
                 _ => ("melt", vec![vault(core, around, dice)]),
             },
+            Deed::Badge => ordered::call(scenario, dice),
             Deed::Quit => {
                 self.has_quit = true;
                 ("quit", vec![])

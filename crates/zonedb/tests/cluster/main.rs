@@ -2,6 +2,7 @@
 
 mod absent_rows;
 mod access;
+mod aimed_queries;
 mod bad_input;
 mod containment;
 mod crashes;

@@ -1,0 +1,29 @@
+// Sorts rows as a gateway does for a query's `.orderBy()`.
+
+import type { Row } from "./events.js";
+import type { Table } from "./schema.js";
+
+/** A string is ordered by this many bytes of its UTF-8. */
+const ORDERED_TEXT_BYTES = 64;
+
+type SortValue = number | Uint8Array | null;
+
+/** By the table's order, with nulls last in either direction, and then by ascending key. */
+export function sortRows(rows: Iterable<Row>, { keyName, order }: Table): Row[] {
+  const [column, sign] = [order?.column ?? keyName, order?.descending ? -1 : 1];
+  const keyed = [...rows].map((row) => ({ row, key: row[keyName] as number, value: sortValue(row[column]) }));
+  keyed.sort((a, b) => compare(a.value, b.value, sign) || a.key - b.key);
+  return keyed.map(({ row }) => row);
+}
+
+function sortValue(value: unknown): SortValue {
+  if (typeof value === "string") return new TextEncoder().encode(value).subarray(0, ORDERED_TEXT_BYTES);
+  return typeof value === "number" ? value : null;
+}
+
+function compare(a: SortValue, b: SortValue, sign: number): number {
+  if (a === null || b === null) return Number(a === null) - Number(b === null);
+  if (typeof a === "number" || typeof b === "number") return sign * (Number(a) - Number(b));
+  for (let i = 0; i < Math.min(a.length, b.length); i++) if (a[i] !== b[i]) return sign * (a[i] - b[i]);
+  return sign * (a.length - b.length);
+}

@@ -1,0 +1,72 @@
+//! The limit of an ordered selection.
+//!
+//! Between two frames a limit is only one more filter: a row passes if its rank is no later than the cutoff, which
+//! is the rank of the result's last row. `stream/top.rs` moves the cutoff at the end of a frame.
+
+use super::Rule;
+use crate::mirror::SortedBy;
+use serde::Serialize;
+use zonedb_model::order::{Order, Rank};
+use zonedb_model::query::Test;
+use zonedb_model::schema::Table;
+use zonedb_model::{Cells, RowId};
+
+/// How many rows a selection keeps, and by which order.
+#[derive(Clone, Serialize)]
+pub struct Limit {
+    pub count: usize,
+    /// One for each of the selection's tables.
+    pub ranges: Vec<IndexRange>,
+    /// As of the stream's frontier. It is `None` while fewer than `count` rows match.
+    #[serde(skip)]
+    pub cutoff: Option<Rank>,
+}
+
+/// The part of a sorted index that has every row of one table that can pass the selection's filters.
+#[derive(Clone, Serialize)]
+pub struct IndexRange {
+    pub by: SortedBy,
+    /// The group of the rows that pass the filters that test for equality.
+    pub group: u64,
+    /// The bounds that filters on the ordering column give. Both are included.
+    pub first: Rank,
+    pub last: Option<Rank>,
+}
+
+impl IndexRange {
+    pub(super) fn new(order: &Order, table: &Table, rule: &Rule) -> Self {
+        let key = order.of(table);
+        let equal = rule.filters.iter().filter(|(_, test, _)| *test == Test::Equal);
+        let (mut first, mut last) = (Rank::default(), None::<Rank>);
+        for (_, test, value) in rule.filters.iter().filter(|(field, ..)| Some(field) == key.column.as_ref()) {
+            match (test, key.descending) {
+                (Test::Equal | Test::NotEqual, _) => {}
+                (Test::Greater | Test::AtLeast, false) | (Test::Less | Test::AtMost, true) => {
+                    first = first.max(key.rank_of_value(value, RowId::default()));
+                }
+                _ => last = last.into_iter().chain([key.rank_of_value(value, RowId::LAST)]).min(),
+            }
+        }
+        let group = SortedBy::group_of(equal.clone().map(|(_, _, value)| value.clone()));
+        let grouped_by = equal.map(|(field, ..)| field.clone()).collect();
+        Self { by: SortedBy { table: table.id, grouped_by, key }, group, first, last }
+    }
+}
+
+impl Limit {
+    /// The rank of a row of one of the selection's tables.
+    pub fn rank(&self, id: RowId, cells: &Cells) -> Rank {
+        let range = self.ranges.iter().find(|range| range.by.table == id.table());
+        range.expect("the table is read").by.key.rank(id, cells)
+    }
+
+    /// Whether a row of this rank is within the cutoff.
+    pub fn admits(&self, rank: &Rank) -> bool {
+        self.cutoff.as_ref().is_none_or(|cutoff| rank <= cutoff)
+    }
+
+    /// Whether this is the last row of a full result.
+    pub fn ends_at(&self, id: RowId) -> bool {
+        self.cutoff.as_ref().is_some_and(|cutoff| cutoff.id == id)
+    }
+}

@@ -1,0 +1,215 @@
+//! Aims the selections whose keys are read from a column, at the end of each frame.
+//!
+//! A frame sends the changes only of what a selection is aimed at *both* at its start and at its end. What it is no longer
+//! aimed at leaves, as it was at the start. What is new enters, as it is at the end. And the end is always the latest
+//! frontier that the gateway can reach. So a client whose column has stopped naming a guild learns nothing more of
+//! that guild, however old a token it brings: the first frame after that token ends after the column's change.
+
+use super::cut::Cut;
+use super::follow::{Anchor, Whereabouts};
+use super::section::Section;
+use super::survey::{Survey, anchor_from, index_of};
+use super::{Lack, Query, Search, Stream};
+use crate::Limits;
+use crate::feeds::{Feeds, Want};
+use crate::plan::{Plan, Scope, Selection};
+use crate::work::Step;
+use zonedb_model::feed::Since;
+use zonedb_model::order::Rank;
+use zonedb_model::{Cells, FastSet, Grid, RowId, Sieve, rare};
+use zonedb_protocol::SubscriptionId;
+
+/// The plans that a frame changes, as they will be at its end.
+#[derive(Default)]
+pub struct NextPlans(pub Vec<(SubscriptionId, Plan)>);
+
+impl NextPlans {
+    /// A query's plan at the frame's end.
+    #[inline]
+    pub fn of<'p>(&'p self, query: &'p Query) -> &'p Plan {
+        self.0.iter().find(|(id, _)| *id == query.subscription.id).map_or(&query.plan, |(_, plan)| plan)
+    }
+}
+
+impl Stream {
+    /// Resolves the references of `queries` at the survey's end, and brings its anchors into line with what they name.
+    pub(super) fn resolve_references<'q>(
+        &self,
+        queries: impl Iterator<Item = &'q Query> + Clone,
+        survey: &mut Survey,
+        limits: &Limits,
+        grid: &Grid,
+    ) -> Result<NextPlans, Lack> {
+        let mut finder = Finder { stream: self, survey, grid, new: Vec::new(), mirrors: Vec::new() };
+        let mut next = NextPlans::default();
+        for query in queries.clone().filter(|query| query.plan.has_references) {
+            let (id, mut plan) = (query.subscription.id, None);
+            for (index, selection) in query.plan.selections.iter().enumerate() {
+                let Some(reference) = &selection.reference else { continue };
+                let found = match reference.resolve(|row| finder.read(row)) {
+                    Ok(found) if found.keys.len() > limits.keys_a_query => return Err(Lack::Room(id)),
+                    Ok(found) => found,
+                    Err(Some(lack)) => return Err(lack),
+                    Err(None) => continue,
+                };
+                finder.survey.end.work.add(Step::Change, found.keys.len());
+                if found != reference.found {
+                    plan.get_or_insert_with(|| query.plan.clone()).selections[index].aim_at(found);
+                }
+            }
+            let Some(plan) = plan else { continue };
+            next.0.push((id, plan));
+            if queries.clone().map(|query| next.of(query).anchors().count()).sum::<usize>() > limits.anchors {
+                return Err(Lack::Room(id));
+            }
+        }
+        for row in next.0.iter().flat_map(|(_, plan)| plan.anchors()) {
+            finder.anchor(row)?;
+        }
+        finder.finish()?;
+        if !next.0.is_empty() {
+            survey
+                .anchors
+                .retain(|anchor| queries.clone().any(|query| next.of(query).has_anchor(anchor.row)));
+        }
+        Ok(next)
+    }
+
+    /// Whether a frame may end at `short`, before the latest frontier. It may not if some reference has changed by either.
+    pub(super) fn may_end_early(&self, short: &Survey, feeds: &Feeds, limits: &Limits) -> bool {
+        let keeps_aims = |survey: &Survey| survey.next.0.is_empty();
+        self.live.iter().all(|query| !query.plan.has_references)
+            || keeps_aims(short) && self.survey(feeds, limits, false, None).is_ok_and(|it| keeps_aims(&it))
+    }
+
+    /// Searches for the rows of a `Lack::Rows`, as far as `may_search` allows for each new one.
+    pub fn want_rows(&mut self, rows: &[RowId], mut may_search: impl FnMut() -> bool) {
+        // A survey without snapshots does not know of the rows that those wait for.
+        if !self.has_snapshots_ready() {
+            self.named.retain(|row, _| rows.binary_search(row).is_ok());
+        }
+        for row in rows {
+            if !self.named.contains_key(row) && may_search() {
+                self.named.insert(*row, Search::Wanted);
+            }
+        }
+    }
+}
+
+/// Makes anchors of the rows that references name, and notes all that this lacks.
+struct Finder<'f, 'a> {
+    stream: &'f Stream,
+    survey: &'f mut Survey<'a>,
+    grid: &'f Grid,
+    /// The rows that were not anchors yet.
+    new: Vec<RowId>,
+    mirrors: Vec<Want>,
+}
+
+impl<'a> Finder<'_, 'a> {
+    /// A row's cells at the survey's end. The error is `None` if something is lacking that `finish` will report.
+    fn read(&mut self, row: RowId) -> Result<Option<&'a Cells>, Option<Lack>> {
+        let whereabouts = self.anchor(row)?.ok_or(None)?;
+        let (end, sieve) = (&self.survey.end, Sieve::of_row(row));
+        match whereabouts {
+            // Following a row in transit takes only the mirror of where it is going.
+            Whereabouts::Moving { from, .. } if !end.at(from).0.sieve.passes(row) => {
+                self.mirrors.push(Want { shard: from, since: None, sieve });
+                Err(None)
+            }
+            _ => Ok(whereabouts.cells(row, end)),
+        }
+    }
+
+    /// Where a row is at the survey's end, or `None` if something is lacking that `finish` will report.
+    fn anchor(&mut self, row: RowId) -> Result<Option<Whereabouts>, Lack> {
+        let Survey { anchors, end, .. } = &mut *self.survey;
+        end.work.add(Step::Lookup, 1);
+        let index = match anchors.binary_search_by_key(&row, |anchor| anchor.row) {
+            Ok(index) => return Ok(Some(anchors[index].whereabouts)),
+            Err(index) => index,
+        };
+        self.new.push(row);
+        let Some(&Search::Found { shard, position, exists }) = self.stream.named.get(&row) else {
+            return Ok(None);
+        };
+        let Some((_, reached)) = end.get(shard).filter(|(mirror, _)| mirror.sieve.passes(row)) else {
+            self.mirrors.push(Want {
+                shard,
+                since: Some(Since::Position(position)),
+                sieve: Sieve::of_row(row),
+            });
+            return Ok(None);
+        };
+        if reached < position {
+            return Err(Lack::Progress(end.held_by.unwrap_or(shard)));
+        }
+        let anchor = anchor_from(row, (shard, position, exists), end, self.grid, &mut self.mirrors)?;
+        anchor.inspect(|anchor| anchors.insert(index, *anchor));
+        Ok(anchor.map(|anchor| anchor.whereabouts))
+    }
+
+    fn finish(mut self) -> Result<(), Lack> {
+        if self.new.iter().any(|row| !matches!(self.stream.named.get(row), Some(Search::Found { .. }))) {
+            rare!("gateway: a frame waits for a row that a column names");
+            self.new.sort_unstable();
+            self.new.dedup();
+            return Err(Lack::Rows(self.new));
+        }
+        if self.mirrors.is_empty() { Ok(()) } else { Err(Lack::Shards(self.mirrors)) }
+    }
+}
+
+/// A selection by keys, with the state in which its rows are read.
+#[derive(Clone, Copy)]
+pub struct Keyed<'k, 'a> {
+    pub selection: &'k Selection,
+    pub anchors: &'k [Anchor],
+    pub cut: &'k Cut<'a>,
+}
+
+impl<'k, 'a> Keyed<'k, 'a> {
+    /// The rows that it names. A selection by owner names none.
+    fn ids(&self) -> &'k [RowId] {
+        if let Scope::Keys(rows) = &self.selection.scope { rows } else { &[] }
+    }
+
+    fn cells(&self, id: RowId) -> Option<&'a Cells> {
+        self.cut.work.add(Step::Lookup, 1);
+        self.anchors[index_of(self.anchors, id)].whereabouts.cells(id, self.cut)
+    }
+
+    /// Writes the rows that enter and leave the result, and returns its cutoff. `old` is the selection at the frame's
+    /// start, or `None` for a snapshot.
+    pub fn write(&self, old: Option<Keyed<'_, 'a>>, section: &mut Section) -> Option<Rank> {
+        let selection = self.selection;
+        let rows = self.ids().iter().filter_map(|id| Some((*id, self.cells(*id)?)));
+        let mut rows: Vec<_> = rows.filter(|(id, cells)| selection.passes_filters(*id, cells)).collect();
+        let mut had = Vec::new();
+        if let Some(old) = old {
+            // The client has had the changes of the rows that both name, and none of the others.
+            let is_kept = |id: &RowId| self.ids().binary_search(id).is_ok();
+            let kept = rows.iter().copied().filter(|(id, _)| old.ids().binary_search(id).is_ok());
+            let dropped =
+                old.ids().iter().filter(|id| !is_kept(id)).filter_map(|id| Some((*id, old.cells(*id)?)));
+            had.extend(
+                kept.chain(dropped).filter(|(id, cells)| old.selection.passes(*id, cells)).map(|row| row.0),
+            );
+            had.sort_unstable();
+        }
+        let mut cutoff = None;
+        if let Some(limit) = selection.limit.as_ref().filter(|limit| rows.len() >= limit.count) {
+            rows.sort_by_cached_key(|(id, cells)| limit.rank(*id, cells));
+            rows.truncate(limit.count);
+            cutoff = rows.last().map(|(id, cells)| limit.rank(*id, cells));
+        }
+        if !had.is_empty() {
+            let stays: FastSet<_> = rows.iter().map(|(id, _)| *id).collect();
+            had.iter().filter(|id| !stays.contains(id)).for_each(|id| section.leave(*id));
+        }
+        for (id, cells) in rows.into_iter().filter(|(id, _)| had.binary_search(id).is_err()) {
+            section.enter(selection, id, cells);
+        }
+        cutoff
+    }
+}

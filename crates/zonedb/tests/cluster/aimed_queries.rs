@@ -1,0 +1,123 @@
+//! Queries that a column aims, and queries with a limit. `Stage::finish` checks every frame against the logs.
+
+use crate::harness::stage::*;
+use crate::harness::{Player, eventually};
+use serde_json::json;
+use zonedb_checker::Event as Recorded;
+use zonedb_client::Event;
+use zonedb_model::{Key, Value};
+use zonedb_protocol::{ErrorCode, ServerMessage, SubscriptionId};
+
+const GAME: &str = r#"
+export const card = table({ id: t.key(), at: t.position(), room: t.key().optional(), friends: t.list(t.key()) });
+export const room = table({ id: t.key(), at: t.position() });
+export const note = table({ id: t.key(), at: t.owner(room), text: t.string() });
+
+export const enter = call(card, { room: t.key().optional(), friends: t.list(t.key()) }, (ctx, args) => {
+  if (ctx.get(card, ctx.key)) ctx.update(card, ctx.key, args);
+  else ctx.insert(card, { id: ctx.key, at: { x: 50, y: 50 }, ...args });
+});
+export const post = call(room, { room: t.key(), text: t.string(), copies: t.u32() }, (ctx, { text, copies }) => {
+  if (!ctx.get(room, ctx.key)) ctx.insert(room, { id: ctx.key, at: { x: 250, y: 250 } });
+  for (let copy = 0; copy < copies; copy++) ctx.insert(note, { at: { owner: ctx.key }, text });
+}).addressedTo("room");
+
+export const board = query({}, (q) => q.from(note).ownedBy(room, q.row(card, q.caller).room));
+export const friends = query({}, (q) => q.from(player).keys(q.row(card, q.caller).friends));
+export const first = query({}, (q) => q.from(note).ownedBy(room, 7).orderBy("text").limit(3));
+"#;
+
+const ROOM: Value = Value::Int(7);
+
+fn enter(room: Value, friends: impl IntoIterator<Item = Key>) -> (&'static str, zonedb_model::Cells) {
+    request("enter", [room, Value::List(friends.into_iter().map(|key| Value::Int(key.0 as i64)).collect())])
+}
+
+fn post(text: &str, copies: i64) -> (&'static str, zonedb_model::Cells) {
+    request("post", [ROOM, Value::Text(text.into()), Value::Int(copies)])
+}
+
+async fn holds(player: &Player, subscription: SubscriptionId, count: usize) {
+    let rows = |core: &zonedb_client::Core| Some(core.rows(subscription)?.iter().count());
+    player.until("to have that many rows", |state| (rows(&state.core) == Some(count)).then_some(())).await;
+}
+
+/// Whether any frame that the player has ever received has this text in it.
+fn was_sent(player: &Player, text: &str) -> bool {
+    player.transcript().events().any(|(_, event)| {
+        let Recorded::Received(message) = event else { return false };
+        let ServerMessage::Frame(frame) = &*message else { return false };
+        frame.sections.iter().any(|it| it.ops.0.windows(text.len()).any(|bytes| bytes == text.as_bytes()))
+    })
+}
+
+#[tokio::test]
+async fn no_old_token_shows_a_former_member_what_was_written_after_it_left() {
+    let mut stage = Stage::with_calls(GAME).await;
+    let (writer, member) = (stage.player(at(250, 250)).await, stage.player(at(50, 50)).await);
+    writer.commit(post("welcome", 1)).await;
+    let board = member.subscribe(request("board", [])).await;
+    let before_joining = member.act(|core, _| core.save());
+    member.commit(enter(ROOM, [])).await;
+    holds(&member, board, 1).await;
+    let as_a_member = member.act(|core, _| core.save());
+    member.go_offline();
+
+    // These are more changes than one frame takes, and nothing orders them after the change of the card.
+    let other_tab = stage.session(member.id().key());
+    other_tab.go_online(stage.gateway(0));
+    other_tab.commit(enter(Value::Null, [])).await;
+    for _ in 0..3 {
+        writer.commit(post("secret", 2_000)).await;
+    }
+    for (gateway, token) in [(0, &as_a_member), (1, &as_a_member), (0, &before_joining)] {
+        member.act(|core, _| core.restore(token.clone()));
+        member.go_online(stage.gateway(gateway));
+        assert_eq!(member.came_back().await, None);
+        holds(&member, board, 0).await;
+        member.go_offline();
+    }
+    assert!(was_sent(&member, "welcome") && !was_sent(&member, "secret"));
+
+    member.go_online(stage.gateway(1));
+    member.commit(enter(ROOM, [])).await;
+    holds(&member, board, 6_001).await;
+    stage.finish().await;
+}
+
+#[tokio::test]
+async fn a_list_column_is_followed_key_by_key_until_it_is_too_long() {
+    let mut stage = Stage::with_calls(GAME).await;
+    let (near, far) = (stage.player(at(50, 50)).await, stage.player(at(250, 250)).await);
+    let watcher = stage.player(at(150, 50)).await;
+    let friends = watcher.subscribe(request("friends", [])).await;
+    watcher.commit(enter(Value::Null, [near.id().key()])).await;
+    watcher.sees_at(friends, &near, at(50, 50)).await;
+    let walking = near.keep_calling(vec![walk(at(105, 50)), walk(at(95, 50))]);
+    watcher.commit(enter(Value::Null, [near.id().key(), far.id().key(), Key(999)])).await;
+    watcher.sees_at(friends, &far, at(250, 250)).await;
+    watcher.commit(enter(Value::Null, [far.id().key()])).await;
+    holds(&watcher, friends, 1).await;
+    drop(walking);
+
+    watcher.commit(enter(Value::Null, (1..=1025).map(Key))).await;
+    let failure = |event: &Event| match event {
+        Event::SubscriptionFailed { error, .. } => Some(error.code),
+        _ => None,
+    };
+    assert_eq!(watcher.event("the subscription to fail", failure).await, ErrorCode::Limit);
+    stage.finish().await;
+}
+
+#[tokio::test]
+async fn the_rust_client_sorts_a_result_with_a_limit() {
+    let stage = Stage::with_calls(GAME).await;
+    let client = stage.client(Key(77)).await;
+    let first = client.subscribe("first", json!({})).await.unwrap();
+    for text in ["pear", "fig", "plum", "apple", "lime"] {
+        client.call("post", json!({ "room": 7, "text": text, "copies": 1 })).await.unwrap();
+    }
+    let expected = ["apple", "fig", "lime"].map(|text| Some(Value::Text(text.into())));
+    let is_sorted = || first.sorted("note").iter().map(|row| row.get("text")).eq(expected.clone());
+    eventually("the first three", async || is_sorted().then_some(())).await;
+}

@@ -1,0 +1,55 @@
+# Queries with a limit, and queries that a column aims
+
+Two kinds of query were missing. "The 20 cheapest" had to send every listing, and failed at 15,000. And a guild's chat took the guild as an argument, so anyone could read it.
+
+## A limit is a filter between frames
+
+A stream keeps no rows, so that any gateway can resume it from a token. The nearest K already had a way to live with that: remember the last row, match a frame's
+changes against it, and then correct the result. A limit does the same with a *cutoff*, the rank of its last row. Within a frame the cutoff is one more filter, so
+the code that finds changes needed almost nothing new, and S2 holds as it stands: a chat line is delivered even if 50 newer ones push it out in the same frame.
+
+The correction needs the first K rows at the frame's end. These are the options, with the work that the gateway counts for one sale among the cheapest 20 of 50,000 listings
+(`crates/gateway/tests/gateway/limits.rs`; 6 µs of each figure is the frame itself).
+
+| Option | One sale | Why not |
+|---|---|---|
+| Read all the owner's rows again | 6.3 ms, by the price of 50,000 lookups. Not built | Each client would pay it for each sale |
+| Keep spare rows in each stream | Not built | A token would have to carry them, or a resume would pay for a whole scan |
+| One sorted index in the mirror, and filters tested row by row | 10 µs with no filter, and 3.4 ms if one listing in 1,000 passes | "The cheapest swords" is the usual query |
+| **That index, grouped by the columns that filters test for equality** | **10 µs in both cases** | |
+
+A change beyond the cutoff costs 1.4 µs and sends nothing. The first subscriber pays about 13 ms to build the index, in slices, and the others share it. Building lazily means that
+a mirror which no such query reads has no index, at the price of one `RefCell`. Changes that come during the build are entered at once, so the builder only has to enter each row's current value.
+
+The scan always starts from the first row. Starting from the old cutoff would save up to K lookups, but needs a count of the client's rows that stays right while owned rows
+chase their owner between shards. We did not think 2.5 µs worth that.
+
+Strings are ordered by their first 64 bytes, because the cutoff is in every frame's token. The ordering column must be shown: clients sort by it, and the order would give it away anyway.
+
+## Ending access
+
+The design's first sketch was to end a frame at the transaction that changes the aiming column, and to match the frame as it was aimed at its start. That leaks. The player's
+shard and the guild's are independent, so "the player just before the expulsion, and the guild as of now" is a consistent frontier. A former member who replays an old token would get
+everything since. Cutting both shards at the expulsion's logical timestamp only bounds the leak by how far one shard's clock has been ahead.
+
+The rule that we built needs no clock. A frame has changes only of what the column names at *both* its ends, and a frame in which the column changes always runs to the latest frontier.
+The old rows leave as they were at the frame's start, because listing them as of its end would reveal the keys of new lines. The second half of the rule matters as much as the first:
+without it, a backlog is cut into short frames, and the first of them ends before the expulsion. The price is that a slow member never sees the last lines before its expulsion,
+which the same frame would have removed.
+
+A list of keys follows the same rule key by key, so adding one friend sends one row, and the other friends' changes are not interrupted.
+
+## What the simulator found
+
+The first version passed 397 of 400 seeds. When a result's last row moved up the order and was still the K-th, the scan saw the same row at the cutoff and stopped,
+although rows had been inserted between its old rank and its new one. It now compares ranks.
+
+## Not covered
+
+- A newly named row has to be found before the frame that names it can be sent, and the connection's other results wait too: for one round trip to a writer, or for as long as
+  that row's zone is down. A column that names a new row more often than that starves its own client.
+- While a gateway cannot hear the aiming row's shard, its clients keep their access. Closing that gap would make one zone's readers wait for another zone.
+- A filter other than `==`, on a column other than the ordering one, is tested row by row whenever the result changes. That is sliced and charged, but can be the whole table.
+- A query with a limit is evaluated for each client. Only the index is shared.
+- Keeping an index up to date is not charged to anyone, and an index that a publish has made useless stays until its mirror is dropped.
+- A column can aim `.keys()` and `.ownedBy()`, and not a filter or the centre of an area.
