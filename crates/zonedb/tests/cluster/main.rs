@@ -41,4 +41,5 @@ mod status_check;
 mod syncs;
 mod threads;
 mod ticks;
+mod trade;
 mod types;

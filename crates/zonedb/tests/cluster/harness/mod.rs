@@ -5,6 +5,7 @@
 
 #![allow(dead_code, reason = "it offers every fault, whichever are in use")]
 
+pub mod bots;
 mod crowd;
 mod player;
 mod process;

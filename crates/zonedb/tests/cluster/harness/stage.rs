@@ -84,7 +84,7 @@ impl Stage {
         Self::with(Shape { retention, ..Self::shape() }).await
     }
 
-    fn shape() -> Shape {
+    pub(super) fn shape() -> Shape {
         Shape { grid: GRID, gateways: 2, ..Shape::default() }
     }
 
@@ -117,7 +117,12 @@ impl Stage {
     pub async fn with_calls_in(source: &str, shape: Shape) -> Self {
         let sources = Sources::single(&format!("{}\n{source}", zonedb_script::DRIFTMERE));
         let game = zonedb_script::compile(&sources, None).unwrap();
-        let mut stage = Self::with(Shape { game: Some(game), ..shape }).await;
+        Self::with_any_game(Shape { game: Some(game), ..shape }).await
+    }
+
+    /// A cluster whose game the checker does not know. It checks what holds for every game.
+    pub async fn with_any_game(shape: Shape) -> Self {
+        let mut stage = Self::with(shape).await;
         stage.setting.rules = Rules::Any;
         stage
     }
@@ -161,9 +166,19 @@ impl Stage {
 
     /// It starts offline.
     pub fn session(&mut self, key: Key) -> Player {
-        let player = Player::new(key, self.jwt(key), self.gateway(0), self.started);
+        self.session_with(key, self.jwt(key))
+    }
+
+    /// The same, with a credential of the test's choice.
+    pub fn session_with(&mut self, key: Key, credential: String) -> Player {
+        let player = Player::new(key, credential, self.gateway(0), self.started);
         self.players.push(player.clone());
         player
+    }
+
+    /// Every client that has been made.
+    pub fn players(&self) -> &[Player] {
+        &self.players
     }
 
     pub fn hold(&self, hold: Hold) {
