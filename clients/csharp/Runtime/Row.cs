@@ -62,6 +62,7 @@ namespace ZoneDb
             New = @new;
         }
 
+        internal bool IsEvent => New != null && New.Table.IsEvent;
         public string Table => (New ?? Old).Table.Name;
         public long Key => (New ?? Old).Key;
     }

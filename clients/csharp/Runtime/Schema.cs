@@ -134,6 +134,9 @@ namespace ZoneDb
             for (int i = 0; i < columns.Length; i++) indexByName[columns[i].Name] = indexById[columns[i].Id] = i;
         }
 
+        /// <summary>Whether this declares an event, which has no key and no rows.</summary>
+        public bool IsEvent => KeyName == "";
+
         // Both give a place in Columns, or -1.
         internal int IndexOf(int id) => indexById[id];
         internal int IndexOf(string name)

@@ -14,6 +14,7 @@ namespace ZoneDb
         internal readonly Client Client;
         internal readonly int Id;
         Listeners<Change> changed;
+        Listeners<Row> emitted;
         Listeners<Subscription> ready;
         Listeners<Refusal> failed;
 
@@ -25,6 +26,8 @@ namespace ZoneDb
 
         /// <summary>A row came, changed or left.</summary>
         public event Action<Change> Changed { add { changed.Add(value); } remove { changed.Remove(value); } }
+        /// <summary>The game has emitted an event that the query matches. It comes once, in order with the changes, and is never in the rows.</summary>
+        public event Action<Row> Emitted { add { emitted.Add(value); } remove { emitted.Remove(value); } }
         /// <summary>The result is whole: at first, and again after a reset.</summary>
         public event Action<Subscription> Ready { add { ready.Add(value); } remove { ready.Remove(value); } }
         /// <summary>It is over: the server refused it, the game has dropped the query, or the client stopped before it began.</summary>
@@ -46,7 +49,11 @@ namespace ZoneDb
 
         internal Dictionary<long, Row> RowsOf(string table) => Client.ResultOf(this)?.RowsOf(table) ?? NoRows;
 
-        internal void OnChange(Change change) => changed.Emit(change, Client.OnError);
+        internal void OnChange(Change change)
+        {
+            if (change.IsEvent) emitted.Emit(change.New, Client.OnError);
+            else changed.Emit(change, Client.OnError);
+        }
 
         internal void OnReady()
         {
@@ -59,6 +66,23 @@ namespace ZoneDb
             Error = error;
             failed.Emit(error, Client.OnError);
         }
+    }
+
+    /// <summary>One kind of event that a subscription hears, with typed fields. Generated bindings make these.</summary>
+    public sealed class EventView<T>
+    {
+        Listeners<T> happened;
+
+        public EventView(Subscription subscription, string name, Func<Row, T> wrap)
+        {
+            subscription.Emitted += row =>
+            {
+                if (row.Table.Name == name) happened.Emit(wrap(row), subscription.Client.OnError);
+            };
+        }
+
+        /// <summary>The game has emitted this event.</summary>
+        public event Action<T> Happened { add { happened.Add(value); } remove { happened.Remove(value); } }
     }
 
     /// <summary>A typed row before and after a change.</summary>

@@ -34,6 +34,7 @@ namespace ZoneDb.Tests
                 var play = new Play(cluster);
                 play.Test("generated bindings carry every type, under awkward names", play.EveryType);
                 play.Test("generated bindings carry structs and enums", play.Compounds);
+                play.Test("events are heard in order, and are not rows", play.Events);
                 play.Test("a guest is the same player again, and another world's credential is kept", play.Guests);
                 play.Test("a token function is asked for each connection, and a bad token stops the client", play.Tokens);
                 play.Test("callbacks run in Update, one that throws disturbs no other, and Dispose ends what waits", play.Callbacks);
@@ -102,6 +103,22 @@ namespace ZoneDb.Tests
             Check.That(carrier.Grade == Grade.VeryFine && carried.Hand == null && carrier.Order.AsKind_ == null, "the variant is read");
             Check.Equal(new[] { "7 Poor ", "8 Unknown_ Poor" }, carried.Load.Select(slot => $"{slot.Item} {slot.Grade} {(slot.Create_.HasValue ? slot.Create_.Value[0].ToString() : null)}"));
             Check.That(Finish(game.Calls.Hire(new HireOrder[0], Grade.Unknown)).Error.Code == ErrorCode.BadArguments, "no such variant is sent");
+        }
+
+        void Events()
+        {
+            var game = new Game(Connect(new Options()));
+            var stable = game.Queries.Stable();
+            var heard = new List<string>();
+            stable.Bray.Happened += bray => heard.Add(bray.Grade.ToString());
+            stable.Subscription.Changed += change => heard.Add(change.Table);
+            Until("the query is ready", () => stable.Subscription.IsReady);
+            game.Calls.Prod(Grade.Poor);
+            game.Calls.Hire(new[] { HireOrder.Idle() });
+            game.Calls.Prod(Grade.VeryFine);
+            Until("all three have come", () => heard.Count == 3);
+            Check.Equal(new[] { "Poor", "mule", "VeryFine" }, heard);
+            Check.Equal(0, stable.Subscription.Rows("bray").Count);
         }
 
         void Guests()

@@ -112,7 +112,7 @@ namespace ZoneDb.Tests
 
         public static Dictionary<string, object> Of(Row row)
         {
-            var members = Object(row.Table.KeyName, row.Key);
+            var members = row.Table.IsEvent ? Object() : Object(row.Table.KeyName, row.Key);
             foreach (var column in row.Table.Columns.Where(each => row[each.Name].Kind != ValueKind.Missing))
                 members[column.Name] = Of(row[column.Name]);
             return members;

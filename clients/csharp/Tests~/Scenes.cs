@@ -90,7 +90,10 @@ namespace ZoneDb.Tests
                 string where = Json.Canonical(step["do"]);
                 Do(step["do"]);
                 if (step["do"][0].Text == "restart") told.Clear();
-                foreach (var change in core.Events.Where(each => each.Kind == EventKind.Change).Select(each => each.Change))
+                var changes = core.Events.Where(each => each.Kind == EventKind.Change).Select(each => each.Change).ToArray();
+                var heard = changes.Where(each => each.IsEvent).Select(each => new object[] { each.Subscription, each.Table, Json.Of(each.New) });
+                Check.Equal(step["heard"].Raw ?? new object[0], heard, where);
+                foreach (var change in changes.Where(each => !each.IsEvent))
                 {
                     string name = $"{change.Subscription} {change.Table} {change.Key}";
                     Check.That(change.Old == (told.ContainsKey(name) ? told[name] : null), $"{name} is told with its old row at {where}");

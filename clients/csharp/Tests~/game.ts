@@ -1,6 +1,6 @@
 // The game that the C# tests play. Its second half has every type, and names that C# dislikes.
 
-import { call, query, t, table } from "zonedb";
+import { call, event, query, t, table } from "zonedb";
 
 export const walker = table({
   id: t.key(),
@@ -59,3 +59,7 @@ export const hire = call(walker, { order: t.list(order), grade: Grade.optional()
 export const mules = query({ grade: Grade }, (q, { grade }) =>
   q.from(mule).where("grade", "==", grade).ownedBy(walker, q.caller),
 );
+
+export const bray = event({ at: t.owner(walker), grade: Grade, secret: t.u8().default(1) });
+export const prod = call(walker, { grade: Grade }, (ctx, { grade }) => ctx.emit(bray, { at: { owner: ctx.caller }, grade }));
+export const stable = query({}, (q) => q.from(mule, bray.without("secret")).ownedBy(walker, q.caller));

@@ -13,7 +13,7 @@ import { type Key, packArguments } from "./values.js";
 /** The names and types of a game. `zonedb generate` writes one. */
 export interface Game {
   calls: Record<string, any>;
-  queries: Record<string, { args: any; tables: any }>;
+  queries: Record<string, { args: any; tables: any; events?: any }>;
 }
 
 export interface Options extends Partial<Omit<Config, "credential" | "session" | "random">> {
@@ -148,7 +148,7 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
   subscribe<Name extends keyof G["queries"] & string>(
     name: Name,
     ...[args]: Arguments<G["queries"][Name]["args"]>
-  ): Subscription<G["queries"][Name]["tables"]> {
+  ): Subscription<G["queries"][Name]["tables"], G["queries"][Name]["events"]> {
     const packed = pack("query", this.schema.queries, name, args);
     const id = this.driver.act(() => this.core.subscribe(name, packed));
     const unsubscribe = () => {
@@ -162,7 +162,7 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
     };
     const result = () => (this.subscriptions.has(id) ? this.core.stream.result(id) : undefined);
     const shown = () => this.schema.queries.find((query) => query.name === name)?.tables ?? [];
-    const subscription = new Subscription<any>(result, shown, unsubscribe);
+    const subscription = new Subscription<any, any>(result, shown, unsubscribe);
     this.subscriptions.set(id, subscription);
     return subscription;
   }
@@ -268,9 +268,10 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
     this.forgetEnded();
   }
 
-  private onChange({ subscription: id, table, old, row }: Change): void {
+  private onChange({ subscription: id, table, old, row, event }: Change): void {
     const subscription = this.subscriptions.get(id);
-    if (old && row) subscription?.emit("update", table, row, old);
+    if (event) subscription?.emit("event", table, event);
+    else if (old && row) subscription?.emit("update", table, row, old);
     else subscription?.emit(row ? "insert" : "delete", table, row ?? old);
   }
 

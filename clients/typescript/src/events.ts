@@ -65,6 +65,8 @@ export interface Change {
   key: Key;
   old?: Row;
   row?: Row;
+  /** Set in place of `old` and `row` for an event of the game. `table` is then its name. */
+  event?: Row;
 }
 
 export type Disconnect = "asked" | "closed" | "silent" | "redirected" | "goodbye" | "violation";

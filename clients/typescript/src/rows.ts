@@ -4,9 +4,9 @@ import { Malformed, Reader } from "./bytes.js";
 import type { Change, Result, Row } from "./events.js";
 import type { Frame, Frontier, Section } from "./messages.js";
 import type { Schema, Table } from "./schema.js";
-import { type Key, readRowId, readValue, type Value } from "./values.js";
+import { readRowId, readValue, type Value } from "./values.js";
 
-const [INSERT, UPDATE, REMOVE, ENTER, LEAVE] = Array(5).keys();
+const [INSERT, UPDATE, REMOVE, ENTER, LEAVE, EVENT] = Array(6).keys();
 
 /** The gateway broke one of the promises of docs/guarantees.md. */
 export class Violation extends Error {}
@@ -24,17 +24,23 @@ export function applySection(
   while (!reader.done) {
     const head = reader.varint();
     const [kind, shard] = [head & 7, head >>> 3];
-    const position = kind < ENTER ? reader.varint() : 0;
+    const isChange = kind !== ENTER && kind !== LEAVE;
+    const position = isChange ? reader.varint() : 0;
     const { table: tableId, key } = readRowId(reader);
     const table = shown(tableId);
-    if (kind > LEAVE || !table) throw new Malformed();
+    if (kind > EVENT || !table) throw new Malformed();
 
     const rows = (result[table.name] ??= new Map());
     const old = rows.get(key);
     const broken = (promise: string, how: string) => new Violation(`${promise}: ${table.name} ${key} ${how}`);
-    if (kind >= ENTER) changesOver = true;
+    if (!isChange) changesOver = true;
     else if (changesOver || !admits(shard, position))
       throw broken("S1", `changed out of order, at ${shard}:${position}`);
+    if (kind === EVENT) {
+      const event = readCells(reader, table, defaults(table));
+      changes.push({ subscription: section.subscription, table: table.name, key, event });
+      continue;
+    }
     if (kind === INSERT || kind === ENTER ? old : !old) {
       throw broken(
         "S3",
@@ -45,7 +51,7 @@ export function applySection(
     const row =
       kind === REMOVE || kind === LEAVE
         ? undefined
-        : readCells(reader, table, kind === UPDATE ? old! : blank(table, key));
+        : readCells(reader, table, kind === UPDATE ? old! : defaults(table, { [table.keyName]: key }));
     if (row) rows.set(key, row);
     else rows.delete(key);
     changes.push({ subscription: section.subscription, table: table.name, key, old, row });
@@ -62,8 +68,7 @@ function order(from: Frontier, frame: Frame): (shard: number, position: number) 
   };
 }
 
-function blank(table: Table, key: Key): Row {
-  const row: Record<string, Value> = { [table.keyName]: key };
+function defaults(table: Table, row: Record<string, Value> = {}): Row {
   for (const { name, absent } of table.columns) if (absent !== undefined) row[name] = absent;
   return row;
 }

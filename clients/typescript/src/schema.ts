@@ -29,6 +29,7 @@ export interface Field {
 export interface Table {
   id: number;
   name: string;
+  /** It is empty if this declares an event, which has no key and no rows. */
   keyName: string;
   columns: Field[];
   /** In a query's view of a table: the query's `.orderBy()`. */

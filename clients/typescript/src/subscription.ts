@@ -13,10 +13,12 @@ type Updated<Tables> = {
 }[keyof Tables];
 
 /** Row listeners hear every change, in order, once the whole of its frame is in `rows`. */
-type Events<Tables> = {
+type Events<Tables, GameEvents> = {
   insert: Inserted<Tables>;
   update: Updated<Tables>;
   delete: Inserted<Tables>;
+  /** The game has emitted an event that the query matches. It comes once, in order with the changes to rows. */
+  event: Inserted<GameEvents>;
   /** The result is whole: at first, and again after a reset. */
   ready: [];
   /** It is over: the arguments were refused, the game has dropped the query, or the client stopped before it began. */
@@ -25,7 +27,7 @@ type Events<Tables> = {
 
 const NO_ROWS = new Map<never, never>();
 
-export class Subscription<Tables> extends Emitter<Events<Tables>> {
+export class Subscription<Tables, GameEvents = any> extends Emitter<Events<Tables, GameEvents>> {
   /** Resolves with the first whole result. It rejects if the subscription fails or is given up before that. */
   readonly ready: Promise<void>;
   /** @internal Rejects `ready`, unless that has settled. */

@@ -1,4 +1,4 @@
-// Structs and enums: the types of a game and of its bindings, and a real cluster.
+// Structs, enums and events: the types of a game and of its bindings, and a real cluster.
 
 import assert from "node:assert/strict";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
@@ -49,4 +49,36 @@ test("the guide to structs and enums is typed, and plays in the client and the c
   await tab.locator("#call input").press("Enter");
   await tab.getByText("Committed in zone").waitFor();
   assert.deepEqual(dev.pageErrors, []);
+});
+
+test("the guide to events is typed, and a subscription hears them", async (t) => {
+  const dev = new Dev(t);
+  project(
+    dev,
+    "events",
+    `import { connect } from "./bindings.js";
+    const around = (await connect()).subscribe("around", {});
+    around.on("event", (name, event) => name === "shout" && event.at.x);
+    // @ts-expect-error
+    around.rows("shout");
+    // @ts-expect-error
+    around.on("event", (name, event) => name === "whisper" && event.at);`,
+  );
+  const db = await (await dev.start()).player();
+  await db.call("go", { to: { x: 1, y: 2 } });
+  const [around, told] = [db.subscribe("around"), [] as unknown[]];
+  await around.ready;
+  around.on("event", (name, event) => told.push([name, event]));
+  around.on("update", (table) => told.push(table));
+  await Promise.all([
+    db.call("say", { text: "a" }),
+    db.call("go", { to: { x: 2, y: 2 } }),
+    db.call("say", { text: "b", to: db.me }),
+  ]);
+  await until("all three have come", () => told.length === 3);
+  assert.deepEqual(told, [
+    ["shout", { at: { x: 1, y: 2 }, by: db.me, text: "a" }],
+    "player",
+    ["whisper", { to: { owner: db.me }, by: db.me, text: "b" }],
+  ]);
 });

@@ -120,9 +120,9 @@ for (const scene of scenes) {
       const core = currentCore();
       if (input === "restart") told.clear();
       const events = core.events.splice(0);
-      for (const { subscription, table, key, old, row } of events.flatMap((event) =>
-        "changes" in event ? event.changes : [],
-      )) {
+      const changes = events.flatMap((event) => ("changes" in event ? event.changes : []));
+      const heard = changes.filter((it) => it.event).map((it) => [it.subscription, it.table, it.event]);
+      for (const { subscription, table, key, old, row } of changes.filter((it) => !it.event)) {
         const name = `${subscription} ${table} ${key}`;
         assert.deepEqual(told.get(name), old);
         if (row) told.set(name, row);
@@ -134,6 +134,7 @@ for (const scene of scenes) {
         effects: core.effects.splice(0).map(describeEffect),
         events: events.filter(({ type }) => type !== "changes" && type !== "frame").map(describeEvent),
         rows: Object.fromEntries(told),
+        heard: heard.length > 0 ? heard : undefined,
       };
       assert.deepEqual(asJson(outcome), step);
     }

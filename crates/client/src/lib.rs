@@ -11,6 +11,7 @@
 //!         Change::Insert(row) => println!("{} {} is in sight", row.table(), row.key()),
 //!         Change::Update { new, .. } => println!("{} is at {:?}", new.key(), new.get("at")),
 //!         Change::Delete(row) => println!("{} is gone", row.key()),
+//!         Change::Event(event) => println!("{event:?} happened"),
 //!     })
 //!     .await?;
 //! client.call("move", json!({ "to": { "x": 20.5, "y": 31 } })).await?;

@@ -121,12 +121,15 @@ pub enum Change {
     Arrive(Row),
     /// The row has arrived, so its source forgets it.
     Release(Transit),
+    /// An event, which changes no state. Its table is the event's declaration, and its key is its index among the
+    /// events of this transaction.
+    Emit(Row),
 }
 
 impl Change {
     pub fn row(&self) -> RowId {
         match self {
-            Self::Insert(row) | Self::Delete(row) | Self::Arrive(row) => row.id,
+            Self::Insert(row) | Self::Delete(row) | Self::Arrive(row) | Self::Emit(row) => row.id,
             Self::Update { id, .. } => *id,
             Self::Depart { transit, .. } | Self::Release(transit) => transit.row.id,
         }
@@ -295,6 +298,14 @@ pub struct Letter {
 }
 
 impl Letter {
+    /// A message that carries an event has this and the event's name in place of a handler's. No export's name has a colon.
+    pub const EVENT_PREFIX: &str = "event:";
+
+    /// The name of the event that it carries in `args`, if it carries one.
+    pub fn event(&self) -> Option<&str> {
+        self.handler.strip_prefix(Self::EVENT_PREFIX)
+    }
+
     /// The row that it is on its way to.
     pub fn addressee(&self) -> RowId {
         if self.is_returning() { self.from } else { self.to }

@@ -92,6 +92,8 @@ pub trait Host {
     fn update(&mut self, id: RowId, patch: &Cells) -> Result<(), String>;
     /// The rows that it owns, and its timers, go too.
     fn delete(&mut self, id: RowId) -> Result<(), String>;
+    /// Sends an event to those who watch its place, wherever that is. The runtime has checked the types.
+    fn emit(&mut self, event: TableId, cells: Cells) -> Result<(), String>;
 
     /// Runs `handler` on `to`, once, wherever it is, in a later transaction.
     fn send(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String>;

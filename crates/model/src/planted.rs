@@ -68,6 +68,10 @@ pub enum Bug {
     LimitIgnoresRemovals,
     /// The frame in which a column stops naming a row still has that row's changes.
     ChangesOutlastAccess,
+    /// An event is logged by the shard that emits it, wherever its place is.
+    LogEventWhereEmitted,
+    /// A gateway that makes a new mirror leaves the events out of its history.
+    ForgetEventsInNewMirror,
 }
 
 #[cfg(feature = "planted")]
@@ -76,7 +80,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 35] = [
+    pub const ALL: [Self; 37] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -112,6 +116,8 @@ impl Bug {
         Self::SeeCrossingRowTwice,
         Self::LimitIgnoresRemovals,
         Self::ChangesOutlastAccess,
+        Self::LogEventWhereEmitted,
+        Self::ForgetEventsInNewMirror,
     ];
 
     #[cfg(not(feature = "planted"))]

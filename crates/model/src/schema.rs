@@ -55,7 +55,7 @@ impl Schema {
 pub struct Table {
     pub id: TableId,
     pub name: String,
-    /// What the game calls the key, which is not one of the columns.
+    /// What the game calls the key, which is not one of the columns. It is empty for an event.
     pub key_name: String,
     /// Sorted by id. Column 0, if there is one, is of a `Type::Place`, and no other is.
     pub columns: Vec<Field>,
@@ -64,6 +64,11 @@ pub struct Table {
 }
 
 impl Table {
+    /// Whether this declares an event. An event is logged, queried and sent like a row, but has no key and is never stored.
+    pub fn is_event(&self) -> bool {
+        self.key_name.is_empty()
+    }
+
     pub fn column(&self, id: ColumnId) -> Option<&Field> {
         self.columns.iter().find(|column| column.id == id)
     }

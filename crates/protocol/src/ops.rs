@@ -42,6 +42,12 @@ pub enum Op<'a> {
     Leave {
         id: RowId,
     },
+    /// A game's event matched. It is ordered like a change, and leaves the result as it is. Version 2 only.
+    Event {
+        at: At,
+        id: RowId,
+        cells: CellsRef<'a>,
+    },
 }
 
 const INSERT: u64 = 0;
@@ -49,6 +55,7 @@ const UPDATE: u64 = 1;
 const REMOVE: u64 = 2;
 const ENTER: u64 = 3;
 const LEAVE: u64 = 4;
+const EVENT: u64 = 5;
 
 impl<'a> Op<'a> {
     /// Appends the op, with only the given columns of its cells.
@@ -60,6 +67,7 @@ impl<'a> Op<'a> {
             Self::Remove { at, id } => (REMOVE, Some(at), id, None),
             Self::Enter { id, cells } => (ENTER, None, id, Some(cells)),
             Self::Leave { id } => (LEAVE, None, id, None),
+            Self::Event { at, id, cells } => (EVENT, Some(at), id, Some(cells)),
         };
         put_varint(kind | at.map_or(0, |at| u64::from(at.shard.0) << 3), out);
         if let Some(at) = at {
@@ -75,7 +83,7 @@ impl<'a> Op<'a> {
     fn take(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
         let head = take_varint(bytes)?;
         let shard = ShardId(u16::try_from(head >> 3).map_err(|_| Malformed)?);
-        let position = Position(if head & 7 < ENTER { take_varint(bytes)? } else { 0 });
+        let position = Position(if matches!(head & 7, ENTER | LEAVE) { 0 } else { take_varint(bytes)? });
         let (at, id) = (At { shard, position }, take_varint(bytes)?.into());
         Ok(match head & 7 {
             INSERT => Self::Insert { at, id, cells: CellsRef::take(bytes)? },
@@ -83,6 +91,7 @@ impl<'a> Op<'a> {
             REMOVE => Self::Remove { at, id },
             ENTER => Self::Enter { id, cells: CellsRef::take(bytes)? },
             LEAVE => Self::Leave { id },
+            EVENT => Self::Event { at, id, cells: CellsRef::take(bytes)? },
             _ => return Err(Malformed),
         })
     }

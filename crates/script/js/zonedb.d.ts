@@ -86,6 +86,16 @@ declare module "zonedb" {
     /** For a query: shows clients the key and only these columns. */
     with(...columns: (keyof F)[]): Source;
   }
+  /** Something that happens. Queries show it to those who watch its place, and no table stores it. */
+  export interface Event<F extends Fields> extends Source {
+    readonly __event: F;
+    /** For a query: hides these fields from clients. */
+    without(...fields: (keyof F)[]): Source;
+    /** For a query: shows clients only these fields. */
+    with(...fields: (keyof F)[]): Source;
+  }
+  /** One of the fields is a position or an owner, and decides who hears it. Export it: that gives it its name. */
+  export function event<F extends Fields>(fields: F): Event<F>;
   export type Row<T extends AnyTable> = Values<T["__fields"]>;
 
   /** A rectangle, from `min` up to, and not including, `max`. */
@@ -142,6 +152,8 @@ declare module "zonedb" {
     update<T extends AnyTable>(table: T, key: Key, changes: Partial<Inputs<T["__fields"]>>): void;
     /** The rows that it owns, and its timers, go too. */
     delete(table: AnyTable, key: Key): void;
+    /** Sends an event to those who watch its place, in whichever zone that is. */
+    emit<F extends Fields>(event: Event<F>, fields: Given<F>): void;
 
     /** Runs `handler` on that row, once, wherever it is, in a later transaction. */
     send<F extends Fields>(table: AnyTable, key: Key, handler: Handler<F>, args?: Given<F>): void;

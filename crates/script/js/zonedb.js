@@ -156,6 +156,19 @@ class Table extends Declaration {
   }
 }
 
+/** Queries read it as they read a table. Nothing else that takes a table takes an event. */
+class Event extends Declaration {
+  without(...names) {
+    return new Source(this, false, names);
+  }
+  with(...names) {
+    return new Source(this, true, names);
+  }
+}
+
+/** An event is declared as a table whose key has no name. */
+export const event = (fields) => new Event({ table: [{ name: "", kind: "key" }, ...fieldsOf(fields)] });
+
 function numberOf(table) {
   need(table instanceof Table, "expected a table here");
   return table.number;
@@ -360,7 +373,14 @@ const builder = {
   caller: new Operand("caller"),
   from(...tables) {
     const sources = tables.map((on) =>
-      on instanceof Source ? on : { table: numberOf(on), fields: on.spec.table, shown: false, names: [] },
+      on instanceof Source
+        ? on
+        : {
+            table: on instanceof Event ? on.number : numberOf(on),
+            fields: on.spec.table,
+            shown: false,
+            names: [],
+          },
     );
     return new Select({ sources, filters: [] });
   },

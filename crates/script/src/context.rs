@@ -98,6 +98,7 @@ pub(crate) fn for_game(cx: &Cx) -> JsResult<JsObject> {
         ("nearby", Native(nearby)),
         ("find", Native(|run, args| between(run, args, 2))),
         ("between", Native(|run, args| between(run, args, 3))),
+        ("emit", Native(|run, args| emit(run.for_writing()?, args))),
         ("send", Native(|run, args| send(run.for_writing()?, args))),
         ("setTimer", Native(|run, args| set_timer(run.for_writing()?, args))),
         ("cancelTimer", Native(|run, args| cancel_timer(run.for_writing()?, args))),
@@ -260,9 +261,13 @@ impl<'a> Run<'a> {
 
     fn table(&self, args: &Args) -> JsResult<&'a BoundTable> {
         let given = args.at(0);
-        let table = self.game.tables.iter().find(|table| table.export == given);
-        table
-            .map_or_else(|| self.convert.fail("the first argument must be a table that the game exports"), Ok)
+        match self.game.table_exported_as(&given) {
+            Some(bound) if bound.table.is_event() => self
+                .convert
+                .fail(&format!("`{}` is an event, which no table stores: use ctx.emit", bound.table.name)),
+            Some(bound) => Ok(bound),
+            None => self.convert.fail("the first argument must be a table that the game exports"),
+        }
     }
 
     /// The row that the first two arguments name.
@@ -331,6 +336,18 @@ fn insert(run: &Run, args: &Args) -> JsResult {
     run.pay_for(&cells)?;
     let inserted = run.host().insert(table.table.id, key, cells);
     run.key(Some(run.checked(inserted)?))
+}
+
+fn emit(run: &Run, args: &Args) -> JsResult {
+    let Some(event) = run.game.table_exported_as(&args.at(0)).filter(|bound| bound.table.is_event()) else {
+        return run
+            .convert
+            .fail("the first argument of ctx.emit must be an event(...) that the game exports");
+    };
+    let cells = run.convert.complete(&event.shape, run.convert.read(&event.shape, &args.at(1))?.1)?;
+    run.pay_for(&cells)?;
+    let emitted = run.host().emit(event.table.id, cells);
+    run.done(emitted)
 }
 
 fn update(run: &Run, args: &Args) -> JsResult {

@@ -282,6 +282,11 @@ fn table(
         table.columns.push(column);
     }
     table.columns.sort_by_key(|column| column.id);
+    if table.is_event() && (table.column(ColumnId::PLACE).is_none() || !table.indexes.is_empty()) {
+        return Err(
+            "an event has no index, and needs a t.position() or a t.owner(table) to say who hears it".into(),
+        );
+    }
     Ok(table)
 }
 

@@ -13,6 +13,11 @@ pub fn may_follow(old: &Schema, new: &Schema) -> Result<(), String> {
                 return Err(format!("table `{name}` is gone, and its rows would be lost: keep exporting it"));
             }
             Some(next) if next.id != table.id => return Err(stale(name)),
+            Some(next) if next.is_event() != table.is_event() => {
+                return Err(format!(
+                    "`{name}` cannot change between a table and an event: keep it, and use a new name"
+                ));
+            }
             Some(next) => table_may_follow(table, next)?,
         }
     }

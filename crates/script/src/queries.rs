@@ -101,6 +101,12 @@ impl Reader<'_> {
         let names = Type::List(Box::new(Type::Text));
         let mut scope = self.scope(&spec.scope, &tables)?;
         if let Some(OrderSpec { column, descending, limit }) = &spec.order {
+            if let Some(event) = tables.iter().find(|table| table.is_event()) {
+                return Err(format!(
+                    "`{}` is an event, so it has no order or limit: read it in a select of its own",
+                    event.name
+                ));
+            }
             let count = Type::Int { min: 0, max: i64::MAX };
             let limit = limit.as_ref().map(|limit| self.operand(".limit()", limit, &count)).transpose()?;
             let order = Order { column: column.clone(), descending: *descending, limit };
@@ -145,6 +151,12 @@ impl Reader<'_> {
                 max: self.required(".inside()", max, &Type::Point)?,
             },
             ScopeSpec::Keys(keys) => {
+                if let Some(event) = tables.iter().find(|table| table.is_event()) {
+                    return Err(format!(
+                        "`{}` is an event, so it has no key: use an area or .ownedBy()",
+                        event.name
+                    ));
+                }
                 let list = self.required(".keys()", keys, &Type::List(Box::new(Type::Key)));
                 Scope::Keys(list.or_else(|_| self.required(".keys()", keys, &Type::Key))?)
             }

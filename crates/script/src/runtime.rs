@@ -38,6 +38,8 @@ pub(crate) struct Bindings {
     pub budget: Rc<Budget>,
     /// By their ids.
     pub tables: Vec<BoundTable>,
+    /// The index in `tables` of each export, since a game may have too many to search.
+    table_indexes: FastMap<Js, usize>,
     /// The most recently introduced names come first. New messages and timers take a handler's first name here.
     pub handlers: Vec<Routine>,
     calls: FastMap<String, Routine>,
@@ -166,7 +168,8 @@ impl Bindings {
             })
         };
         let table = |table: &Table| {
-            let mut shape = Shape::new(cx, &table.name, Some(&table.key_name), &table.columns)?;
+            let key = (!table.is_event()).then_some(table.key_name.as_str());
+            let mut shape = Shape::new(cx, &table.name, key, &table.columns)?;
             let exact = declared.exact_defaults.iter().filter(|exact| exact.table == table.id);
             shape.exact_defaults.extend(exact.map(|exact| (exact.column, exact.value.clone())));
             Ok(BoundTable { export: engine.exports.get(&table.name)?, table: table.clone(), shape })
@@ -176,10 +179,12 @@ impl Bindings {
         let calls =
             schema.calls.iter().map(|call| Ok((call.name.clone(), routine(&call.name, &call.params)?)));
         let ticks = schema.ticks().map(|tick| Ok((tick.name.clone(), routine(&tick.name, &[])?)));
+        let tables: Vec<_> = schema.tables.iter().map(table).collect::<JsResult<_>>()?;
         Ok(Self {
             convert: Converter::new(cx)?,
             budget: engine.budget.clone(),
-            tables: schema.tables.iter().map(table).collect::<JsResult<_>>()?,
+            table_indexes: tables.iter().map(|bound| bound.export.clone()).zip(0..).collect(),
+            tables,
             handlers: link_names(handlers.collect::<JsResult<_>>()?, &declared.signatures),
             calls: calls.collect::<JsResult<_>>()?,
             ticks: ticks.collect::<JsResult<_>>()?,
@@ -189,6 +194,11 @@ impl Bindings {
             claims: schema.access().claims.clone(),
             stop: context::uncatchable(cx, "rejected")?,
         })
+    }
+
+    /// The table or event that a value is, if the game exports it.
+    pub fn table_exported_as(&self, value: &Js) -> Option<&BoundTable> {
+        self.table_indexes.get(value).map(|index| &self.tables[*index])
     }
 
     /// `None` for a hook that the game does without.

@@ -81,6 +81,7 @@ impl Transaction<'_> {
                 self.send(letter.clone(), via);
                 Fate::Forwarded
             }
+            (Leg::Sent, None) if self.take_event(context.schema, letter) => Fate::Handled,
             (Leg::Sent | Leg::Returned { .. } | Leg::ReturnedWithoutReason, None) => {
                 self.take_message(context, letter)
             }

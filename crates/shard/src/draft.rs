@@ -57,6 +57,8 @@ pub struct Effects {
     /// What the logic asked of each row's timers, with one request for each handler at most.
     pub timer_requests: BTreeMap<RowId, Vec<TimerRequest>>,
     pub letters: Vec<Letter>,
+    /// The events that this shard logs itself.
+    pub events: Vec<Row>,
     pub minted: u64,
     /// The large owners that were deleted. Their rows count as deleted too, unless they are in `writes`.
     pub emptied: BTreeSet<RowId>,
@@ -460,6 +462,15 @@ impl Host for Draft<'_> {
         self.cascaded += self.effects.writes.len() - written;
         self.erase(id);
         Ok(())
+    }
+
+    fn emit(&mut self, event: TableId, cells: Cells) -> Result<(), String> {
+        self.check_place(cells.place())?;
+        if let Some(to) = self.state.addressee_of_event(cells.place()) {
+            return self.send(to, &[Letter::EVENT_PREFIX, &self.table(event)?.name].concat(), cells);
+        }
+        self.spend(&cells, "an event")?;
+        crate::events::add(&mut self.effects.events, event, cells)
     }
 
     fn send(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String> {

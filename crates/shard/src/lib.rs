@@ -21,6 +21,7 @@ mod chores;
 mod dead_letters;
 mod deliveries;
 mod draft;
+mod events;
 mod exchanges;
 mod image;
 mod index;

@@ -114,3 +114,6 @@ pub fn shorten(mut text: String) -> String {
     text.truncate(text.floor_char_boundary(TEXT_BYTES));
     text
 }
+
+/// The most events that one transaction logs. Those for other zones count as its messages.
+pub const EVENTS_PER_TRANSACTION: usize = 4096;

@@ -45,10 +45,12 @@ impl Plan {
     /// Whether carrying it out would leave the shard as it is, and send nothing.
     pub fn changes_nothing(&self, state: &State) -> bool {
         // No field is left out here, so that a new kind of effect cannot be forgotten and then dropped.
-        let Effects { writes, timers, timer_requests: _, letters, minted, emptied: _, kick } = &self.effects;
+        let Effects { writes, timers, timer_requests: _, letters, events, minted, emptied: _, kick } =
+            &self.effects;
         self.departures.is_empty()
             && self.following.is_empty()
             && letters.is_empty()
+            && events.is_empty()
             && *minted == 0
             && kick.is_none()
             && writes.iter().all(|(id, cells)| state.rows.get(id) == cells.as_ref())
@@ -144,7 +146,8 @@ impl Transaction<'_> {
     }
 
     pub fn carry_out(&mut self, plan: Plan, schema: &Schema) {
-        let Effects { writes, timers, timer_requests, mut letters, minted, emptied: _, kick } = plan.effects;
+        let Effects { writes, timers, timer_requests, mut letters, events, minted, emptied: _, kick } =
+            plan.effects;
         // This comes first, so that the kick goes along if its row moves or is deleted.
         kick.into_iter().for_each(|(row, reason)| self.kick(row, reason));
         letters.iter_mut().for_each(|letter| self.chain(letter));
@@ -171,6 +174,7 @@ impl Transaction<'_> {
             let rows = rows.into_iter().map(|row| self.depart(row, to, schema)).collect();
             self.post(to, Content::Bundle { rows, origin: plan.origin });
         }
+        self.txn.changes.extend(events.into_iter().map(Change::Emit));
         plan.following.into_iter().for_each(|errand| self.queue_following(errand));
         for letter in letters {
             let via = self.state.first_hop(letter.to, self.wall);

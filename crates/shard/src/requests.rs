@@ -202,6 +202,9 @@ impl Transaction<'_> {
         let mut draft = Draft::new(self.state, self.writer, schema, self.wall, Scene::default());
         for row in &load.rows {
             let table = draft.table(row.table)?;
+            if table.is_event() {
+                return Err(format!("`{}` is an event, so it has no rows to load", table.name));
+            }
             schema::check(&table.columns, &row.cells)
                 .map_err(|error| format!("a row of {}: {error}", table.name))?;
             draft.insert(row.table, row.key, row.cells.clone())?;

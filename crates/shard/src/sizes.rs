@@ -114,8 +114,14 @@ impl Transaction<'_> {
         let letters =
             effects.letters.iter().map(|it| 2 * (FRAMING_BYTES + it.handler.len() + length(&it.args)));
         let requests = effects.timer_requests.values().flatten().map(encoded_bytes);
-        let rest: usize =
-            written.chain(timers).chain(letters).chain(requests).map(|bytes| FRAMING_BYTES + bytes).sum();
+        let events = effects.events.iter().map(|event| length(&event.cells));
+        let rest: usize = written
+            .chain(timers)
+            .chain(letters)
+            .chain(requests)
+            .chain(events)
+            .map(|bytes| FRAMING_BYTES + bytes)
+            .sum();
 
         let moved_bytes = moved.clone().map(|(_, bytes)| bytes).sum();
         let total = rest + moved_bytes + deleted.clone().map(|(_, bytes)| bytes).sum::<usize>();

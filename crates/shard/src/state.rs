@@ -265,7 +265,7 @@ impl State {
                 Change::Insert(row) | Change::Arrive(row) => self.rows.insert(row.id, row.cells).is_none(),
                 Change::Delete(row) => self.rows.remove(&row.id).is_some(),
                 Change::Depart { transit, old } => self.rows.remove(&transit.row.id) == old,
-                Change::Release(_) => true,
+                Change::Release(_) | Change::Emit(_) => true,
             };
             if !fitted {
                 return Err(Malformed);

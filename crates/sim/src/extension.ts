@@ -7,12 +7,14 @@ export const burn = call(player, { item: t.key() }, (ctx, { item: key }) => ctx.
 
 export const hand = call(player, { item: t.key(), to: t.key() }, (ctx, { item: key, to }) => {
   ctx.update(item, key, { at: { owner: to } });
+  ctx.emit(noise, { at: { owner: to }, cause: { kind: "gift", item: key } });
 });
 
 export const forge = call(player, { at: t.point() }, (ctx, { at }) => {
   const { payload } = me(ctx);
   ctx.insert(item, { at, payload });
   ctx.insert(item, { at: { owner: ctx.caller }, payload });
+  for (const place of [at, me(ctx).at, { owner: ctx.caller }]) ctx.emit(noise, { at: place, cause: { kind: "hammer" } });
 });
 
 export const leap = call(player, { to: t.point(), ms: t.u32() }, (ctx, { to, ms }) => {
@@ -30,7 +32,10 @@ export const rust = handler({ times: t.u8() }, (ctx, { times }) => {
   if (times > 1) ctx.setTimer(item, ctx.key, rust, 150, { times: times - 1 });
 });
 
-export const land = handler({ to: t.point() }, (ctx, { to }) => ctx.update(player, ctx.key, { at: to }));
+export const land = handler({ to: t.point() }, (ctx, { to }) => {
+  ctx.update(player, ctx.key, { at: to });
+  for (const at of [to, { owner: ctx.key }]) ctx.emit(noise, { at, cause: { kind: "hammer" } });
+});
 
 export const respawn = call(player, { at: t.point() }, (ctx, { at }) => {
   if (ctx.get(player, ctx.caller)) ctx.delete(player, ctx.caller);
@@ -76,3 +81,9 @@ export const treasury = query({ vault: t.key() }, (q, args) => [
 ]);
 
 export const track = query({ keys: t.list(t.key()) }, (q, { keys }) => q.from(chat, vault).keys(keys));
+
+// A noise is made near or far, or for a player who may be moving, absent or in the same zone.
+
+export const noise = event({ at: t.positionOrOwner(player), cause: t.enum({ hammer: {}, gift: { item: t.key() } }) });
+export const earshot = query({}, (q) => q.from(player, noise).within(60).of(player, q.caller));
+export const inbox = query({}, (q) => q.from(item, noise).ownedBy(player, q.caller));

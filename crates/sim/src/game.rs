@@ -55,7 +55,7 @@ impl Edition {
 
 fn extended() -> String {
     [
-        "import { onConnect, onDisconnect } from \"zonedb\";",
+        "import { event, onConnect, onDisconnect } from \"zonedb\";",
         DRIFTMERE,
         include_str!("extension.ts"),
         include_str!("exchanges.ts"),

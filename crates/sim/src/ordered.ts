@@ -50,3 +50,4 @@ export const weakest = query({ ...limited, min: t.point(), max: t.point(), leade
   q.from(player, npc).where("hp", "<", args.from).inside(args.min, args.max).orderBy("hp").limit(args.limit),
   q.from(badge).where("leader", "==", args.leader).inside(args.min, args.max).orderBy("motto").limit(args.limit),
 ]);
+export const overheard = query({}, (q) => q.from(noise).ownedBy(player, q.row(badge, q.caller).leader));

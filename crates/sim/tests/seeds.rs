@@ -289,3 +289,13 @@ fn it_finds_a_zone_that_sees_uncommitted_rows_of_its_neighbour() {
 fn it_finds_a_row_that_is_seen_twice_as_it_crosses() {
     is_found_with(Some(Focus::Ticks), Bug::SeeCrossingRowTwice, &["did not find just these rows"]);
 }
+
+#[test]
+fn it_finds_an_event_that_is_logged_away_from_its_place() {
+    is_found(Bug::LogEventWhereEmitted, &["S8"]);
+}
+
+#[test]
+fn it_finds_events_that_a_resume_leaves_out() {
+    is_found(Bug::ForgetEventsInNewMirror, &["S2", "S4"]);
+}

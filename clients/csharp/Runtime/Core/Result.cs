@@ -6,7 +6,7 @@ namespace ZoneDb
     /// <summary>One subscription's rows, by table and then by key.</summary>
     internal sealed class Result
     {
-        const int Insert = 0, Update = 1, Remove = 2, Enter = 3, Leave = 4;
+        const int Insert = 0, Update = 1, Remove = 2, Enter = 3, Leave = 4, Event = 5;
 
         readonly Dictionary<string, Dictionary<long, Row>> tables = new Dictionary<string, Dictionary<long, Row>>();
         /// <summary>How far each shard's changes have got in the section that is being applied.</summary>
@@ -37,8 +37,9 @@ namespace ZoneDb
             while (!reader.IsDone)
             {
                 int head = reader.Int(), kind = head & 7, shard = head >> 3;
-                if (kind > Leave) throw new ViolationException();
-                long position = kind < Enter ? reader.Long() : 0;
+                if (kind > Event) throw new ViolationException();
+                bool isChange = kind != Enter && kind != Leave;
+                long position = isChange ? reader.Long() : 0;
                 ulong rowId = reader.Unsigned();
                 long key = Packing.KeyOf(rowId);
                 var table = schema.ShownBy(query, Packing.TableOf(rowId));
@@ -46,9 +47,14 @@ namespace ZoneDb
                 Row old;
                 bool isHeld = rows.TryGetValue(key, out old);
 
-                if (kind >= Enter) areChangesOver = true;
+                if (!isChange) areChangesOver = true;
                 else if (areChangesOver || !Advance(shard, position, from, frame))
                     throw new ViolationException($"S1: {table.Name} {key} changed out of order, at {shard}:{position}");
+                if (kind == Event)
+                {
+                    changes.Add(new Change(section.Subscription, null, new Row(table, key, null, ref reader)));
+                    continue;
+                }
                 if (isHeld == (kind == Insert || kind == Enter))
                 {
                     string how = isHeld ? "came again while the client held it" : "changed or left while the client lacked it";

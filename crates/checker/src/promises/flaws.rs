@@ -175,6 +175,7 @@ impl<'h> Reading<'_, '_, 'h> {
     fn change(&mut self, cache: &mut Cache, at: Option<At>, id: RowId, verb: Verb, cells: Option<CellsRef>) {
         let stamp = at.map_or(Stamp(0), |at| self.step.stream.history.stamp(at));
         let old = match (verb, cells, cache.get_mut(&id)) {
+            (Verb::Event, ..) => return,
             (Verb::Update, Some(patch), Some(row)) => {
                 Some(std::mem::replace(row, (row.0.view().patch(patch), stamp)))
             }
@@ -241,6 +242,7 @@ fn parts_of(op: Op<'_>) -> (Option<At>, RowId, Verb, Option<CellsRef<'_>>) {
         Op::Update { at, id, cells } => (Some(at), id, Verb::Update, Some(cells)),
         Op::Remove { at, id } => (Some(at), id, Verb::Remove, None),
         Op::Enter { id, cells } => (None, id, Verb::Insert, Some(cells)),
+        Op::Event { at, id, cells } => (Some(at), id, Verb::Event, Some(cells)),
         Op::Leave { id } => (None, id, Verb::Remove, None),
     }
 }

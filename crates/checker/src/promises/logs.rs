@@ -29,7 +29,7 @@ impl Transaction<'_> {
         promise.broken(what).at(self.timeline.at(self.position))
     }
 
-    fn before(&self, id: RowId) -> Option<&Cells> {
+    pub fn before(&self, id: RowId) -> Option<&Cells> {
         self.timeline.resident(id, self.position.previous()).map(|version| &version.cells)
     }
 
@@ -228,7 +228,7 @@ pub fn c6_owned(transaction: &Transaction, verdict: &mut Verdict) {
 }
 
 /// Whether the row was once in this shard, as every row was in its home, and is never deleted.
-fn lives_elsewhere(transaction: &Transaction, row: RowId) -> bool {
+pub fn lives_elsewhere(transaction: &Transaction, row: RowId) -> bool {
     let life = transaction.history.life(row);
     let stamp = transaction.txn.stamp;
     let is_deleted = life
@@ -253,7 +253,7 @@ fn fits(transaction: &Transaction, change: &Change) -> Result<(), (RowId, &'stat
         Change::Depart { transit, old } => {
             (transit.row.id, transaction.before(transit.row.id) == old.as_ref(), transit.to)
         }
-        Change::Release(_) => return Ok(()),
+        Change::Release(_) | Change::Emit(_) => return Ok(()),
     };
     if !stood {
         return Err((id, "a change does not start from the row that the shard held"));

@@ -21,6 +21,7 @@ mod accounts;
 mod aims;
 mod answers;
 mod borders;
+mod events;
 mod exchanges;
 mod flaws;
 mod hooks;
@@ -80,6 +81,7 @@ impl History {
                 Transaction { history: self, timeline, game: game.as_ref(), position, txn, story };
             logs::c4_whole(&transaction, &mut verdict);
             logs::c6_owned(&transaction, &mut verdict);
+            events::s8_events(&transaction, &mut verdict);
             post::c7_across_shards(&transaction, &mut verdict);
             exchanges::c11_exchange_goes_on(&transaction, &mut verdict);
             timers::c9_timers_are_logged(&transaction, &mut verdict);

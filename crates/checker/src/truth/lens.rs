@@ -13,6 +13,8 @@ pub struct Lens {
     tables: Vec<Shown>,
     /// If the keys are read from a column, this names none, and each `Aim` has a shape of its own.
     pub shape: Shape,
+    /// Whether any of its tables is an event.
+    pub has_events: bool,
     reference: Option<Reference>,
     limit: Option<Limit>,
 }
@@ -145,15 +147,23 @@ impl Lens {
             })
         };
         let tables: Vec<_> = select.sources.iter().filter_map(shown).collect();
+        let has_events =
+            tables.iter().any(|shown| schema.table(shown.table).is_some_and(|table| table.is_event()));
         let limit = select.scope.order().and_then(|order| {
             let count = usize::try_from(value(order.limit.as_ref()?).as_int()?).ok()?;
             Some(Limit { count, descending: order.descending })
         });
         if select.scope.reads_a_column() {
             let reference = Some(reference(schema, select.scope.unordered(), value)?);
-            return Some(Self { shape: Shape::Rows(Vec::new()), tables, reference, limit });
+            return Some(Self { has_events, shape: Shape::Rows(Vec::new()), tables, reference, limit });
         }
-        Some(Self { shape: shape(&select.scope, &tables, value)?, tables, reference: None, limit })
+        Some(Self {
+            has_events,
+            shape: shape(&select.scope, &tables, value)?,
+            tables,
+            reference: None,
+            limit,
+        })
     }
 
     pub fn has_limit(&self) -> bool {

@@ -10,6 +10,7 @@ pub enum Verb {
     Insert,
     Update,
     Remove,
+    Event,
 }
 
 /// A change that a subscription is owed.
@@ -135,6 +136,24 @@ impl<'a> Reckoning<'a, '_> {
         from.owned_by(owner).for_each(|held| self.follow(held));
         let mut shown = Vec::new();
         for (timeline, after, last) in self.spans().into_iter().chain(self.stays_elsewhere(owner)) {
+            if self.lens.has_events {
+                let events = timeline
+                    .edits_between(after, last)
+                    .filter(|index| timeline.edit(*index).kind == Kind::Emit);
+                // The stays of an owner that was created again may be listed twice.
+                let is_new = |index: &u32| {
+                    !self
+                        .debt
+                        .dues
+                        .iter()
+                        .any(|due| due.edit == *index && due.timeline.shard == timeline.shard)
+                };
+                events
+                    .filter(is_new)
+                    .collect::<Vec<_>>()
+                    .into_iter()
+                    .for_each(|index| self.owe(timeline, index, None));
+            }
             let made =
                 timeline.owned_by(owner).filter(|version| after < version.from && version.from <= last);
             let near =
@@ -215,6 +234,7 @@ impl<'a> Reckoning<'a, '_> {
         };
         let [old_point, new_point] = edit.points();
         let (verb, columns) = match (matches(old, old_point), matches(edit.after(), new_point)) {
+            (false, true) if edit.kind == Kind::Emit => (Verb::Event, shown),
             (false, true) => (Verb::Insert, shown),
             (true, false) => (Verb::Remove, ColumnSet::NONE),
             (true, true) if !(edit.altered & shown).is_empty() => (Verb::Update, edit.altered & shown),

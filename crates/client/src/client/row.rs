@@ -26,6 +26,8 @@ pub enum Change {
     },
     /// The row has left the result. It may still exist.
     Delete(Row),
+    /// The game emitted an event that the query matches. Its name is the row's `table`, and it is never in the result.
+    Event(Row),
 }
 
 impl Row {
@@ -127,6 +129,11 @@ impl Observer for Changes {
             (old, new) => new.map(Change::Insert).or(old.map(Change::Delete)),
         };
         self.list.extend(change.map(|change| (subscription, change)));
+    }
+
+    fn event(&mut self, subscription: SubscriptionId, id: RowId, cells: CellsRef) {
+        let (schema, query) = self.source.as_ref().expect("the core names a result before its events");
+        self.list.push((subscription, Change::Event(Row::new(schema, query, id, cells))));
     }
 }
 

@@ -73,7 +73,10 @@ impl Rows {
         for op in section.ops.iter() {
             let op = op.map_err(|_| Violation::Malformed)?;
             match op {
-                Op::Insert { at, id, .. } | Op::Update { at, id, .. } | Op::Remove { at, id } => {
+                Op::Insert { at, id, .. }
+                | Op::Update { at, id, .. }
+                | Op::Remove { at, id }
+                | Op::Event { at, id, .. } => {
                     if changes_over || !order.admits(at) {
                         return Err(Violation::OutOfOrder { at, row: id });
                     }
@@ -115,6 +118,12 @@ impl Rows {
                 observer.op(subscription, op, cells);
                 if O::ROWS {
                     observer.row(subscription, id, None, Some(cells));
+                }
+            }
+            Op::Event { id, cells, .. } => {
+                observer.op(subscription, op, cells);
+                if O::ROWS {
+                    observer.event(subscription, id, cells);
                 }
             }
             Op::Remove { id, .. } | Op::Leave { id } => {

@@ -141,7 +141,7 @@ pub struct TooManyCalls;
 ///
 /// It is called in mid-frame. What it is told holds only if no `Event::Violation` follows.
 pub trait Observer {
-    /// Set this to have `result` and `row` called.
+    /// Set this to have `result`, `row` and `event` called.
     const ROWS: bool = false;
 
     /// Each frame, before it is checked or applied.
@@ -163,6 +163,9 @@ pub trait Observer {
         _new: Option<CellsRef>,
     ) {
     }
+
+    /// Each of the game's events that a subscription hears, in order with the calls to `row`.
+    fn event(&mut self, _subscription: SubscriptionId, _id: RowId, _cells: CellsRef) {}
 }
 
 impl Observer for () {}

@@ -32,6 +32,8 @@ pub struct Scene {
 struct Told {
     source: Option<(String, Arc<Schema>)>,
     rows: serde_json::Map<String, Json>,
+    /// The game's events in the present step, each with its subscription and name.
+    heard: Vec<Json>,
 }
 
 impl Observer for Told {
@@ -47,6 +49,11 @@ impl Observer for Told {
         let name = row_name(schema, subscription, id);
         assert_eq!(self.rows.remove(&name), old.map(show));
         self.rows.extend(new.map(|cells| (name, show(cells))));
+    }
+
+    fn event(&mut self, subscription: SubscriptionId, id: RowId, cells: CellsRef) {
+        let (query, schema) = self.source.as_ref().unwrap();
+        self.heard.push(json!([subscription, json::table_name(schema, id), show(schema, query, id, cells)]));
     }
 }
 
@@ -261,9 +268,11 @@ impl Scene {
         let effects: Vec<_> = effects.collect();
         let events: Vec<_> = std::iter::from_fn(|| self.core.next_event()).collect();
         let events: Vec<_> = events.iter().map(|event| self.describe(event)).collect();
-        self.steps.push(
-            json!({ "do": input, "effects": effects, "events": events, "rows": self.rows() }).to_string(),
-        );
+        let mut step = json!({ "do": input, "effects": effects, "events": events, "rows": self.rows() });
+        if !self.told.heard.is_empty() {
+            step["heard"] = std::mem::take(&mut self.told.heard).into();
+        }
+        self.steps.push(step.to_string());
         self
     }
 

@@ -19,7 +19,7 @@ export const mine = query({ grade: Grade }, (q, { grade }) => q.from(hero).where
 "#;
 
 pub fn scenes() -> Vec<Scene> {
-    vec![structs_and_enums(), many_tables()]
+    vec![structs_and_enums(), many_tables(), events()]
 }
 
 fn cells(schema: &Schema, table: usize, row: &Json) -> Cells {
@@ -93,5 +93,26 @@ fn many_tables() -> Scene {
     ];
     let ops: Vec<_> = rows.iter().map(|(id, cells)| Op::Enter { id: *id, cells: cells.view() }).collect();
     scene.frame(frame(&[(0, 1)], [section(1, true, &ops)]));
+    scene
+}
+
+fn events() -> Scene {
+    let game = r#"import { event, query, t, table } from "zonedb";
+        export const hero = table({ id: t.key(), at: t.position() });
+        export const howl = event({ at: t.positionOrOwner(hero), pitch: t.u8().default(4), secret: t.u8().default(1) });
+        export const near = query({}, (q) => q.from(hero, howl.without("secret")).within(5).of(hero, q.caller));"#;
+    let mut scene = Scene::of_game("events", game);
+    scene.subscribe("near", json!({})).frame(frame(&[(0, 1)], [crate::snapshot(1, 1)]));
+    let (plain, owned) = (crate::standing(2), Cells::numbered([Value::Row(crate::hero(1)), Value::Int(200)]));
+    let howl = |position, index| (at(0, position), RowId::new(TableId(1), Key(index)));
+    let [first, second, third, again] =
+        [(2, 0, &plain), (2, 1, &owned), (3, 0, &plain), (3, 0, &plain)].map(|(position, index, cells)| {
+            let (at, id) = howl(position, index);
+            Op::Event { at, id, cells: cells.view() }
+        });
+    let step = Op::Update { at: at(0, 3), id: crate::hero(1), cells: plain.view() };
+    scene.frame(frame(&[(0, 3)], [section(1, false, &[first, second, step, third])]));
+    // An event that comes twice is a violation, and is not heard again.
+    scene.frame(frame(&[(0, 4)], [section(1, false, &[again])]));
     scene
 }

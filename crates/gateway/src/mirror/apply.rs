@@ -51,6 +51,7 @@ impl Mirror {
             let mut changed = ColumnSet::ALL;
             let (id, kind, new) = match change {
                 Change::Insert(row) => (row.id, Kind::Local, Some(row.cells)),
+                Change::Emit(event) => (event.id, Kind::Emit, Some(event.cells)),
                 Change::Delete(row) => (row.id, Kind::Local, None),
                 Change::Arrive(row) => {
                     let from = txn.received.expect("an arrival comes in an envelope").from;
@@ -71,7 +72,7 @@ impl Mirror {
                     continue;
                 }
             };
-            let stays = new.clone().filter(|_| !matches!(kind, Kind::Depart { .. }));
+            let stays = new.clone().filter(|_| !matches!(kind, Kind::Depart { .. } | Kind::Emit));
             let old = self.set(id, stays.map(|cells| Version { cells, since: at.position }));
             self.history.push_event(Event {
                 at,

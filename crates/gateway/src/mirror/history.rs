@@ -75,6 +75,8 @@ pub enum Kind {
     Arrive {
         from: ShardId,
     },
+    /// A game's event. It has only a new value, which no row ever holds.
+    Emit,
 }
 
 #[derive(Clone, Copy)]

@@ -7,6 +7,7 @@ use super::{History, Mirror, Version};
 use zonedb_model::codec::Malformed;
 use zonedb_model::feed::{Outline, Part};
 use zonedb_model::log::Change;
+use zonedb_model::planted::Bug;
 use zonedb_model::sifting::{Step, steps};
 use zonedb_model::{Cells, FastMap, Moment, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp};
 
@@ -62,7 +63,12 @@ impl Picture {
         received.into_iter().for_each(|(from, seq)| mirror.received.raise(from, BEFORE, seq.0));
         for step in past {
             match step {
-                Step::Txn(txn) => mirror.apply(now, txn),
+                Step::Txn(mut txn) => {
+                    if Bug::ForgetEventsInNewMirror.is_planted() {
+                        txn.changes.retain(|change| !matches!(change, Change::Emit(_)));
+                    }
+                    mirror.apply(now, txn)
+                }
                 Step::Blanks(count) => mirror.history.end_blanks(count.into(), now),
             }
         }
@@ -85,6 +91,7 @@ impl Picture {
                 self.put(transit.row.id, old.clone());
             }
             Change::Release(transit) => outline.transits.push(transit.clone()),
+            Change::Emit(_) => {}
         }
     }
 

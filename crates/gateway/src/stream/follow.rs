@@ -38,6 +38,7 @@ impl Whereabouts {
             Kind::Depart { to, seq } => Self::Moving { from: shard, to, seq },
             Kind::Local if event.new.is_none() => Self::Gone(shard),
             Kind::Local | Kind::Arrive { .. } => Self::Held(shard),
+            Kind::Emit => unreachable!("a game's events are not followed"),
         }
     }
 

@@ -154,7 +154,9 @@ impl Owner<'_> {
             passed.insert(row, self.follow_row(trace, end, grid, &mut belongings)?);
         }
         for event in self.gains(start, end, path) {
-            if passed.get(&event.id).is_none_or(|stamp| *stamp < event.stamp) {
+            if event.kind == Kind::Emit {
+                belongings.changes.push((event, false));
+            } else if passed.get(&event.id).is_none_or(|stamp| *stamp < event.stamp) {
                 belongings.changes.push((event, false));
                 passed.insert(event.id, self.follow_row(Trace::after(event), end, grid, &mut belongings)?);
             }
@@ -187,7 +189,7 @@ impl Owner<'_> {
         Ok(lost.unwrap_or(Stamp(u64::MAX)))
     }
 
-    /// The changes at which a row may begin to be followed, in the order that they happened.
+    /// The changes at which a row may begin to be followed and the owner's events, in the order that they happened.
     fn gains<'a>(&self, start: &Cut<'a>, end: &Cut<'a>, path: &[&Event]) -> Vec<&'a Event> {
         let mut spans: Vec<_> =
             start.iter().map(|(mirror, after)| (mirror, after, end.at(mirror.shard).1)).collect();

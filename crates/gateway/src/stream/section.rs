@@ -1,6 +1,6 @@
 //! Writes one subscription's part of a frame.
 
-use crate::mirror::Event;
+use crate::mirror::{Event, Kind};
 use crate::plan::Selection;
 use smallvec::SmallVec;
 use zonedb_model::{Cells, ColumnSet, Position, RowId};
@@ -62,6 +62,7 @@ impl<'a, 'o> Section<'a, 'o> {
             let (at, id) = (event.at, event.id);
             let cells = || event.new.as_ref().expect("a row that matches exists").view();
             let op = match effect {
+                Effect::Insert if event.kind == Kind::Emit => Op::Event { at, id, cells: cells() },
                 Effect::Insert => Op::Insert { at, id, cells: cells() },
                 Effect::Update => Op::Update { at, id, cells: cells() },
                 Effect::Remove => Op::Remove { at, id },

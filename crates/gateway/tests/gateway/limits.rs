@@ -83,7 +83,7 @@ impl Market {
                     match op.unwrap() {
                         Op::Insert { id, .. } | Op::Enter { id, .. } => effort.added.push(id.key().0),
                         Op::Remove { id, .. } | Op::Leave { id } => effort.removed.push(id.key().0),
-                        Op::Update { .. } => unreachable!("no listing is updated"),
+                        Op::Update { .. } | Op::Event { .. } => unreachable!("listings only come and go"),
                     }
                 }
             }

@@ -108,7 +108,7 @@ mod tests {
         let table = |id| Table {
             id: TableId(id),
             name: "".into(),
-            key_name: "".into(),
+            key_name: "k".into(),
             columns: vec![],
             indexes: vec![],
         };
@@ -119,7 +119,7 @@ mod tests {
 
     #[test]
     fn a_schema_of_256_tables_has_the_bytes_of_release_0_1() {
-        let tables = (0..=255).flat_map(|id| [id, 0, 0, 0, 0]);
+        let tables = (0..=255).flat_map(|id| [id, 0, 1, b'k', 0, 0]);
         let old: Vec<u8> = [0x80, 2].into_iter().chain(tables).chain([1, 0, 0, 255, 0, 0, 1, 255]).collect();
         assert_eq!(codec::encode(&schema_of(256)), old);
         assert_eq!(codec::decode(&old), Ok(schema_of(256)));

@@ -1,6 +1,6 @@
 //! Which version of the client protocol a game needs.
 
-use super::{Extension, Schema};
+use super::{Extension, Schema, Table};
 use crate::TableId;
 use std::borrow::Cow;
 
@@ -14,6 +14,9 @@ impl Schema {
         let query_params = self.queries.iter().flat_map(|query| &query.params);
         if columns.chain(call_params).chain(query_params).any(|field| field.kind.is_compound()) {
             return Some("structs or enums");
+        }
+        if self.tables.iter().any(Table::is_event) {
+            return Some("events");
         }
         if self.tables.len() > TableId::VERSION_1_LIMIT {
             return Some("more than 256 tables");

@@ -36,6 +36,9 @@ pub fn new_row(schema: &Schema, table: &str, mut row: Map<String, Json>) -> Resu
         let names: Vec<_> = schema.tables.iter().map(|table| table.name.as_str()).collect();
         return Err(format!("the published game has no table `{table}`, only [{}]", names.join(", ")));
     };
+    if table.is_event() {
+        return Err(format!("`{}` is an event, so it has no rows to load", table.name));
+    }
     let key = row.remove(&table.key_name).map(|key| key.as_u64().map(Key).ok_or("a key is a whole number"));
     let cells = arguments(schema, &table.columns, &Json::Object(row))?;
     Ok(NewRow { table: table.id, key: key.transpose()?, cells })

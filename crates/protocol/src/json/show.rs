@@ -55,6 +55,7 @@ impl Serialize for ShownOp<'_> {
             Op::Remove { at, id } => ("remove", Some(at), id, None),
             Op::Enter { id, cells } => ("enter", None, id, Some(cells)),
             Op::Leave { id } => ("leave", None, id, None),
+            Op::Event { at, id, cells } => ("event", Some(at), id, Some(cells)),
         };
         let mut object = serializer.serialize_map(None)?;
         object.serialize_entry("op", kind)?;
@@ -77,7 +78,9 @@ impl Serialize for ShownRow<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut object = serializer.serialize_map(None)?;
         let Some(table) = self.schema.table(self.id.table()) else { return object.end() };
-        object.serialize_entry(&table.key_name, &self.id.key())?;
+        if !table.is_event() {
+            object.serialize_entry(&table.key_name, &self.id.key())?;
+        }
         let shown = self.expected | self.cells.columns();
         for column in table.columns.iter().filter(|column| shown.contains(column.id)) {
             let value = self.cells.get(column.id).or_else(|| column.default.clone()).unwrap_or_default();

@@ -7,6 +7,7 @@ mod context;
 mod dates;
 mod declarations;
 mod driftmere;
+mod events;
 mod imports;
 mod leaks;
 mod no_state;

@@ -13,6 +13,7 @@ pub struct Zone {
     pub row: RowId,
     pub sent: Vec<(RowId, String, Cells)>,
     pub timers: BTreeMap<(RowId, String), Duration>,
+    pub events: Vec<(TableId, Cells)>,
     pub log: Vec<String>,
     /// What the last failed call kept from its caller.
     pub details: Option<String>,
@@ -98,6 +99,11 @@ impl Host for Zone {
 
     fn delete(&mut self, id: RowId) -> Result<(), String> {
         self.rows.remove(&id).map(drop).ok_or_else(|| "no such row here".into())
+    }
+
+    fn emit(&mut self, event: TableId, cells: Cells) -> Result<(), String> {
+        self.events.push((event, cells));
+        Ok(())
     }
 
     fn send(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String> {

@@ -224,6 +224,8 @@ impl Bot {
                 )]),
             ),
             3..6 => ordered::query(scenario, dice),
+            6 => ("earshot", Cells::default()),
+            7 => (dice.pick(&["inbox", "overheard"]), Cells::default()),
             _ => query(scenario, dice),
         };
         core.subscribe(name, args)

@@ -65,7 +65,9 @@ pub fn can_name(schema: &Schema, signatures: &Signatures, batch: &Batch) -> bool
     batch.stories().flatten().all(names_arguments)
         && batch.txns().flatten().flat_map(|txn| txn.changes).all(|change| {
             let cells = match &change {
-                Change::Insert(row) | Change::Delete(row) | Change::Arrive(row) => &row.cells,
+                Change::Insert(row) | Change::Delete(row) | Change::Arrive(row) | Change::Emit(row) => {
+                    &row.cells
+                }
                 Change::Update { new, .. } => new,
                 Change::Depart { transit, .. } | Change::Release(transit) => &transit.row.cells,
             };
@@ -88,6 +90,7 @@ pub fn dead_letter(schema: &Schema, shard: ShardId, dead: &DeadLetter) -> Json {
 fn change(schema: &Schema, change: &Change) -> Json {
     let (op, body) = match change {
         Change::Insert(it) => ("insert", row(schema, it.id, &it.cells)),
+        Change::Emit(it) => ("event", row(schema, it.id, &it.cells)),
         Change::Delete(it) => ("delete", row(schema, it.id, &it.cells)),
         Change::Arrive(it) => ("arrive", row(schema, it.id, &it.cells)),
         Change::Release(it) => ("release", transit(schema, it)),

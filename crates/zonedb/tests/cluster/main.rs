@@ -11,6 +11,7 @@ mod cuts;
 mod dev;
 mod disks;
 mod edges;
+mod events;
 mod exchanges;
 mod fencing;
 mod front_door;

@@ -88,6 +88,8 @@ pub enum Kind {
     Local,
     Depart(ShardId),
     Arrive(ShardId),
+    /// An event. Its version stands at no position, and is in no index.
+    Emit,
 }
 
 /// A call that is in a log.

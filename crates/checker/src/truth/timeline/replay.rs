@@ -110,7 +110,25 @@ impl Replay {
                 self.step(position, row.id, Kind::Arrive(receipt.from), Some(row.cells), None);
             }
             Change::Release(transit) => self.release(position, &transit),
+            Change::Emit(event) => self.emit(position, event),
         }
+    }
+
+    fn emit(&mut self, position: Position, Row { id, cells }: Row) {
+        let Timeline { edits, versions, .. } = &mut self.timeline;
+        let (made_by, index) = (edits.len() as u32, versions.len() as u32);
+        let version =
+            Version { id, cells, from: position, until: position, made_by, ended_by: NO_INDEX, bound: None };
+        let points = [NO_POINT, version.point().unwrap_or(NO_POINT)];
+        versions.push(version);
+        edits.push(Edit {
+            position,
+            id,
+            kind: Kind::Emit,
+            altered: ColumnSet::ALL,
+            versions: [NO_INDEX, index],
+            points,
+        });
     }
 
     fn step(

@@ -14,9 +14,10 @@ const INHERITED: [&str; 7] =
     ["Equals", "Finalize", "GetHashCode", "GetType", "MemberwiseClone", "ReferenceEquals", "ToString"];
 
 /// The bindings use these types of the client's and of C#'s, so no type of the game may hide them.
-const CLIENT_TYPES: [&str; 11] = [
+const CLIENT_TYPES: [&str; 12] = [
     "Arguments",
     "Client",
+    "EventView",
     "IEnumerable",
     "PendingCall",
     "Place",
@@ -33,7 +34,11 @@ pub fn bindings(schema: &Schema, namespace: &str) -> String {
     let mut types = scope(
         &["Game", "Calls", "Queries", "Conversions"].iter().chain(&CLIENT_TYPES).copied().collect::<Vec<_>>(),
     );
-    let rows: Vec<_> = schema.tables.iter().map(|table| types.claim(pascal(&table.name) + "Row")).collect();
+    let rows: Vec<_> = schema
+        .tables
+        .iter()
+        .map(|table| types.claim(pascal(&table.name) + if table.is_event() { "Event" } else { "Row" }))
+        .collect();
     let names = &Compounds::new(schema, &mut types);
     let mut declarations = compound::declarations(names);
     declarations
@@ -127,10 +132,11 @@ fn live_query(
             partial_rows += &row(names, &kind, table, is_shown);
         }
         let (property, name) = (members.claim(pascal(&table.name)), literal(&table.name));
+        let view = if table.is_event() { "EventView" } else { "TableView" };
         assignments += &format!(
-            "            {property} = new TableView<{kind}>(subscription, {name}, row => new {kind}(row));\n"
+            "            {property} = new {view}<{kind}>(subscription, {name}, row => new {kind}(row));\n"
         );
-        properties += &format!("        public TableView<{kind}> {property} {{ get; }}\n");
+        properties += &format!("        public {view}<{kind}> {property} {{ get; }}\n");
     }
     format!(
         "
@@ -149,7 +155,10 @@ fn live_query(
 
 fn row(names: &Compounds, name: &str, table: &Table, is_shown: impl Fn(&Field) -> bool) -> String {
     let mut members = scope(&[name, "Untyped"]);
-    let key = members.claim(pascal(&table.key_name));
+    let mut key = String::new();
+    if !table.is_event() {
+        key = format!("        public long {} => Untyped.Key;\n", members.claim(pascal(&table.key_name)));
+    }
     let shown = table.columns.iter().filter(|column| is_shown(column));
     let properties: String = shown.map(|column| property(names, &mut members, column)).collect();
     format!(
@@ -159,8 +168,7 @@ fn row(names: &Compounds, name: &str, table: &Table, is_shown: impl Fn(&Field) -
         public readonly Row Untyped;
         public {name}(Row row) {{ Untyped = row; }}
 
-        public long {key} => Untyped.Key;
-{properties}    }}
+{key}{properties}    }}
 "
     )
 }

@@ -14,13 +14,17 @@ enum Use {
 
 /// The text of one TypeScript module.
 pub fn bindings(schema: &Schema) -> String {
-    let names = &Compounds::new(schema, &mut Scope::new(["Tables", "Game", "Omit", "Uint8Array"]));
+    let names = &Compounds::new(schema, &mut Scope::new(["Tables", "Events", "Game", "Omit", "Uint8Array"]));
     let types: String = names
         .iter()
         .map(|(of, name)| format!("export type {name} = {};\n\n", spelt_out(names, of, Use::Read)))
         .collect();
     let table = |table: &Table| format!("  {}: {};\n", name(&table.name), row(names, table));
-    let tables: String = schema.tables.iter().map(table).collect();
+    let tables: String = schema.tables.iter().filter(|it| !it.is_event()).map(table).collect();
+    let mut events: String = schema.tables.iter().filter(|it| it.is_event()).map(table).collect();
+    if !events.is_empty() {
+        events = format!("export interface Events {{\n{events}}}\n\n");
+    }
     let calls: String = schema
         .calls
         .iter()
@@ -35,7 +39,7 @@ import * as zonedb from \"zonedb-client\";
 {types}export interface Tables {{
 {tables}}}
 
-export type Game = {{
+{events}export type Game = {{
   calls: {{
 {calls}  }};
   queries: {{
@@ -48,24 +52,38 @@ export const connect = (options?: zonedb.Options) => zonedb.connect<Game>(option
 }
 
 fn query(names: &Compounds, schema: &Schema, query: &QueryDef) -> String {
-    let sources = query.selects.iter().flat_map(|select| &select.sources);
-    let tables = sources.filter_map(|source| Some(shown(schema.table(source.table)?, source.columns)));
-    let (name, args, tables) =
-        (name(&query.name), arguments(names, &query.params), tables.collect::<String>());
-    format!("    {name}: {{\n      args: {args};\n      tables: {{\n{tables}      }};\n    }};\n")
+    let group = |is_event: bool| -> String {
+        let sources = query.selects.iter().flat_map(|select| &select.sources);
+        let tables = sources.filter_map(|source| Some((schema.table(source.table)?, source.columns)));
+        tables
+            .filter(|(table, _)| table.is_event() == is_event)
+            .map(|(table, columns)| shown(table, columns))
+            .collect()
+    };
+    let (name, args, tables, mut events) =
+        (name(&query.name), arguments(names, &query.params), group(false), group(true));
+    if !events.is_empty() {
+        events = format!("      events: {{\n{events}      }};\n");
+    }
+    format!("    {name}: {{\n      args: {args};\n      tables: {{\n{tables}      }};\n{events}    }};\n")
 }
 
 fn shown(table: &Table, columns: ColumnSet) -> String {
     let hidden = table.columns.iter().filter(|column| !columns.contains(column.id));
     let hidden: Vec<_> = hidden.map(|column| format!("{:?}", column.name)).collect();
-    let whole = format!("Tables[{:?}]", table.name);
+    let whole = format!("{}[{:?}]", if table.is_event() { "Events" } else { "Tables" }, table.name);
     let row = if hidden.is_empty() { whole } else { format!("Omit<{whole}, {}>", hidden.join(" | ")) };
     format!("        {}: {row};\n", name(&table.name))
 }
 
 fn row(names: &Compounds, table: &Table) -> String {
     let key = format!("{}: zonedb.Key", name(&table.key_name));
-    object(std::iter::once(key).chain(table.columns.iter().map(|column| member(names, column, Use::Read))))
+    object(
+        (!table.is_event())
+            .then_some(key)
+            .into_iter()
+            .chain(table.columns.iter().map(|column| member(names, column, Use::Read))),
+    )
 }
 
 fn arguments(names: &Compounds, params: &[Field]) -> String {

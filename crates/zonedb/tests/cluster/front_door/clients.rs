@@ -96,6 +96,7 @@ async fn a_gateway_that_is_stopped_or_loses_power_costs_no_call_and_no_snapshot(
     let client = builder.connect().await.unwrap();
     client.call("join", json!({ "at": { "x": 0, "y": 0 } })).await.unwrap();
     let on_change = move |change: &Change| match change {
+        Change::Event(_) => unreachable!("this game has no events"),
         Change::Insert(new) | Change::Update { new, .. } => {
             walked.lock().unwrap().push(new.get("at").unwrap())
         }

@@ -20,6 +20,7 @@ impl Told {
         let told = Self::default();
         let keys = told.0.clone();
         let on_change = move |change: &Change| match change {
+            Change::Event(_) => unreachable!("this game has no events"),
             Change::Insert(row) => assert!(keys.lock().unwrap().insert(row.key().0)),
             Change::Delete(row) => assert!(keys.lock().unwrap().remove(&row.key().0)),
             Change::Update { .. } => {}
@@ -119,6 +120,7 @@ async fn a_column_that_a_publish_reveals_is_absent_until_its_value_has_come() {
     let mut seen = Vec::new();
     let all_three = async || {
         seen.extend(changes.try_iter().map(|change| match change {
+            Change::Event(_) => unreachable!("this game has no events"),
             Change::Insert(row) | Change::Delete(row) | Change::Update { new: row, .. } => row.get("gold"),
         }));
         (seen.len() >= 3).then_some(())

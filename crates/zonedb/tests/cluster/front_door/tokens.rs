@@ -21,7 +21,7 @@ fn purses(cluster: &Cluster, frame: &Frame) -> Vec<Key> {
         Op::Insert { id, cells, .. } | Op::Update { id, cells, .. } | Op::Enter { id, cells } => {
             (id.table() == table.id && cells.columns().contains(gold)).then(|| id.key())
         }
-        Op::Remove { .. } | Op::Leave { .. } => None,
+        Op::Remove { .. } | Op::Leave { .. } | Op::Event { .. } => None,
     };
     frame
         .sections
