@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::{env, fs, io};
 
-const CORES: [&str; 6] = ["client", "directory", "edge", "gateway", "node", "shard"];
+const CORES: [&str; 7] = ["backup", "client", "directory", "edge", "gateway", "node", "shard"];
 
 fn collect(path: &Path, names: &mut BTreeSet<String>) -> io::Result<()> {
     if path.is_dir() {

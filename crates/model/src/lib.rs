@@ -3,6 +3,7 @@
 //! Only data lives here, with the few pure functions that everyone must compute alike.
 
 pub mod access;
+pub mod backup;
 pub mod borders;
 mod cells;
 pub mod codec;

@@ -2,6 +2,7 @@
 //!
 //! Every order may be sent again safely.
 
+use crate::backup::{BackupOrder, BackupReport, BackupResponse};
 use crate::map::{Group, Map, Member};
 use crate::schema::Game;
 use crate::ticks::TickTrouble;
@@ -29,6 +30,8 @@ pub enum Order {
     Override { without: Vec<NodeId> },
     /// For the directory's writer. Any other node answers `NotWriter`.
     Directory(DirectoryOrder),
+    /// From the backup agent or `zonedb restore`. Answered with `Backup`.
+    Backup(BackupOrder),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +68,7 @@ pub enum Response {
     Done {
         map_version: u64,
     },
+    Backup(BackupResponse),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -84,6 +88,8 @@ pub struct NodeReport {
     pub replicas: Vec<ReplicaReport>,
     /// The identities and the zones that have lately cost it the most.
     pub heaviest: Vec<Consumer>,
+    /// What it last heard from the backup agent.
+    pub backup: Option<Box<BackupReport>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

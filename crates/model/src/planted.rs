@@ -72,6 +72,8 @@ pub enum Bug {
     LogEventWhereEmitted,
     /// A gateway that makes a new mirror leaves the events out of its history.
     ForgetEventsInNewMirror,
+    /// A restore takes a cut in which a sender has forgotten an envelope that its receiver has not taken.
+    CutIgnoresAcks,
 }
 
 #[cfg(feature = "planted")]
@@ -80,7 +82,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 37] = [
+    pub const ALL: [Self; 38] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -118,6 +120,7 @@ impl Bug {
         Self::ChangesOutlastAccess,
         Self::LogEventWhereEmitted,
         Self::ForgetEventsInNewMirror,
+        Self::CutIgnoresAcks,
     ];
 
     #[cfg(not(feature = "planted"))]

@@ -7,11 +7,13 @@ mod error;
 mod hub;
 mod load;
 mod orders;
+mod staging;
 mod status;
 mod tail;
 mod writers;
 
 pub use error::{Error, Result};
+pub use staging::ShardImage;
 pub use status::Status;
 pub use tail::{Tail, TailFrom, Tailed};
 

@@ -138,7 +138,7 @@ impl Operator {
     }
 
     /// It waits for a seed that is still starting.
-    async fn order_seed(&self, seed: u16, order: Order) -> Result<Response> {
+    pub(crate) async fn order_seed(&self, seed: u16, order: Order) -> Result<Response> {
         let started = Instant::now();
         while started.elapsed() < PATIENCE {
             if let Some(response) = self.hub.order(Peer::Seed(seed), order.clone(), ANSWER_WITHIN).await {
@@ -170,7 +170,7 @@ impl Operator {
     }
 }
 
-fn failure(response: Response) -> Error {
+pub(crate) fn failure(response: Response) -> Error {
     Error::Failed(match response {
         Response::Failed(why) => why,
         other => format!("the node gave an answer that does not fit the order: {other:?}"),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
+use zonedb_model::backup::BackupReport;
 use zonedb_model::map::{Group, Map};
 use zonedb_model::operator::{
     DirectoryOrder, Disk, NodeReport, Order, Overview, ReplicaReport, Response, Role, Stall,
@@ -108,6 +109,14 @@ impl Status {
                     .then(|| format!("has a replica on node {node}, whose --hosts does not allow it")),
             }
         })
+    }
+
+    /// The latest that any node has heard of the backup.
+    pub fn backup(&self) -> Option<&BackupReport> {
+        self.reports
+            .values()
+            .filter_map(|report| report.backup.as_deref())
+            .min_by_key(|report| report.silence)
     }
 
     /// The first reason why the cluster is not as its map says, if there is one.

@@ -18,6 +18,7 @@ mod archives;
 mod borders;
 mod calls;
 mod chores;
+mod cut;
 mod dead_letters;
 mod deliveries;
 mod draft;
@@ -45,6 +46,7 @@ mod timers;
 mod transaction;
 
 pub use borders::{BorderReception, BorderUpdate};
+pub use cut::Dependency;
 pub use image::{Image, Rows};
 pub use leases::Gateways;
 pub use limits::Limits;

@@ -168,6 +168,11 @@ impl<T: Weighed> Queue<T> {
         Seq(self.done + self.items.len() as u64 + 1)
     }
 
+    /// The number of the last item that has left the front, or 0.
+    pub fn last_removed(&self) -> Seq {
+        Seq(self.done)
+    }
+
     pub fn get(&self, seq: Seq) -> Option<&T> {
         self.items.get(usize::try_from(seq.0.checked_sub(self.done + 1)?).ok()?)
     }

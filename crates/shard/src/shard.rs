@@ -117,6 +117,16 @@ impl Shard {
         if state.id == id && state.grid == grid { Ok(Self { state, writer: None }) } else { Err(Malformed) }
     }
 
+    pub(crate) fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Makes a restored follower mint no key below the `count`-th, since the world that it was copied from may have.
+    pub fn skip_keys(&mut self, count: u64) {
+        assert!(!self.is_writer(), "a writer logs every change");
+        self.state.books.minted = self.state.books.minted.max(count);
+    }
+
     pub fn dead_letter_count(&self) -> usize {
         self.state.books.dead_letters.len()
     }
@@ -157,6 +167,12 @@ impl Shard {
             writer.tail.rewind(&mut state);
         }
         Image(state)
+    }
+
+    /// The same as `image`, without a copy.
+    pub fn into_image(mut self) -> Image {
+        self.step_down();
+        Image(self.state)
     }
 
     /// What a reader with this sieve sees at `committed()`. It copies far less than an image.

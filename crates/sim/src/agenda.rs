@@ -47,6 +47,7 @@ pub enum Event {
     Down(usize, Downward),
     WakeClient(usize),
     WakeTwin,
+    WakeAgent,
     Act(usize),
     DrawFault,
     DrawEdgeFault,

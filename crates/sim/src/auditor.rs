@@ -60,6 +60,15 @@ impl Auditor {
         self.feeds.get(&(node, shard)).is_some_and(|feed| feed.pictured_up_to == Some(self.tip(shard)))
     }
 
+    /// Begins a restored shard's log with the old world's, up to the cut.
+    pub fn inherit(&mut self, log: &ShardLog, cut: Position) {
+        for (batch, (_, at)) in
+            log.batches.iter().zip(&log.commit_times).take_while(|(it, _)| it.last() <= cut)
+        {
+            self.record(*at, log.shard, batch.clone()).expect("it was recorded once before");
+        }
+    }
+
     pub fn forget(&mut self, node: usize) {
         self.feeds.retain(|(other, _), _| *other != node);
     }

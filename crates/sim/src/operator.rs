@@ -43,6 +43,13 @@ impl Operator {
         Self { tasks: BTreeMap::new(), tickets: 0, first_map: Box::new(map), steps }
     }
 
+    /// One that founds a restored world, and waits until each of its shards takes a write.
+    pub fn restoring(map: Map) -> Self {
+        let write = |shard| Task::Ask(shard, Ask::Load(Load { id: map.world.history.0, rows: Vec::new() }));
+        let steps = vec![map.world.grid.shards().map(write).collect()];
+        Self { tasks: BTreeMap::new(), tickets: 0, first_map: Box::new(map), steps }
+    }
+
     pub fn add(&mut self, task: Task) {
         self.tickets += 1;
         self.tasks.insert(self.tickets, task);
@@ -91,6 +98,9 @@ fn first_rows(scenario: &Scenario, dice: &mut Dice) -> Vec<Task> {
 
 impl Sim {
     pub fn operate(&mut self) {
+        if self.stage() {
+            return;
+        }
         if self.phase == Phase::Founding && self.newest_map().is_none() {
             return self.order_once(0, Order::Found(self.operator.first_map.clone()));
         }

@@ -40,7 +40,9 @@ impl Sim {
     /// Returns whether the run has this ending still to come.
     pub fn begin_parting(&mut self) -> bool {
         let table = self.newest_map().and_then(|map| map.game.schema.presence);
-        let is_due = self.parting.is_none() && (self.scenario.extra_sessions > 0 || self.dice.chance(0.25));
+        let is_due = self.parting.is_none()
+            && !self.clients.is_empty()
+            && (self.scenario.extra_sessions > 0 || self.dice.chance(0.25));
         let Some(table) = table.filter(|_| is_due) else { return false };
         trace!(self, "every other client leaves");
         let seen_off = self.hooks(table).iter().map(|hooks| hooks.len() / 2).collect();

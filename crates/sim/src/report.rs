@@ -49,7 +49,17 @@ pub fn run(seed: u64, options: Options) -> Report {
     rare::take();
     let report = catch_unwind(AssertUnwindSafe(|| {
         sim.run();
-        judge(&mut sim)
+        let has_backup = sim.scenario.has_backup && sim.failure.is_none();
+        let restored = has_backup.then(|| sim.restore_backup(&sim.auditor.logs.clone()));
+        let mut report = judge(&mut sim);
+        match restored {
+            Some(Ok(worlds)) => {
+                worlds.into_iter().for_each(|world| run_restored(world, options, &mut report))
+            }
+            Some(Err(why)) => _ = report.failure.get_or_insert(why),
+            None => {}
+        }
+        report
     }));
     planted::plant(None);
     let report = report.unwrap_or_else(|panic| {
@@ -68,6 +78,17 @@ pub fn run(seed: u64, options: Options) -> Report {
         healing_took: sim.healing_took,
         ..report
     }
+}
+
+/// Runs a world that was restored from a run's backup, and adds the outcome to that run's report.
+fn run_restored(mut world: Sim, options: Options, report: &mut Report) {
+    // This thread may have run another seed while it waited for the checker.
+    planted::plant(options.planted);
+    world.run();
+    let Report { failure, digest, rare, .. } = judge(&mut world);
+    report.digest ^= digest;
+    rare.into_iter().for_each(|(path, count)| *report.rare.entry(path).or_default() += count);
+    report.failure = report.failure.take().or(failure.map(|why| format!("after a restore, {why}")));
 }
 
 fn print_log(log: &ShardLog) {

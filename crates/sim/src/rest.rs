@@ -29,7 +29,7 @@ impl Sim {
         match self.phase {
             Phase::Founding if self.storm_ends().is_some() => {}
             Phase::Founding if self.operator.is_idle() && self.auditor.under_way == 0 => self.begin_storm(),
-            Phase::Founding if self.now - Moment(0) > self.founding_limit() => {
+            Phase::Founding if self.now - self.began > self.founding_limit() => {
                 self.fail("the world was never loaded".into())
             }
             Phase::Stormy { until } if self.now >= until => self.heal(),
@@ -140,6 +140,9 @@ impl Sim {
             return Err("the operator has not been answered".into());
         }
         self.ticks_have_finished()?;
+        if matches!(self.phase, Phase::Healed { since } if !self.backup_has_passed(since)) {
+            return Err("the backup has no moment since the faults ended".into());
+        }
         if self.auditor.under_way != 0 {
             return Err(format!("{} rows and letters are under way", self.auditor.under_way));
         }

@@ -32,6 +32,8 @@ pub enum Focus {
     Moves,
     /// The game has ticks, repeating timers and a start hook, and sees over borders.
     Ticks,
+    /// The world is backed up under faults. It is then restored, and runs on under new ones. No seed draws this.
+    Backup,
 }
 
 #[derive(Clone, Debug)]
@@ -84,6 +86,8 @@ pub struct Scenario {
     pub ambushes: f64,
     /// No node restarts, so none has cause to wait for a destroyed one, and the operator overrides nothing.
     pub is_unattended: bool,
+    /// A backup agent runs throughout.
+    pub has_backup: bool,
 }
 
 impl Scenario {
@@ -102,7 +106,7 @@ impl Scenario {
             Some(Focus::Publishes) => Edition::Evolving(dice.roll(0..SEQUENCES)),
             Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Moves) if dice.chance(0.3) => Edition::Driftmere,
-            None if dice.chance(0.7) => Edition::Driftmere,
+            Some(Focus::Backup) | None if dice.chance(0.7) => Edition::Driftmere,
             _ => Edition::Extended,
         };
         let mut machines: Vec<_> = (0..dice.pick(&[3, 3, 4, 4, 5])).collect();
@@ -165,6 +169,7 @@ impl Scenario {
             edge_faults: lean(dice, edge_faults),
             ambushes: 0.0,
             is_unattended: false,
+            has_backup: focus == Some(Focus::Backup),
         };
         match dice.roll(0..100) {
             _ if churn => stormy.into_churning(dice),
@@ -188,6 +193,7 @@ impl Scenario {
                 self.edges.limits = zonedb_edge::Limits::default();
             }
             Focus::Ticks => {}
+            Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),
             Focus::Sessions => {
                 self.extra_sessions = dice.roll(15..=20);
                 self.deed_gap =

@@ -3,6 +3,7 @@
 use crate::absences::Absences;
 use crate::agenda::{Agenda, Event, Host};
 use crate::auditor::Auditor;
+use crate::backup::{AGENT, SimBackup};
 use crate::clients::Client;
 use crate::dice::{Dice, millis};
 use crate::edges::LinkNews;
@@ -11,6 +12,7 @@ use crate::nodes::SimNode;
 use crate::operator::Operator;
 use crate::parting::Parting;
 use crate::report::Options;
+use crate::restore::{RESTORER, Staging};
 use crate::scenario::Scenario;
 use crate::servers::Server;
 use crate::sockets::Connection;
@@ -54,6 +56,8 @@ pub struct Sim {
     pub scenario: Scenario,
     pub dice: Dice,
     pub now: Moment,
+    /// When its processes began to start. A restored world begins where the run that it was copied from ended.
+    pub began: Moment,
     pub agenda: Agenda,
     pub phase: Phase,
     pub network: Network,
@@ -68,6 +72,8 @@ pub struct Sim {
     pub transcripts: Vec<Transcript>,
     pub operator: Operator,
     pub auditor: Auditor,
+    pub backup: SimBackup,
+    pub staging: Staging,
     /// The machine whose disks have lost something that has not yet been made good.
     pub harmed: Option<usize>,
     /// The times in which groups were certainly without a majority, if the run is to judge C8 and L3.
@@ -134,7 +140,14 @@ impl Sim {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut dice = Dice::new(seed);
         let scenario = Scenario::draw(&mut dice, options.churn, options.focus);
+        Self::of(scenario, dice, options.trace)
+    }
+
+    pub fn of(scenario: Scenario, mut dice: Dice, tracing: bool) -> Self {
         Self {
+            began: Moment(0),
+            backup: SimBackup::default(),
+            staging: Staging::default(),
             now: Moment(0),
             agenda: Agenda::default(),
             phase: Phase::Founding,
@@ -159,7 +172,7 @@ impl Sim {
             first_rest: None,
             digest: FxHasher::default(),
             failure: None,
-            tracing: options.trace,
+            tracing,
             scenario,
             dice,
         }
@@ -238,6 +251,9 @@ impl Sim {
                 }
             }
             Event::LinkBroken { to, process } => self.on_link_news(to, LinkNews::Broken(process)),
+            Event::Deliver { addressee: AGENT, from, message, .. } => self.tell_agent(from, *message),
+            Event::Deliver { addressee: RESTORER, message, .. } => self.tell_restorer(*message),
+            Event::WakeAgent => self.wake_agent(),
             Event::Deliver { to: Host::Operator, from, message, .. } => self.tell_operator(from, *message),
             Event::Wake(host) if self.process(host).wake > now => {}
             Event::Wake(Host::Node(index)) => self.poll_node(index),
@@ -264,6 +280,7 @@ impl Sim {
                 self.agenda.add(now + ROUND_EVERY, Event::Round);
                 self.operate();
                 self.audit();
+                self.look_after_backup();
                 self.look_after_harm();
                 self.check_silences();
                 self.advance_phase();

@@ -78,6 +78,23 @@ fn every_seed_that_ever_failed_passes() {
 }
 
 #[test]
+fn worlds_that_are_backed_up_under_faults_are_restored_and_run_on() {
+    let summary = all_pass_with(Some(Focus::Backup), &Vec::from_iter(1..=150));
+    for path in [
+        "backup: a shard was rolled forward to make a cut consistent",
+        "backup: a log was trimmed before it was copied",
+        "backup: a gap was recorded",
+    ] {
+        assert!(summary.rare[path].0 > 0, "{summary}");
+    }
+}
+
+#[test]
+fn it_finds_a_restore_that_loses_a_message_which_its_sender_had_dropped() {
+    is_found_with(Some(Focus::Backup), Bug::CutIgnoresAcks, &["are under way"]);
+}
+
+#[test]
 fn a_seed_repeats_exactly_on_another_thread_and_after_other_seeds() {
     let reports = |seeds: &[u64]| seeds.iter().map(|&seed| run(seed, Options::default())).collect::<Vec<_>>();
     let forwards = reports(&[1, 2, 3, 4, 5, 6]);

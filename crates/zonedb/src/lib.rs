@@ -3,6 +3,7 @@
 //! Sockets, files, threads and clocks live here. Every decision about data is made by a core.
 
 pub mod access;
+mod backup;
 pub mod clock;
 mod config;
 mod dev;
@@ -71,6 +72,11 @@ enum Verb {
     Log(operate::log::Args),
     /// Print the messages that nobody would take, or clear them.
     DeadLetters(operate::dead_letters::Args),
+    /// Keep a continuous backup, or check one.
+    #[command(subcommand)]
+    Backup(backup::Verb),
+    /// Make a cluster of the new nodes that --join lists, with the world as it was at a moment in a backup.
+    Restore(backup::restore::Args),
     /// Move everything off a node, so that it can be taken away.
     Drain(operate::drain::Args),
     /// Let restarted replicas go on without nodes that are gone for good. It may lose data.
@@ -95,6 +101,8 @@ impl Verb {
             Self::Status(args) => operate::status::run(args).await,
             Self::Log(args) => operate::log::run(args).await,
             Self::DeadLetters(args) => operate::dead_letters::run(args).await,
+            Self::Backup(verb) => verb.run().await,
+            Self::Restore(args) => backup::restore::run(args).await,
             Self::Drain(args) => operate::drain::run(args).await,
             Self::StopWaiting(args) => operate::stop_waiting::run(args).await,
         }

@@ -116,6 +116,9 @@ impl Node {
             // First, so that a replica is never deleted without the map that says why.
             self.save_map();
             self.load_game();
+            for group in self.install_staged() {
+                self.cluster.unclaimed.remove(&group);
+            }
             let damaged = self.recover_replicas();
             self.host_replicas();
             for group in damaged {
@@ -295,6 +298,7 @@ impl Node {
         let mut replicas: Vec<_> = self.replicas.iter().map(|replica| replica.report(node)).collect();
         replicas.sort_unstable_by_key(|replica| replica.group);
         NodeReport {
+            backup: self.backup_report().map(Box::new),
             heaviest: node.accounts.heaviest(),
             id: node.me(),
             map_version: node.atlas.version(),
@@ -402,6 +406,7 @@ impl Node {
             {
                 Response::Failed(format!("the game does not load: {error}"))
             }
+            Order::Backup(order) => self.on_backup_order(order),
             Order::Found(map) => self.on_found(*map),
             Order::Override { without } => {
                 let mut groups = self.replicas.groups();

@@ -1,6 +1,7 @@
 //! The node itself: its inputs, its poll, and its life from start to stop.
 
 mod addresses;
+mod backup;
 mod cluster;
 mod identity;
 mod routing;
@@ -56,6 +57,7 @@ pub struct Node {
     cluster: cluster::Cluster,
     identity: identity::Identity,
     addresses: addresses::Addresses,
+    backup: backup::Backup,
     /// When each gateway last pinged.
     audience: FastMap<GatewayId, Moment>,
     round: Duration,
@@ -82,6 +84,7 @@ impl Node {
             cluster,
             identity,
             addresses: addresses::Addresses::default(),
+            backup: backup::Backup::default(),
             audience: FastMap::default(),
             round: Duration::from_millis(1),
             last_poll: now,
@@ -174,7 +177,9 @@ impl Node {
     pub fn on_checkpointed(&mut self, now: Moment, group: GroupId, bytes: Bytes) {
         self.commons.set_time(now);
         self.commons.checkpointing.remove(&group);
-        if let Some(replica) = self.replicas.touch(group) {
+        if !self.on_staged_checkpoint(group, &bytes)
+            && let Some(replica) = self.replicas.touch(group)
+        {
             replica.on_checkpointed(&mut self.commons, bytes);
         }
     }

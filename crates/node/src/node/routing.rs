@@ -56,7 +56,7 @@ impl Node {
     }
 
     /// `None` for a shard that no world has, whose number might be taken for the directory's.
-    fn group_of(shard: ShardId) -> Option<GroupId> {
+    pub(super) fn group_of(shard: ShardId) -> Option<GroupId> {
         (usize::from(shard.0) < ShardId::LIMIT).then(|| shard.into())
     }
 

@@ -102,7 +102,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn hand_to_driver(node: &mut Commons, job: CheckpointJob) {
+    pub fn hand_to_driver(node: &mut Commons, job: CheckpointJob) {
         assert!(node.checkpointing.insert(job.group), "a group has one checkpoint under way at a time");
         if !node.writes.has_failed() {
             node.effects.push(Effect::Checkpoint(job));
@@ -114,6 +114,7 @@ impl Replica {
             Some(index) => {
                 node.metrics.checkpoints += 1;
                 self.checkpoints.stored(index, bytes.len());
+                self.keep_for_backup(node, index, &bytes);
                 self.offer_checkpoint(node, index, bytes);
             }
             None => self.install_snapshot(node, bytes.len()),

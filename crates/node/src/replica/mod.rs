@@ -5,6 +5,7 @@
 
 mod apply;
 mod awaiting;
+mod backup;
 mod borders;
 mod checkpoints;
 mod consensus;
@@ -20,6 +21,8 @@ mod restart;
 mod snapshots;
 mod storage;
 mod writer;
+
+pub use backup::Origin;
 
 use crate::commons::Commons;
 use crate::disk::GroupId;
@@ -68,6 +71,7 @@ pub struct Replica {
     checkpoints: checkpoints::Checkpoints,
     snapshots: snapshots::Snapshots,
     progress: progress::Progress,
+    backup: backup::BackupSnapshot,
 
     pump_at: Moment,
     tend_at: Moment,
@@ -207,6 +211,7 @@ impl Replica {
         self.share(node);
         self.expire_feeds(node);
         self.snapshots.expire(node.now);
+        self.backup.expire(node.now);
         self.sample_progress(node);
         if node.health() != Health::Gone {
             self.trim(node);

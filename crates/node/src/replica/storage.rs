@@ -72,6 +72,7 @@ impl Replica {
             checkpoints: super::checkpoints::Checkpoints::new(node),
             snapshots: Default::default(),
             progress: Default::default(),
+            backup: Default::default(),
             pump_at: node.now,
             tend_at: node.now,
             upkeep_at: node.now + UPKEEP_EVERY.mul_f32(node.random.random()),
@@ -109,6 +110,12 @@ impl Replica {
         (replica.storage.vote, replica.storage.commit) = ((saved.term, saved.vote), commit);
         replica.share(node);
         Ok(replica)
+    }
+
+    /// The saved state of a replica whose log begins after `base`, and which has never voted.
+    pub(super) fn first_state(id: ReplicaId, base: Base, members: Members) -> bytes::Bytes {
+        let EntryId { term, index: commit } = base.id;
+        codec::encode(&Saved { id, term, vote: raft::INVALID_ID, commit, base, members }).into()
     }
 
     /// This empty replica takes the place of a damaged one. What is left of that stays on the disk until this one has

@@ -20,6 +20,7 @@ use std::pin::{Pin, pin};
 use std::time::Duration;
 use tokio::task::{JoinHandle, spawn_blocking, yield_now};
 use tokio::time::{Instant, Sleep};
+use zonedb_model::backup::BackupOrder;
 use zonedb_model::map::Map;
 use zonedb_model::operator::{Order, Response};
 use zonedb_model::{Message, Moment, NodeId, Peer, Timestamp};
@@ -225,6 +226,13 @@ impl Driver {
                     if self.folder.cluster().is_some_and(|cluster| cluster != map.world.history) =>
                 {
                     // The core has no map if the log was lost, but the folder may hold checkpoints of the old cluster.
+                    let response = Response::Failed(ALREADY_FOUNDED.into());
+                    self.net.lock().send(from, &Message::Response { ticket, response });
+                }
+                Event::Message(
+                    from,
+                    Message::Order { ticket, order: Order::Backup(BackupOrder::Stage(_)) },
+                ) if self.folder.cluster().is_some() => {
                     let response = Response::Failed(ALREADY_FOUNDED.into());
                     self.net.lock().send(from, &Message::Response { ticket, response });
                 }

@@ -72,6 +72,7 @@ pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: 
 
 /// Publishes what should raise an alarm at once.
 pub fn publish_troubles(monitor: &Monitor, node: &Node) {
+    node.backup_report().inspect(|report| crate::backup::publish_status(monitor, &report.status));
     let stalls = node.stalls();
     let help = "1 while files on the disk are damaged or missing, and not yet repaired";
     monitor.gauge("disk_damaged", help, u8::from(node.is_damaged()).into());

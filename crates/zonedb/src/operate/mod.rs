@@ -8,6 +8,7 @@ pub mod log;
 mod log_json;
 pub mod publish;
 pub mod status;
+mod status_backup;
 pub mod stop_waiting;
 
 use crate::access::Access;
@@ -20,7 +21,7 @@ use zonedb_operator::Operator;
 
 const SAY_AFTER: Duration = Duration::from_secs(1);
 
-fn operator(access: &Access) -> Result<Operator> {
+pub(crate) fn operator(access: &Access) -> Result<Operator> {
     ensure!(
         !access.join.is_empty(),
         "say where the cluster is: give --join HOST:PORT with a node's address, or --config FILE, or run this in the \
@@ -30,7 +31,7 @@ fn operator(access: &Access) -> Result<Operator> {
 }
 
 /// An operator that has found the cluster. It says so if that is taking a while.
-async fn reach(access: &Access) -> Result<Operator> {
+pub(crate) async fn reach(access: &Access) -> Result<Operator> {
     let operator = operator(access)?;
     let mut search = Box::pin(operator.map());
     match timeout(SAY_AFTER, &mut search).await {

@@ -1,5 +1,6 @@
 //! `zonedb status`: the machines, the hottest zones, and whatever is wrong.
 
+use super::status_backup::BackupSummary;
 use crate::access::Access;
 use anyhow::{Result, ensure};
 use comfy_table::{Table, presets};
@@ -11,7 +12,7 @@ use zonedb_model::map::Group;
 use zonedb_model::operator::{Disk, NodeReport, Role};
 use zonedb_model::ticks::TickTrouble;
 use zonedb_model::usage::{Account, Consumer, REPORTED_MAX};
-use zonedb_model::{GatewayId, NodeId, Position, ShardId};
+use zonedb_model::{GatewayId, HistoryId, NodeId, Position, ShardId};
 use zonedb_operator::Status;
 
 /// Lists of zones are cut to this length. `--json` has them all.
@@ -43,6 +44,7 @@ pub async fn run(args: Args) -> Result<()> {
 /// Loads and clients are known only while the directory is up.
 #[derive(Serialize)]
 pub struct Summary {
+    cluster: HistoryId,
     columns: u16,
     rows: u16,
     replicas: u8,
@@ -54,6 +56,8 @@ pub struct Summary {
     zones: Vec<Zone>,
     /// The identities and zones that each server reports as its heaviest, all together and the heaviest first.
     heaviest: Vec<Heavy>,
+    /// `None` if no running node has heard from a backup agent.
+    backup: Option<BackupSummary>,
 }
 
 /// What an identity or a zone has lately taken of one server.
@@ -136,6 +140,8 @@ impl Summary {
         let mut nodes: Vec<_> = map.nodes.keys().map(|id| node(status, *id, &zones)).collect();
         nodes.sort_by(|a, b| a.machine.cmp(&b.machine));
         Self {
+            cluster: map.world.history,
+            backup: status.backup().map(BackupSummary::of),
             columns: grid.columns,
             rows: grid.rows,
             replicas: map.world.replicas,
@@ -182,6 +188,7 @@ impl Summary {
             hottest.into_iter().take(LISTED_MAX).map(zone),
         ));
         parts.extend(["player", "zone"].into_iter().filter_map(|kind| self.heaviest_of(kind)));
+        parts.push(BackupSummary::text(self.backup.as_ref(), self.cluster));
         parts.extend(self.dead_letters());
         parts.extend(self.tick_troubles());
         parts.extend(self.troubles());

@@ -1,0 +1,172 @@
+//! Storing a base: a snapshot of every shard, a few at a time, while the log goes on being copied.
+
+use super::upload::Object;
+use super::{ANSWER_WITHIN, Agent, RETRY_AFTER};
+use crate::format::Base;
+use std::collections::VecDeque;
+use std::time::Duration;
+use zonedb_model::backup::{BackupOrder, SnapshotPage};
+use zonedb_model::{Moment, NodeId, Position, ShardId, rare};
+
+/// How many snapshots are read at once from one node, and from all.
+const TRANSFERS_A_NODE: usize = 4;
+const TRANSFERS_MAX: usize = 64;
+/// A node that takes longer than this to make a snapshot is given up on.
+const MADE_WITHIN: Duration = Duration::from_secs(60);
+/// A new base is begun once the log since the last is this many times its size. That bounds the time of a restore.
+const LOG_PER_BASE: u64 = 4;
+/// A point is tried from its own base, and from the one before if that is damaged.
+const BASES_A_POINT: usize = 2;
+
+/// A base that is being stored.
+pub struct NewBase {
+    base: Base,
+    /// The shards that have not been begun.
+    waiting: VecDeque<Wanted>,
+    transfers: Vec<Transfer>,
+    /// How many snapshots are not yet in the store.
+    unstored: usize,
+}
+
+struct Wanted {
+    shard: ShardId,
+    /// The log in the base's segments must begin no later than the snapshot.
+    at_least: Position,
+    /// How many nodes have failed to give it.
+    failures: usize,
+}
+
+struct Transfer {
+    wanted: Wanted,
+    node: NodeId,
+    began: Moment,
+    /// Set while a request is outstanding.
+    ticket: Option<u64>,
+    /// When to give up on that request, or else when to make the next.
+    due: Moment,
+    /// The node's id of the snapshot, once a piece has come.
+    id: Option<u64>,
+    image: Vec<u8>,
+}
+
+impl NewBase {
+    fn retry_elsewhere(&mut self, index: usize) {
+        let wanted = self.transfers.swap_remove(index).wanted;
+        self.waiting.push_back(Wanted { failures: wanted.failures + 1, ..wanted });
+    }
+
+    /// How many snapshots are stored, and how many there will be.
+    pub fn progress(&self) -> (usize, usize) {
+        let all = usize::from(self.base.shard_count);
+        (all - self.unstored, all)
+    }
+}
+
+impl Agent {
+    fn is_base_due(&self) -> bool {
+        self.catalog.bases.first().is_none_or(|base| {
+            let age = Duration::from_micros(self.wall.0.abs_diff(base.began.0));
+            age >= self.settings.snapshot_every
+                || self.catalog.log_bytes > (base.bytes * LOG_PER_BASE).max(self.settings.log_bytes_min)
+        })
+    }
+
+    /// Begins a base if one is due. It must directly follow a survey, so that no snapshot is from long ago.
+    pub(super) fn consider_base(&mut self) {
+        if self.new_base.is_some() || !self.is_base_due() {
+            return;
+        }
+        let wanted =
+            (0..).map(ShardId).zip(&self.catalog.tips).zip(&self.sources).map(|((shard, tip), source)| {
+                Wanted { shard, at_least: tip.map_or(source.committed, |tip| tip.position), failures: 0 }
+            });
+        let waiting: VecDeque<_> = wanted.collect();
+        let (id, shard_count) = (self.next_ticket() as u32, waiting.len() as u16);
+        let base = Base { first_segment: self.next_segment, id, shard_count, began: self.wall, bytes: 0 };
+        self.new_base = Some(NewBase { base, unstored: waiting.len(), waiting, transfers: Vec::new() });
+        self.catalog.log_bytes = 0;
+    }
+
+    /// Makes the requests for snapshots that are due.
+    pub(super) fn read_snapshots(&mut self) {
+        let Some(mut new) = self.new_base.take() else { return };
+        let now = self.now;
+        while let Some(index) = new.transfers.iter().position(|it| it.ticket.is_some() && now >= it.due) {
+            new.retry_elsewhere(index);
+        }
+        for _ in 0..new.waiting.len().min(TRANSFERS_MAX) {
+            let wanted = new.waiting.pop_front().expect("it is not empty");
+            let holders = &self.sources[usize::from(wanted.shard.0)].holders;
+            let is_free = |node: &&NodeId| {
+                new.transfers.len() < TRANSFERS_MAX
+                    && new.transfers.iter().filter(|it| it.node == **node).count() < TRANSFERS_A_NODE
+            };
+            match holders.get(wanted.failures % holders.len().max(1)).filter(is_free) {
+                Some(&node) if self.has_room() => {
+                    let due = if wanted.failures > 0 { now + RETRY_AFTER } else { now };
+                    let (ticket, id, image) = (None, None, Vec::new());
+                    new.transfers.push(Transfer { wanted, node, began: now, ticket, due, id, image });
+                }
+                _ => new.waiting.push_back(wanted),
+            }
+        }
+        for transfer in new.transfers.iter_mut().filter(|it| it.ticket.is_none() && now >= it.due) {
+            let Wanted { shard, at_least, .. } = transfer.wanted;
+            let resume = transfer.id.map(|id| (id, transfer.image.len() as u64));
+            transfer.ticket =
+                Some(self.order(transfer.node, BackupOrder::ReadSnapshot { shard, at_least, resume }));
+            transfer.due = now + ANSWER_WITHIN;
+        }
+        self.new_base = Some(new);
+    }
+
+    pub(super) fn on_snapshot(&mut self, ticket: u64, page: SnapshotPage) {
+        let Some(new) = &mut self.new_base else { return };
+        let Some(index) = new.transfers.iter().position(|it| it.ticket == Some(ticket)) else { return };
+        let transfer = &mut new.transfers[index];
+        (transfer.ticket, transfer.due) = (None, self.now);
+        let (id, tip, piece) = match page {
+            SnapshotPage::Piece { id, tip, piece } => (id, tip, piece),
+            SnapshotPage::Pending if self.now - transfer.began < MADE_WITHIN => {
+                return transfer.due = self.now + RETRY_AFTER;
+            }
+            SnapshotPage::Pending | SnapshotPage::Unavailable => return new.retry_elsewhere(index),
+        };
+        if transfer.id.replace(id) != Some(id) {
+            transfer.image.clear();
+        }
+        if piece.offset != transfer.image.len() as u64 {
+            return new.retry_elsewhere(index);
+        }
+        transfer.image.extend_from_slice(&piece.bytes);
+        // A log that has no start is copied from here on, so that it is not trimmed while a large snapshot is read.
+        let shard = transfer.wanted.shard;
+        if self.catalog.tips[usize::from(shard.0)].is_none() {
+            self.catalog.tips[usize::from(shard.0)] = Some(tip);
+            transfer.wanted.at_least = tip.position;
+        }
+        if transfer.image.len() as u64 >= piece.total {
+            let image = new.transfers.swap_remove(index).image;
+            new.base.bytes += image.len() as u64;
+            let base = new.base;
+            self.upload(Object::Snapshot(base, shard, image.into()));
+        }
+    }
+
+    /// One of the snapshots of the base with this id is in the store.
+    pub(super) fn on_snapshot_stored(&mut self, id: u32) {
+        let Some(new) = self.new_base.as_mut().filter(|new| new.base.id == id) else { return };
+        new.unstored -= 1;
+        if new.unstored == 0 {
+            rare!("backup: a base was stored");
+            tracing::info!(
+                shards = new.base.shard_count,
+                bytes = new.base.bytes,
+                "stored a snapshot of every shard"
+            );
+            self.catalog.bases.insert(0, new.base);
+            self.catalog.bases.truncate(BASES_A_POINT);
+            self.new_base = None;
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Copying each shard's log up to where the last survey found it, from a follower if one will do.
+
+use super::{ANSWER_WITHIN, Agent, RETRY_AFTER};
+use std::collections::BTreeMap;
+use zonedb_model::backup::{BackupOrder, LogPage};
+use zonedb_model::{Moment, NodeId, Position, ShardId, rare};
+
+/// Where one shard is read from.
+#[derive(Default)]
+pub struct Source {
+    /// The nodes that had a replica at the last survey, the best first.
+    pub holders: Vec<NodeId>,
+    /// How far they had committed.
+    pub committed: Position,
+    /// How often a node has had nothing to give since the copy was last up to date.
+    pub misses: usize,
+    /// The shard is not asked for again before this time.
+    pub rest_until: Moment,
+    /// The nodes that no longer have what follows the copied log.
+    pub lost_at: Vec<NodeId>,
+    is_asked_for: bool,
+}
+
+/// A node's one outstanding request for logs.
+pub struct LogRead {
+    ticket: u64,
+    deadline: Moment,
+    shards: Vec<ShardId>,
+}
+
+impl Source {
+    fn miss(&mut self, now: Moment) {
+        (self.misses, self.rest_until) = (self.misses + 1, now + RETRY_AFTER);
+    }
+}
+
+impl Agent {
+    /// Asks each node that is not busy for the shards that are to be read from it. Returns whether any log is behind.
+    pub(super) fn read_logs(&mut self) -> bool {
+        let now = self.now;
+        for (_, read) in self.log_reads.extract_if(.., |_, read| now >= read.deadline) {
+            for shard in read.shards {
+                let source = &mut self.sources[usize::from(shard.0)];
+                source.is_asked_for = false;
+                source.miss(now);
+            }
+        }
+        let (mut wanted, mut is_behind, has_room) = (BTreeMap::<_, Vec<_>>::new(), false, self.has_room());
+        for ((shard, source), tip) in (0..).map(ShardId).zip(&mut self.sources).zip(&self.catalog.tips) {
+            let Some(tip) = tip.filter(|tip| tip.position < source.committed) else { continue };
+            let Some(node) = source.holders.get(source.misses % source.holders.len().max(1)) else {
+                continue;
+            };
+            is_behind = true;
+            if has_room
+                && !source.is_asked_for
+                && now >= source.rest_until
+                && !self.log_reads.contains_key(node)
+            {
+                source.is_asked_for = true;
+                wanted.entry(*node).or_default().push((shard, tip));
+            }
+        }
+        for (node, tips) in wanted {
+            let shards = tips.iter().map(|(shard, _)| *shard).collect();
+            let ticket = self.order(node, BackupOrder::ReadLogs(tips));
+            self.log_reads.insert(node, LogRead { ticket, deadline: now + ANSWER_WITHIN, shards });
+        }
+        is_behind
+    }
+
+    pub(super) fn on_logs(&mut self, node: NodeId, ticket: u64, pages: Vec<(ShardId, LogPage)>) {
+        if self.log_reads.get(&node).is_none_or(|read| read.ticket != ticket) {
+            return;
+        }
+        let asked = self.log_reads.remove(&node).expect("it was there just now").shards;
+        asked.iter().for_each(|shard| self.sources[usize::from(shard.0)].is_asked_for = false);
+        for (shard, (_, page)) in asked.into_iter().zip(pages).filter(|(asked, (shard, _))| asked == shard) {
+            let source = &mut self.sources[usize::from(shard.0)];
+            match page {
+                LogPage::Batches { batches, tip } => {
+                    source.lost_at.clear();
+                    if tip.position >= source.committed {
+                        source.misses = 0;
+                    }
+                    self.catalog.tips[usize::from(shard.0)] = Some(tip);
+                    self.catalog.log_bytes += batches.len() as u64;
+                    self.log_bytes += batches.len();
+                    self.logs.push((shard, batches));
+                }
+                LogPage::Nothing => source.miss(self.now),
+                LogPage::Lost => {
+                    source.miss(self.now);
+                    if !source.lost_at.contains(&node) {
+                        source.lost_at.push(node);
+                    }
+                    if source.holders.iter().all(|holder| source.lost_at.contains(holder)) {
+                        rare!("backup: a log was trimmed before it was copied");
+                        return self
+                            .start_over(format!("no replica of shard {shard} has the log that comes next"));
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,453 @@
+//! The backup agent's core. It takes nodes' answers and the time, and returns requests to send and objects to store.
+//!
+//! The agent holds what the store has not yet taken, up to a bound, and then stops reading. Nodes never hold anything
+//! for it. If they have trimmed a log by the time it reads again, it starts over with a new base, and reports the gap.
+
+mod bases;
+mod logs;
+mod survey;
+mod upload;
+
+pub use upload::Upload;
+
+use crate::Resumption;
+use crate::format::{Base, Catalog, GameRef, Landmark, Point, Segment};
+use bases::NewBase;
+use bytes::Bytes;
+use logs::{LogRead, Source};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use survey::OpenSurvey;
+use upload::Object;
+use zonedb_model::backup::{BackupOrder, BackupResponse, BackupStatus, Gap, Tip};
+use zonedb_model::map::{Map, MapUpdate};
+use zonedb_model::operator::{Order, Response};
+use zonedb_model::{Message, Moment, NodeId, Peer, Position, ShardId, Timestamp, codec, rare};
+
+/// A request that has had no answer for this long is made again, to another node if there is one.
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+/// The wait before asking again for something that a node did not have yet.
+const RETRY_AFTER: Duration = Duration::from_millis(25);
+/// A survey waits this long for nodes that do not answer.
+const SURVEY_WITHIN: Duration = Duration::from_secs(1);
+/// Two restore points that are further apart than this, and than three intervals, have a gap between them.
+const GAP_MIN: Duration = Duration::from_secs(10);
+const GAPS_LISTED: usize = 16;
+/// A segment is stored early once it is this large.
+const SEGMENT_BYTES: usize = 32 << 20;
+
+/// How a backup is taken.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// What to call the store in `zonedb status`.
+    pub location: String,
+    /// The time between restore points.
+    pub interval: Duration,
+    /// The longest time between bases.
+    pub snapshot_every: Duration,
+    /// A base is not begun early for a log that is smaller than this.
+    pub log_bytes_min: u64,
+    /// The retention. A gap is listed for this long.
+    pub keep: Duration,
+    /// The agent stops reading while this many bytes wait for the store.
+    pub buffer_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            location: String::new(),
+            interval: Duration::from_secs(1),
+            snapshot_every: Duration::from_secs(3600),
+            log_bytes_min: 256 << 20,
+            keep: Duration::from_secs(7 * 24 * 3600),
+            buffer_bytes: 1 << 30,
+        }
+    }
+}
+
+/// What the agent asks of its driver.
+pub enum Effect {
+    /// Send this to a node, as an operator. It may be lost.
+    Send(NodeId, Message),
+    /// Store this. Uploads may finish in any order.
+    Upload(Upload),
+}
+
+/// A survey that heard from every shard's writer. It becomes a restore point once the next one's logs are copied.
+struct Confirmed {
+    time: Timestamp,
+    segment: u64,
+    positions: Vec<Position>,
+    bases: Vec<Base>,
+    game_version: u64,
+}
+
+/// Copies one cluster to one store, continuously.
+pub struct Agent {
+    settings: Settings,
+    map: Map,
+    /// The cluster may have gone back to an earlier map, so the next whole one replaces this one.
+    doubts_map: bool,
+    now: Moment,
+    wall: Timestamp,
+    started: Moment,
+    last_ticket: u64,
+    effects: Vec<Effect>,
+
+    survey: Option<OpenSurvey>,
+    next_survey: Moment,
+    confirmed: VecDeque<Confirmed>,
+    /// A shard that the last survey could not confirm.
+    unconfirmed: Option<ShardId>,
+    /// By shard.
+    sources: Vec<Source>,
+    log_reads: BTreeMap<NodeId, LogRead>,
+    new_base: Option<NewBase>,
+    /// By version, with whether each is in the store yet.
+    games: BTreeMap<u64, (GameRef, bool)>,
+
+    /// The number, the logs and the catalog of the segment that is being filled.
+    next_segment: u64,
+    logs: Vec<(ShardId, Bytes)>,
+    log_bytes: usize,
+    catalog: Catalog,
+    /// The segments that are complete and not stored. Only the first is with the driver.
+    segments: VecDeque<Object>,
+    /// The size of those, and of the other uploads that are under way.
+    unstored_bytes: usize,
+    /// The catalog of the last segment that is in the store.
+    stored: Catalog,
+    store_trouble: Option<String>,
+}
+
+impl Agent {
+    /// `resumption` must be for the world of `map`. `random` must differ from start to start.
+    pub fn new(settings: Settings, map: Map, resumption: Resumption, now: Moment, random: u32) -> Self {
+        let Resumption { next_segment, catalog } = resumption;
+        let mut agent = Self {
+            settings,
+            map,
+            doubts_map: false,
+            now,
+            wall: Timestamp::default(),
+            started: now,
+            last_ticket: random.into(),
+            effects: Vec::new(),
+            survey: None,
+            next_survey: now,
+            confirmed: VecDeque::new(),
+            unconfirmed: None,
+            sources: Vec::new(),
+            log_reads: BTreeMap::new(),
+            new_base: None,
+            games: BTreeMap::new(),
+            next_segment,
+            logs: Vec::new(),
+            log_bytes: 0,
+            stored: catalog.clone(),
+            catalog,
+            segments: VecDeque::new(),
+            unstored_bytes: 0,
+            store_trouble: None,
+        };
+        if agent.catalog.bases.is_empty() {
+            agent.catalog.break_log();
+        }
+        agent.grow_to(agent.map.placements.len().max(agent.catalog.tips.len()));
+        agent.store_game();
+        agent
+    }
+
+    /// The newest map that the agent has. The driver needs it for the nodes' addresses.
+    pub fn map(&self) -> &Map {
+        &self.map
+    }
+
+    /// Takes a message from a node.
+    pub fn on_message(&mut self, now: Moment, from: Peer, message: Message) {
+        self.now = now;
+        let Peer::Node(node) = from else { return };
+        match message {
+            Message::Map(update) => self.on_map(update),
+            Message::Response { ticket, response: Response::Backup(response) } => match response {
+                BackupResponse::Survey(answer) => {
+                    if let Some(survey) = self.survey.as_mut().filter(|survey| survey.ticket == ticket) {
+                        survey.answers.insert(node, answer);
+                        survey.has_news = true;
+                    }
+                }
+                BackupResponse::Logs(pages) => self.on_logs(node, ticket, pages),
+                BackupResponse::Snapshot(page) => self.on_snapshot(ticket, page),
+                BackupResponse::Staged(_) | BackupResponse::Storing => {}
+            },
+            _ => {}
+        }
+    }
+
+    /// An upload is durable.
+    pub fn on_uploaded(&mut self, upload: Upload) {
+        self.unstored_bytes -= upload.object.bytes();
+        self.store_trouble = None;
+        match upload.object {
+            Object::Snapshot(base, ..) => self.on_snapshot_stored(base.id),
+            Object::Game(name, _) => _ = self.games.entry(name.version).and_modify(|it| it.1 |= it.0 == name),
+            Object::Segment(_, segment) => {
+                self.stored = segment.catalog.clone();
+                self.segments.pop_front();
+                self.segments.front().cloned().into_iter().for_each(|next| self.hand_to_driver(next));
+            }
+        }
+    }
+
+    /// An attempt at an upload has failed, and the driver will make another. Operators are told why.
+    pub fn on_upload_failed(&mut self, why: String) {
+        self.store_trouble = Some(why);
+    }
+
+    /// Does what is due, and returns when it next has something to do. Call it after any input.
+    pub fn poll(&mut self, now: Moment, wall: Timestamp) -> Moment {
+        (self.now, self.wall) = (now, wall);
+        self.conclude_survey();
+        self.seal_points();
+        let is_survey_due = self.survey.is_none() && now >= self.next_survey;
+        if self.log_bytes >= SEGMENT_BYTES || is_survey_due && !self.logs.is_empty() {
+            self.seal(None);
+        }
+        if is_survey_due {
+            self.begin_survey();
+        }
+        self.read_snapshots();
+        let is_busy = self.read_logs() || self.new_base.is_some();
+        let next = self.survey.as_ref().map_or(self.next_survey, |survey| survey.deadline);
+        if is_busy { next.min(now + RETRY_AFTER) } else { next }
+    }
+
+    /// What the driver is to do.
+    pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
+        self.effects.drain(..)
+    }
+
+    /// How the backup stood at the last poll. Only what is in the store counts.
+    pub fn status(&self) -> BackupStatus {
+        let newest = self.stored.newest.map(|landmark| landmark.time);
+        let age = newest.map_or(self.now - self.started, |time| self.wall - time);
+        let first_base =
+            self.new_base.as_ref().filter(|_| self.catalog.bases.is_empty()).map(NewBase::progress);
+        let trouble = (self.store_trouble.clone())
+            .or(self.unconfirmed.map(|shard| format!("no writer of shard {shard} answers with a majority")))
+            .or(first_base
+                .map(|(stored, all)| format!("the first snapshots are being stored ({stored} of {all})")))
+            .or((self.segments.len() > 2).then(|| "the store is slow".to_owned()));
+        let (gaps, gap_count) = (self.stored.gaps.clone(), self.stored.gap_count);
+        let (location, age_limit) = (self.settings.location.clone(), self.gap_min());
+        BackupStatus { location, newest, age, age_limit, gaps, gap_count, trouble }
+    }
+
+    /// How many bytes are waiting for the store.
+    pub fn buffered_bytes(&self) -> usize {
+        self.unstored_bytes + self.log_bytes
+    }
+
+    fn gap_min(&self) -> Duration {
+        GAP_MIN.max(3 * self.settings.interval)
+    }
+
+    fn has_room(&self) -> bool {
+        self.buffered_bytes() < self.settings.buffer_bytes
+    }
+
+    fn next_ticket(&mut self) -> u64 {
+        self.last_ticket += 1;
+        self.last_ticket
+    }
+
+    /// Sends an order under a new ticket, and returns that.
+    fn order(&mut self, node: NodeId, order: BackupOrder) -> u64 {
+        let ticket = self.next_ticket();
+        self.effects.push(Effect::Send(node, Message::Order { ticket, order: Order::Backup(order) }));
+        ticket
+    }
+
+    fn upload(&mut self, object: Object) {
+        self.unstored_bytes += object.bytes();
+        if let Object::Segment(..) = object {
+            self.segments.push_back(object.clone());
+            if self.segments.len() > 1 {
+                return;
+            }
+        }
+        self.hand_to_driver(object);
+    }
+
+    fn hand_to_driver(&mut self, object: Object) {
+        self.effects.push(Effect::Upload(Upload { cluster: self.catalog.world.history, object }));
+    }
+
+    /// A shard that is added to the world begins empty, so it needs no snapshot before the next base.
+    fn grow_to(&mut self, shard_count: usize) {
+        let has_base = !self.catalog.bases.is_empty() || self.new_base.is_some();
+        self.catalog.tips.resize(shard_count, has_base.then(Tip::default));
+        self.sources.resize_with(shard_count, Source::default);
+    }
+
+    fn on_map(&mut self, update: MapUpdate) {
+        match update {
+            MapUpdate::Whole(map) if map.world.history == self.map.world.history => {
+                if std::mem::take(&mut self.doubts_map) || map.version > self.map.version {
+                    self.map = *map;
+                }
+            }
+            MapUpdate::Deltas(deltas) if !self.doubts_map => {
+                for delta in deltas {
+                    self.map.apply(&delta);
+                    self.store_game();
+                }
+            }
+            _ => return,
+        }
+        self.store_game();
+    }
+
+    fn store_game(&mut self) {
+        let (version, game) = (self.map.game_version, self.map.game.clone());
+        if let Entry::Vacant(entry) = self.games.entry(version) {
+            let name = GameRef { version, checksum: crc32fast::hash(&codec::encode(&game)) };
+            entry.insert((name, false));
+            self.upload(Object::Game(name, game));
+        }
+    }
+
+    fn begin_survey(&mut self) {
+        let (ticket, order) = (self.next_ticket(), Order::Backup(BackupOrder::Survey(self.status())));
+        for node in self.map.nodes.keys() {
+            self.effects.push(Effect::Send(*node, Message::Order { ticket, order: order.clone() }));
+        }
+        self.next_survey = self.now + self.settings.interval;
+        self.survey = Some(OpenSurvey {
+            ticket,
+            deadline: self.now + SURVEY_WITHIN,
+            segment: self.next_segment,
+            bases: self.catalog.bases.clone(),
+            copied: self.catalog.tips.iter().map(|tip| tip.unwrap_or_default().position).collect(),
+            answers: BTreeMap::new(),
+            has_news: false,
+        });
+    }
+
+    /// Ends the survey once it has confirmed every shard, or has no more answers to wait for.
+    fn conclude_survey(&mut self) {
+        let Some(survey) = &mut self.survey else { return };
+        let is_over = self.now >= survey.deadline || survey.answers.len() >= self.map.nodes.len();
+        if !std::mem::take(&mut survey.has_news) && !is_over {
+            return;
+        }
+        let findings = survey.findings(self.sources.len());
+        let unconfirmed = findings.iter().position(|finding| !finding.is_confirmed);
+        if unconfirmed.is_some() && !is_over {
+            return;
+        }
+        let survey = self.survey.take().expect("it was there just now");
+        self.unconfirmed = unconfirmed.map(|index| ShardId(index as u16));
+        self.catalog.minted = self.catalog.minted.max(survey.greatest(|it| it.minted));
+        self.ask_for_map(&survey);
+        self.grow_to(findings.len());
+        let positions: Vec<_> = findings.iter().map(|finding| finding.committed).collect();
+        // Replicas that are cut off from the rest may lack a log that the rest still have.
+        for (source, finding) in self.sources.iter_mut().zip(findings).filter(|(_, it)| it.is_confirmed) {
+            (source.holders, source.committed) = (finding.holders, finding.committed);
+        }
+        if unconfirmed.is_some() {
+            return;
+        }
+        if let Some(index) = positions.iter().zip(&survey.copied).position(|(now, copied)| now < copied) {
+            return self.start_over(format!("shard {index} has lost transactions that are in the backup"));
+        }
+        self.consider_base();
+        if self.has_room() && !survey.bases.is_empty() {
+            let time = Timestamp(self.wall.0.next_multiple_of(1000));
+            let (segment, game_version) = (survey.segment, survey.greatest(|it| it.game_version));
+            self.confirmed.push_back(Confirmed {
+                time,
+                segment,
+                positions,
+                bases: survey.bases,
+                game_version,
+            });
+        }
+    }
+
+    fn ask_for_map(&mut self, survey: &OpenSurvey) {
+        let have = if self.doubts_map { 0 } else { self.map.version };
+        let newest = survey.answers.iter().max_by_key(|(_, answer)| answer.map_version);
+        if let Some((node, _)) = newest.filter(|(_, answer)| answer.map_version > have) {
+            self.effects.push(Effect::Send(*node, Message::MapWanted { have }));
+        }
+    }
+
+    /// Makes a restore point of each survey whose successor's logs and game have been copied.
+    fn seal_points(&mut self) {
+        while let (Some(survey), Some(next)) = (self.confirmed.front(), self.confirmed.get(1)) {
+            let mut ends = self.catalog.tips.iter().zip(&next.positions);
+            let is_copied = ends.all(|(tip, end)| tip.is_some_and(|tip| tip.position >= *end));
+            // The agent never sees a game that was replaced while it was away, and takes the next in its place.
+            let game = |version| self.games.range(version..).next().map(|(_, it)| *it);
+            let games = (game(survey.game_version), game(next.game_version.max(survey.game_version)));
+            let (true, (Some((first, true)), Some((second, true)))) = (is_copied, games) else { return };
+            let Confirmed { time, segment, positions, bases, .. } =
+                self.confirmed.pop_front().expect("it is there");
+            self.seal(Some(Point { time, surveyed_in: segment, positions, bases, games: [first, second] }));
+        }
+    }
+
+    /// Ends the segment that is being filled.
+    fn seal(&mut self, point: Option<Point>) {
+        if let Some(point) = &point {
+            self.note_point(point);
+        }
+        let segment = Segment { catalog: self.catalog.clone(), point, logs: std::mem::take(&mut self.logs) };
+        self.upload(Object::Segment(self.next_segment, Arc::new(segment)));
+        (self.next_segment, self.log_bytes) = (self.next_segment + 1, 0);
+    }
+
+    fn note_point(&mut self, point: &Point) {
+        let reach = self.gap_min();
+        let (catalog, time) = (&mut self.catalog, point.time);
+        let mut covered = catalog.newest.map_or(Duration::ZERO, |last| last.covered);
+        match catalog.newest {
+            Some(last) if time - last.time > last.reach => {
+                rare!("backup: a gap was recorded");
+                let (from, to) = (crate::show_time(last.time), crate::show_time(time));
+                tracing::warn!("the backup has a gap: no moment between {from} and {to} can be restored");
+                catalog.gaps.push(Gap { from: last.time, to: time });
+                catalog.gap_count += 1;
+            }
+            Some(last) => covered += time - last.time,
+            None => {}
+        }
+        catalog.gaps.retain(|gap| time - gap.to <= self.settings.keep);
+        catalog.gaps.drain(..catalog.gaps.len().saturating_sub(GAPS_LISTED));
+        catalog.newest = Some(Landmark {
+            segment: self.next_segment,
+            time,
+            reach,
+            first_segment: point.bases[0].first_segment,
+            game_versions: point.games.map(|game| game.version),
+            covered,
+        });
+    }
+
+    /// The stored log cannot be continued. The points that are stored stay valid, and later ones need a new base.
+    fn start_over(&mut self, why: String) {
+        tracing::error!("{why}: starting over with a snapshot of every shard");
+        self.catalog.break_log();
+        self.logs.clear();
+        self.confirmed.clear();
+        self.log_reads.clear();
+        self.games.clear();
+        self.sources.fill_with(Source::default);
+        (self.log_bytes, self.new_base, self.survey, self.doubts_map) = (0, None, None, true);
+    }
+}

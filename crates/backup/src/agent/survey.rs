@@ -1,0 +1,100 @@
+//! Asking every node how far each shard has committed, and deciding whether the answers can be trusted.
+//!
+//! An idle shard and a shard whose replica is cut off both have nothing new to say. This tells them apart as Raft's
+//! ReadIndex does: a writer's position counts only if a majority of its voters, asked afresh, are in no later term.
+//! No later writer can then have committed anything before the survey began.
+
+use crate::format::Base;
+use std::collections::BTreeMap;
+use zonedb_model::backup::{ReplicaSurvey, Survey};
+use zonedb_model::{Moment, NodeId, Position, ShardId};
+
+/// A survey that is waiting for answers.
+pub struct OpenSurvey {
+    pub ticket: u64,
+    pub deadline: Moment,
+    /// The segment that was being filled when it began.
+    pub segment: u64,
+    /// The bases that were complete by then.
+    pub bases: Vec<Base>,
+    /// By shard: how much of the log had been copied by then.
+    pub copied: Vec<Position>,
+    pub answers: BTreeMap<NodeId, Survey>,
+    /// An answer has come since the answers were last looked at.
+    pub has_news: bool,
+}
+
+/// What the answers so far say of one shard.
+#[derive(Clone, Default)]
+pub struct Finding {
+    /// The nodes that have a replica: followers first, and the writer last.
+    pub holders: Vec<NodeId>,
+    /// The furthest that any of them has committed.
+    pub committed: Position,
+    /// Nothing beyond `committed` was committed before the survey began.
+    pub is_confirmed: bool,
+}
+
+impl OpenSurvey {
+    /// By shard, for at least `shard_count` shards.
+    pub fn findings(&self, shard_count: usize) -> Vec<Finding> {
+        let known = self.answers.values().map(|answer| answer.shard_count.min(ShardId::LIMIT + 1));
+        let mut replicas = vec![Vec::new(); known.fold(shard_count, usize::max)];
+        for (node, answer) in &self.answers {
+            for replica in &answer.replicas {
+                replicas
+                    .get_mut(usize::from(replica.shard.0))
+                    .into_iter()
+                    .for_each(|it| it.push((*node, replica)));
+            }
+        }
+        replicas.into_iter().enumerate().map(|(shard, replicas)| judge(shard, replicas)).collect()
+    }
+
+    /// The greatest value that any answer has.
+    pub fn greatest(&self, field: impl Fn(&Survey) -> u64) -> u64 {
+        self.answers.values().map(field).max().unwrap_or(0)
+    }
+}
+
+fn judge(shard: usize, mut replicas: Vec<(NodeId, &ReplicaSurvey)>) -> Finding {
+    // Neighbouring shards prefer different followers, which spreads the reading over the nodes.
+    let turn = shard % replicas.len().max(1);
+    replicas.rotate_left(turn);
+    replicas.sort_by_key(|(_, replica)| !replica.quorums.is_empty());
+    let is_confirmed = |writer: &ReplicaSurvey| {
+        let follows =
+            |voter: &&NodeId| replicas.iter().any(|(node, it)| node == *voter && it.term <= writer.term);
+        let has_majority = |voters: &Vec<NodeId>| voters.iter().filter(follows).count() * 2 > voters.len();
+        !writer.quorums.is_empty() && writer.quorums.iter().all(has_majority)
+    };
+    Finding {
+        holders: replicas.iter().map(|(node, _)| *node).collect(),
+        committed: replicas.iter().map(|(_, replica)| replica.committed).max().unwrap_or_default(),
+        is_confirmed: replicas.iter().any(|(_, replica)| is_confirmed(replica)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each replica is given as its node, its term and whether it takes itself for the writer of nodes 1 to 3.
+    fn is_confirmed(replicas: &[(u32, u64, bool)]) -> bool {
+        let survey = |&(node, term, is_writer): &(u32, u64, bool)| {
+            let quorums = Vec::from_iter(is_writer.then(|| [1, 2, 3].map(NodeId).to_vec()));
+            (NodeId(node), ReplicaSurvey { shard: ShardId(0), term, committed: Position(5), quorums })
+        };
+        let surveys: Vec<_> = replicas.iter().map(survey).collect();
+        judge(0, surveys.iter().map(|(node, survey)| (*node, survey)).collect()).is_confirmed
+    }
+
+    #[test]
+    fn only_a_writer_with_a_majority_shows_that_a_shard_is_idle() {
+        assert!(is_confirmed(&[(1, 4, true), (3, 4, false)]));
+        assert!(!is_confirmed(&[(1, 4, true)]), "the others may have elected a writer");
+        assert!(!is_confirmed(&[(1, 4, true), (3, 5, false)]), "node 2 may be writing in term 5");
+        assert!(!is_confirmed(&[(1, 4, true), (4, 4, false)]), "a learner has no vote");
+        assert!(!is_confirmed(&[(2, 4, false), (3, 4, false)]), "followers may not know of the last commit");
+    }
+}

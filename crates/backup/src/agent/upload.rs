@@ -1,0 +1,66 @@
+//! An object on its way to the store. The driver encodes and stores it away from the agent's thread.
+
+use crate::format::{self, Base, GameRef, Segment};
+use crate::{Error, Result, Store};
+use bytes::Bytes;
+use std::sync::Arc;
+use zonedb_model::schema::Game;
+use zonedb_model::{HistoryId, ShardId};
+
+/// Something to store. Call [`Upload::store`] until it succeeds, and then give this to `Agent::on_uploaded`.
+#[derive(Clone)]
+pub struct Upload {
+    pub(super) cluster: HistoryId,
+    pub(super) object: Object,
+}
+
+#[derive(Clone)]
+pub enum Object {
+    Segment(u64, Arc<Segment>),
+    Snapshot(Base, ShardId, Bytes),
+    Game(GameRef, Arc<Game>),
+}
+
+impl Object {
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Segment(_, segment) => {
+                let logs: usize = segment.logs.iter().map(|(_, batches)| batches.len()).sum();
+                logs + size_of::<Segment>() + 2 * size_of_val(&segment.catalog.tips[..])
+            }
+            Self::Snapshot(.., image) => image.len(),
+            Self::Game(_, game) => game.program.len(),
+        }
+    }
+}
+
+impl Upload {
+    /// Whether it is a part of the log. The newest restorable moment waits for it, so it should not wait for others.
+    pub fn is_segment(&self) -> bool {
+        matches!(self.object, Object::Segment(..))
+    }
+
+    /// Stores the object, and returns its size. It is safe to repeat. After [`Error::Superseded`] the agent must be
+    /// dropped.
+    pub fn store(&self, store: &dyn Store) -> Result<usize> {
+        let put = |name: &str, bytes: Bytes| store.put(name, bytes.clone()).map(|()| bytes.len());
+        match &self.object {
+            Object::Snapshot(base, shard, image) => {
+                let name = base.snapshot_name(*shard);
+                put(&name, format::encode(&name, self.cluster, image))
+            }
+            Object::Game(name, game) => put(&name.name(), format::encode(&name.name(), self.cluster, game)),
+            Object::Segment(number, segment) => {
+                let name = format::segment_name(*number);
+                let bytes = format::encode(&name, self.cluster, segment);
+                // An earlier attempt may have succeeded without saying so.
+                if !store.create(&name, bytes.clone())? && store.get(&name)?.as_ref() != Some(&bytes) {
+                    return Err(Error::Superseded);
+                }
+                put(format::NEWEST, format::encode(format::NEWEST, self.cluster, number))?;
+                Ok(bytes.len())
+            }
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! What can go wrong with a backup, in sentences that say what to do.
+
+use std::time::{Duration, UNIX_EPOCH};
+use zonedb_model::Timestamp;
+
+/// The result of an operation on a backup.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Why an operation on a backup failed.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Error {
+    /// The store did not answer, or refused. Trying again may help.
+    #[error("the store failed: {0}")]
+    Store(String),
+    /// Another agent has stored the segment that this one was about to.
+    #[error("another agent is writing to this backup")]
+    Superseded,
+    /// The backup as a whole cannot be used for this purpose.
+    #[error("{0}")]
+    Unusable(String),
+    /// What was asked for cannot be restored.
+    #[error("{why}. {}", advice(*newest, *earlier))]
+    Refused {
+        /// What is wrong.
+        why: String,
+        /// The newest moment that can be restored.
+        newest: Option<Timestamp>,
+        /// The newest one that is before the moment which was asked for.
+        earlier: Option<Timestamp>,
+    },
+}
+
+fn advice(newest: Option<Timestamp>, earlier: Option<Timestamp>) -> String {
+    let Some(newest) = newest else { return "No moment can be restored".into() };
+    let earlier = earlier.filter(|earlier| *earlier != newest);
+    let earlier =
+        earlier.map(|it| format!(". Before the moment that was asked for, it is {}", show_time(it)));
+    format!("The newest moment that can be restored is {}{}", show_time(newest), earlier.unwrap_or_default())
+}
+
+/// A time in RFC 3339 form, to the millisecond. Restore points are at whole milliseconds.
+pub fn show_time(time: Timestamp) -> String {
+    /// The last microsecond of the year 9999.
+    const LATEST: u64 = 253_402_300_799_999_999;
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(time.0.min(LATEST))).to_string()
+}

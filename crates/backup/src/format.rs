@@ -1,0 +1,254 @@
+//! What a backup stores.
+//!
+//! ```text
+//! cluster                 which cluster this is a backup of
+//! log/GROUP/NUMBER        segments, numbered from 0 without holes, a thousand to a group
+//! bases/SEGMENT-ID/SHARD  a snapshot of each shard, which the segments from SEGMENT on continue
+//! games/VERSION-CHECKSUM  each game that a restore point may need
+//! newest                  the number of a segment that was stored, so that the loss of the last ones is noticed
+//! oldest                  the first segment that the retention has kept, so that the loss of later ones is noticed
+//! restores/NUMBER         one for each restore, which reserves a range of keys for it
+//! ```
+//!
+//! Only `newest` and `oldest` are ever replaced, and a restore can do without both. A segment is stored only once
+//! everything that it names has been, so a backup is whole wherever its agent is killed.
+//!
+//! Every object has the same frame. The numbers are little-endian.
+//!
+//! ```text
+//! magic     4 bytes, "ZDBK"
+//! checksum  4 bytes, a CRC-32 of the object's name and of all that follows
+//! version   4 bytes
+//! cluster   8 bytes
+//! length    8 bytes, of the body once it is decompressed
+//! body      an LZ4 block of postcard data
+//! ```
+//!
+//! Any change to the types in this file needs a new [`VERSION`], and a new set of files in `tests/golden`.
+
+use bytes::{Buf, Bytes};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use zonedb_model::backup::{Gap, Tip};
+use zonedb_model::map::World;
+use zonedb_model::{HistoryId, Position, ShardId, Timestamp, codec};
+
+/// The version of the format that this release writes.
+pub const VERSION: u32 = 1;
+const MAGIC: &[u8] = b"ZDBK";
+const FRAME_BYTES: usize = 28;
+/// LZ4 cannot compress by more than this factor.
+const COMPRESSION_MAX: u64 = 255;
+
+pub const CLUSTER: &str = "cluster";
+pub const NEWEST: &str = "newest";
+pub const OLDEST: &str = "oldest";
+pub const LOG: &str = "log";
+pub const BASES: &str = "bases";
+pub const RESTORES: &str = "restores";
+/// Object stores list this many names at a time.
+const SEGMENTS_A_GROUP: u64 = 1000;
+
+/// The folder that a segment is in.
+pub fn group_name(segment: u64) -> String {
+    format!("{LOG}/{:09}", segment / SEGMENTS_A_GROUP)
+}
+
+pub fn segment_name(number: u64) -> String {
+    format!("{}/{number:012}", group_name(number))
+}
+
+/// The number with which the last part of a name begins.
+pub fn number_in(name: &str) -> Option<u64> {
+    name.rsplit('/').next()?.split('-').next()?.parse().ok()
+}
+
+/// The batches that the agent has copied since the segment before.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Segment {
+    /// How the backup stands once this segment is stored.
+    pub catalog: Catalog,
+    /// A point that this segment and those before it are enough to restore.
+    pub point: Option<Point>,
+    /// Runs of encoded `Batch`es. Those of one shard are in order.
+    pub logs: Vec<(ShardId, Bytes)>,
+}
+
+/// All that an agent needs in order to continue a backup, and that a reader needs in order to search it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    pub world: World,
+    /// By shard: where the stored log ends. `None` if the shard's log has yet to be given a start by a snapshot.
+    pub tips: Vec<Option<Tip>>,
+    /// The complete bases from which the log is unbroken: the newest, and the one before it.
+    pub bases: Vec<Base>,
+    /// The size of the logs since the newest base was begun.
+    pub log_bytes: u64,
+    /// The newest restore point in this segment or an earlier one.
+    pub newest: Option<Landmark>,
+    /// The latest gaps, oldest first.
+    pub gaps: Vec<Gap>,
+    pub gap_count: u64,
+    /// The most keys that any shard is known to have minted.
+    pub minted: u64,
+}
+
+/// A snapshot of every shard. They were taken at different times.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Base {
+    /// The segments from this one on have every batch that follows the snapshots.
+    pub first_segment: u64,
+    /// Random, so that an agent never mixes its snapshots with those of one that was killed.
+    pub id: u32,
+    /// How many shards the world had. Any that was added later began empty.
+    pub shard_count: u16,
+    pub began: Timestamp,
+    /// The size of the snapshots before compression.
+    pub bytes: u64,
+}
+
+impl Base {
+    pub fn folder(&self) -> String {
+        format!("{BASES}/{:012}-{:08x}", self.first_segment, self.id)
+    }
+
+    pub fn snapshot_name(&self, shard: ShardId) -> String {
+        format!("{}/{:05}", self.folder(), shard.0)
+    }
+}
+
+/// A moment to which the world can be restored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Point {
+    /// When its survey ended.
+    pub time: Timestamp,
+    /// The first segment that may have a batch which was committed after the survey began.
+    pub surveyed_in: u64,
+    /// By shard: how far its writer had committed.
+    pub positions: Vec<Position>,
+    /// It can be restored from any of these. The first is the quickest.
+    pub bases: Vec<Base>,
+    /// The game at the time of the survey, and one that is no older than any that the point's cut can have used.
+    pub games: [GameRef; 2],
+}
+
+/// What a search needs to know of a [`Point`]. Each field rises from one point to the next, unless a clock is set back.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Landmark {
+    /// The segment that holds the point.
+    pub segment: u64,
+    pub time: Timestamp,
+    /// If the next point is later by more than this, the time between them is a gap.
+    pub reach: Duration,
+    /// The first segment of its newest base.
+    pub first_segment: u64,
+    /// The versions of its two games.
+    pub game_versions: [u64; 2],
+    /// How much time the backup has covered so far, without its gaps. The retention is counted in this, so that neither
+    /// an outage nor a clock that jumps makes old points expire.
+    pub covered: Duration,
+}
+
+/// Names a stored game.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GameRef {
+    pub version: u64,
+    /// Of the encoded game. A cluster that is started from old copies of its folders uses version numbers again.
+    pub checksum: u32,
+}
+
+impl GameRef {
+    pub fn name(&self) -> String {
+        format!("games/{:06}-{:08x}", self.version, self.checksum)
+    }
+}
+
+/// Why an object cannot be used. It is displayed as the rest of a sentence whose subject is the object.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Defect {
+    #[error("is missing")]
+    Missing,
+    #[error("is truncated or damaged")]
+    Damaged,
+    #[error("is of another cluster ({0})")]
+    Foreign(HistoryId),
+    #[error("is in format {0}, and this release reads only format {VERSION}: use a newer zonedb")]
+    Newer(u32),
+}
+
+fn checksum(name: &str, rest: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(name.as_bytes());
+    hasher.update(rest);
+    hasher.finalize()
+}
+
+/// The object that stores `value` under `name`.
+pub fn encode(name: &str, cluster: HistoryId, value: &impl Serialize) -> Bytes {
+    let body = codec::encode(value);
+    let numbers = [&VERSION.to_le_bytes()[..], &cluster.0.to_le_bytes(), &(body.len() as u64).to_le_bytes()];
+    let mut object = [MAGIC, &[0; 4], &numbers.concat(), &lz4_flex::compress(&body)].concat();
+    let checksum = checksum(name, &object[8..]);
+    object[4..8].copy_from_slice(&checksum.to_le_bytes());
+    object.into()
+}
+
+/// The cluster that an object is of, and its value.
+pub fn decode<T: DeserializeOwned>(name: &str, object: &[u8]) -> Result<(HistoryId, T), Defect> {
+    let mut rest =
+        object.strip_prefix(MAGIC).filter(|_| object.len() >= FRAME_BYTES).ok_or(Defect::Damaged)?;
+    if rest.get_u32_le() != checksum(name, rest) {
+        return Err(Defect::Damaged);
+    }
+    let (version, cluster, length) = (rest.get_u32_le(), HistoryId(rest.get_u64_le()), rest.get_u64_le());
+    if version != VERSION {
+        return Err(Defect::Newer(version));
+    }
+    if length > rest.len() as u64 * COMPRESSION_MAX {
+        return Err(Defect::Damaged);
+    }
+    let body = lz4_flex::decompress(rest, length as usize).map_err(|_| Defect::Damaged)?;
+    Ok((cluster, codec::decode(&body).map_err(|_| Defect::Damaged)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_cut_flipped_bit_and_other_name_is_noticed() {
+        let object = encode("a", HistoryId(7), &"some text");
+        assert_eq!(decode("a", &object), Ok((HistoryId(7), "some text".to_owned())));
+        assert_eq!(decode::<String>("b", &object), Err(Defect::Damaged));
+        for at in 0..object.len() {
+            assert_eq!(decode::<String>("a", &object[..at]), Err(Defect::Damaged));
+            let mut flipped = object.to_vec();
+            flipped[at] ^= 4;
+            assert_eq!(decode::<String>("a", &flipped), Err(Defect::Damaged));
+        }
+    }
+
+    /// A change to the types that still reads the old files, but writes other bytes, is a new format too.
+    #[test]
+    fn segments_are_written_as_in_the_golden_files() {
+        let folder =
+            std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/golden/format-{VERSION}"));
+        for name in (0..5).map(segment_name) {
+            let object = std::fs::read(folder.join(&name)).unwrap();
+            let (cluster, segment) = decode::<Segment>(&name, &object).unwrap();
+            let (written, body) = (encode(&name, cluster, &segment), codec::encode(&segment));
+            assert_eq!(written[8..FRAME_BYTES], object[8..FRAME_BYTES]);
+            assert_eq!(lz4_flex::decompress(&object[FRAME_BYTES..], body.len()).unwrap(), body);
+        }
+    }
+
+    #[test]
+    fn a_later_format_is_told_from_damage() {
+        let mut object = encode("a", HistoryId(7), &()).to_vec();
+        object[8] = 2;
+        let sum = checksum("a", &object[8..]);
+        object[4..8].copy_from_slice(&sum.to_le_bytes());
+        assert_eq!(decode::<()>("a", &object), Err(Defect::Newer(2)));
+    }
+}

@@ -1,0 +1,195 @@
+//! Finding things in a stored backup, continuing it, and deleting what has expired.
+
+use crate::format::{self, Catalog, Defect, Landmark, Segment, number_in, segment_name};
+use crate::{Error, Result, Store};
+use serde::de::DeserializeOwned;
+use std::time::Duration;
+use zonedb_model::map::World;
+use zonedb_model::{HistoryId, ShardId};
+
+/// A stored backup, as it was when it was opened. An agent may go on adding to it.
+pub struct Backup<'a> {
+    pub(crate) store: &'a dyn Store,
+    cluster: HistoryId,
+    /// The first segment that has not expired.
+    pub(crate) first: u64,
+    /// The last segment that is known to have been stored. It may since have been lost.
+    pub(crate) last: Option<u64>,
+}
+
+/// Where an [`Agent`](crate::Agent) takes up a backup.
+pub struct Resumption {
+    pub(crate) next_segment: u64,
+    pub(crate) catalog: Catalog,
+}
+
+/// An object's value, or what is wrong with the object.
+pub type Found<T> = std::result::Result<T, Defect>;
+
+fn fetch<T: DeserializeOwned>(store: &dyn Store, name: &str) -> Result<Found<(HistoryId, T)>> {
+    match store.get(name)?.ok_or(Defect::Missing).and_then(|object| format::decode(name, &object)) {
+        Err(newer @ Defect::Newer(_)) => Err(Error::Unusable(format!("the backup's `{name}` {newer}"))),
+        other => Ok(other),
+    }
+}
+
+/// The number of the last segment that is present.
+fn last_listed(store: &dyn Store) -> Result<Option<u64>> {
+    for group in store.list(format::LOG)?.iter().rev().filter(|name| number_in(name).is_some()) {
+        if let Some(last) = store.list(group)?.iter().filter_map(|name| number_in(name)).max() {
+            return Ok(Some(last));
+        }
+    }
+    Ok(None)
+}
+
+impl<'a> Backup<'a> {
+    /// Fails if the store holds no backup.
+    pub fn open(store: &'a dyn Store) -> Result<Self> {
+        Self::find(store)?.ok_or_else(|| Error::Unusable("there is no zonedb backup in that place".into()))
+    }
+
+    fn find(store: &'a dyn Store) -> Result<Option<Self>> {
+        // It is read before the listing, since it is written after the segment that it names.
+        let newest = fetch::<u64>(store, format::NEWEST)?.ok();
+        let listed = last_listed(store)?;
+        let mut cluster = fetch::<()>(store, format::CLUSTER)?.ok().map(|(cluster, ())| cluster);
+        cluster = cluster.or(newest.map(|(cluster, _)| cluster));
+        if let (None, Some(last)) = (cluster, listed) {
+            let (its, _) = fetch::<Segment>(store, &segment_name(last))?.map_err(|_| {
+                Error::Unusable("the backup is too damaged to say which cluster it is of".into())
+            })?;
+            cluster = Some(its);
+        }
+        let Some(cluster) = cluster else { return Ok(None) };
+        let newest = newest.filter(|(its, _)| *its == cluster).map(|(_, number)| number);
+        let mut backup = Self { store, cluster, first: 0, last: listed.max(newest) };
+        backup.first = backup.read(format::OLDEST)?.unwrap_or(0);
+        Ok(Some(backup))
+    }
+
+    /// Begins a backup of `world` in an empty store, or finds where to continue the one that is there.
+    pub fn resume(store: &dyn Store, world: &World) -> Result<Resumption> {
+        let cluster = world.history;
+        if Backup::find(store)?.is_none() {
+            store.create(format::CLUSTER, format::encode(format::CLUSTER, cluster, &()))?;
+        }
+        let backup = Backup::open(store)?;
+        if backup.cluster != cluster {
+            return Err(Error::Unusable(format!(
+                "that place holds a backup of another cluster ({}), and this one is {cluster}. A restored world is \
+                 a new cluster: give it an empty folder or prefix",
+                backup.cluster
+            )));
+        }
+        let mut catalog = backup.catalog()?.unwrap_or_else(|| Catalog::empty(world.clone()));
+        if !backup.can_be_continued()? {
+            catalog.break_log();
+        }
+        Ok(Resumption { next_segment: backup.last.map_or(0, |last| last + 1), catalog })
+    }
+
+    /// Whether the last segment is intact, and the objects of its base and the segments since are all present. New
+    /// restore points would be worthless otherwise.
+    pub fn can_be_continued(&self) -> Result<bool> {
+        let Some(last) = self.last else { return Ok(true) };
+        let Ok(segment) = self.read::<Segment>(&segment_name(last))? else { return Ok(false) };
+        let Some(base) = segment.catalog.bases.first() else { return Ok(true) };
+        let mut present = self.store.list(&base.folder())?;
+        let mut needed: Vec<_> =
+            (0..base.shard_count).map(|shard| base.snapshot_name(ShardId(shard))).collect();
+        needed.extend((base.first_segment..=last).map(segment_name));
+        let mut groups: Vec<_> = (base.first_segment..=last).map(format::group_name).collect();
+        groups.dedup();
+        for group in groups {
+            present.extend(self.store.list(&group)?);
+        }
+        Ok(needed.iter().all(|name| present.binary_search(name).is_ok()))
+    }
+
+    /// The cluster that this is a backup of.
+    pub fn cluster(&self) -> HistoryId {
+        self.cluster
+    }
+
+    /// The number of the last segment. It rises for as long as an agent is writing.
+    pub fn last_segment(&self) -> Option<u64> {
+        self.last
+    }
+
+    pub(crate) fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Found<T>> {
+        let own = |(cluster, value)| {
+            if cluster == self.cluster { Ok(value) } else { Err(Defect::Foreign(cluster)) }
+        };
+        Ok(fetch(self.store, name)?.and_then(own))
+    }
+
+    /// The catalog of the last intact segment from `low` to `high`, with that segment's number.
+    fn catalog_within(&self, low: u64, high: u64) -> Result<Option<(u64, Catalog)>> {
+        for number in (low..=high).rev() {
+            if let Ok(segment) = self.read::<Segment>(&segment_name(number))? {
+                return Ok(Some((number, segment.catalog)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The catalog of the last intact segment.
+    pub(crate) fn catalog(&self) -> Result<Option<Catalog>> {
+        let Some(last) = self.last else { return Ok(None) };
+        Ok(self.catalog_within(self.first, last)?.map(|(_, catalog)| catalog))
+    }
+
+    /// The newest point that `is_early` holds for, which must hold for all the points before it too. Points that have
+    /// expired are not found. It reads about log2(n) segments.
+    pub(crate) fn newest_where(&self, is_early: impl Fn(&Landmark) -> bool) -> Result<Option<Landmark>> {
+        let (mut low, mut end, mut best) = (self.first, self.last.map_or(0, |last| last + 1), None);
+        while low < end {
+            let middle = low + (end - low) / 2;
+            match self.catalog_within(low, middle)?.map(|(number, catalog)| (number, catalog.newest)) {
+                Some((number, Some(landmark))) if !is_early(&landmark) => end = number,
+                found => (low, best) = (middle + 1, found.and_then(|(_, landmark)| landmark).or(best)),
+            }
+        }
+        Ok(best.filter(|landmark| landmark.first_segment >= self.first))
+    }
+
+    /// Deletes all that is not needed to restore the last `keep` of the time that the backup covers. Returns how many
+    /// objects that was. It may be killed at any point.
+    pub fn prune(&mut self, keep: Duration) -> Result<usize> {
+        let Some(newest) = self.catalog()?.and_then(|catalog| catalog.newest) else { return Ok(0) };
+        let oldest = self.newest_where(|it| it.covered.saturating_add(keep) <= newest.covered)?;
+        if let Some(first) = oldest.map(|it| it.first_segment).filter(|first| *first > self.first) {
+            self.store.put(format::OLDEST, format::encode(format::OLDEST, self.cluster, &first))?;
+            self.first = first;
+        }
+        let is_expired = |name: &String| number_in(name).is_some_and(|number| number < self.first);
+        let mut count = 0;
+        for group in
+            self.store.list(format::LOG)?.iter().take_while(|group| **group < segment_name(self.first))
+        {
+            let segments: Vec<_> = self.store.list(group)?.into_iter().filter(is_expired).collect();
+            count += segments.len();
+            self.store.delete(segments)?;
+        }
+        for base in self.store.list(format::BASES)?.into_iter().filter(is_expired) {
+            let snapshots = self.store.list(&base)?;
+            count += snapshots.len();
+            self.store.delete(snapshots)?;
+        }
+        Ok(count)
+    }
+}
+
+impl Catalog {
+    fn empty(world: World) -> Self {
+        let (tips, bases, gaps) = (Vec::new(), Vec::new(), Vec::new());
+        Self { world, tips, bases, log_bytes: 0, newest: None, gaps, gap_count: 0, minted: 0 }
+    }
+
+    /// Records that the stored log cannot be continued, so that later points need a new base.
+    pub(crate) fn break_log(&mut self) {
+        self.tips.fill(None);
+        self.bases.clear();
+    }
+}

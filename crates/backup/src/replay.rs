@@ -1,0 +1,213 @@
+//! Rebuilding shards from a base and the segments after it, and bringing them to a consistent cut.
+
+use crate::format::{Base, Defect, GameRef, Point, Segment, segment_name};
+use crate::store::in_parallel;
+use crate::{Backup, Error};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use zonedb_model::log::Batch;
+use zonedb_model::planted::Bug;
+use zonedb_model::schema::Game;
+use zonedb_model::{Frontier, Grid, Position, ShardId, codec, rare};
+use zonedb_shard::{Dependency, Shard};
+
+/// Why a point cannot be restored.
+pub enum Failure {
+    /// Nothing was learned about the backup.
+    Error(Error),
+    /// A sentence, and the part of the backup that is at fault.
+    Flaw(String, Culprit),
+}
+
+/// The part of a backup that a flaw makes useless.
+#[derive(Clone, Copy)]
+pub enum Culprit {
+    Segment(u64),
+    /// By its first segment.
+    Base(u64),
+    /// By its version.
+    Game(u64),
+}
+
+pub type Attempt<T> = Result<T, Failure>;
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Error(error)
+    }
+}
+
+fn flaw(name: &str, defect: Defect, culprit: Culprit) -> Failure {
+    Failure::Flaw(format!("the backup's `{name}` {defect}"), culprit)
+}
+
+impl Backup<'_> {
+    pub(crate) fn segment(&self, number: u64) -> Attempt<Segment> {
+        let name = segment_name(number);
+        self.read(&name)?.map_err(|defect| flaw(&name, defect, Culprit::Segment(number)))
+    }
+
+    /// The game that a point's cut is to be restored with.
+    pub(crate) fn game_for(&self, point: &Point, shards: &[Shard]) -> Attempt<(u64, Game)> {
+        let used = shards.iter().map(Shard::game_version).max().unwrap_or(0);
+        let game: GameRef = point.games.into_iter().find(|game| game.version >= used).ok_or_else(|| {
+            Failure::Flaw(
+                format!("the backup lacks version {used} of the game"),
+                Culprit::Game(point.games[1].version),
+            )
+        })?;
+        let found = self.read(&game.name())?;
+        Ok((game.version, found.map_err(|defect| flaw(&game.name(), defect, Culprit::Game(game.version)))?))
+    }
+
+    /// Loads a base, and gives `visit` each segment from the base's first through `last`, with its batches queued.
+    pub(crate) fn replay(
+        &self,
+        grid: Grid,
+        base: &Base,
+        last: u64,
+        mut visit: impl FnMut(&mut Replay, Option<Point>) -> Attempt<()>,
+    ) -> Attempt<Replay> {
+        let threads = self.store.parallelism();
+        let load = |shard: &ShardId| {
+            let name = base.snapshot_name(*shard);
+            let decode = |image: Bytes| Shard::restore(*shard, grid, &image).map_err(|_| Defect::Damaged);
+            self.read(&name)?
+                .and_then(decode)
+                .map_err(|it| flaw(&name, it, Culprit::Base(base.first_segment)))
+        };
+        let ids: Vec<_> = (0..base.shard_count).map(ShardId).collect();
+        let shards: Vec<Shard> = in_parallel(threads, &ids, load).into_iter().collect::<Attempt<_>>()?;
+        let queues = shards.iter().map(|_| VecDeque::new()).collect();
+        let mut replay =
+            Replay { grid, shards, queues, segment: 0, recent_from: 0, reads: Frontier::default() };
+        let numbers: Vec<_> = (base.first_segment..=last).collect();
+        for numbers in numbers.chunks(threads) {
+            for (number, segment) in numbers.iter().zip(in_parallel(threads, numbers, |it| self.segment(*it)))
+            {
+                let Segment { point, logs, .. } = segment?;
+                replay.segment = *number;
+                logs.into_iter().try_for_each(|(shard, batches)| replay.queue(shard, &batches))?;
+                visit(&mut replay, point)?;
+            }
+        }
+        Ok(replay)
+    }
+}
+
+/// Every shard of a world, each with the batches that have been read and not yet applied.
+pub struct Replay {
+    grid: Grid,
+    pub shards: Vec<Shard>,
+    /// By shard. Each batch is with the number of its segment.
+    queues: Vec<VecDeque<(u64, Batch)>>,
+    /// The segment that was read last.
+    segment: u64,
+    /// What the batches of earlier segments read in other shards is taken to be in the cut already.
+    pub recent_from: u64,
+    /// The positions of other shards that transactions have read, and that the cut may still lack.
+    reads: Frontier,
+}
+
+impl Replay {
+    fn inconsistent(&self, segment: u64, why: String) -> Failure {
+        Failure::Flaw(
+            format!("{why}, as of the backup's `{}`", segment_name(segment)),
+            Culprit::Segment(segment),
+        )
+    }
+
+    /// A shard that was added to the world after the base began empty.
+    fn index_of(&mut self, shard: ShardId) -> usize {
+        while self.shards.len() <= usize::from(shard.0) {
+            self.shards.push(Shard::new(ShardId(self.shards.len() as u16), self.grid));
+            self.queues.push(VecDeque::new());
+        }
+        shard.0.into()
+    }
+
+    fn queue(&mut self, shard: ShardId, batches: &[u8]) -> Attempt<()> {
+        let index = self.index_of(shard);
+        for batch in codec::each::<Batch>(batches) {
+            let batch = batch.ok().filter(|it| it.count > 0 && it.first.0 < u64::MAX / 2);
+            let malformed = || self.inconsistent(self.segment, format!("shard {shard}'s log cannot be read"));
+            let batch = batch.ok_or_else(malformed)?;
+            // The log of a base's first segments begins before its snapshots.
+            if batch.last() > self.shards[index].position() {
+                self.queues[index].push_back((self.segment, batch));
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies a shard's next batch.
+    fn step(&mut self, index: usize) -> Attempt<()> {
+        let at = self.shards[index].position();
+        let Some((segment, batch)) = self.queues[index].pop_front() else {
+            let why = format!("the log of shard {index} ends at position {at}, and more of it is needed");
+            return Err(self.inconsistent(self.segment, why));
+        };
+        if self.shards[index].apply(&batch).is_err() {
+            return Err(
+                self.inconsistent(segment, format!("shard {index}'s log does not fit its position {at}"))
+            );
+        }
+        if segment >= self.recent_from {
+            for story in batch.stories().flatten() {
+                story.reads.iter().for_each(|(shard, position)| self.reads.raise(shard, position));
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies the queued batches that are not beyond `positions`.
+    pub fn advance(&mut self, positions: &[Position]) -> Attempt<()> {
+        for (index, position) in positions.iter().enumerate().take(self.shards.len()) {
+            while self.queues[index].front().is_some_and(|(_, batch)| batch.last() <= *position) {
+                self.step(index)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings the shards to the earliest consistent cut that is at `positions` or beyond.
+    pub fn settle(&mut self, positions: &[Position]) -> Attempt<()> {
+        for (shard, position) in (0..).map(ShardId).zip(positions) {
+            self.roll_forward(shard, shard, Dependency::Reached(*position))?;
+        }
+        // Each pass looks again at the shards that the one before has moved.
+        let mut moved = vec![true; self.shards.len()];
+        while moved.contains(&true) {
+            let dependents = self.shards.iter().zip(&moved).filter(|(_, moved)| **moved).map(|(it, _)| it);
+            let mut wanted = Vec::new();
+            for dependent in dependents {
+                let dependencies = dependent.dependencies().into_iter();
+                wanted.extend(dependencies.map(|(shard, dependency)| (dependent.id(), shard, dependency)));
+            }
+            let reads = std::mem::take(&mut self.reads);
+            wanted
+                .extend(reads.iter().map(|(shard, position)| (shard, shard, Dependency::Reached(position))));
+            moved.fill(false);
+            for (dependent, shard, dependency) in wanted {
+                let is_skipped =
+                    matches!(dependency, Dependency::Received(_)) && Bug::CutIgnoresAcks.is_planted();
+                if !is_skipped && self.roll_forward(dependent, shard, dependency)? {
+                    rare!("backup: a shard was rolled forward to make a cut consistent");
+                    moved.resize(self.shards.len(), false);
+                    moved[usize::from(shard.0)] = true;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies batches to `shard` until it meets a dependency. Returns whether that took any.
+    fn roll_forward(&mut self, dependent: ShardId, shard: ShardId, dependency: Dependency) -> Attempt<bool> {
+        let index = self.index_of(shard);
+        let before = self.shards[index].position();
+        while !self.shards[index].meets(dependent, dependency) {
+            self.step(index)?;
+        }
+        Ok(self.shards[index].position() > before)
+    }
+}

@@ -1,0 +1,192 @@
+//! Choosing a restore point and rebuilding the world at it. Nothing here changes a cluster.
+
+use crate::format::{self, Landmark};
+use crate::replay::{Attempt, Culprit, Failure};
+use crate::{Backup, Error, Result, show_time};
+use zonedb_model::map::{Map, World};
+use zonedb_model::schema::Game;
+use zonedb_model::{Key, ShardId, Timestamp};
+use zonedb_shard::Shard;
+
+/// A restored shard skips this many keys beyond the last that the backup knows of, because the world that it is copied
+/// from may have minted more.
+const KEYS_SKIPPED: u64 = 1 << 28;
+/// Each earlier restore from the same backup adds this many, for its world and for those that are restored from that.
+const KEYS_A_RESTORE: u64 = 1 << 32;
+/// How many keys one shard can ever mint.
+const KEYS_A_SHARD: u64 = Key::FIRST_MINTED / ShardId::LIMIT as u64;
+
+/// Which moment to restore.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Target {
+    /// The newest restore point.
+    Latest,
+    /// The newest restore point that is not after this time.
+    At(Timestamp),
+    /// The newest restore point that is sure to be before this version of the game was published.
+    BeforeGame(u64),
+}
+
+/// A world at a consistent cut.
+pub struct Restored {
+    /// The settings of the cluster that was backed up.
+    pub world: World,
+    /// Nothing that was committed after this time is in the cut.
+    pub time: Timestamp,
+    /// The version of `game`. No shard has used a later one.
+    pub game_version: u64,
+    /// The game at that time.
+    pub game: Game,
+    /// Every shard, in order.
+    pub shards: Vec<Shard>,
+    /// Damage that was met and worked around.
+    pub warnings: Vec<String>,
+}
+
+impl Restored {
+    /// Turns the first map of an empty world into the first map of this one.
+    pub fn complete_map(&self, map: &mut Map) {
+        (map.game_version, map.game) = (self.game_version, self.game.clone().into());
+        // At version 1 the founders of a shard would begin it empty if none of them had its state.
+        map.version = 2;
+    }
+}
+
+impl Backup<'_> {
+    /// Rebuilds the world in memory. If that cannot be done, the error names the newest moment for which it can.
+    pub fn restore(&self, target: Target) -> Result<Restored> {
+        let (why, fallback) = match self.choose(target) {
+            Ok(Ok(landmark)) => match self.rebuild(&landmark) {
+                Ok(restored) => return Ok(restored),
+                Err(Failure::Flaw(why, culprit)) => (why, self.newest_without(culprit, landmark.segment)?),
+                Err(Failure::Error(error)) => return Err(error),
+            },
+            Ok(Err(refusal)) => refusal,
+            Err(error) => return Err(error),
+        };
+        let earlier = self.newest_restorable(fallback)?;
+        let newest = if target == Target::Latest { earlier } else { self.newest_moment()? };
+        Err(Error::Refused { why, newest, earlier })
+    }
+
+    /// The newest moment that can be restored, as proved by restoring it.
+    pub(crate) fn newest_moment(&self) -> Result<Option<Timestamp>> {
+        self.newest_restorable(self.catalog()?.and_then(|catalog| catalog.newest))
+    }
+
+    /// The point that `target` means. Otherwise it gives the reason why there is none, and the point before it.
+    fn choose(&self, target: Target) -> Result<std::result::Result<Landmark, (String, Option<Landmark>)>> {
+        let Some(newest) = self.catalog()?.and_then(|catalog| catalog.newest) else {
+            return Ok(Err(("the backup has no intact restore point".into(), None)));
+        };
+        let expired = || ("that is before the oldest moment in the backup".to_owned(), None);
+        Ok(match target {
+            Target::Latest => match self.segment(self.last.unwrap_or_default()) {
+                Ok(_) => Ok(newest),
+                Err(Failure::Flaw(why, _)) => Err((why, Some(newest))),
+                Err(Failure::Error(error)) => return Err(error),
+            },
+            Target::At(time) => match self.newest_where(|it| it.time <= time)? {
+                None => Err(expired()),
+                Some(found) if found == newest && time > found.time => {
+                    Err((format!("the backup does not reach {}", show_time(time)), Some(found)))
+                }
+                Some(found) if time - found.time > found.reach => {
+                    Err((format!("{} is in a gap of the backup", show_time(time)), Some(found)))
+                }
+                Some(found) => Ok(found),
+            },
+            Target::BeforeGame(version) if newest.game_versions[1] < version => {
+                Err((format!("the backup does not reach version {version} of the game"), Some(newest)))
+            }
+            Target::BeforeGame(version) => {
+                self.newest_where(|it| it.game_versions[1] < version)?.ok_or_else(expired)
+            }
+        })
+    }
+
+    fn rebuild(&self, landmark: &Landmark) -> Attempt<Restored> {
+        let segment = self.segment(landmark.segment)?;
+        let (world, mut failure) = (segment.catalog.world, None);
+        let no_point =
+            || Failure::Flaw("a restore point is missing".into(), Culprit::Segment(landmark.segment));
+        let point = segment.point.ok_or_else(no_point)?;
+        for base in point.bases.iter().filter(|base| base.first_segment >= self.first) {
+            let replayed = self.replay(world.grid, base, landmark.segment, |replay, _| {
+                replay.recent_from = point.surveyed_in;
+                replay.advance(&point.positions)
+            });
+            match replayed {
+                Ok(mut replay) => {
+                    replay.settle(&point.positions)?;
+                    let (game_version, game) = self.game_for(&point, &replay.shards)?;
+                    let warnings = match failure {
+                        Some(Failure::Flaw(why, _)) => vec![format!("{why}, so an older snapshot was used")],
+                        _ => Vec::new(),
+                    };
+                    let shards = replay.shards;
+                    return Ok(Restored { world, time: point.time, game_version, game, shards, warnings });
+                }
+                Err(flaw @ Failure::Flaw(_, Culprit::Base(_))) => _ = failure.get_or_insert(flaw),
+                Err(other @ Failure::Error(_)) => return Err(other),
+                Err(other) => return Err(failure.unwrap_or(other)),
+            }
+        }
+        Err(failure.unwrap_or_else(no_point))
+    }
+
+    /// The newest point before the one in `segment` that does not need `culprit`.
+    fn newest_without(&self, culprit: Culprit, segment: u64) -> Result<Option<Landmark>> {
+        self.newest_where(|it| {
+            it.segment < segment
+                && match culprit {
+                    Culprit::Segment(number) => it.segment < number,
+                    Culprit::Base(first_segment) => it.first_segment < first_segment,
+                    Culprit::Game(version) => it.game_versions[0] < version,
+                }
+        })
+    }
+
+    /// Tries `candidate`, and then earlier points, until one can be restored.
+    fn newest_restorable(&self, mut candidate: Option<Landmark>) -> Result<Option<Timestamp>> {
+        while let Some(landmark) = candidate {
+            candidate = match self.rebuild(&landmark) {
+                Ok(restored) => return Ok(Some(restored.time)),
+                Err(Failure::Flaw(_, culprit)) => self.newest_without(culprit, landmark.segment)?,
+                Err(Failure::Error(error)) => return Err(error),
+            };
+        }
+        Ok(None)
+    }
+
+    /// Moves every shard's counter of minted keys beyond all that the old world and earlier restores may have used.
+    /// Returns the number of this restore, for [`Backup::reserve_keys`].
+    pub fn skip_used_keys(&self, restored: &mut Restored) -> Result<u64> {
+        let earlier = self.store.list(format::RESTORES)?;
+        let number =
+            earlier.iter().filter_map(|name| format::number_in(name)).max().map_or(0, |last| last + 1);
+        let known = self.catalog()?.map_or(0, |catalog| catalog.minted);
+        let known = restored.shards.iter().map(Shard::minted).fold(known, u64::max);
+        let first = number.saturating_mul(KEYS_A_RESTORE).saturating_add(known).saturating_add(KEYS_SKIPPED);
+        if first > KEYS_A_SHARD - KEYS_A_RESTORE {
+            return Err(Error::Unusable(format!(
+                "after {number} restores from this backup, no range of unused keys is left. If none of those worlds \
+                 was ever played in, delete the backup's `{}` folder",
+                format::RESTORES
+            )));
+        }
+        restored.shards.iter_mut().for_each(|shard| shard.skip_keys(first));
+        Ok(number)
+    }
+
+    /// Records in the backup that a world is about to begin with the keys that [`Backup::skip_used_keys`] gave it.
+    pub fn reserve_keys(&self, number: u64, restored_to: Timestamp) -> Result<()> {
+        let name = format!("{}/{number:06}", format::RESTORES);
+        match self.store.create(&name, format::encode(&name, self.cluster(), &restored_to))? {
+            true => Ok(()),
+            false => {
+                Err(Error::Unusable("another restore from this backup has just begun: run this again".into()))
+            }
+        }
+    }
+}

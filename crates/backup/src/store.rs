@@ -1,0 +1,85 @@
+//! Where a backup is kept: named objects, each of which is written whole or not at all.
+
+use crate::Result;
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
+
+/// An object store. Names are paths with `/` between their parts. Every method blocks, and every write is durable when
+/// it returns.
+pub trait Store: Send + Sync {
+    /// The object's contents, or `None` if there is no such object.
+    fn get(&self, name: &str) -> Result<Option<Bytes>>;
+
+    /// Creates or replaces an object.
+    fn put(&self, name: &str, bytes: Bytes) -> Result<()>;
+
+    /// Creates an object. Returns false, and changes nothing, if it exists.
+    fn create(&self, name: &str, bytes: Bytes) -> Result<bool>;
+
+    /// The full names of the objects and folders that are directly in `folder`, in order.
+    fn list(&self, folder: &str) -> Result<Vec<String>>;
+
+    /// Deletes those of the objects that exist.
+    fn delete(&self, names: Vec<String>) -> Result<()>;
+
+    /// How many threads may usefully read at once.
+    fn parallelism(&self) -> usize {
+        1
+    }
+}
+
+/// Maps `items` on up to `threads` threads, and keeps their order.
+pub fn in_parallel<T: Sync, R: Send>(threads: usize, items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    if threads <= 1 {
+        return items.iter().map(work).collect();
+    }
+    let next = AtomicUsize::new(0);
+    let take = || Some(next.fetch_add(1, Relaxed)).filter(|index| *index < items.len());
+    let run = || std::iter::from_fn(take).map(|index| (index, work(&items[index]))).collect::<Vec<_>>();
+    let mut results: Vec<_> = std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..threads.min(items.len())).map(|_| scope.spawn(run)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().expect("a reader does not panic")).collect()
+    });
+    results.sort_unstable_by_key(|(index, _)| *index);
+    results.into_iter().map(|(_, result)| result).collect()
+}
+
+/// A store in this process's memory, for a backup that is used at once and then dropped.
+#[derive(Default)]
+pub struct MemoryStore(Mutex<BTreeMap<String, Bytes>>);
+
+impl MemoryStore {
+    /// All the objects, by name.
+    pub fn objects(&self) -> MutexGuard<'_, BTreeMap<String, Bytes>> {
+        self.0.lock().expect("no holder of this lock panics")
+    }
+}
+
+impl Store for MemoryStore {
+    fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        Ok(self.objects().get(name).cloned())
+    }
+
+    fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.objects().insert(name.to_owned(), bytes);
+        Ok(())
+    }
+
+    fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        let mut objects = self.objects();
+        Ok(!objects.contains_key(name) && objects.insert(name.to_owned(), bytes).is_none())
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let (objects, prefix) = (self.objects(), format!("{folder}/"));
+        let children = objects.keys().filter_map(|name| name.strip_prefix(&prefix)?.split('/').next());
+        Ok(children.collect::<BTreeSet<_>>().into_iter().map(|child| format!("{prefix}{child}")).collect())
+    }
+
+    fn delete(&self, names: Vec<String>) -> Result<()> {
+        names.iter().for_each(|name| _ = self.objects().remove(name));
+        Ok(())
+    }
+}

@@ -1,0 +1,91 @@
+//! Proving that every point in a backup can be restored, by restoring them all in one pass for each base.
+
+use crate::format::Landmark;
+use crate::replay::{Attempt, Culprit, Failure};
+use crate::{Backup, Error, Result};
+use zonedb_model::backup::Gap;
+use zonedb_model::{FastSet, Timestamp};
+use zonedb_shard::Shard;
+
+/// What a sound backup holds.
+#[derive(Debug, Default)]
+pub struct Verified {
+    /// Every moment that can be restored, oldest first. There is at least one.
+    pub moments: Vec<Timestamp>,
+    /// The periods between them that cannot, oldest first.
+    pub gaps: Vec<Gap>,
+    /// How many rows the world has at the newest moment.
+    pub rows: usize,
+}
+
+/// The points of one base, each with its `Landmark::reach`.
+type Moments = Vec<(Timestamp, std::time::Duration)>;
+
+impl Backup<'_> {
+    /// Reads every object that a restore may need, and replays the whole backup. At each point it finds the consistent
+    /// cut, and at the last point of each base it also checks that no row is in two places.
+    pub fn verify(&self) -> Result<Verified> {
+        let (mut flaws, mut moments, mut rows) = (Vec::new(), Moments::new(), None);
+        let mut note = |attempt: Attempt<()>| match attempt {
+            Err(Failure::Error(error)) => Err(error),
+            Err(Failure::Flaw(why, _)) => {
+                flaws.push(why);
+                Ok(())
+            }
+            Ok(()) => Ok(()),
+        };
+        self.last.into_iter().try_for_each(|last| note(self.segment(last).map(drop)))?;
+        let mut next = self.catalog()?.and_then(|catalog| catalog.newest);
+        while let Some(last) = next {
+            note(self.verify_base(&last).map(|(found, count)| {
+                moments.extend(found.into_iter().rev());
+                rows.get_or_insert(count);
+            }))?;
+            next = self.newest_where(|it| it.first_segment < last.first_segment)?;
+        }
+        flaws.dedup();
+        if moments.is_empty() && flaws.is_empty() {
+            flaws.push("the backup has no restore point yet".into());
+        }
+        if !flaws.is_empty() {
+            return Err(Error::Refused {
+                why: flaws.join("; "),
+                newest: self.newest_moment()?,
+                earlier: None,
+            });
+        }
+        moments.reverse();
+        let apart = moments.windows(2).filter(|pair| pair[1].0 - pair[0].0 > pair[0].1);
+        let gaps = apart.map(|pair| Gap { from: pair[0].0, to: pair[1].0 }).collect();
+        Ok(Verified {
+            moments: moments.iter().map(|(time, _)| *time).collect(),
+            gaps,
+            rows: rows.unwrap_or(0),
+        })
+    }
+
+    /// Restores every point whose newest base is that of `last`. Returns them, and the number of rows at `last`.
+    fn verify_base(&self, last: &Landmark) -> Attempt<(Moments, usize)> {
+        let flaw = |why: String| Failure::Flaw(why, Culprit::Segment(last.segment));
+        let segment = self.segment(last.segment)?;
+        let base = segment.point.as_ref().and_then(|point| point.bases.first());
+        let base = base.ok_or_else(|| flaw("a restore point is missing".into()))?;
+        let (mut moments, mut games) = (Moments::new(), Vec::new());
+        let replay = self.replay(segment.catalog.world.grid, base, last.segment, |replay, point| {
+            let Some(point) = point.filter(|point| point.bases.first() == Some(base)) else { return Ok(()) };
+            replay.settle(&point.positions)?;
+            let needed = (point.games, replay.shards.iter().map(Shard::game_version).max());
+            if !games.contains(&needed) {
+                self.game_for(&point, &replay.shards)?;
+                games.push(needed);
+            }
+            moments.push((point.time, last.reach));
+            Ok(())
+        })?;
+        let mut ids = FastSet::default();
+        if let Some(twice) = Shard::rows_at_cut(&replay.shards).find(|row| !ids.insert(row.id)) {
+            return Err(flaw(format!("the row {:?} is in two shards", twice.id)));
+        }
+        Ok((moments, ids.len()))
+    }
+}

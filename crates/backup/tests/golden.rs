@@ -1,0 +1,130 @@
+//! A small backup of a real cluster, as each version of the format wrote it, and every way to spoil one object of it.
+//!
+//! `golden/make.sh` made the files. They are never made again: a new version of the format gets a new folder.
+
+use bytes::Bytes;
+use std::path::Path;
+use zonedb_backup::{Backup, Error, MemoryStore, Restored, Store, Target};
+use zonedb_model::{Position, Timestamp};
+use zonedb_shard::Shard;
+
+fn load(folder: &Path, prefix: &str, store: &MemoryStore) {
+    for entry in std::fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        let name = format!("{prefix}{}", entry.file_name().to_str().unwrap());
+        match entry.path() {
+            folder if folder.is_dir() => load(&folder, &format!("{name}/"), store),
+            file => store.put(&name, std::fs::read(file).unwrap().into()).unwrap(),
+        }
+    }
+}
+
+fn golden() -> MemoryStore {
+    let store = MemoryStore::default();
+    load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/format-1"), "", &store);
+    store
+}
+
+fn restore(store: &MemoryStore, target: Target) -> Result<Restored, Error> {
+    Backup::open(store)?.restore(target)
+}
+
+fn outline(restored: &Restored) -> (Timestamp, u64, Vec<Position>) {
+    (restored.time, restored.game_version, restored.shards.iter().map(Shard::position).collect())
+}
+
+/// Each player's key and gold.
+fn purses(restored: &Restored) -> Vec<(u64, i64)> {
+    let player = restored.game.schema.table_named("player").unwrap();
+    let gold =
+        |row: &zonedb_model::Row| player.column_named("gold").unwrap().read(&row.cells).as_int().unwrap();
+    let players = Shard::rows_at_cut(&restored.shards).filter(|row| row.id.table() == player.id);
+    let mut purses: Vec<_> = players.map(|row| (row.id.key().0, gold(&row))).collect();
+    purses.sort_unstable();
+    purses
+}
+
+#[test]
+fn format_1_is_restored() {
+    let store = golden();
+    let verified = Backup::open(&store).unwrap().verify().unwrap();
+    assert_eq!((verified.rows, verified.gaps.len()), (4, 0));
+    let latest = restore(&store, Target::Latest).unwrap();
+    assert_eq!((latest.game_version, purses(&latest)), (2, vec![(1, 970), (2, 1030)]));
+    let before = restore(&store, Target::BeforeGame(2)).unwrap();
+    assert_eq!((before.game_version, purses(&before)), (1, vec![(1, 990), (2, 1010)]));
+}
+
+#[test]
+fn a_moment_outside_the_backup_is_refused() {
+    let store = golden();
+    let moments = Backup::open(&store).unwrap().verify().unwrap().moments;
+    let (first, last) = (moments[0], moments[moments.len() - 1]);
+    for target in
+        [Target::At(Timestamp(first.0 - 1)), Target::At(Timestamp(last.0 + 1)), Target::BeforeGame(3)]
+    {
+        assert!(
+            matches!(restore(&store, target), Err(Error::Refused { newest, .. }) if newest == Some(last))
+        );
+    }
+    assert_eq!(restore(&store, Target::At(Timestamp(moments[1].0 - 1))).unwrap().time, first);
+}
+
+/// The object as another cluster would have written it.
+fn of_another_cluster(name: &str, object: &[u8]) -> Bytes {
+    let mut object = object.to_vec();
+    object[12] ^= 1;
+    let checksum = crc32fast::hash(&[name.as_bytes(), &object[8..]].concat());
+    object[4..8].copy_from_slice(&checksum.to_le_bytes());
+    object.into()
+}
+
+#[test]
+fn one_spoiled_object_never_gives_a_wrong_world_and_a_refusal_names_the_newest_moment_that_works() {
+    let sound = golden();
+    let moments = Backup::open(&sound).unwrap().verify().unwrap().moments;
+    let truth = |time| outline(&restore(&sound, Target::At(time)).unwrap());
+    let (objects, mut refusals) = (sound.objects().clone(), 0);
+    for (name, object) in &objects {
+        let foreign = Some(of_another_cluster(name, object)).filter(|_| name != "cluster");
+        for spoiled in [None, Some(object.slice(..object.len() - 1)), foreign] {
+            let store = MemoryStore::default();
+            store.objects().clone_from(&objects);
+            store.objects().remove(name);
+            store.objects().extend(spoiled.map(|bytes| (name.clone(), bytes)));
+            let works = |time: &Timestamp| match restore(&store, Target::At(*time)) {
+                Ok(restored) => {
+                    assert_eq!(outline(&restored), truth(restored.time), "{name}");
+                    restored.time == *time
+                }
+                Err(_) => false,
+            };
+            let working: Vec<_> = moments.iter().copied().filter(works).collect();
+            match restore(&store, Target::Latest) {
+                Ok(restored) => assert_eq!(Some(&restored.time), moments.last(), "{name}"),
+                Err(Error::Refused { newest, .. }) => {
+                    assert_eq!(newest, working.last().copied(), "{name}");
+                    refusals += 1;
+                }
+                Err(other) => panic!("{name}: {other}"),
+            }
+            let is_sound = Backup::open(&store).unwrap().verify().is_ok();
+            assert!(!is_sound || working == moments, "verify passed without {name}");
+        }
+    }
+    assert!(refusals >= 9);
+}
+
+#[test]
+fn each_restore_mints_keys_that_no_earlier_one_can_have() {
+    let store = golden();
+    let backup = Backup::open(&store).unwrap();
+    let mut last = restore(&store, Target::Latest).unwrap().shards.iter().map(Shard::minted).max().unwrap();
+    for _ in 0..3 {
+        let mut restored = backup.restore(Target::BeforeGame(2)).unwrap();
+        let number = backup.skip_used_keys(&mut restored).unwrap();
+        backup.reserve_keys(number, restored.time).unwrap();
+        assert!(backup.reserve_keys(number, restored.time).is_err());
+        assert!(restored.shards.iter().all(|shard| shard.minted() >= last + (1 << 28)));
+        last = restored.shards[0].minted();
+    }
+}

@@ -1,0 +1,179 @@
+//! A replica's part in backups: it gives out its committed log and its state, and may begin with a restored state.
+//!
+//! A snapshot for the backup is an ordinary checkpoint, which the driver encodes away from the node's thread.
+
+use super::Replica;
+use crate::commons::Commons;
+use crate::disk::{GroupId, RecoveredGroup};
+use crate::log::{Base, EntryId};
+use crate::machine::{Cover, Machine};
+use crate::members::{Members, Seat};
+use crate::record::{BatchRef, Payload};
+use crate::wire::Health;
+use bytes::Bytes;
+use rand::Rng;
+use std::time::Duration;
+use zonedb_model::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Tip};
+use zonedb_model::codec::{self, Malformed, put_varint};
+use zonedb_model::{Moment, NodeId, Position, ReplicaId};
+
+/// A snapshot that nobody has read for this long is dropped.
+const KEPT_FOR: Duration = Duration::from_secs(3);
+
+/// The snapshot that a replica is making or holding for the backup agent.
+#[derive(Default)]
+pub struct BackupSnapshot {
+    is_wanted: bool,
+    ready: Option<Ready>,
+}
+
+struct Ready {
+    id: u64,
+    tip: Tip,
+    image: Bytes,
+    used: Moment,
+}
+
+impl BackupSnapshot {
+    pub fn expire(&mut self, now: Moment) {
+        self.ready.take_if(|ready| now - ready.used > KEPT_FOR);
+    }
+}
+
+/// The sets of nodes of which a majority is needed. A swap has two.
+fn quorums(members: &Members) -> impl Iterator<Item = Vec<NodeId>> {
+    let absent = members.swap.map_or(vec![None], |swap| vec![Some(swap.old), Some(swap.new)]);
+    absent.into_iter().map(|absent| {
+        members.voters.iter().filter(|seat| Some(**seat) != absent).map(|seat| seat.node).collect()
+    })
+}
+
+impl Replica {
+    fn committed_base(&self) -> Base {
+        self.log().base_at(self.raft.raft_log.committed).expect("a log holds its commit index")
+    }
+
+    /// This replica's line in a survey, with the game that it has used and the keys that it has minted.
+    pub fn survey(&self) -> Option<(ReplicaSurvey, u64, u64)> {
+        let (Machine::Shard(shard), true) = (&self.machine, self.standing.is_trusted()) else { return None };
+        let log = self.log();
+        let memberships = std::iter::once(log.settled_members()).chain(log.proposed_members());
+        let quorums = memberships.filter(|_| self.writer.is_some()).flat_map(quorums).collect();
+        let committed = self.committed_base().position;
+        let survey = ReplicaSurvey { shard: shard.id(), term: self.raft.term, committed, quorums };
+        Some((survey, shard.game_version(), shard.minted()))
+    }
+
+    /// The committed batches after `tip`. It takes their size from `budget`, and stops when that is used up.
+    pub fn read_log(&self, mut tip: Tip, budget: &mut usize) -> LogPage {
+        let log = self.log();
+        if self.committed_base().position <= tip.position {
+            return LogPage::Nothing;
+        }
+        let first = log.first_not(|slot| slot.position <= tip.position);
+        if log.base_at(first - 1).is_none_or(|before| Tip::new(before.position, before.stamp) != tip) {
+            return LogPage::Lost;
+        }
+        let mut batches = Vec::new();
+        for slot in (first..=self.raft.raft_log.committed).filter_map(|index| log.slot(index)) {
+            if let Payload::Batch(batch) = slot.payload() {
+                append_batch(batch, &mut batches);
+                tip = Tip::new(slot.position, slot.stamp);
+            }
+            if batches.len() >= *budget {
+                break;
+            }
+        }
+        *budget = budget.saturating_sub(batches.len());
+        LogPage::Batches { batches: batches.into(), tip }
+    }
+
+    /// One piece of a snapshot at `at_least` or later. It begins to make a snapshot if it has none.
+    pub fn read_snapshot(
+        &mut self,
+        node: &mut Commons,
+        at_least: Position,
+        resume: Option<(u64, u64)>,
+        limit: usize,
+    ) -> SnapshotPage {
+        if let Some(ready) = self.backup.ready.as_mut().filter(|ready| ready.tip.position >= at_least) {
+            ready.used = node.now;
+            let offset = resume.filter(|(id, _)| *id == ready.id).map_or(0, |(_, offset)| offset);
+            let piece = Piece::of(&ready.image, offset, limit);
+            return SnapshotPage::Piece { id: ready.id, tip: ready.tip, piece };
+        }
+        let can_store = node.health() != Health::Gone && !node.writes.has_failed();
+        let is_far_enough = self.applied > 0 && self.committed_base().position >= at_least;
+        if !can_store || !is_far_enough || self.snapshots.is_fetching() {
+            return SnapshotPage::Unavailable;
+        }
+        if self.position() >= at_least {
+            self.backup.is_wanted = true;
+            self.begin_checkpoint(node);
+        }
+        SnapshotPage::Pending
+    }
+
+    /// Holds on to a checkpoint that has just been stored, if the agent is waiting for one.
+    pub(super) fn keep_for_backup(&mut self, node: &mut Commons, index: u64, checkpoint: &Bytes) {
+        if std::mem::take(&mut self.backup.is_wanted)
+            && let Some(Base { position, stamp, .. }) = self.log().base_at(index)
+        {
+            let mut image = &checkpoint[..];
+            codec::take::<Cover>(&mut image).expect("this replica has just encoded it");
+            let (id, tip, image) =
+                (node.random.random(), Tip::new(position, stamp), checkpoint.slice_ref(image));
+            self.backup.ready = Some(Ready { id, tip, image, used: node.now });
+        }
+    }
+
+    /// A founder of a restored shard. Its log has been trimmed through entry 1, and `checkpoint` is already durable.
+    pub fn restored(
+        node: &mut Commons,
+        group: GroupId,
+        origin: &Origin,
+        checkpoint: Bytes,
+    ) -> Result<Self, Malformed> {
+        let me = origin.members.voters.iter().find(|seat| seat.node == node.me()).ok_or(Malformed)?;
+        let state = Some(Self::first_state(me.replica, origin.base, origin.members.clone()));
+        let disk = RecoveredGroup { state, checkpoint: Some(checkpoint), ..RecoveredGroup::default() };
+        let mut replica = Self::recover(node, group, disk)?;
+        if replica.position() != origin.base.position {
+            return Err(Malformed);
+        }
+        replica.save(node);
+        Ok(replica)
+    }
+}
+
+/// How the log of a restored shard begins. It is the same on all the founders.
+#[derive(PartialEq)]
+pub struct Origin {
+    base: Base,
+    members: Members,
+}
+
+impl Origin {
+    pub fn new(replicas: &[(ReplicaId, NodeId)], position: Position, stamp: zonedb_model::Stamp) -> Self {
+        let members =
+            Members { index: 1, voters: replicas.iter().map(Seat::from).collect(), ..Members::default() };
+        Self { base: Base { id: EntryId { term: 1, index: 1 }, position, stamp }, members }
+    }
+
+    /// The checkpoint of a replica whose state is `image`.
+    pub fn checkpoint(&self, group: GroupId, image: &[u8]) -> Bytes {
+        let cover = Cover { group, index: self.base.id.index, members: self.members.clone() };
+        [&codec::encode(&cover), image].concat().into()
+    }
+}
+
+/// Writes what `codec::append` would for the same `Batch`, without making one.
+fn append_batch(batch: BatchRef, out: &mut Vec<u8>) {
+    for number in [batch.first.0, batch.count.into(), batch.stamp.0] {
+        put_varint(number, out);
+    }
+    for section in [batch.txns, batch.stories, batch.books] {
+        put_varint(section.len() as u64, out);
+        out.extend_from_slice(section);
+    }
+}

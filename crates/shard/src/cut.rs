@@ -1,0 +1,62 @@
+//! What a shard's state assumes about other shards, so that a restore can find states that agree.
+//!
+//! This is stricter than a frontier that is consistent for clients. A sender forgets an envelope once it is
+//! acknowledged, and logs no dependency for that, so both ends of each queue are compared here.
+
+use crate::{Envelope, Shard};
+use zonedb_model::{Position, Row, Seq, ShardId, Stamp};
+
+/// How far another shard must have come, in any world that contains this shard's present state.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Dependency {
+    /// It has made this many transactions.
+    Reached(Position),
+    /// It has sent this envelope, which the dependent shard has taken. Otherwise it would reuse the number.
+    Sent(Seq),
+    /// It has taken this envelope, which the dependent shard has forgotten. Otherwise the contents would be lost.
+    Received(Seq),
+}
+
+impl Shard {
+    /// Every dependency of the present state, with the shard that must meet it.
+    pub fn dependencies(&self) -> Vec<(ShardId, Dependency)> {
+        let state = self.state();
+        let reached = state.needs.iter().map(|(shard, position)| (shard, Dependency::Reached(position)));
+        let sent = state.inbox.iter().map(|(from, ack)| (*from, Dependency::Sent(ack.seq)));
+        let outbox = state.books.outbox.iter();
+        let received = outbox.map(|(to, queue)| (*to, Dependency::Received(queue.last_removed())));
+        reached.chain(sent).chain(received).collect()
+    }
+
+    /// Whether this shard meets a dependency that `dependent` has on it. Once it does, it always will.
+    pub fn meets(&self, dependent: ShardId, dependency: Dependency) -> bool {
+        let state = self.state();
+        match dependency {
+            Dependency::Reached(position) => state.position >= position,
+            Dependency::Sent(seq) => state.books.outbox.get(&dependent).is_some_and(|it| it.next_seq() > seq),
+            Dependency::Received(seq) => state.received(dependent) >= seq,
+        }
+    }
+
+    /// Every row of a world, once. `shards` must be all its shards, in order, at a consistent cut. A row that is on its
+    /// way between two of them has the value with which it departed.
+    pub fn rows_at_cut(shards: &[Self]) -> impl Iterator<Item = Row> {
+        shards.iter().map(Self::state).flat_map(|state| {
+            let under_way = state.books.outbox.iter().flat_map(|(to, queue)| {
+                queue.after(shards.get(usize::from(to.0)).map_or(Seq(0), |to| to.state().received(state.id)))
+            });
+            let moving = under_way.flat_map(Envelope::transits).map(|transit| transit.row);
+            state.rows.iter().map(|(&id, cells)| Row { id, cells: cells.clone() }).chain(moving)
+        })
+    }
+
+    /// The logical timestamp of the last transaction.
+    pub fn stamp(&self) -> Stamp {
+        self.state().stamp
+    }
+
+    /// How many keys this shard has minted or skipped.
+    pub fn minted(&self) -> u64 {
+        self.state().books.minted
+    }
+}

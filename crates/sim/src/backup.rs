@@ -1,0 +1,162 @@
+//! The backup agent, with a store that is slow or absent at times, in a process that is killed at times.
+//!
+//! Its messages cross the same faulty network as all others. `restore.rs` judges what it has stored.
+
+use crate::agenda::{Event, Host};
+use crate::dice::millis;
+use crate::network::node_index;
+use crate::sim::{EPOCH, NEVER, Sim, trace};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_backup::{Agent, Backup, Effect, Error, MemoryStore, Settings, Upload};
+use zonedb_model::{Message, Moment, Peer, Timestamp};
+
+pub const AGENT: Peer = Peer::Operator(3);
+/// The chance of each of the agent's own faults in each round of a storm.
+const FAULT_CHANCE: f64 = 0.006;
+
+/// The agent's process and its store.
+#[derive(Default)]
+pub struct SimBackup {
+    pub store: MemoryStore,
+    agent: Option<Box<Agent>>,
+    /// How often it has started. The uploads of an earlier life may still land.
+    life: u64,
+    down_until: Moment,
+    wake: Moment,
+    /// By when each lands, and a serial number.
+    uploads: BTreeMap<(Moment, u64), (u64, Upload)>,
+    upload_count: u64,
+    store_down_until: Moment,
+    /// The agent and this node cannot reach each other until then.
+    cut_off: (Moment, usize),
+    keep: Duration,
+}
+
+impl Sim {
+    /// Once a round: starts the agent, strikes at it, and deletes what has expired.
+    pub fn look_after_backup(&mut self) {
+        if !self.scenario.has_backup {
+            return;
+        }
+        if self.storm_ends().is_some() {
+            self.strike_at_backup();
+        }
+        if self.backup.agent.is_none() && self.now >= self.backup.down_until.max(self.backup.store_down_until)
+        {
+            self.start_agent();
+        }
+        if self.dice.chance(0.05)
+            && let Ok(mut stored) = Backup::open(&self.backup.store)
+        {
+            stored.prune(self.backup.keep).expect("the store in memory does not fail");
+        }
+    }
+
+    fn strike_at_backup(&mut self) {
+        let until = self.now + self.draw_length();
+        if self.dice.chance(FAULT_CHANCE) {
+            trace!(self, "the backup agent is killed");
+            (self.backup.agent, self.backup.down_until) =
+                (None, if self.dice.chance(0.5) { until } else { self.now });
+        } else if self.dice.chance(FAULT_CHANCE) {
+            trace!(self, "the store is down until {until:?}");
+            self.backup.store_down_until = until;
+        } else if self.dice.chance(FAULT_CHANCE) {
+            self.backup.cut_off = (until, self.dice.roll(0..self.nodes.len()));
+        } else if self.dice.chance(10.0 * FAULT_CHANCE) {
+            // One node is surveyed later than the others, so the positions are not a consistent cut.
+            let link = (Host::Operator, Host::Node(self.dice.roll(0..self.nodes.len())));
+            self.network.links.entry(link).or_default().slow = (until, self.dice.span(20, 600));
+        }
+    }
+
+    fn start_agent(&mut self) {
+        let Some(map) = self.newest_map().cloned() else { return };
+        let resumption =
+            Backup::resume(&self.backup.store, &map.world).expect("the backup is of this cluster");
+        let (usual, dice) = (Settings::default(), &mut self.dice);
+        let settings = Settings {
+            interval: millis(dice.pick(&[50, 200, 1_000])),
+            snapshot_every: millis(dice.pick(&[1_500, 5_000, 3_600_000])),
+            log_bytes_min: dice.pick(&[20_000, usual.log_bytes_min]),
+            buffer_bytes: dice.pick(&[30_000, usual.buffer_bytes]),
+            keep: millis(dice.pick(&[4_000, 60_000, 60_000])),
+            ..usual
+        };
+        (self.backup.life, self.backup.keep) = (self.backup.life + 1, settings.keep);
+        self.backup.agent =
+            Some(Box::new(Agent::new(settings, map, resumption, self.now, dice.bits() as u32)));
+        self.poll_agent();
+    }
+
+    fn is_cut_off_from(&self, node: Peer) -> bool {
+        let (until, index) = self.backup.cut_off;
+        self.now < until && matches!(node, Peer::Node(id) if node_index(id) == index)
+    }
+
+    pub fn tell_agent(&mut self, from: Peer, message: Message) {
+        let is_lost = self.is_cut_off_from(from);
+        if let Some(agent) = self.backup.agent.as_mut().filter(|_| !is_lost) {
+            agent.on_message(self.now, from, message);
+            self.poll_agent();
+        }
+    }
+
+    pub fn wake_agent(&mut self) {
+        let mut is_due = self.now >= self.backup.wake;
+        while let Some(entry) = self.backup.uploads.first_entry().filter(|entry| entry.key().0 <= self.now) {
+            let (life, upload) = entry.remove();
+            self.finish_upload(life, upload);
+            is_due = true;
+        }
+        if is_due {
+            self.poll_agent();
+        }
+    }
+
+    fn finish_upload(&mut self, life: u64, upload: Upload) {
+        let backup = &mut self.backup;
+        let is_down = self.now < backup.store_down_until;
+        // A store that is failing may take an object and not say so.
+        let stored = (!is_down || self.dice.chance(0.2)).then(|| upload.store(&backup.store));
+        let Some(agent) = backup.agent.as_mut().filter(|_| life == backup.life) else { return };
+        match stored {
+            Some(Err(Error::Superseded)) => backup.agent = None,
+            Some(Ok(_)) if !is_down => agent.on_uploaded(upload),
+            _ => {
+                agent.on_upload_failed("the store is down".into());
+                self.begin_upload(upload, millis(200));
+            }
+        }
+    }
+
+    fn begin_upload(&mut self, upload: Upload, after: Duration) {
+        let longest = if self.storm_ends().is_some() && self.dice.chance(0.02) { 1_500 } else { 30 };
+        let at = self.now + after + self.dice.span(1, longest);
+        self.backup.upload_count += 1;
+        self.backup.uploads.insert((at, self.backup.upload_count), (self.backup.life, upload));
+        self.agenda.add(at, Event::WakeAgent);
+    }
+
+    fn poll_agent(&mut self) {
+        let Some(agent) = &mut self.backup.agent else { return self.backup.wake = NEVER };
+        let next = agent.poll(self.now, Timestamp(EPOCH.0 + self.now.0));
+        for effect in agent.effects().collect::<Vec<_>>() {
+            match effect {
+                Effect::Send(node, _) if self.is_cut_off_from(Peer::Node(node)) => {}
+                Effect::Send(node, message) => self.send((Host::Operator, AGENT), Peer::Node(node), message),
+                Effect::Upload(upload) => self.begin_upload(upload, Duration::ZERO),
+            }
+        }
+        if std::mem::replace(&mut self.backup.wake, next) != next {
+            self.agenda.add(next, Event::WakeAgent);
+        }
+    }
+
+    /// Whether a moment after `since` can be restored, if the run takes a backup.
+    pub fn backup_has_passed(&self, since: Moment) -> bool {
+        let newest = || self.backup.agent.as_ref()?.status().newest;
+        !self.scenario.has_backup || newest().is_some_and(|time| time.0 > EPOCH.0 + since.0)
+    }
+}

@@ -1,0 +1,105 @@
+//! The backup agent's loop: it gives the core its sockets, its store and the time.
+
+use super::blocking;
+use crate::access::Access;
+use crate::clock::Clock;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, sleep_until};
+use zonedb_backup::{Agent, Effect, Error, Result, Resumption, Settings, Store, Upload};
+use zonedb_model::Peer;
+use zonedb_model::map::Map;
+use zonedb_net::{Event, Net};
+
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// How many snapshots and games are encoded and stored at once. A segment does not wait for them.
+const UPLOADS_MAX: usize = 8;
+
+/// One run of an agent. Dropping it abandons whatever is not yet stored, as killing the process would.
+pub struct Driver {
+    pub agent: Agent,
+    net: Net,
+    store: Arc<dyn Store>,
+    clock: Clock,
+    uploads: JoinSet<(Upload, Result<usize>)>,
+    turns: Arc<Semaphore>,
+    /// The size of the objects that it has stored, and how many attempts have failed.
+    pub stored_bytes: u64,
+    pub failures: u64,
+}
+
+impl Driver {
+    pub fn new(
+        access: &Access,
+        store: Arc<dyn Store>,
+        settings: Settings,
+        map: Map,
+        from: Resumption,
+    ) -> Self {
+        let (mut net, clock) =
+            (Net::new(access.net_config(Peer::Operator(zonedb_net::random()))), Clock::start());
+        net.set_map(&map);
+        let agent = Agent::new(settings, map, from, clock.now(), zonedb_net::random() as u32);
+        let (uploads, turns) = (JoinSet::new(), Arc::new(Semaphore::new(UPLOADS_MAX)));
+        Self { agent, net, store, clock, uploads, turns, stored_bytes: 0, failures: 0 }
+    }
+
+    /// Polls the agent, and waits for its next input. It is safe to cancel. After an error the driver is of no use.
+    pub async fn turn(&mut self) -> Result<()> {
+        let next = self.agent.poll(self.clock.now(), self.clock.wall());
+        for effect in self.agent.effects().collect::<Vec<_>>() {
+            match effect {
+                Effect::Send(node, message) => self.net.send(Peer::Node(node), &message),
+                Effect::Upload(upload) => self.upload(upload, Duration::ZERO),
+            }
+        }
+        let (mut events, map_version) = (Vec::new(), self.agent.map().version);
+        tokio::select! {
+            biased;
+            Some(done) = self.uploads.join_next() => self.on_upload(done.expect("an upload does not panic"))?,
+            () = self.net.receive(&mut events) => {}
+            () = sleep_until(self.clock.instant(next)) => {}
+        }
+        for event in events {
+            match event {
+                Event::Message(from, message) => self.agent.on_message(self.clock.now(), from, message),
+                Event::Refused(peer, refusal) => tracing::warn!(?peer, "cannot connect: {refusal}"),
+                Event::Broken(_) => {}
+            }
+        }
+        if self.agent.map().version != map_version {
+            self.net.set_map(self.agent.map());
+        }
+        Ok(())
+    }
+
+    fn upload(&mut self, upload: Upload, after: Duration) {
+        let (store, turns) = (self.store.clone(), self.turns.clone());
+        self.uploads.spawn(async move {
+            sleep(after).await;
+            let _turn = if upload.is_segment() { None } else { Some(turns.acquire().await) };
+            blocking(move || (upload.clone(), upload.store(&*store))).await
+        });
+    }
+
+    fn on_upload(&mut self, (upload, result): (Upload, Result<usize>)) -> Result<()> {
+        match result {
+            Ok(bytes) => {
+                self.stored_bytes += bytes as u64;
+                self.agent.on_uploaded(upload);
+            }
+            Err(error @ Error::Store(_)) => {
+                self.failures += 1;
+                if self.failures.is_power_of_two() {
+                    tracing::warn!(failures = self.failures, "{error}");
+                }
+                self.agent.on_upload_failed(error.to_string());
+                self.upload(upload, RETRY_AFTER);
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,200 @@
+//! `zonedb backup run`: keeps an agent going, deletes what has expired, and serves metrics.
+
+use super::driver::Driver;
+use super::{LOCATIONS, blocking, store};
+use crate::access::Access;
+use crate::monitor::Monitor;
+use crate::signals::Stop;
+use anyhow::{Context, Result, ensure};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{interval, sleep};
+use zonedb_backup::{Backup, Error, Settings, Store};
+use zonedb_model::backup::BackupStatus;
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const METRICS_EVERY: Duration = Duration::from_millis(250);
+/// The longest time between two looks at what the store holds.
+const UPKEEP_EVERY: Duration = Duration::from_secs(60);
+/// An agent that has lost a race takes over once the other has stored nothing for this many intervals.
+const STANDBY_INTERVALS: u32 = 4;
+
+#[derive(clap::Args)]
+#[command(after_help = LOCATIONS)]
+pub struct Args {
+    /// Where to keep the backup. It must be empty, or hold a backup of this cluster.
+    #[arg(long, env = "ZONEDB_BACKUP", value_name = "LOCATION")]
+    to: String,
+    /// How far back it must be possible to restore. Gaps do not count.
+    #[arg(long, default_value = "7d", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    keep: Duration,
+    /// The time between the moments that can be restored.
+    #[arg(long, default_value = "1s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    interval: Duration,
+    /// The longest time between snapshots of all shards. A busy world has them sooner, to keep a restore short.
+    #[arg(long, default_value = "1h", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    snapshot_every: Duration,
+    /// How much to hold in memory while the store is slow or absent.
+    #[arg(long, default_value = "1024", value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
+    buffer: u32,
+    /// Where to serve /metrics, /health and /ready.
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+    /// Exit when standard input ends. Never for a real cluster.
+    #[arg(long)]
+    testing: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (store, mut stop, monitor) = (store::open(&args.to, true)?, Stop::watch()?, Monitor::default());
+    args.access.secrets_file.follow(monitor.clone(), |_| Ok(()))?;
+    let _switches = crate::switches::Switches::new(args.testing);
+    if let Some(address) = args.metrics {
+        let listener = tokio::net::TcpListener::bind(address).await;
+        let listener =
+            listener.with_context(|| format!("cannot listen on {address}, so choose another --metrics"))?;
+        tokio::spawn(axum::serve(listener, monitor.routes()).into_future());
+    }
+    tokio::select! {
+        result = keep_going(&args, store, &monitor) => result,
+        () = stop.requested() => Ok(()),
+    }
+}
+
+/// Starts one agent after another. It ends only on an error that waiting cannot cure.
+async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Result<()> {
+    let operator = crate::operate::operator(&args.access)?;
+    let settings = Settings {
+        location: args.to.clone(),
+        interval: args.interval,
+        snapshot_every: args.snapshot_every,
+        keep: args.keep,
+        buffer_bytes: (args.buffer as usize) << 20,
+        ..Settings::default()
+    };
+    loop {
+        let map = match while_waiting(monitor, "looking for the cluster", operator.map()).await {
+            Ok(map) => Arc::unwrap_or_clone(map),
+            Err(error @ zonedb_operator::Error::Refused(_)) => return Err(error.into()),
+            Err(error) => {
+                tracing::warn!("{error}");
+                continue;
+            }
+        };
+        let retention = map.world.retention + zonedb_model::feed::RETENTION_SLACK;
+        ensure!(
+            (Duration::from_millis(10)..=retention / 2).contains(&args.interval),
+            "--interval must be from 10 ms to {:?}, which is half of the time for which nodes keep their logs",
+            retention / 2
+        );
+        let (opened, world) = (store.clone(), map.world.clone());
+        let resumed =
+            while_waiting(monitor, "opening the store", blocking(move || Backup::resume(&*opened, &world)));
+        let ended = match resumed.await {
+            Ok(from) => {
+                tracing::info!(cluster = %map.world.history, "backing up to {}", args.to);
+                let driver = Driver::new(&args.access, store.clone(), settings.clone(), map, from);
+                drive(driver, store.clone(), args.keep, monitor).await
+            }
+            Err(error) => Err(error),
+        };
+        match ended {
+            Ok(()) => tracing::error!("part of the backup has gone from the store: starting over"),
+            Err(error @ Error::Superseded) => {
+                tracing::warn!("{error}: standing by until it stops");
+                let span = STANDBY_INTERVALS * args.interval.max(RETRY_AFTER);
+                while_waiting(monitor, "standing by for another agent", stand_by(&store, span)).await;
+            }
+            Err(error @ Error::Store(_)) => tracing::warn!("{error}"),
+            Err(error) => return Err(error).with_context(|| format!("cannot back up to {}", args.to)),
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+/// Keeps the process healthy, and not ready, until `work` is done.
+async fn while_waiting<T>(monitor: &Monitor, why: &'static str, work: impl Future<Output = T>) -> T {
+    let (mut work, mut ticks) = (std::pin::pin!(work), interval(METRICS_EVERY));
+    loop {
+        tokio::select! {
+            result = &mut work => return result,
+            _ = ticks.tick() => monitor.set_ready(Err(why)),
+        }
+    }
+}
+
+/// Returns once the backup has not grown for `span`.
+async fn stand_by(store: &Arc<dyn Store>, span: Duration) {
+    let mut before = None;
+    loop {
+        let store = store.clone();
+        let last = blocking(move || Backup::open(&*store).ok()?.last_segment()).await;
+        if before.replace(last) == Some(last) {
+            return;
+        }
+        sleep(span).await;
+    }
+}
+
+/// Returns `Ok` if the store has lost something on which new restore points rest.
+async fn drive(
+    mut driver: Driver,
+    store: Arc<dyn Store>,
+    keep: Duration,
+    monitor: &Monitor,
+) -> Result<(), Error> {
+    let (mut upkeep, mut ticks) = (std::pin::pin!(keep_tidy(store, keep)), interval(METRICS_EVERY));
+    loop {
+        tokio::select! {
+            result = driver.turn() => result?,
+            () = &mut upkeep => return Ok(()),
+            _ = ticks.tick() => publish_own(monitor, &driver),
+        }
+    }
+}
+
+/// Deletes what expires, for as long as the newest base is in the store.
+async fn keep_tidy(store: Arc<dyn Store>, keep: Duration) {
+    loop {
+        sleep((keep / 4).clamp(RETRY_AFTER, UPKEEP_EVERY)).await;
+        let store = store.clone();
+        let tidy = move || {
+            let mut backup = Backup::open(&*store)?;
+            backup.prune(keep)?;
+            backup.can_be_continued()
+        };
+        match blocking(tidy).await {
+            Ok(true) => {}
+            Err(error @ Error::Store(_)) => tracing::warn!("cannot delete what has expired: {error}"),
+            Ok(false) | Err(_) => return,
+        }
+    }
+}
+
+fn publish_own(monitor: &Monitor, driver: &Driver) {
+    let status = driver.agent.status();
+    monitor.set_ready(if status.is_current() {
+        Ok(())
+    } else {
+        Err("the backup has no recent restore point")
+    });
+    publish_status(monitor, &status);
+    let buffered = driver.agent.buffered_bytes() as f64;
+    monitor.gauge("backup_buffered_bytes", "What the agent holds until the store takes it", buffered);
+    monitor.counter("backup_stored_bytes_total", "Bytes written to the store", driver.stored_bytes);
+    monitor.counter("backup_store_failures_total", "Writes to the store that failed", driver.failures);
+}
+
+/// The metrics that the agent and every node have.
+pub fn publish_status(monitor: &Monitor, status: &BackupStatus) {
+    let help = "How old the newest moment is that the backup can restore";
+    monitor.gauge("backup_age_seconds", help, status.age.as_secs_f64());
+    monitor.counter(
+        "backup_gaps_total",
+        "Periods that the backup cannot restore, since it began",
+        status.gap_count,
+    );
+}

@@ -1,0 +1,45 @@
+//! `zonedb backup verify`: restores every moment of a backup in memory, and says what the backup covers.
+
+use super::{LOCATIONS, blocking, store};
+use anyhow::Result;
+use serde_json::json;
+use zonedb_backup::{Backup, Verified, show_time};
+use zonedb_model::HistoryId;
+
+#[derive(clap::Args)]
+#[command(after_help = LOCATIONS)]
+pub struct Args {
+    /// Where the backup is.
+    #[arg(long, env = "ZONEDB_BACKUP", value_name = "LOCATION")]
+    from: String,
+    /// Print one JSON object, with every moment that can be restored.
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let store = store::open(&args.from, false)?;
+    let verify = move || Backup::open(&*store).and_then(|backup| Ok((backup.cluster(), backup.verify()?)));
+    let (cluster, verified) = blocking(verify).await?;
+    println!("{}", if args.json { as_json(cluster, &verified) } else { as_text(cluster, &verified) });
+    Ok(())
+}
+
+fn as_json(cluster: HistoryId, Verified { moments, gaps, rows }: &Verified) -> String {
+    let moments: Vec<_> = moments.iter().copied().map(show_time).collect();
+    let gaps: Vec<_> =
+        gaps.iter().map(|gap| json!({ "from": show_time(gap.from), "to": show_time(gap.to) })).collect();
+    json!({ "cluster": cluster, "moments": moments, "gaps": gaps, "rows": rows }).to_string()
+}
+
+fn as_text(cluster: HistoryId, Verified { moments, gaps, rows }: &Verified) -> String {
+    let [oldest, newest] = [0, moments.len() - 1].map(|index| show_time(moments[index]));
+    let gaps =
+        gaps.iter().map(|gap| format!("\nGAP: from {} to {}.", show_time(gap.from), show_time(gap.to)));
+    format!(
+        "The backup of cluster {cluster} is sound. All its {} moments were restored, from {oldest} to {newest}. \
+         The newest has {rows} rows.{}",
+        moments.len(),
+        gaps.collect::<String>()
+    )
+}

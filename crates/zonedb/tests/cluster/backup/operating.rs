@@ -1,0 +1,170 @@
+//! A backup through its own troubles, and the restores that must be refused.
+
+use super::{Store, backed_up_past, now, parse_time, stderr_of_failure, stdout};
+use crate::harness::{Cluster, Crowd, GOLD, Shape, Tally, eventually, send_signal, take_turn};
+use nix::sys::signal::Signal;
+use std::path::Path;
+use std::time::Duration;
+use zonedb_backup::show_time;
+use zonedb_model::{Key, ShardId, Value};
+
+async fn status_text(cluster: &Cluster) -> String {
+    stdout(cluster.cli(&["status"]).await)
+}
+
+async fn total_gold(cluster: &Cluster) -> i64 {
+    let (gold, mut total) =
+        (cluster.game().schema.table_named("player").unwrap().column_named("gold").unwrap(), 0);
+    for shard in cluster.shape.grid.shards() {
+        total +=
+            cluster.rows(shard).await.iter().filter_map(|row| gold.read(&row.cells).as_int()).sum::<i64>();
+    }
+    total
+}
+
+fn files_in(folder: &Path) -> Vec<std::path::PathBuf> {
+    let entries = std::fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let mut files: Vec<_> =
+        entries.flat_map(|it| if it.is_dir() { files_in(&it) } else { vec![it] }).collect();
+    files.retain(|file| !file.to_string_lossy().contains('#'));
+    files.sort();
+    files
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frozen_store_delays_no_call_and_an_outage_is_reported_as_a_gap() {
+    let cluster = Cluster::start(Shape { retention: Duration::from_secs(3), ..Shape::default() }).await;
+    let (store, crowd) = (Store::in_s3().await, Crowd::start(&cluster).await);
+    assert!(status_text(&cluster).await.contains("No backup of cluster"));
+    let mut agent = store.agent(&cluster);
+    agent.start();
+    backed_up_past(&cluster, now()).await;
+    assert!(status_text(&cluster).await.contains("in s3://worlds/driftmere/live can restore"));
+
+    // While the agent has room, a store that hangs costs no moment.
+    let server = store.s3.as_ref().unwrap().0.id();
+    send_signal(server, Signal::SIGSTOP);
+    let is_old = async |age| cluster.nodes[0].metric("backup_age_seconds").await.filter(|found| *found > age);
+    eventually("the backup to fall behind", async || is_old(11.0).await).await;
+    crowd.carry_on().await;
+    assert!(status_text(&cluster).await.contains("is BEHIND"));
+    send_signal(server, Signal::SIGCONT);
+    let last_before = backed_up_past(&cluster, now()).await;
+    assert_eq!(store.verify().await["gaps"], serde_json::json!([]));
+
+    // An agent that is away for longer than the nodes keep their logs has to start over.
+    agent.kill();
+    eventually("the backup to fall behind", async || is_old(15.0).await).await;
+    assert!(status_text(&cluster).await.contains("has not been heard from"));
+    let in_gap = now();
+    agent.start();
+    backed_up_past(&cluster, in_gap).await;
+    assert!(agent.log().contains("starting over"), "{}", agent.log());
+    let gaps = store.verify().await["gaps"].clone();
+    assert_eq!(gaps.as_array().unwrap().len(), 1);
+    assert!(
+        (last_before..in_gap).contains(&parse_time(&gaps[0]["from"])) && parse_time(&gaps[0]["to"]) > in_gap
+    );
+    assert!(
+        status_text(&cluster).await.contains(&format!("GAP: from {}", gaps[0]["from"].as_str().unwrap()))
+    );
+    eventually("the metric", async || agent.metric("backup_gaps_total").await.filter(|it| *it == 1.0)).await;
+    assert_eq!(crowd.audit_purses(&cluster).await, Tally::default());
+
+    let empty = Cluster::unfounded(Shape::default());
+    let refusal = stderr_of_failure(store.cli(Some(&empty), &["restore", "--at", &show_time(in_gap)]).await);
+    assert!(
+        refusal.contains("is in a gap") && refusal.contains(gaps[0]["from"].as_str().unwrap()),
+        "{refusal}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn agents_that_race_and_are_killed_leave_a_sound_backup_within_its_retention() {
+    let cluster = Cluster::start(Shape::default()).await;
+    let (store, crowd) = (Store::in_folder(), Crowd::start(&cluster).await);
+    let mut agents = [(); 2].map(|()| store.agent(&cluster));
+    for agent in &mut agents {
+        agent.set("--keep", "2s");
+        agent.set("--snapshot-every", "1s");
+        agent.start();
+    }
+    let first = backed_up_past(&cluster, now()).await;
+    for turn in 0..12 {
+        tokio::time::sleep(Duration::from_millis(37 * turn as u64)).await;
+        agents[turn % 2].kill();
+        agents[turn % 2].start();
+    }
+    let oldest = Path::new(&store.location).join("log/000000000/000000000000");
+    eventually("the first segment to expire", async || (!oldest.exists()).then_some(())).await;
+    backed_up_past(&cluster, now() + Duration::from_secs(3)).await;
+    agents.iter_mut().for_each(|agent| agent.kill());
+    let verified = store.verify().await;
+    let moments: Vec<_> = verified["moments"].as_array().unwrap().iter().map(parse_time).collect();
+    assert!(
+        moments[0] > first && moments[moments.len() - 1] - moments[0] >= Duration::from_secs(2),
+        "{verified}"
+    );
+    crowd.audit(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_is_refused_before_it_changes_anything() {
+    let _turn = take_turn().await;
+    let (live, store) = (Cluster::start_out_of_turn(Shape::default()).await, Store::in_folder());
+    live.load_players((1..=10).map(|key| (Key(key), live.centre(ShardId(key as u16 % 4))))).await;
+    let mut agent = store.agent(&live);
+    agent.start();
+    backed_up_past(&live, now() + Duration::from_secs(1)).await;
+    agent.kill();
+
+    let refusal = stderr_of_failure(store.cli(Some(&live), &["restore"]).await);
+    assert!(refusal.contains("needs new, empty nodes"), "{refusal}");
+    let map = live.operator.map().await.unwrap();
+    let image = || zonedb_operator::ShardImage {
+        position: Default::default(),
+        stamp: Default::default(),
+        bytes: "x".into(),
+    };
+    let staged = live.operator.stage(&map, (0..4).map(|_| image()).collect()).await;
+    assert!(staged.is_err_and(|why| why.to_string().contains("belongs to a cluster")));
+
+    let mut new = Cluster::unfounded(Shape { nodes: 4, ..Shape::default() });
+    let refusal = stderr_of_failure(store.cli(Some(&new), &["restore", "--cluster", "5"]).await);
+    assert!(refusal.contains("of another cluster"), "{refusal}");
+    let last = files_in(&Path::new(&store.location).join("log")).pop().unwrap();
+    let bytes = std::fs::read(&last).unwrap();
+    std::fs::write(&last, &bytes[..bytes.len() / 2]).unwrap();
+    let unsound = stderr_of_failure(store.cli(None, &["backup", "verify"]).await);
+    let refusal = stderr_of_failure(store.cli(Some(&new), &["restore"]).await);
+    assert!(
+        refusal.contains("is truncated or damaged") && unsound.contains("is truncated or damaged"),
+        "{refusal}"
+    );
+    assert!(new.nodes.iter().all(|node| files_in(&node.data.join("checkpoints")).is_empty()));
+
+    // What a killed restore has left on the nodes, even through their restart, does not hinder the next.
+    let mut killed = (*map).clone();
+    killed.world.history.0 += 1;
+    new.operator.stage(&killed, (0..4).map(|_| image()).collect()).await.unwrap();
+    new.nodes[0].kill();
+    new.nodes[0].start();
+    let (_, newest) = refusal.trim().split_once("The newest moment that can be restored is ").unwrap();
+    stdout(store.cli(Some(&new), &["restore", "--at", newest]).await);
+    for node in &mut new.nodes {
+        node.power_loss().await;
+    }
+    for node in &mut new.nodes {
+        node.kill();
+        node.start();
+    }
+    new.wait_ready().await;
+    eventually("all the gold", async || (total_gold(&new).await == 10 * GOLD).then_some(())).await;
+    let hp = new.game().schema.table_named("player").unwrap().column_named("hp").unwrap();
+    assert!(new.rows(ShardId(1)).await.iter().all(|row| hp.read(&row.cells) == Value::Int(100)));
+
+    let mut stranger = store.agent(&new);
+    stranger.start();
+    assert!(!stranger.wait().await.success());
+    assert!(stranger.log().contains("holds a backup of another cluster"), "{}", stranger.log());
+}

@@ -1,0 +1,56 @@
+# Backup and restore
+
+**The problem.** Nodes keep their logs for a minute. A bad publish that spoiled everybody's gold was beyond repair 83 s later, and a lost site was a lost world.
+The shards have no common order and must never pause for each other, so a backup has to find a moment at which they all agree without making one.
+
+## Who copies
+
+| Design | For | Against |
+|---|---|---|
+| Each node uploads its followers' logs | No extra process, and it grows with the cluster | Every node needs the store's credentials and a buffer for its outages. Replicas must agree on who uploads. No one process knows the newest restorable moment, and S3 charges for one write a second for each node |
+| An agent reads feeds, as a gateway does | Feeds exist | They lack the shard's system state and merge batches. A node pays for a message for each batch, and holds its log back for a slow reader |
+| **An agent pulls once a second** | A node keeps no state for it, so a slow store cannot delay a call. One request copies all of a node's shards. One chain of objects has the whole world | One process must carry the whole log |
+
+Only the third was built. The first two were rejected by the reasoning in the table, and not by measurements.
+
+A snapshot is an ordinary checkpoint, which a node already encodes away from its main thread.
+Two agents cannot damage a backup, because each segment is written with a conditional create. The loser stands by, so a spare agent needed no further mechanism.
+
+## Finding the cut
+
+**The first idea was to cut every shard at one logical timestamp.** It fails in three ways.
+
+1. A sender drops an acknowledged message by a note that has no timestamp and no dependency. A cut can have that note and lack the receiver's transaction, and the message is then lost.
+2. Notes belong to a batch and not to a transaction, so a shard can be cut only between batches.
+3. One node whose clock was two hours ahead for a moment raises every shard's timestamps by two hours. "Restore to 09:30" would then mean something else.
+
+**What is built uses real time, as one observer sees it.** The agent asks every node how far each shard has committed. The answers come from different instants, so they are not a cut.
+But the true state at any instant is one, because a transaction depends only on what was committed before it. So the earliest consistent cut beyond the answers lies before the survey's end,
+and therefore before the next survey's answers. A restore finds it by comparing states, not logs: while a shard has taken an envelope that another has not sent, or has dropped one that
+another has not taken, the other applies one more batch. Rolling *back* would have needed every note decoded and undone, and rolling forward needs neither.
+
+**An idle shard and a lagging one** both have nothing new. A heartbeat transaction would tell them apart, at 2,000 commits a second in an empty world. The survey uses Raft's ReadIndex rule instead:
+a writer's position counts if a majority of its voters answer the same survey in no later term. The cost is that a shard without a writer makes a gap for the whole world. The gap is reported.
+
+## Putting the state on new nodes
+
+Writing data folders offline would have made the operator copy a folder to each machine. Sending the state through Raft would have needed entries of any size.
+So the restore gives each empty node its checkpoints first, and then founds the cluster. A node makes replicas of them in the same write as its first map, so a killed restore leaves nothing that counts.
+Shards keep their positions. That gave the best test for free: the old logs up to the cut, followed by the new world's logs, must pass the ordinary checker as one history.
+
+**Keys.** Deriving the counter of minted keys from the clock would need no record, but 2^38 keys a shard over 68 years is only 128 a second, and a town mints more than that.
+So a restore skips ahead of the highest count in the backup, and notes itself there so that a second restore skips further.
+
+## What the simulator found
+
+- With equal links to all nodes, only 2 of 100 seeds ever had to roll a shard forward, so the cut was hardly tested. With one link at a time slowed by up to 600 ms, 79 of 200 did.
+- Seed 125 of `--focus backup` never got another restore point. The agent tried replicas in turn, and went back to the first at each survey. At 20 surveys a second it never reached the third,
+  so it never concluded that the log was trimmed everywhere. It now goes back only when it has caught up.
+
+## Not covered
+
+- A zone that has no writer for an hour leaves a gap of an hour for all zones, although their logs are copied meanwhile.
+- After `stop-waiting` has lost transactions, the live world itself may have queues whose ends disagree. The agent notices the loss and takes new snapshots, but `verify` may then find no consistent cut.
+- The cut respects what passed between shards, and not what passed through a client. Of two calls to different zones within one survey, it may have only the later.
+- One agent uploads the log in one stream, and a restore holds the whole world in one process.
+- Sixteen restores in a chain, each from the backup of the one before, reach the range of keys of a second restore from the first backup.
