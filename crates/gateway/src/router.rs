@@ -31,8 +31,9 @@ use zonedb_model::{FastMap, FastSet, Grid, Message, Moment, NodeId, Position, Ro
 /// Longer than a failover, and short enough for C8's two seconds.
 const REFUSE_AFTER: Duration = Duration::from_millis(1500);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
-/// An exchange always ends once its zones are running, so its outcome is awaited for as long as a client waits.
-const AWAIT_FOR: Duration = Duration::from_secs(60);
+/// An exchange always ends once its zones are running, so its outcome is worth a long wait. But a client holds back
+/// calls to a row once `CALL_WINDOW` have followed an unanswered one, which takes 34 s at 30 calls a second.
+const AWAIT_FOR: Duration = Duration::from_secs(30);
 /// A dispatch that has no open attempt is refused this long before that, so that its last attempt has time to be declined.
 const LAST_ATTEMPT_WITHIN: Duration = GIVE_UP_AFTER.saturating_sub(REFUSE_AFTER);
 const RESEND_AFTER: Duration = Duration::from_millis(500);

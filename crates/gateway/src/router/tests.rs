@@ -143,3 +143,28 @@ fn a_request_whose_every_attempt_is_declined_is_refused_however_slow_the_node() 
         }
     }
 }
+
+/// The call has taken effect, so a refusal would break C1, whatever its shard says afterwards.
+#[test]
+fn the_wait_for_an_exchange_is_never_refused_and_ends_as_unknown() {
+    for decline in [Decline::Overloaded, Decline::NotWriter(Some(NodeId(1))), Decline::Limit(Limit::LogBytes)]
+    {
+        let (mut cx, _) = one_request();
+        let (mut router, began) = (Router::new(cx.map().world.grid), cx.now);
+        let call = CallId { caller: Key(1), session: SessionId(1), number: 1 };
+        let ask = Ask::Await { call, site: CallSite { shard: ShardId(0), position: Position(1) } };
+        cx.effects.0.clear();
+        router.start(&mut cx, ClientId { slot: 0, serial: 1 }, RowId::new(TableId(0), Key(1)), ask);
+        while router.len() > 0 {
+            for effect in std::mem::take(&mut cx.effects.0) {
+                let Effect::Send(_, Message::Request(Request { ticket, .. })) = effect else { continue };
+                router.on_reply(&mut cx, Reply { ticket, result: Err(decline.clone()) });
+            }
+            cx.now = cx.now + Duration::from_millis(10);
+            router.poll(&mut cx);
+            router.upkeep(&mut cx);
+        }
+        assert!(matches!(router.next_finished().unwrap().result, Ok(Answer::Unknown)), "{decline:?}");
+        assert!(cx.now - began > AWAIT_FOR, "{decline:?}");
+    }
+}
