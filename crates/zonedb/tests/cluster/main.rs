@@ -3,6 +3,7 @@
 mod absent_rows;
 mod access;
 mod aimed_queries;
+mod arena;
 mod backup;
 mod bad_input;
 mod containment;

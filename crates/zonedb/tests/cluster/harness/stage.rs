@@ -258,7 +258,7 @@ impl Stage {
     }
 }
 
-/// Whether the logs reach as far as `reached`, and as far as their own transactions need. Each is read by a feed of
+/// Whether the logs reach as far as `reached`, and as far as their own transactions need or read. Each is read by a feed of
 /// its own, so while rows still move, an arrival can be recorded before its departure is.
 fn are_whole(logs: &[ShardLog], reached: &Frontier) -> bool {
     let has = |(shard, position): (ShardId, Position)| {
@@ -266,7 +266,9 @@ fn are_whole(logs: &[ShardLog], reached: &Frontier) -> bool {
     };
     let txns = logs.iter().flat_map(|log| &log.batches).flat_map(|batch| batch.txns());
     let needs = txns.flat_map(|txn| txn.unwrap().needs).map(|need| (need.shard, need.now));
-    reached.iter().chain(needs).all(has)
+    let stories = logs.iter().flat_map(|log| &log.batches).flat_map(|batch| batch.stories());
+    let reads = stories.flat_map(|story| Vec::from_iter(story.unwrap().reads.iter()));
+    reached.iter().chain(needs).chain(reads).all(has)
 }
 
 async fn record_logs(mut tail: Tail, logs: Arc<Mutex<Vec<ShardLog>>>) {
