@@ -68,8 +68,12 @@ fn read(folder: &Path) -> Recovered {
 }
 
 pub fn log_files(folder: &Path) -> Vec<PathBuf> {
+    files_of_kind(folder, manifest::APPENDED)
+}
+
+fn files_of_kind(folder: &Path, extension: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder.join(log::FOLDER)).unwrap().map(|entry| entry.unwrap().path());
-    let mut files: Vec<_> = paths.filter(|path| path.extension().is_some_and(|it| it == "raftlog")).collect();
+    let mut files: Vec<_> = paths.filter(|path| path.extension().is_some_and(|it| it == extension)).collect();
     files.sort();
     files
 }
@@ -325,4 +329,31 @@ fn a_file_whose_header_was_lost_keeps_what_is_written_to_it_afterwards() {
 
     let written = carry_out(vec![vec![(9, 0, 0, vec![7; 10])]], folder.path(), &mut Recovered::default());
     assert_eq!(contents(&read(folder.path())), written[1]);
+}
+
+/// The same for the files that a purge copies quiet records to. Those are then the records' only copy.
+#[test]
+fn a_file_of_copies_whose_header_was_lost_keeps_what_is_copied_to_it_afterwards() {
+    let (folder, mut model) = (tempfile::tempdir().unwrap(), Recovered::default());
+    drop(Log::open(folder.path(), &Medium::default()).unwrap());
+    let [copies] = &files_of_kind(folder.path(), manifest::COPIED)[..] else { panic!("a new log has one") };
+    fs::File::options().write(true).open(copies).unwrap().set_len(label::LABEL_BYTES as u64).unwrap();
+
+    let (mut log, _) = Log::open(folder.path(), &Medium::default()).unwrap();
+    let (mut purger, first_file) = (log.purger(), log_files(folder.path()).remove(0));
+    let mut ops = vec![DiskOp::Append { group: GroupId(1), first: 1, records: vec!["quiet".into(); 4] }];
+    for id in 1..=110 {
+        ops.extend(append(id, 1 << 20).ops);
+        ops.push(DiskOp::Trim { group: GroupId(0), below: id });
+        for op in ops.drain(..) {
+            model.apply(op.clone());
+            log.stage(op).unwrap();
+        }
+        log.sync().unwrap();
+        purger.purge(usize::MAX).unwrap();
+    }
+    drop((log, purger));
+    let has_quiet_records = fs::read(copies).unwrap().windows(5).any(|bytes| bytes == b"quiet");
+    assert!(has_quiet_records && !first_file.exists());
+    assert!(contents(&read(folder.path())) == contents(&model));
 }
