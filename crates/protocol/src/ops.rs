@@ -103,6 +103,16 @@ impl<'a> Op<'a> {
 pub struct Ops(pub Bytes);
 
 impl Ops {
+    /// Removes whole ops from the front until they have at least `bytes` bytes or none is left, and returns them.
+    pub fn split_to(&mut self, bytes: usize) -> Result<Self, Malformed> {
+        let mut rest = &self.0[..];
+        while !rest.is_empty() && self.0.len() - rest.len() < bytes {
+            Op::take(&mut rest)?;
+        }
+        let length = self.0.len() - rest.len();
+        Ok(Self(self.0.split_to(length)))
+    }
+
     /// Ends after the first error.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Result<Op<'_>, Malformed>> {

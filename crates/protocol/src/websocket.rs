@@ -100,7 +100,7 @@ pub fn put_frame(opcode: Opcode, mask: Option<[u8; 4]>, payload: &[u8], out: &mu
 }
 
 /// Takes a frame off the front of `bytes`, or leaves them as they are if it has not all come.
-/// The payload is still masked. A gateway never fragments its messages.
+/// The payload is still masked. A server never fragments a binary message.
 #[inline]
 pub fn take_frame<'a>(bytes: &mut &'a [u8]) -> Result<Option<(Header, &'a [u8])>, Invalid> {
     let mut rest = *bytes;

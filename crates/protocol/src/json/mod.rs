@@ -5,12 +5,14 @@
 
 mod fields;
 mod incoming;
+mod long_frame;
 mod outgoing;
 mod show;
 mod typed;
 
 pub use fields::{arguments, new_row, schema_to_json};
 pub use incoming::call_arguments;
+pub use long_frame::LongFrame;
 pub use outgoing::{answer_to_json, frontier_to_json};
 pub use show::{ShownOp, row_to_json, table_name, value_to_json};
 pub use typed::field_value_to_json;

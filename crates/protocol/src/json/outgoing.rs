@@ -1,5 +1,6 @@
 //! What a JSON client is sent.
 
+use super::long_frame::{LongFrame, SLICE_BYTES};
 use super::{ShownOp, Translator, schema_to_json, value_to_json};
 use crate::{Answer, Error, Frame, Known, Ops, Reset, ServerMessage, SubscriptionId, Welcome};
 use serde::{Serialize, Serializer};
@@ -44,6 +45,18 @@ impl Translator {
         write(kind, body, out);
     }
 
+    /// Use it in place of `encode` for a frame. It returns `None`, and takes no note of the frame, if that is short.
+    pub fn begin_long_frame(&mut self, frame: &Frame) -> Option<LongFrame> {
+        let is_long = frame.sections.iter().map(|section| section.ops.0.len()).sum::<usize>() > SLICE_BYTES;
+        let schema = self.schema.as_ref().filter(|_| is_long)?.clone();
+        let query = |id| Some(self.subscriptions.get(&id)?.0.query.clone());
+        let sections =
+            frame.sections.iter().map(|section| (section.clone(), query(section.subscription))).collect();
+        let mut head = Vec::new();
+        write("frame", JsonFrame { sections: None, ..self.frame(frame, &schema) }, &mut head);
+        Some(LongFrame::new(head, sections, schema))
+    }
+
     fn welcome(&mut self, welcome: &Welcome, schema: &Schema) -> Json {
         let Welcome { caller, credential, history, grid, time, game_version, .. } = welcome;
         let before = self.known.replace(Known { history: *history, game_version: *game_version });
@@ -76,7 +89,7 @@ impl Translator {
             }),
             frontier: frontier_to_json(&frame.frontier),
             left: frontier_to_json(&frame.left),
-            sections: sections.collect(),
+            sections: Some(sections.collect()),
             ended: &frame.ended,
             token: self.token_after(frame),
         }
@@ -98,7 +111,8 @@ struct JsonFrame<'a> {
     reset: Option<&'static str>,
     frontier: Json,
     left: Json,
-    sections: Vec<JsonSection<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sections: Option<Vec<JsonSection<'a>>>,
     ended: &'a [SubscriptionId],
     token: String,
 }

@@ -103,9 +103,10 @@ pub struct Sockets {
     arrivals: mpsc::Receiver<(Arrival, Load)>,
     more_arrivals: bool,
     connections: Table<Connection>,
-    /// Each of these two has a connection at most once.
+    /// Each of these three has a connection at most once.
     to_read: VecDeque<ConnectionId>,
     to_write: Vec<ConnectionId>,
+    to_transcode: VecDeque<ConnectionId>,
     /// The deadlines of those that are opening or closing, in order. Some have since been lifted.
     deadlines: VecDeque<(Moment, ConnectionId)>,
     /// Bounded by what one turn reads.
@@ -131,6 +132,7 @@ struct Connection {
     outbox: Outbox,
     pulse: pulse::Pulse,
     in_to_write: bool,
+    in_to_transcode: bool,
     json: Option<Box<Translator>>,
     version: Version,
     _load: Load,
@@ -167,6 +169,7 @@ impl Sockets {
             connections: Table::new(),
             to_read: VecDeque::new(),
             to_write: Vec::new(),
+            to_transcode: VecDeque::new(),
             deadlines: VecDeque::new(),
             inputs: VecDeque::new(),
             pool: Pool::default(),
@@ -203,7 +206,11 @@ impl Sockets {
 
     /// Whether there is more to do that `woken` will not announce.
     pub fn has_work(&self) -> bool {
-        self.more_events || self.more_arrivals || !self.to_read.is_empty() || !self.inputs.is_empty()
+        self.more_events
+            || self.more_arrivals
+            || !self.to_read.is_empty()
+            || !self.inputs.is_empty()
+            || !self.to_transcode.is_empty()
     }
 
     pub fn next_input(&mut self) -> Option<Input> {
@@ -344,6 +351,7 @@ impl Connection {
             outbox: Outbox::default(),
             pulse: pulse::Pulse::default(),
             in_to_write: false,
+            in_to_transcode: false,
             json: None,
             version: Version::V1,
             _load: load,

@@ -2,9 +2,15 @@
 //!
 //! An outbox borrows its buffer from a pool for one turn, so an idle connection holds none, and the few
 //! that are in use stay in the processor's cache.
+//!
+//! A long frame for a JSON client is kept packed. Each write transcodes one slice of it, and sends that as a WebSocket
+//! fragment. The outbox counts as blocked until the last has gone.
 
 use super::Transport;
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use zonedb_protocol::json::LongFrame;
+use zonedb_protocol::websocket::{Header, Opcode};
 
 const POOL_BUFFERS_MAX: usize = 256;
 const POOLED_BYTES_MAX: usize = 32 << 10;
@@ -18,6 +24,50 @@ pub struct Outbox {
     written: usize,
     /// If the socket is blocked: the length of `bytes` when it first was.
     blocked_at: Option<usize>,
+    /// What must be written before `bytes`.
+    long_frames: Option<Box<LongFrames>>,
+}
+
+#[derive(Default)]
+struct LongFrames {
+    queue: VecDeque<Queued>,
+    /// The socket has taken all that has been transcoded, so no event will announce the next write.
+    needs_turn: bool,
+}
+
+struct Queued {
+    /// What comes before the rest of the frame, and how much of that has been written.
+    before: (Vec<u8>, usize),
+    /// `None` once its last slice is in `before`.
+    frame: Option<LongFrame>,
+    opcode: Opcode,
+}
+
+impl LongFrames {
+    /// Writes one more slice at most. Returns whether all has been written.
+    fn write(&mut self, transport: &mut Transport, count: &mut usize) -> io::Result<bool> {
+        let mut has_transcoded = false;
+        self.needs_turn = false;
+        while let Some(Queued { before: (bytes, written), frame, opcode }) = self.queue.front_mut() {
+            write_all(transport, bytes, written, count)?;
+            let Some(rest) = frame else {
+                self.queue.pop_front();
+                continue;
+            };
+            if std::mem::replace(&mut has_transcoded, true) {
+                self.needs_turn = true;
+                return Ok(false);
+            }
+            let mut text = Vec::new();
+            let last = rest.write_slice(&mut text);
+            let opcode = std::mem::replace(opcode, Opcode::Continuation);
+            (*bytes, *written) = (Vec::new(), 0);
+            Header { opcode, last, mask: None, length: text.len() }.put(bytes);
+            bytes.append(&mut text);
+            frame.take_if(|_| last);
+        }
+        Ok(true)
+    }
 }
 
 impl Outbox {
@@ -27,6 +77,19 @@ impl Outbox {
             self.bytes = pool.0.pop().unwrap_or_default();
         }
         &mut self.bytes
+    }
+
+    /// Adds a frame that is transcoded as the socket takes it.
+    pub fn push_long_frame(&mut self, frame: LongFrame) {
+        let before = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.written));
+        self.blocked_at = self.blocked_at.map(|_| 0);
+        let queued = Queued { before, frame: Some(frame), opcode: Opcode::Text };
+        self.long_frames.get_or_insert_default().queue.push_back(queued);
+    }
+
+    /// Whether it must be written again although its socket has not blocked.
+    pub fn needs_turn(&self) -> bool {
+        self.long_frames.as_ref().is_some_and(|frames| frames.needs_turn)
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -45,32 +108,30 @@ impl Outbox {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.bytes.capacity()
+        let queued = self.long_frames.iter().flat_map(|frames| &frames.queue);
+        let held = |it: &Queued| it.before.0.capacity() + it.frame.as_ref().map_or(0, LongFrame::held_bytes);
+        self.bytes.capacity() + queued.map(held).sum::<usize>()
     }
 
-    /// Writes until all is gone or the socket blocks. Returns how many bytes it took.
+    /// Writes until all is gone, the socket blocks or a slice has been transcoded. Returns how many bytes it took.
     pub fn write(&mut self, transport: &mut Transport, pool: &mut Pool) -> io::Result<usize> {
-        let before = self.written;
-        let outcome = self.write_all(transport);
-        let count = self.written - before;
-        match outcome {
-            Ok(()) => self.release(pool),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                _ = self.blocked_at.get_or_insert(self.bytes.len())
-            }
-            Err(error) => return Err(error),
+        let mut count = 0;
+        match self.write_some(transport, &mut count) {
+            Ok(true) => self.release(pool),
+            Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+            Ok(false) | Err(_) => _ = self.blocked_at.get_or_insert(self.bytes.len()),
         }
         Ok(count)
     }
 
-    fn write_all(&mut self, transport: &mut Transport) -> io::Result<()> {
-        while self.written < self.bytes.len() {
-            match transport.write(&self.bytes[self.written..])? {
-                0 => return Err(ErrorKind::WriteZero.into()),
-                count => self.written += count,
-            }
+    /// Returns whether all has been written.
+    fn write_some(&mut self, transport: &mut Transport, count: &mut usize) -> io::Result<bool> {
+        if let Some(frames) = &mut self.long_frames
+            && !frames.write(transport, count)?
+        {
+            return Ok(false);
         }
-        transport.flush()
+        write_all(transport, &self.bytes, &mut self.written, count).map(|()| true)
     }
 
     fn release(&mut self, pool: &mut Pool) {
@@ -80,4 +141,21 @@ impl Outbox {
             pool.0.push(bytes);
         }
     }
+}
+
+/// Writes what follows the first `written` of `bytes`, and adds what the socket takes to both counts.
+#[inline]
+fn write_all(
+    transport: &mut Transport,
+    bytes: &[u8],
+    written: &mut usize,
+    count: &mut usize,
+) -> io::Result<()> {
+    while *written < bytes.len() {
+        match transport.write(&bytes[*written..])? {
+            0 => return Err(ErrorKind::WriteZero.into()),
+            taken => (*written, *count) = (*written + taken, *count + taken),
+        }
+    }
+    transport.flush()
 }

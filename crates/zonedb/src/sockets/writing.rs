@@ -29,6 +29,11 @@ impl Sockets {
             return;
         };
         connection.list(id, &mut self.to_write);
+        if let (Some(json), ServerMessage::Frame(frame)) = (&mut connection.json, message)
+            && let Some(frame) = json.begin_long_frame(frame)
+        {
+            return connection.outbox.push_long_frame(frame);
+        }
         let (encoded, out) = (&mut self.encoded, connection.outbox.buffer(&mut self.pool));
         let before = out.len();
         if let Some(json) = &mut connection.json {
@@ -66,8 +71,15 @@ impl Sockets {
         self.close_with(now, id, &NORMAL_CLOSURE.to_be_bytes());
     }
 
-    /// One write for each connection that was told something, or has room again.
+    /// One write for each connection that was told something, or has room again. Those that are being sent a long frame
+    /// in JSON take turns, and one of them gets a further slice.
     pub fn flush(&mut self) {
+        if let Some(id) = self.to_transcode.pop_front()
+            && let Some(connection) = self.connections.get(id)
+        {
+            connection.in_to_transcode = false;
+            connection.list(id, &mut self.to_write);
+        }
         let mut to_write = std::mem::take(&mut self.to_write);
         to_write.drain(..).for_each(|id| self.write(id));
         self.to_write = to_write;
@@ -106,6 +118,9 @@ impl Sockets {
         self.counts.writes += u64::from(count > 0);
         self.counts.sent_bytes += count as u64;
         let blocked = connection.outbox.is_blocked();
+        if connection.outbox.needs_turn() && !std::mem::replace(&mut connection.in_to_transcode, true) {
+            self.to_transcode.push_back(id);
+        }
         match connection.stage {
             Stage::Open if blocked && !was_blocked => {
                 self.counts.blocked += 1;

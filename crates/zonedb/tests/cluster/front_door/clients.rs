@@ -286,3 +286,48 @@ async fn readiness_and_metrics_follow_what_happens() {
     gateway.switch("isolate off");
     gateway.wait_ready().await;
 }
+
+/// Reads the socket's frames itself, since a library would hide the fragments.
+#[tokio::test]
+async fn a_large_snapshot_in_json_is_transcoded_a_slice_at_a_time_and_what_follows_it_keeps_its_order() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use zonedb_protocol::websocket::{self, Opcode};
+    let cluster = Cluster::start(Shape::default()).await;
+    let talker = player(&cluster, Key(1)).await;
+    let lines = (0..300).map(|_| talker.call("say", json!({ "payload": "AAAA".repeat(300), "ttl": 1e6 })));
+    futures_util::future::try_join_all(lines).await.unwrap();
+
+    let city = |id| {
+        let args = json!({ "min": { "x": 0, "y": 0 }, "max": { "x": 99, "y": 99 }, "kinds": ["chat"] });
+        json!({ "type": "subscribe", "id": id, "query": "city", "args": args })
+    };
+    let mut socket = TcpStream::connect(cluster.gateways[0].address).await.unwrap();
+    let mut request = websocket::request("gateway", json::SUBPROTOCOL, [0; 16]).into_bytes();
+    for message in [json!({ "type": "hello" }), city(1), city(2)] {
+        websocket::put_frame(Opcode::Text, Some([0; 4]), message.to_string().as_bytes(), &mut request);
+    }
+    socket.write_all(&request).await.unwrap();
+    let mut response = Vec::new();
+    while !response.ends_with(b"\r\n\r\n") {
+        response.push(socket.read_u8().await.unwrap());
+    }
+    let (mut unread, mut text, mut rows, mut has_heartbeat) = (Vec::new(), Vec::new(), Vec::new(), false);
+    while !has_heartbeat {
+        let read = tokio::time::timeout(PATIENCE, socket.read_buf(&mut unread)).await;
+        assert!(read.expect("the gateway says something").unwrap() > 0);
+        let mut rest = &unread[..];
+        while let Some((header, payload)) = websocket::take_frame(&mut rest).unwrap() {
+            assert!(payload.len() < 32 << 10, "{} bytes were transcoded in one go", payload.len());
+            text.extend(if header.opcode == Opcode::Ping { &[] } else { payload });
+            if header.last && header.opcode != Opcode::Ping {
+                let message: Json = serde_json::from_slice(&std::mem::take(&mut text)).unwrap();
+                let sections = message["sections"].as_array().into_iter().flatten();
+                rows.extend(sections.map(|section| section["ops"].as_array().unwrap().len()));
+                assert!(message["type"] != "frame" || message["token"].is_string());
+                has_heartbeat |= message["type"] == "heartbeat" && rows.len() == 2;
+            }
+        }
+        unread.drain(..unread.len() - rest.len());
+    }
+    assert_eq!(rows, [300, 300]);
+}
