@@ -83,7 +83,8 @@ players. Both gateways were short of CPU, and long rounds make the shortcut appl
 - Following an owner that moves with very many rows takes time quadratic in those rows.
 - Followed keys can still make a gateway mirror every zone, though at a bounded pace and with only those rows.
 - Several hundred signed-in abusers raise the mean, and may then each take 0.5% of a core. Many guests are held back only in favour of signed-in players.
-- Accounts are kept by each thread, so an identity has a share of each thread that it connects to.
+- Accounts of time are kept by each thread, so an identity has a share of each thread that it connects to. Its rate limits are in one table for the process (`rates.rs`), whose lock only subscriptions take.
+  Dividing each rate by the number of threads would need no lock, but would shrink the burst of an honest player, who uses one thread.
 - The simulator reaches drafts, heavy identities and the bound on drafts' memory. It does not reach the shared log or the cut in guests' entitlement.
 - `login_wave.toml` and `raid.toml` were run only on a host that gave each gateway a fifth to a third of a core. Both broke L1 and S5 there, with the bots themselves seconds late.
   A fifth of `login_wave.toml`, on two thirds of a core for each gateway, kept its promises and missed its bounds. They need a quiet host.

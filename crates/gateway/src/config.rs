@@ -1,5 +1,6 @@
 //! What a gateway is told when it starts.
 
+use crate::IdentityRates;
 use std::time::Duration;
 use zonedb_model::GatewayId;
 
@@ -37,6 +38,8 @@ pub struct Config {
     pub draft_bytes: usize,
     pub limits: Limits,
     pub guest_limits: Limits,
+    /// What each identity has used of those limits' rates. Give every thread of a process a clone of the same one.
+    pub rates: IdentityRates,
 }
 
 impl Config {
@@ -59,6 +62,7 @@ impl Config {
             draft_bytes: 128 << 20,
             limits: Limits::default(),
             guest_limits: Limits::for_guests(),
+            rates: IdentityRates::default(),
         }
     }
 

@@ -12,15 +12,13 @@
 //!   everyone else, and their entitlement shrinks while they crowd the others out of the sweep.
 //! - As the room for calls runs out, the identities that call the most are refused first.
 
-use crate::allowance::Allowance;
+use crate::Config;
 use crate::connection::ClientId;
-use crate::{Config, Limits};
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 use zonedb_model::usage::{Consumer, Cost, Ledger, Meter, WINDOW};
 use zonedb_model::{FastMap, Key, Moment, ShardId, rare};
-use zonedb_protocol::Subscription;
 
 /// While the sweep has no time to spare, heavy identities get one part in this many of the gateway's time.
 const HEAVY_ONE_IN: u32 = 8;
@@ -42,24 +40,6 @@ pub struct Payer {
     pub is_guest: bool,
 }
 
-/// How fast an identity may ask for the things that cost nodes work too.
-pub struct Rates {
-    pub subscriptions: Allowance,
-    pub anchors: Allowance,
-    pub zones: Allowance,
-    /// The subscriptions that its closed connections were charged for, and got no snapshot of. An edge repeats them
-    /// when it brings a client back, and they are not charged again.
-    pub interrupted: Vec<Subscription>,
-}
-
-impl Rates {
-    /// Remembers a closed connection's subscriptions. The identity can have paid for no more than one burst at once.
-    pub fn note_interrupted<'a>(&mut self, paid: impl Iterator<Item = &'a Subscription>, limits: &Limits) {
-        self.interrupted.extend(paid.cloned());
-        self.interrupted.drain(..self.interrupted.len().saturating_sub(2 * limits.subscriptions));
-    }
-}
-
 /// The signed-in players, or the guests.
 #[derive(Default)]
 struct Class {
@@ -77,7 +57,6 @@ pub struct Fairness {
     zones: Ledger<ShardId>,
     /// The part of each identity's usage that is calls.
     calls: Ledger<Key>,
-    rates: FastMap<Key, Rates>,
     /// Indexed by whether it is the guests.
     classes: [Class; 2],
     /// No list is empty.
@@ -155,16 +134,6 @@ impl Fairness {
         self.calls.charge(now, identity, cost);
     }
 
-    /// An identity's rate limits, which all its connections share.
-    pub fn rates(&mut self, identity: Key, limits: &Limits) -> &mut Rates {
-        self.rates.entry(identity).or_insert_with(|| Rates {
-            subscriptions: Allowance::new(limits.subscriptions_a_second, 2 * limits.subscriptions),
-            anchors: Allowance::new(limits.anchors as u32, 2 * limits.anchors),
-            zones: Allowance::new(limits.zones as u32, 2 * limits.zones),
-            interrupted: Vec::new(),
-        })
-    }
-
     /// Queues a connection for a turn. `goes_on` puts it before its identity's others, to finish the frame it has begun.
     pub fn enqueue(&mut self, now: Moment, payer: Payer, client: ClientId, goes_on: bool) {
         let rank = rank(now, self.share(now, payer.identity));
@@ -232,8 +201,6 @@ impl Fairness {
         self.identities.prune(now);
         self.zones.prune(now);
         self.calls.prune(now);
-        self.rates
-            .retain(|_, it| [&it.subscriptions, &it.anchors, &it.zones].iter().any(|it| !it.is_full(now)));
         self.identities.report(now).chain(self.zones.report(now)).collect()
     }
 }

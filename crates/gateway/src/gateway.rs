@@ -479,6 +479,7 @@ impl Gateway {
         let now = self.cx.now;
         self.next_report = now + REPORT_EVERY;
         let heaviest = self.fairness().report(now);
+        self.cx.config.rates.prune(now);
         let mut crowds = BTreeMap::new();
         self.clients
             .iter()
@@ -588,8 +589,8 @@ impl Gateway {
         self.drafts.remove(&connection.client);
         if let Some(services) = &mut self.services {
             connection.settle(&self.cx, services);
-            connection.note_interrupted(&self.cx, services);
         }
+        connection.note_interrupted(&self.cx);
         for presence in connection.departures(&self.cx) {
             let is_confirmed = connection.unconfirmed_row() != Some(presence.row);
             self.presences.leave(id, Departure { news: (connection.client, presence), is_confirmed });

@@ -276,8 +276,9 @@ impl Connection {
             }
             Lack::Search(row) => self.stream.end_search(row, None),
             Lack::Rows(rows) => {
-                let rates = services.fairness.rates(self.caller, cx.config.limits_of(self.is_guest));
-                self.stream.want_rows(&rows, || rates.anchors.take(cx.now));
+                cx.config.rates.with(self.caller, cx.config.limits_of(self.is_guest), |rates| {
+                    self.stream.want_rows(&rows, || rates.anchors.take(cx.now));
+                });
                 self.search(cx, services);
                 return None;
             }

@@ -4,6 +4,7 @@ use super::Connection;
 use crate::context::{Context, Services};
 use crate::effects::Effect;
 use crate::plan::{Plan, Planner};
+use crate::rates::Rates;
 use crate::stream::{Resumed, Sealer};
 use crate::work::Step;
 use std::sync::Arc;
@@ -42,12 +43,13 @@ impl Connection {
         subscription: &Subscription,
     ) -> Result<Plan, Error> {
         let limits = cx.config.limits_of(self.is_guest);
-        let rates = services.fairness.rates(self.caller, limits);
         let is_paid_for = zonedb_edge::is_move(self.number)
-            && rates.interrupted.extract_if(.., |paid| paid == subscription).next().is_some();
+            && self.with_rates(cx, |rates| {
+                rates.interrupted.extract_if(.., |paid| paid == subscription).next().is_some()
+            });
         if self.stream.subscriptions().count() >= limits.subscriptions
             || self.stream.ended() >= ENDED_LIMIT
-            || !(is_paid_for || rates.subscriptions.take(cx.now))
+            || !(is_paid_for || self.with_rates(cx, |rates| rates.subscriptions.take(cx.now)))
         {
             let why = "this connection has too many subscriptions, or its player makes them too fast";
             return Err(Error::new(ErrorCode::Limit, why));
@@ -60,20 +62,24 @@ impl Connection {
     }
 
     /// The connection is closing. If its edge brings the client back, it will repeat what is still starting.
-    pub fn note_interrupted(&self, cx: &Context, services: &mut Services) {
+    pub fn note_interrupted(&self, cx: &Context) {
         if self.stream.is_starting() {
             let limits = cx.config.limits_of(self.is_guest);
-            services.fairness.rates(self.caller, limits).note_interrupted(self.stream.starting(), limits);
+            self.with_rates(cx, |rates| rates.note_interrupted(self.stream.starting(), limits));
         }
+    }
+
+    fn with_rates<T>(&self, cx: &Context, work: impl FnOnce(&mut Rates) -> T) -> T {
+        cx.config.rates.with(self.caller, cx.config.limits_of(self.is_guest), work)
     }
 
     /// Counts the rows that a new snapshot must find, and the zones that it must mirror, against its identity's rates.
     fn take_rates(&self, cx: &Context, services: &mut Services, plan: &Plan) -> Result<(), Error> {
         services.feeds.work.add(Step::Lookup, plan.anchors().count());
-        let rates = services.fairness.rates(self.caller, cx.config.limits_of(self.is_guest));
-        let what = if !rates.anchors.take_many(cx.now, plan.anchors().count()) {
+        let (anchors, zones) = (plan.anchors().count(), plan.most_zones(&cx.map().world.grid));
+        let what = if !self.with_rates(cx, |rates| rates.anchors.take_many(cx.now, anchors)) {
             "rows that it follows"
-        } else if !rates.zones.take_many(cx.now, plan.most_zones(&cx.map().world.grid)) {
+        } else if !self.with_rates(cx, |rates| rates.zones.take_many(cx.now, zones)) {
             "zones that it watches"
         } else {
             return Ok(());

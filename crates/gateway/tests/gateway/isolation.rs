@@ -399,6 +399,19 @@ fn an_identitys_rate_limits_outlast_its_connection() {
 }
 
 #[test]
+fn an_identitys_rate_limits_hold_for_all_the_threads_of_a_process() {
+    let rates = zonedb_gateway::IdentityRates::default();
+    let threads = [(); 3].map(|()| World::new(2, |config| config.rates = rates.clone()));
+    let failures = threads.map(|mut world| {
+        let client = world.rig.connect(10, None);
+        (1..=64).for_each(|id| world.subscribe(client, city(id, 1)));
+        world.play(1);
+        world.told.iter().filter(|it| matches!(it, ServerMessage::SubscriptionFailed { .. })).count()
+    });
+    assert_eq!(failures, [0, 0, 64]);
+}
+
+#[test]
 fn a_crowd_that_has_fallen_behind_unevenly_catches_up_without_encoding_for_each_client() {
     let mut world = World::new(1, |_| {});
     let crowd: Vec<_> = (10..110).map(|player| world.rig.connect(player, None)).collect();

@@ -251,3 +251,16 @@ async fn a_session_that_reconnects_at_the_limit_closes_only_its_own_old_connecti
     oldest.send(ClientMessage::Hello(hello("").into())).await;
     assert_eq!(oldest.goodbye().await, ErrorCode::Protocol, "it was still open");
 }
+
+#[tokio::test]
+async fn the_limit_on_an_identitys_connections_holds_for_all_of_a_gateways_threads() {
+    let flags = vec![("--connections-each", "2"), ("--threads", "4")];
+    let cluster = Cluster::start(Shape { gateway_flags: flags, ..Shape::default() }).await;
+    let mut wires = Vec::new();
+    for _ in 0..8 {
+        wires.push(Wire::greet(&cluster.gateways[0], hello(cluster.jwt(Key(1)))).await.unwrap().0);
+    }
+    for wire in &mut wires[..6] {
+        assert_eq!(wire.goodbye().await, ErrorCode::Limit);
+    }
+}
