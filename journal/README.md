@@ -46,7 +46,6 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ### Speed
 - A gateway makes a fifth to a third fewer frames than at `1f32755`, so `world.toml` misses its bound. `internet.toml` and `storm.toml --tls` miss theirs too ([edge-measurements.md](edge-measurements.md)).
 - The test `a_json_script_is_redirected_by_a_gateway_unless_redirects_are_off` has failed once, with too few redirects. The cause is not known.
-- A snapshot of a query that follows many absent keys is not sliced by key. Its test allows one poll 5 ms of counted work, where the others allow 1 ms.
 - `hot_zone.toml` keeps every promise, but has met its bounds on no host so far. On a starved host, floods cost more than they did before edges ([floods.md](floods.md#still-missed)).
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md#what-is-missed).
 - `world.toml` has 15 to 48 ms of slack on a quiet host, and misses on a busy one, as does `overload.toml` once its flood is over. The newest commit has had only a busy one.

@@ -64,6 +64,22 @@ frontier. What a stream reads in each zone is worked out once, where it used to 
 So the gateway now recovers, but **it misses that workload's bound during the surge, and is worse there than `1f32755` was on a quieter host**. The cause of the
 remainder is not known. The workload also does not reproduce the collapse of `1f32755` at 16,000 clients, so that collapse is not shown to be cured.
 
+## Many keys, and long frames in JSON
+
+**Many keys.** With the cap gone, 4,096 absent keys in about 1,750 zones took 4.2 ms of counted work in one turn. We had blamed the snapshot, and meant to slice it by key. The snapshot is only 0.5 ms, and was already
+sliced between queries. The rest was the survey, which goes over all the anchors five times, and which each live frame repeats in part.
+
+| Option | Outcome |
+|---|---|
+| Adopt the keys a few hundred to a frame | Not built. It shows the client frontiers for a subscription that has no snapshot, and leaves live frames at about 1.6 ms |
+| Keep each anchor's results from frame to frame | Not built. It helps only while no followed row moves |
+| **Fix the frame's end first, and keep what the survey has found between turns** (`stream/partial.rs`) | Kept. No poll of the test now takes over 1 ms. The simulator's tiny slices stop a survey at every step |
+
+A turn also asks for at most 32 new mirrors, and a connection's upkeep of thousands of mirrors no longer shares a poll with a turn from the queue.
+
+**JSON.** An edge transcoded a whole frame at once, so one large snapshot held up all the clients of its thread. It now keeps a frame of over 8 KiB packed, and transcodes 8 KiB of it at a time,
+as the socket takes the text. Each slice is a WebSocket fragment. Collecting the text and sending it whole would need no fragments, but would hold several times the snapshot's size in memory, and copy that in one go.
+
 ## The tick
 
 The tick was a fixed price for each frame, up to 50 ms. It is now the work of a round divided by 0.8, or the same for the busiest edge, up to 80 ms (`tick.rs`). Work that is
@@ -78,7 +94,7 @@ players. Both gateways were short of CPU, and long rounds make the shortcut appl
 
 ## Not covered
 
-- Some work is still done in one go: counting a nearest K, one row of a mirror's index, a snapshot by keys, and the driver's copy of one snapshot of up to 64 MiB.
+- Some work is still done in one go: counting a nearest K, one row of a mirror's index, the keys that columns name, and the driver's copy of one binary snapshot of up to 64 MiB.
   Heavy identities pause after such a turn, but the others have waited for it.
 - Following an owner that moves with very many rows takes time quadratic in those rows.
 - Followed keys can still make a gateway mirror every zone, though at a bounded pace and with only those rows.

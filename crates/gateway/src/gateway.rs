@@ -53,6 +53,8 @@ pub struct Gateway {
     /// Each player's latest kick since the last upkeep.
     kicks: FastMap<Key, Kick>,
     service_calls: ServiceCalls,
+    /// The last poll gave the queue no turn. That never happens twice running.
+    has_skipped_queue: bool,
     next_upkeep: Moment,
     next_report: Moment,
     stopping_since: Option<Moment>,
@@ -68,6 +70,7 @@ impl Gateway {
             presences: Presences::new(now),
             kicks: FastMap::default(),
             service_calls: ServiceCalls::default(),
+            has_skipped_queue: false,
             next_upkeep: now,
             next_report: now,
             stopping_since: None,
@@ -344,13 +347,18 @@ impl Gateway {
                 connection.on_sweep(cx, services)
             });
         }
+        let mut longest_turn = Duration::ZERO;
         for place in lane.into_iter().flatten() {
-            self.with(self.clients.call_up(place), Connection::on_sweep);
+            longest_turn = longest_turn.max(self.with(self.clients.call_up(place), Connection::on_sweep));
         }
         let next_lane =
             if self.cx.edges.has_overdue() { Some(now) } else { self.clients.next_lane_at(version) };
         let sweep_is_behind = next_lane.is_some_and(|due| due <= now);
-        self.serve_queue(sweep_is_behind);
+        // Keeping up the mirrors of thousands of anchors is a slice's work by itself.
+        self.has_skipped_queue = longest_turn > 2 * self.cx.config.slice && !self.has_skipped_queue;
+        if !self.has_skipped_queue {
+            self.serve_queue(sweep_is_behind);
+        }
         self.hand_out_answers();
         let services = self.services.as_mut().expect("it has a map");
         let due =
@@ -519,12 +527,13 @@ impl Gateway {
         }
     }
 
-    /// Works on one connection, and queues it for another turn if it then needs one.
+    /// Works on one connection, and queues it for another turn if it then needs one. Returns the time that took.
     fn with(
         &mut self,
         client: ClientId,
         work: impl FnOnce(&mut Connection, &mut Context, &mut Services) -> Result<(), Farewell>,
-    ) {
+    ) -> Duration {
+        let before = self.cx.metrics.work_nanos;
         self.work_on(client, |connection, cx, services| {
             let was_urgent = connection.is_urgent;
             work(connection, cx, services)?;
@@ -534,6 +543,7 @@ impl Gateway {
             }
             Ok(())
         });
+        Duration::from_nanos(self.cx.metrics.work_nanos - before)
     }
 
     /// Works on one connection, charges it for that, and closes it if the work fails. Returns the cost.

@@ -113,6 +113,10 @@ impl Connection {
             return Ok(());
         }
         self.keep_house(cx, services)?;
+        if services.feeds.work.spent() > cx.config.slice {
+            self.is_urgent = true;
+            return Ok(());
+        }
         self.serve(cx, services, cx.config.slice)
     }
 
@@ -154,7 +158,7 @@ impl Connection {
             self.search(cx, services);
         }
         let oldest = self.oldest_unsent(&services.feeds);
-        let (mut waiting_for, mut has_lacked) = (None, false);
+        let (mut waiting_for, mut has_lacked, was_surveying) = (None, false, self.stream.is_surveying());
         // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs.
         for with_snapshots in [true, false] {
             let is_possible = match with_snapshots {
@@ -175,7 +179,7 @@ impl Connection {
                 even_if_empty,
             };
             match self.stream.advance(&request, &mut services.workbench) {
-                Ok(None) => {
+                Ok(None) | Err(Lack::Time) => {
                     self.is_urgent = true;
                     break;
                 }
@@ -192,6 +196,10 @@ impl Connection {
                     waiting_for = self.mend(cx, services, lack).or(waiting_for);
                 }
             }
+        }
+        // A turn that only goes on with a survey has not looked whether the mirrors that it was waiting for have come.
+        if !has_lacked && (self.stream.is_surveying() || was_surveying && self.stream.is_starting()) {
+            return Ok(());
         }
         if !has_lacked {
             self.pace.asked.clear();
@@ -274,6 +282,7 @@ impl Connection {
                 rare!("gateway: a stream is reset");
                 self.stream.reset(Reset::Expired);
             }
+            Lack::Time => {}
             Lack::Search(row) => self.stream.end_search(row, None),
             Lack::Rows(rows) => {
                 cx.config.rates.with(self.caller, cx.config.limits_of(self.is_guest), |rates| {
@@ -302,6 +311,7 @@ impl Connection {
         heavy_openings.retain(|(asked, want)| cx.now - *asked < OPENING_TAKES && !feeds.has(want));
         let mut opening =
             if self.bill.is_heavy { heavy_openings.iter().map(|(_, want)| weight(want)).sum() } else { 0 };
+        let mut opened = 0;
         // Near home all will soon be wanted. Far away it is for one frame, after a teleport.
         let walks = self.stream.walks();
         for want in self.stream.wants_on_arrival(feeds).into_iter().chain(wants.iter().copied()) {
@@ -309,11 +319,11 @@ impl Connection {
                 Want { sieve: if walks && cx.is_near(want.shard) { Sieve::ALL } else { want.sieve }, ..want };
             feeds.work.add(Step::Lookup, 1);
             if !feeds.has_asked_for(&want) {
-                if opening >= OPENING_WEIGHT_MAX {
+                if opening >= OPENING_WEIGHT_MAX || opened == SEARCHES_AT_ONCE {
                     rare!("gateway: a mirror is not asked for until others have come");
                     continue;
                 }
-                opening += weight(&want);
+                (opening, opened) = (opening + weight(&want), opened + 1);
                 heavy_openings.extend(self.bill.is_heavy.then_some((cx.now, want)));
                 feeds.work.add(Step::Search, weight(&want));
             }

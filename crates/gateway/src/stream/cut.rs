@@ -94,6 +94,11 @@ impl<'a> Cut<'a> {
         Some(Self { frontier: frontier.clone(), mirrors, held_by: None, work: &feeds.work })
     }
 
+    /// The same cut, with the shard that held it back when it was chosen.
+    pub fn held_back_by(self, held_by: Option<ShardId>) -> Self {
+        Self { held_by, ..self }
+    }
+
     /// The changes of one of its shards, from `after` to the cut, that may fit the clue.
     #[inline]
     pub fn marks(

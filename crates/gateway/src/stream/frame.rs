@@ -5,6 +5,7 @@ use super::cut::Cut;
 use super::draft::{Desk, Draft, Scans, Suspended, Target};
 use super::follow::Anchor;
 use super::owned::Owner;
+use super::partial::{PartialSurvey, SliceClock};
 use super::references::{Keyed, NextPlans};
 use super::scan::{Scan, Turn};
 use super::section::Section;
@@ -55,11 +56,12 @@ impl Stream {
         !self.owes_frame
             && self.starting.is_empty()
             && self.suspended.is_none()
+            && self.surveying.is_none()
             && self.frontier.iter().all(at_head)
     }
 
     /// Does one slice of the work on the next frame. The result is `None` if that frame needs further calls.
-    /// On `Err` nothing has changed.
+    /// On `Err` the stream has not moved.
     pub fn advance(
         &mut self,
         request: &Request,
@@ -75,7 +77,9 @@ impl Stream {
         });
         let Some((start, end)) = cuts else {
             self.discard_draft();
-            if let Some(progress) = self.advance_steadily(request, workbench) {
+            if self.surveying.is_none()
+                && let Some(progress) = self.advance_steadily(request, workbench)
+            {
                 return Ok(Some(progress));
             }
             return self.begin_frame(request.limits.changes_a_frame, request, workbench);
@@ -115,15 +119,29 @@ impl Stream {
         request: &Request,
         workbench: &mut Workbench,
     ) -> Result<Option<Progress>, Lack> {
-        let feeds = request.feeds;
-        let cap = self.cap(feeds, &workbench.logs, changes_max);
-        let capped = cap.and_then(|cap| self.survey(feeds, request.limits, false, Some(cap)).ok());
-        // A shard that joins may need more of the others than the cap allows. Then the frame must be long.
-        let capped = capped.filter(|survey| survey.end.frontier != self.frontier);
-        let capped = capped.filter(|survey| self.may_end_early(survey, feeds, request.limits));
-        let (is_cut_short, with_snapshots) = (capped.is_some(), request.with_snapshots && capped.is_none());
-        let mut survey =
-            capped.map_or_else(|| self.survey(feeds, request.limits, with_snapshots, None), Ok)?;
+        let mut partial = self.surveying.take().map_or_else(
+            || {
+                let cap = self.cap(request.feeds, &workbench.logs, changes_max);
+                PartialSurvey {
+                    with_snapshots: request.with_snapshots && cap.is_none(),
+                    cap,
+                    changes_max,
+                    ..Default::default()
+                }
+            },
+            |partial| *partial,
+        );
+        let mut survey = match self.continue_survey(&mut partial, request) {
+            Err(Lack::Time) => {
+                // The turn that finishes the frame may not be one that wants it even if it is empty.
+                self.owes_frame |= request.even_if_empty;
+                self.surveying = Some(partial.into());
+                return Err(Lack::Time);
+            }
+            survey => survey?,
+        };
+        let (is_cut_short, with_snapshots, changes_max) =
+            (partial.cap.is_some(), partial.with_snapshots, partial.changes_max);
         if is_cut_short {
             rare!("gateway: a frame is cut short");
         }
@@ -161,6 +179,38 @@ impl Stream {
             self.discard_draft();
             self.begin_frame(changes, request, workbench)
         })
+    }
+
+    /// Goes on with the survey of a frame that is cut short, if `partial` is one, and otherwise or failing that of a whole one.
+    fn continue_survey<'a>(
+        &self,
+        partial: &mut PartialSurvey,
+        request: &Request<'a>,
+    ) -> Result<Survey<'a>, Lack> {
+        let Request { feeds, limits, .. } = *request;
+        // One anchor is the usual case, and is never worth a second turn.
+        let slice = (self.anchor_count() > 1).then_some(request.slice);
+        partial.clock = SliceClock::new(slice);
+        if partial.cap.is_some() {
+            match self.survey(feeds, limits, partial) {
+                Err(Lack::Time) => return Err(Lack::Time),
+                // A shard that joins may need more of the others than the cap allows. Then the frame must be long.
+                Ok(short)
+                    if short.end.frontier != self.frontier && self.may_end_early(&short, feeds, limits) =>
+                {
+                    return Ok(short);
+                }
+                _ => {}
+            }
+            let (with_snapshots, changes_max) = (request.with_snapshots, partial.changes_max);
+            *partial = PartialSurvey {
+                with_snapshots,
+                changes_max,
+                clock: SliceClock::new(slice),
+                ..Default::default()
+            };
+        }
+        self.survey(feeds, limits, partial)
     }
 
     /// A lower limit on changes to start again with, if the rows are so large that a live query has outgrown the frame.

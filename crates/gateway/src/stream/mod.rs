@@ -11,7 +11,7 @@
 //! 3. `frame` writes each subscription's changes, and aims it anew.
 //!
 //! The rows that enter a result may be very many, so `scan` reads them a slice at a time, and the frame waits as a
-//! `draft` meanwhile. `top` does the same for a result with a limit, and `references` aims the queries that read their
+//! `draft` meanwhile. A survey of very many anchors waits as a `partial` one. `top` does the same for a result with a limit, and `references` aims the queries that read their
 //! keys from a column.
 
 mod area;
@@ -20,6 +20,7 @@ mod draft;
 mod follow;
 mod frame;
 mod owned;
+mod partial;
 mod references;
 mod scan;
 mod seal;
@@ -70,6 +71,8 @@ pub struct Stream {
     owes_frame: bool,
     /// The frame that is being written, if that takes more than one turn.
     suspended: Option<Box<draft::Suspended>>,
+    /// The survey for the next frame, if that takes more than one turn.
+    surveying: Option<Box<partial::PartialSurvey>>,
 }
 
 /// One subscription, and how its query is evaluated.
@@ -107,6 +110,8 @@ pub enum Lack {
     Rows(Vec<RowId>),
     /// A column names more rows than this subscription, or its connection, may follow.
     Room(SubscriptionId),
+    /// The turn's slice has ended in the middle of a survey, which the next turn continues.
+    Time,
 }
 
 impl Stream {
@@ -184,6 +189,7 @@ impl Stream {
 
     pub fn subscribe(&mut self, subscription: Subscription, mut plan: Plan) {
         plan.clear_aim();
+        self.surveying.take_if(|survey| survey.with_snapshots);
         for row in plan.anchors() {
             let search = self.searches.entry(row).or_insert(Search::Wanted);
             *search = if matches!(search, Search::Asked | Search::AskAgain) {
@@ -209,6 +215,7 @@ impl Stream {
         let take =
             |queries: &mut Vec<Query>| queries.extract_if(.., |query| query.subscription.id == id).next();
         let removed = take(&mut self.live).or_else(|| take(&mut self.starting))?;
+        self.surveying = None;
         if let Some(suspended) = &mut self.suspended {
             suspended.draft.remove(id);
         }
@@ -223,6 +230,11 @@ impl Stream {
         self.searches.retain(|row, _| uses(&self.starting, *row));
     }
 
+    /// Whether the survey for its next frame is waiting for another turn.
+    pub fn is_surveying(&self) -> bool {
+        self.surveying.is_some()
+    }
+
     /// The size of the frame that is being written, if there is one.
     pub fn draft_bytes(&self) -> Option<usize> {
         self.suspended.as_ref().map(|suspended| suspended.draft.bytes())
@@ -231,6 +243,7 @@ impl Stream {
     /// Its next frame is a snapshot of everything, no older than its last.
     pub fn reset(&mut self, why: Reset) {
         self.discard_draft();
+        self.surveying = None;
         for (shard, position) in std::mem::take(&mut self.frontier).iter() {
             self.floors.raise(shard, position);
         }
@@ -254,6 +267,7 @@ impl Stream {
     /// `found` is `None` if the search failed, or has gone stale.
     pub fn end_search(&mut self, row: RowId, found: Option<(ShardId, Position, bool)>) {
         for search in self.searches.get_mut(&row).into_iter().chain(self.named.get_mut(&row)) {
+            self.surveying.take_if(|survey| survey.with_snapshots && found.is_none());
             *search = match (found, &*search) {
                 (Some(_), Search::Found { .. }) => continue,
                 (Some((shard, position, exists)), Search::Asked) => Search::Found { shard, position, exists },

@@ -7,6 +7,7 @@
 
 use super::cut::Cut;
 use super::follow::{Anchor, Whereabouts};
+use super::partial::PartialSurvey;
 use super::section::Section;
 use super::survey::{Survey, anchor_from, index_of};
 use super::{Lack, Query, Search, Stream};
@@ -79,7 +80,8 @@ impl Stream {
     pub(super) fn may_end_early(&self, short: &Survey, feeds: &Feeds, limits: &Limits) -> bool {
         let keeps_aims = |survey: &Survey| survey.next.0.is_empty();
         self.live.iter().all(|query| !query.plan.has_references)
-            || keeps_aims(short) && self.survey(feeds, limits, false, None).is_ok_and(|it| keeps_aims(&it))
+            || keeps_aims(short)
+                && self.survey(feeds, limits, &mut PartialSurvey::default()).is_ok_and(|it| keeps_aims(&it))
     }
 
     /// Searches for the rows of a `Lack::Rows`, as far as `may_search` allows for each new one.

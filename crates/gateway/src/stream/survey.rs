@@ -4,6 +4,7 @@ use super::area::Lens;
 use super::cut::{Cut, counted_marks};
 use super::follow::{Anchor, Trace, Whereabouts, point_of};
 use super::owned::{Belongings, Owner};
+use super::partial::{Attempt, PartialSurvey, SliceClock};
 use super::references::NextPlans;
 use super::shared::SharedLogs;
 use super::wants::Reads;
@@ -12,7 +13,7 @@ use crate::Limits;
 use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Event, Mark, Spot};
 use crate::plan::{Plan, Scope, Selection};
-use crate::work::Step;
+use crate::work::{Step, Work};
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
@@ -43,55 +44,86 @@ pub fn index_of(anchors: &[Anchor], row: RowId) -> usize {
 }
 
 impl Stream {
+    /// Goes on with a survey. After `Lack::Time` it may be called again with the same `partial`, as long as the stream
+    /// has not changed.
     pub(super) fn survey<'a>(
         &self,
         feeds: &'a Feeds,
         limits: &Limits,
-        with_snapshots: bool,
-        cap: Option<Stamp>,
+        partial: &mut PartialSurvey,
     ) -> Result<Survey<'a>, Lack> {
-        let mut lowest = self.frontier.clone();
-        let mut joining = Vec::new();
-        if with_snapshots {
-            for (row, shard, position) in self.found() {
+        if !partial.has_searches {
+            self.join_found_shards(partial, &feeds.work)?;
+        }
+        self.check_mirrors(feeds)?;
+        let PartialSurvey { with_snapshots, cap, clock, lowest, joining, joined, attempt, .. } = partial;
+        loop {
+            let resumed = attempt.as_ref().and_then(|Attempt { end: (frontier, held_by), .. }| {
+                Cut::exactly(feeds, frontier).map(|cut| cut.held_back_by(*held_by))
+            });
+            let end = match resumed {
+                Some(end) => end,
+                None => {
+                    *attempt = None;
+                    clock.admit(&feeds.work, 2 * lowest.len())?;
+                    // Those that have joined are asked for too, or their mirrors would be dropped while the rest come.
+                    if !joining.iter().all(|want| feeds.has(want)) {
+                        return Err(Lack::Shards(std::mem::take(joining)));
+                    }
+                    for &Want { shard, .. } in &joining[std::mem::replace(joined, joining.len())..] {
+                        lowest.raise(shard, self.floors.get(shard).unwrap_or_default());
+                    }
+                    if *with_snapshots {
+                        let answered = self.answered.iter().filter(|(shard, _)| lowest.contains(*shard));
+                        answered
+                            .collect::<Vec<_>>()
+                            .into_iter()
+                            .for_each(|(shard, at)| lowest.raise(shard, at));
+                    }
+                    feeds.work.add(Step::Lookup, lowest.len());
+                    Cut::latest(feeds, &self.frontier, lowest, *cap)?
+                }
+            };
+            let mut survey = Survey::to(end, &self.frontier);
+            let this = attempt.get_or_insert_default();
+            survey.anchors = std::mem::take(&mut this.anchors);
+            match self.complete(&mut survey, this, clock, *with_snapshots, limits, &feeds.world().grid) {
+                Ok(()) => return Ok(survey),
+                Err(Lack::Shards(mut more)) => {
+                    merge(&mut more);
+                    joining.extend(more);
+                    *attempt = None;
+                }
+                Err(lack) => {
+                    (this.end, this.anchors) = ((survey.end.frontier, survey.end.held_by), survey.anchors);
+                    return Err(lack);
+                }
+            }
+        }
+    }
+
+    /// Begins a survey with the stream's frontier, and the shards in which the new anchors were found.
+    fn join_found_shards(&self, partial: &mut PartialSurvey, work: &Work) -> Result<(), Lack> {
+        let PartialSurvey { with_snapshots, clock, next_search, lowest, joining, .. } = partial;
+        if joining.is_empty() {
+            lowest.clone_from(&self.frontier);
+        }
+        if *with_snapshots {
+            for (&row, search) in self.searches.range(*next_search..) {
+                let Search::Found { shard, position, .. } = *search else { continue };
+                *next_search = row;
+                clock.admit(work, 2)?;
+                work.add(Step::Lookup, 2);
                 lowest.raise(shard, position);
                 let selections = self.starting.iter().flat_map(|query| &query.plan.selections);
                 let anchored = selections.filter(|selection| selection.anchors().binary_search(&row).is_ok());
                 let sieve = anchored.fold(Sieve::of_row(row), |sieve, selection| sieve | selection.sieve());
                 joining.push(Want { shard, since: Some(Since::Position(position)), sieve });
             }
+            merge(joining);
         }
-        feeds.work.add(Step::Lookup, lowest.len() + 2 * joining.len());
-        merge(&mut joining);
-        self.check_mirrors(feeds)?;
-        let mut joined = 0;
-        loop {
-            // Those that have joined are asked for too, or their mirrors would be dropped while the rest come.
-            if !joining[joined..].iter().all(|want| feeds.has(want)) {
-                return Err(Lack::Shards(joining));
-            }
-            for &Want { shard, .. } in &joining[joined..] {
-                lowest.raise(shard, self.floors.get(shard).unwrap_or_default());
-            }
-            joined = joining.len();
-            if with_snapshots {
-                let answered =
-                    self.answered.iter().filter(|(shard, _)| lowest.contains(*shard)).collect::<Vec<_>>();
-                answered.into_iter().for_each(|(shard, position)| lowest.raise(shard, position));
-            }
-            match self.survey_to(
-                Cut::latest(feeds, &self.frontier, &lowest, cap)?,
-                with_snapshots,
-                limits,
-                &feeds.world().grid,
-            ) {
-                Err(Lack::Shards(mut more)) => {
-                    merge(&mut more);
-                    joining.extend(more);
-                }
-                done => return done,
-            }
-        }
+        partial.has_searches = true;
+        Ok(())
     }
 
     /// Whether history reaches back to the stream's frontier.
@@ -110,40 +142,34 @@ impl Stream {
         Ok(())
     }
 
-    fn survey_to<'a>(
+    /// Fills in a survey whose end has been chosen.
+    fn complete(
         &self,
-        end: Cut<'a>,
+        survey: &mut Survey,
+        attempt: &mut Attempt,
+        clock: &mut SliceClock,
         with_snapshots: bool,
         limits: &Limits,
         grid: &Grid,
-    ) -> Result<Survey<'a>, Lack> {
-        let mut survey = Survey {
-            start: end.back_to(&self.frontier),
-            frontier: end.frontier.clone(),
-            end,
-            may_shrink: false,
-            anchors: self.anchors.clone(),
-            paths: SmallVec::new(),
-            belongings: Vec::new(),
-            next: NextPlans::default(),
-        };
-        survey.end.work.add(Step::Lookup, self.anchors.len() + self.live.len());
-        let mut missing = Vec::new();
-        for anchor in &mut survey.anchors {
-            let trace = Trace::from(&self.frontier, anchor.row, anchor.whereabouts, grid);
-            survey.paths.extend(gather(advance(anchor, trace, &survey.end, grid), &mut missing)?);
+    ) -> Result<(), Lack> {
+        let followed_earlier = attempt.followed;
+        self.follow_anchors(survey, attempt, clock, grid)?;
+        if with_snapshots && !attempt.has_searches {
+            self.add_anchors(survey, attempt, clock, grid)?;
         }
-        if with_snapshots && missing.is_empty() {
-            self.add_anchors(&mut survey, grid, &mut missing)?;
+        if !attempt.missing.is_empty() {
+            return Err(Lack::Shards(std::mem::take(&mut attempt.missing)));
         }
-        if !missing.is_empty() {
-            return Err(Lack::Shards(missing));
+        if followed_earlier > 0 {
+            self.find_paths_again(survey, followed_earlier, &attempt.changed, grid)?;
         }
         let queries = self.live.iter().chain(if with_snapshots { &self.starting[..] } else { &[] });
-        let next = match queries.clone().any(|query| query.plan.has_references) {
-            true => self.resolve_references(queries.clone(), &mut survey, limits, grid)?,
-            false => NextPlans::default(),
-        };
+        if queries.clone().any(|query| query.plan.has_references) {
+            // It changes the anchors, so it cannot be repeated in a later turn.
+            clock.slice = None;
+            survey.next = self.resolve_references(queries.clone(), survey, limits, grid)?;
+        }
+        let next = std::mem::take(&mut survey.next);
         for (selection, then) in
             self.live.iter().flat_map(|it| it.plan.selections.iter().zip(&next.of(it).selections))
         {
@@ -159,34 +185,105 @@ impl Stream {
             && next.0.is_empty()
             && survey.frontier.len() == self.frontier.len();
         let plans = queries.map(|query| next.of(query));
-        if with_snapshots || self.may_shrink || !is_settled {
+        let (work, size) = (survey.end.work, survey.anchors.len() + survey.end.frontier.len());
+        if let Some(chosen) = attempt.chosen.take() {
+            (survey.frontier, survey.may_shrink) = chosen;
+        } else if with_snapshots || self.may_shrink || !is_settled {
+            clock.admit(work, size)?;
             survey.choose_shards(plans.clone(), grid)?;
         }
         if survey.end.iter().any(|(mirror, _)| mirror.sieve != Sieve::ALL) {
-            survey.end.work.add(Step::Lookup, survey.anchors.len() + survey.end.frontier.len());
-            let old = Reads::new(self.live.iter().map(|query| &query.plan), &self.anchors, grid);
-            let new = Reads::new(plans, &survey.anchors, grid);
-            for (mirror, _) in survey.end.iter().filter(|(mirror, _)| mirror.sieve != Sieve::ALL) {
-                let (shard, sieve) = (mirror.shard, old.sieve(mirror.shard) | new.sieve(mirror.shard));
-                missing.extend((!mirror.sieve.includes(sieve)).then_some(Want { shard, since: None, sieve }));
+            attempt.chosen = Some((survey.frontier.clone(), survey.may_shrink));
+            if attempt.sieves.is_none() {
+                clock.admit(work, size)?;
+                work.add(Step::Lookup, size);
+                let old = Reads::new(self.live.iter().map(|query| &query.plan), &self.anchors, grid);
+                let new = Reads::new(plans, &survey.anchors, grid);
+                attempt.sieves =
+                    Some(survey.end.frontier.shards().map(|it| old.sieve(it) | new.sieve(it)).collect());
             }
+            // The mirrors are checked in the turn that begins to read them, since one may have been replaced meanwhile.
+            clock.admit(work, 1)?;
+            let read = survey.end.iter().zip(attempt.sieves.iter().flatten());
+            let lacking = read.filter(|((mirror, _), sieve)| !mirror.sieve.includes(**sieve));
+            attempt.missing.extend(lacking.map(|((it, _), &sieve)| Want {
+                shard: it.shard,
+                since: None,
+                sieve,
+            }));
         }
         survey.next = next;
-        if missing.is_empty() { Ok(survey) } else { Err(Lack::Shards(missing)) }
+        if attempt.missing.is_empty() {
+            Ok(())
+        } else {
+            Err(Lack::Shards(std::mem::take(&mut attempt.missing)))
+        }
+    }
+
+    /// Follows the stream's own anchors to the survey's end.
+    fn follow_anchors(
+        &self,
+        survey: &mut Survey,
+        attempt: &mut Attempt,
+        clock: &mut SliceClock,
+        grid: &Grid,
+    ) -> Result<(), Lack> {
+        survey.end.work.add(Step::Lookup, self.live.len());
+        for &(mut anchor) in &self.anchors[attempt.followed..] {
+            clock.admit(survey.end.work, 1)?;
+            survey.end.work.add(Step::Lookup, 1);
+            let trace = Trace::from(&self.frontier, anchor.row, anchor.whereabouts, grid);
+            let path = gather(advance(&mut anchor, trace, &survey.end, grid), &mut attempt.missing)?
+                .unwrap_or_default();
+            attempt.changed.extend((!path.is_empty()).then_some(attempt.followed));
+            attempt.followed += 1;
+            survey.anchors.push(anchor);
+            survey.paths.push(path);
+        }
+        Ok(())
+    }
+
+    /// Puts the paths of the first `count` anchors before the others. They were followed in earlier turns, and a path
+    /// refers to the mirrors, so it cannot be kept.
+    fn find_paths_again(
+        &self,
+        survey: &mut Survey,
+        count: usize,
+        changed: &[usize],
+        grid: &Grid,
+    ) -> Result<(), Lack> {
+        survey.end.work.add(Step::Point, count);
+        survey.paths.insert_many(0, std::iter::repeat_n(Path::new(), count));
+        for &index in changed.iter().take_while(|index| **index < count) {
+            let mut anchor = self.anchors[index];
+            let trace = Trace::from(&self.frontier, anchor.row, anchor.whereabouts, grid);
+            survey.paths[index] = advance(&mut anchor, trace, &survey.end, grid)?;
+        }
+        Ok(())
     }
 
     /// Follows each new anchor from where it was found.
-    fn add_anchors(&self, survey: &mut Survey, grid: &Grid, missing: &mut Vec<Want>) -> Result<(), Lack> {
-        survey.end.work.add(Step::Lookup, 2 * self.searches.len());
-        for (&row, search) in &self.searches {
+    fn add_anchors(
+        &self,
+        survey: &mut Survey,
+        attempt: &mut Attempt,
+        clock: &mut SliceClock,
+        grid: &Grid,
+    ) -> Result<(), Lack> {
+        for (&row, search) in self.searches.range(attempt.next_search..) {
             let Search::Found { shard, position, exists } = *search else {
                 unreachable!("snapshots wait for searches")
             };
+            attempt.next_search = row;
+            clock.admit(survey.end.work, 2)?;
+            survey.end.work.add(Step::Lookup, 2);
             let Err(index) = survey.anchors.binary_search_by_key(&row, |anchor| anchor.row) else { continue };
-            if let Some(anchor) = anchor_from(row, (shard, position, exists), &survey.end, grid, missing)? {
+            let found = (shard, position, exists);
+            if let Some(anchor) = anchor_from(row, found, &survey.end, grid, &mut attempt.missing)? {
                 survey.anchors.insert(index, anchor);
             }
         }
+        attempt.has_searches = true;
         Ok(())
     }
 
@@ -309,6 +406,20 @@ impl Query {
 }
 
 impl<'a> Survey<'a> {
+    /// A survey of the frame from `start` to `end`, which has found nothing yet.
+    fn to(end: Cut<'a>, start: &Frontier) -> Self {
+        Self {
+            start: end.back_to(start),
+            frontier: end.frontier.clone(),
+            end,
+            may_shrink: false,
+            anchors: SmallVec::new(),
+            paths: SmallVec::new(),
+            belongings: Vec::new(),
+            next: NextPlans::default(),
+        }
+    }
+
     pub fn belongings_of(&self, selection: &Selection) -> Option<&Belongings<'a>> {
         self.belongings
             .iter()

@@ -138,15 +138,11 @@ impl World {
     }
 
     fn assert_honest_client_was_served(&self) {
-        self.assert_honest_client_was_served_within(POLL_WORK_MAX);
-    }
-
-    fn assert_honest_client_was_served_within(&self, poll_work_max: Duration) {
         // A poll serves one lane, so a change may wait for as many polls as there are lanes, or for the shortest tick.
         let (unseen, work) = self.worst;
         let lanes = self.rig.gateway.metrics().connections.div_ceil(32) as usize;
         assert!(
-            unseen <= lanes + 4 && work <= poll_work_max,
+            unseen <= lanes + 4 && work <= POLL_WORK_MAX,
             "{unseen} changes waited, and a poll took {work:?}"
         );
     }
@@ -337,8 +333,7 @@ fn as_many_absent_keys_as_the_limits_allow_can_be_followed() {
     let metrics = world.rig.gateway.metrics();
     assert_eq!(metrics.pictures, metrics.mirrors, "each home is fetched once");
     assert!(world.most_searches_a_poll <= 64, "{} searches at once", world.most_searches_a_poll);
-    // A snapshot by keys is not written in slices, whether the keys have rows or not.
-    world.assert_honest_client_was_served_within(5 * POLL_WORK_MAX);
+    world.assert_honest_client_was_served();
 }
 
 #[test]

@@ -301,7 +301,7 @@ async fn a_large_snapshot_in_json_is_transcoded_a_slice_at_a_time_and_what_follo
         let args = json!({ "min": { "x": 0, "y": 0 }, "max": { "x": 99, "y": 99 }, "kinds": ["chat"] });
         json!({ "type": "subscribe", "id": id, "query": "city", "args": args })
     };
-    let mut socket = TcpStream::connect(cluster.gateways[0].address).await.unwrap();
+    let mut socket = tokio::net::TcpStream::connect(cluster.gateways[0].address).await.unwrap();
     let mut request = websocket::request("gateway", json::SUBPROTOCOL, [0; 16]).into_bytes();
     for message in [json!({ "type": "hello" }), city(1), city(2)] {
         websocket::put_frame(Opcode::Text, Some([0; 4]), message.to_string().as_bytes(), &mut request);

@@ -1,0 +1,84 @@
+//! What a survey has found so far, so that one of thousands of anchors can be spread over several turns.
+//!
+//! A survey fixes its end first. What it then learns of an anchor stays true however the mirrors move on, so it can be
+//! kept without a reference to them. Like a draft, it can be discarded at any time.
+
+use super::Lack;
+use super::follow::Anchor;
+use crate::feeds::Want;
+use crate::work::{Step, Work};
+use smallvec::SmallVec;
+use std::time::Duration;
+use zonedb_model::{Frontier, RowId, ShardId, Sieve, Stamp, rare};
+
+/// A survey that may not be finished.
+#[derive(Default)]
+pub struct PartialSurvey {
+    /// Whether the frame has the snapshots of the starting subscriptions.
+    pub with_snapshots: bool,
+    /// The frame has no transaction stamped after this, as far as consistency allows.
+    pub cap: Option<Stamp>,
+    /// The limit on changes that `cap` comes from.
+    pub changes_max: usize,
+    pub clock: SliceClock,
+    /// The first search whose shard has yet to be put in `joining`.
+    pub next_search: RowId,
+    /// Whether all of them have been.
+    pub has_searches: bool,
+    /// The positions below which the frame must not end.
+    pub lowest: Frontier,
+    /// The shards that join the frame, and how many of them are in `lowest`.
+    pub joining: Vec<Want>,
+    pub joined: usize,
+    /// It starts again whenever further shards join.
+    pub attempt: Option<Attempt>,
+}
+
+/// What is known of one candidate for the frame's end.
+#[derive(Default)]
+pub struct Attempt {
+    /// The end, with the shard that held it back. It is set only between turns.
+    pub end: (Frontier, Option<ShardId>),
+    /// The anchors that have been followed to the end.
+    pub anchors: SmallVec<[Anchor; 1]>,
+    /// How many of the stream's own anchors are among them, and the indexes of those that change in the frame.
+    pub followed: usize,
+    pub changed: SmallVec<[usize; 2]>,
+    /// The first search whose row has yet to be followed, and whether all have been.
+    pub next_search: RowId,
+    pub has_searches: bool,
+    /// The shards that the anchors have led to, and that the end lacks.
+    pub missing: Vec<Want>,
+    /// The stream's next frontier, and whether that may shrink.
+    pub chosen: Option<(Frontier, bool)>,
+    /// What the frame reads in each shard of the end.
+    pub sieves: Option<SmallVec<[Sieve; 4]>>,
+}
+
+/// Decides where a survey stops for this turn.
+#[derive(Default)]
+pub struct SliceClock {
+    /// `None` if the survey must be finished in this turn.
+    pub slice: Option<Duration>,
+    has_advanced: bool,
+}
+
+impl SliceClock {
+    /// For a turn that may take about `slice`.
+    pub fn new(slice: Option<Duration>) -> Self {
+        Self { slice, has_advanced: false }
+    }
+
+    /// Call it before a step of this many lookups. It fails unless the step fits the slice, or is the turn's first.
+    #[inline]
+    pub fn admit(&mut self, work: &Work, lookups: usize) -> Result<(), Lack> {
+        if let Some(slice) = self.slice
+            && std::mem::replace(&mut self.has_advanced, true)
+            && work.spent() + Step::Lookup.times(lookups) > slice
+        {
+            rare!("gateway: a survey is continued in a later turn");
+            return Err(Lack::Time);
+        }
+        Ok(())
+    }
+}
