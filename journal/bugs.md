@@ -237,3 +237,4 @@
 | A node that had never heard of a gateway ended its leases after 3 s (C10) | Reading the code | `a_node_that_has_never_heard_of_a_gateway_waits_as_long_for_it_as_for_any_other` |
 | A gateway that was cut off together with one node kept its players for ever, while the rest of the cluster ran their `onDisconnect` (C10) | Reading the code | `a_gateway_that_nobody_vouches_for_keeps_a_player_only_while_the_player_s_shard_confirms_it` |
 | An edge learnt of new gateways only from those that it was using. When the last of them was cut off, it closed its clients, although a restarted gateway had been usable for 2 s (L4) | The simulator, seed 59192 | `an_edge_finds_a_new_gateway_that_its_only_gateway_has_never_heard_of` |
+| The checker demanded that a frontier have the shard of every row that an owner owns, also of tables that the query does not read (R2). It was wrong only once an owner had rows of two tables | The simulator, seed 225 of `--focus kicks` | `roles_kicks_and_bans_pass` |

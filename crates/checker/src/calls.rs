@@ -95,7 +95,12 @@ pub fn read<'h>(history: &'h History, client: &Transcript) -> Vec<CallStory<'h>>
                 calls.values_mut().for_each(|call| call.hindered |= call.answers.is_empty());
             }
             Event::Expects { number, result } => calls.entry(number).or_default().expected = Some(result),
-            Event::NamedArguments(..) | Event::Skimmed(..) | Event::Holds(..) | Event::LinkFull(..) => {}
+            Event::NamedArguments(..)
+            | Event::Skimmed(..)
+            | Event::Holds(..)
+            | Event::LinkFull(..)
+            | Event::Roles(_)
+            | Event::Kicks { .. } => {}
         }
     }
     for runs in history.runs_of(client.caller, client.session).chunk_by(|one, other| one.call == other.call) {

@@ -167,7 +167,7 @@ impl<'h> Stream<'h> {
                 Event::Slow(slow) => stream.fast_since = (!slow).then(|| stream.fast_since.unwrap_or(now)),
                 Event::LinkFull(from, until) => stream.link_full.push((from, until)),
                 Event::NamedArguments(id, args) => _ = stream.named_arguments.insert(id, args),
-                Event::Reported { .. } | Event::Expects { .. } => {}
+                Event::Reported { .. } | Event::Expects { .. } | Event::Roles(_) | Event::Kicks { .. } => {}
             }
         }
         stream

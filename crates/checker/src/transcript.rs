@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
+use std::time::Duration;
 use zonedb_model::{Key, Moment, Row, SessionId, Value, codec};
 use zonedb_protocol::{Answer, ClientMessage, Frame, Op, Ops, Section, ServerMessage, SubscriptionId};
 
@@ -47,6 +48,14 @@ pub enum Event<'a> {
     },
     /// A subscription's arguments, under the names that the application gave them. They hold whatever is published later.
     NamedArguments(SubscriptionId, Vec<(String, Value)>),
+    /// The roles that its credential has from now on.
+    Roles(Vec<String>),
+    /// If the call that it is now making commits, that kicks `player`, and the game keeps that player out for `ban`.
+    Kicks {
+        number: u64,
+        player: Key,
+        ban: Duration,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Who may do and see what: a caller's claims, the rules that a game declares, and kicks.
 
+use crate::planted::Bug;
 use crate::schema::{Extension, Schema};
 use crate::{Key, Stamp};
 use serde::{Deserialize, Serialize};
@@ -73,7 +74,6 @@ impl Schema {
     /// The game's rules of access.
     pub fn access(&self) -> &Rules {
         for extension in &self.extensions {
-            #[allow(irrefutable_let_patterns, reason = "there will be other extensions")]
             if let Extension::Access(rules) = extension {
                 return rules;
             }
@@ -84,6 +84,7 @@ impl Schema {
 
 fn check(requirements: &[Requirement], name: &str, claims: &Claims) -> Result<(), String> {
     match requirements.iter().find(|requirement| requirement.name == name) {
+        _ if Bug::IgnoreRequiredRoles.is_planted() => Ok(()),
         Some(Requirement { roles, .. }) if !roles.iter().any(|role| claims.has_role(role)) => {
             Err(format!("`{name}` requires the role `{}`", roles.join("` or `")))
         }

@@ -74,6 +74,14 @@ pub enum Bug {
     ForgetEventsInNewMirror,
     /// A restore takes a cut in which a sender has forgotten an envelope that its receiver has not taken.
     CutIgnoresAcks,
+    /// A call or query that requires a role takes any caller.
+    IgnoreRequiredRoles,
+    /// A gateway welcomes a client without waiting for `onAdmit`.
+    WelcomeBeforeAdmission,
+    /// A writer sends a kick once, whether or not gateways acknowledge it.
+    SendKickOnce,
+    /// A kick also ends connections that were admitted after it.
+    KickLaterConnections,
 }
 
 #[cfg(feature = "planted")]
@@ -82,7 +90,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 38] = [
+    pub const ALL: [Self; 42] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -121,6 +129,10 @@ impl Bug {
         Self::LogEventWhereEmitted,
         Self::ForgetEventsInNewMirror,
         Self::CutIgnoresAcks,
+        Self::IgnoreRequiredRoles,
+        Self::WelcomeBeforeAdmission,
+        Self::SendKickOnce,
+        Self::KickLaterConnections,
     ];
 
     #[cfg(not(feature = "planted"))]

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use zonedb_model::access::{Kick, KickId};
 use zonedb_model::logic::Entry;
 use zonedb_model::map::LEASE;
+use zonedb_model::planted::Bug;
 use zonedb_model::request::Presence;
 use zonedb_model::{Cells, RowId, SessionId, Timestamp, rare};
 
@@ -34,7 +35,7 @@ pub struct PendingKick {
 impl PendingKick {
     /// Whether a gateway has yet to acknowledge it.
     pub fn is_undelivered(&self, gateways: &dyn Gateways) -> bool {
-        !gateways.have_all_acknowledged(self.kick.id)
+        !gateways.have_all_acknowledged(self.kick.id) && !Bug::SendKickOnce.is_planted()
     }
 
     /// Whether it can be forgotten. The clock that dated it may have been far ahead.

@@ -48,9 +48,11 @@ impl Absences {
 impl Sim {
     /// Each `onDisconnect` needs an absence that was not yet over at that player's previous `onDisconnect`.
     ///
-    /// A publish that changes the hooks' table also ends leases, so only the game with fixed hooks is checked.
+    /// A publish that changes the hooks' table also ends leases, so only the games with fixed hooks are checked.
     pub fn check_absences(&self) -> Result<(), String> {
-        if self.scenario.edition != Edition::Extended || self.scenario.clock_error > CLOCK_ERROR_MAX {
+        if !matches!(self.scenario.edition, Edition::Extended | Edition::Guarded)
+            || self.scenario.clock_error > CLOCK_ERROR_MAX
+        {
             return Ok(());
         }
         let batches = self.auditor.logs.iter().flat_map(|log| &log.batches);

@@ -3,6 +3,7 @@
 use crate::agenda::Event;
 use crate::bot::Bot;
 use crate::dice::{Dice, millis};
+use crate::game::Edition;
 use crate::scenario::Scenario;
 use crate::sim::{EPOCH, NEVER, Phase, Sim, trace};
 use crate::sockets::{Downward, Upward, url};
@@ -16,6 +17,8 @@ pub struct Client {
     pub core: Core,
     pub caller: Key,
     pub bot: Bot,
+    /// Its credential has the role `gm`.
+    is_master: bool,
     pub transcript: Transcript,
     /// The connections that it has dialled and not closed, and the one of them on which it sends.
     pub sockets: Vec<usize>,
@@ -48,15 +51,24 @@ impl Client {
         config.backoff_limit = millis(dice.pick(&[400, 3_000]));
         config.call_limit = millis(dice.pick(&[2_000, 60_000, 60_000]));
         config.attempts_at_once = dice.pick(&[1, config.attempts_at_once]);
+        let is_master = scenario.edition == Edition::Guarded && dice.chance(0.6);
+        if is_master {
+            config.credential += " gm";
+        }
         let mut core = Core::new(config);
+        let mut transcript = Transcript::new(caller, core.session(), Detail::Everything);
+        if is_master {
+            transcript.push(Moment(0), &checker::Event::Roles(vec!["gm".into()]));
+        }
         if dice.chance(0.05) {
             visit_another_history(&mut core, caller, scenario);
         }
         Self {
-            transcript: Transcript::new(caller, core.session(), Detail::Everything),
+            transcript,
             core,
             caller,
             bot: Bot::new(scenario, dice),
+            is_master,
             sockets: Vec::new(),
             connection: None,
             wake: NEVER,
@@ -199,6 +211,20 @@ impl Sim {
                 if error.code == ErrorCode::BadArguments && client.bot.may_lose_a_parameter.contains(&id) =>
             {
                 client.bot.subscriptions.retain(|other| *other != id)
+            }
+            client::Event::SubscriptionFailed { id, ref error }
+                if error.code == ErrorCode::Forbidden
+                    || error.code == ErrorCode::Unauthorized && !client.is_master =>
+            {
+                client.bot.subscriptions.retain(|other| *other != id)
+            }
+            // The checker judges whether it deserved that. The player starts its program again.
+            client::Event::Stopped(ref error) if error.code == ErrorCode::Forbidden => {
+                while let Some(event) = self.clients[index].core.next_event() {
+                    self.on_client_event(index, event);
+                }
+                self.start_session(index);
+                self.clients[index].away_until = self.now + self.dice.up_to(millis(600));
             }
             client::Event::Violation(_)
             | client::Event::Stopped(_)

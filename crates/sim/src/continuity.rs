@@ -12,9 +12,9 @@ use std::time::Duration;
 use zonedb_checker::ShardLog;
 use zonedb_gateway::Gateway;
 use zonedb_model::log::Change;
-use zonedb_model::map::GATEWAY_HOLD;
+use zonedb_model::map::{GATEWAY_HOLD, Map};
 use zonedb_model::{FastMap, GatewayId, Key, Moment, NodeId};
-use zonedb_protocol::ServerMessage;
+use zonedb_protocol::{ErrorCode, ServerMessage};
 
 /// A process or a link counts as healthy once its last fault has been over for this long.
 const SETTLED_AFTER: Duration = millis(1_000);
@@ -49,7 +49,8 @@ impl Fitness {
         if !core.is_ready() {
             self.unsettled_at = now;
         }
-        if has_hooks && !core.is_known_to_nodes() {
+        let has_admit_hook = core.map().is_some_and(|map| map.game.schema.access().has_admit_hook);
+        if has_hooks && !core.is_known_to_nodes() || has_admit_hook {
             self.unknown_at = now;
         }
         let Some(map) = core.map().filter(|map| map.version != self.map_version) else { return };
@@ -69,7 +70,9 @@ impl Sim {
         let may_redirect = matches!(host, Host::Gateway(_)) && self.scenario.edges.redirects;
         let must_learn_the_time = self.scenario.has_wrong_clocks()
             && matches!(message, ServerMessage::Goodbye(error) if error.message.contains("clocks differ"));
-        if may_redirect || must_learn_the_time {
+        let is_forbidden =
+            matches!(message, ServerMessage::Goodbye(error) if error.code == ErrorCode::Forbidden);
+        if may_redirect || must_learn_the_time || is_forbidden {
             return;
         }
         let caller = self.connections[id].caller;
@@ -114,7 +117,7 @@ impl Sim {
     }
 
     /// A gateway that is healthy and ready, has the newest game, is on the map, and has a good link to this edge.
-    /// One that some node may not know must also be able to reach the player's own shard.
+    /// One that some node may not know, or whose game has `onAdmit`, must also be able to reach the player's own shard.
     fn usable_gateway(&self, host: Host, edge: &Thread, player: Key) -> Option<Host> {
         let all =
             || self.gateways.iter().flat_map(|server| &server.threads).flat_map(|it| it.gateway.as_deref());
@@ -168,11 +171,35 @@ impl Sim {
             });
             changes.is_some_and(|(has_left, time)| !has_left || !is_calm(time))
         };
+        if map.game.schema.access().has_admit_hook && self.was_long_in_transit(map, player) {
+            return false;
+        }
         let mut logs = self
             .auditor
             .logs
             .iter()
             .filter(|log| log.shard == map.world.grid.home(player) || has_had_row(log));
         logs.all(|log| is_committing(log) && map.placement(log.shard).nodes().all(is_reachable))
+    }
+
+    /// Whether a move of the player's row has lately been held up. Meanwhile no shard could run `onAdmit` for it.
+    fn was_long_in_transit(&self, map: &Map, player: Key) -> bool {
+        let mut steps = Vec::new();
+        for (batch, (_, time)) in
+            self.auditor.logs.iter().flat_map(|log| log.batches.iter().zip(&log.commit_times))
+        {
+            for txn in batch.txns().flatten() {
+                let own = txn.changes.iter().filter(|it| {
+                    Some(it.row().table()) == map.game.schema.presence && it.row().key() == player
+                });
+                let moves = own.filter(|it| matches!(it, Change::Depart { .. } | Change::Arrive(_)));
+                steps.extend(moves.map(|it| (txn.stamp, *time, matches!(it, Change::Depart { .. }))));
+            }
+        }
+        steps.sort_unstable();
+        let ends = steps.iter().skip(1).map(|(_, time, _)| *time).chain([self.now]);
+        steps.iter().zip(ends).any(|(&(_, start, departs), end)| {
+            departs && end - start >= SETTLED_AFTER && self.now - end < GATEWAY_HOLD
+        })
     }
 }

@@ -20,6 +20,8 @@ pub enum Edition {
     Evolving(u8),
     /// The extended game with `ticking.ts`: ticks, repeating timers, a start hook and seeing over borders.
     Ticking,
+    /// The extended game with `guarded.ts`: roles, an `onAdmit` hook, kicks and bans.
+    Guarded,
 }
 
 const HOOKS: &str = "
@@ -42,6 +44,11 @@ impl Edition {
             LazyLock::new(|| sources(&(extended() + include_str!("ticking.ts"))).map(compile));
         if self == Self::Ticking {
             return &TICKING[usize::from(version.is_multiple_of(2))];
+        }
+        static GUARDED: LazyLock<[Arc<Game>; 2]> =
+            LazyLock::new(|| sources(&(extended() + HOOKS + include_str!("guarded.ts"))).map(compile));
+        if self == Self::Guarded {
+            return &GUARDED[usize::from(version.is_multiple_of(2))];
         }
         let Self::Evolving(sequence) = self else {
             return &PAIRS[usize::from(self == Self::Extended)][usize::from(version.is_multiple_of(2))];

@@ -12,6 +12,7 @@ use std::time::Duration;
 use zonedb_edge::{Edge, EdgeLinks, Input};
 use zonedb_gateway::hub::{BACKLOG_BYTES, Hub, News, Output};
 use zonedb_gateway::{Admitted, Config, Gateway, turn};
+use zonedb_model::access::Claims;
 use zonedb_model::map::GatewayEntry;
 use zonedb_model::{EdgeId, GatewayId, Key, Message, Moment, NodeId, Peer};
 
@@ -182,14 +183,12 @@ impl turn::Driver for Driver<'_> {
             }
             match input {
                 Input::Hello(id, edge, _, hello) => {
-                    let caller = Key(hello.credential.parse().expect("a credential is the player's key"));
-                    let admitted = Admitted {
-                        caller,
-                        is_guest: false,
-                        credential: None,
-                        claims: Default::default(),
-                        edge,
-                    };
+                    // A credential is the player's key and its roles, with spaces between them.
+                    let mut words = hello.credential.split(' ');
+                    let caller = Key(words.next().and_then(|key| key.parse().ok()).expect("it has a key"));
+                    let claims =
+                        Claims { roles: words.map(String::from).collect(), values: Vec::new() }.into();
+                    let admitted = Admitted { caller, is_guest: false, credential: None, claims, edge };
                     let wall = self.sim.server(self.host).process.wall(self.sim.now);
                     self.core().on_connect(now, wall, id, admitted, *hello);
                 }

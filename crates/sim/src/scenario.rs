@@ -34,6 +34,8 @@ pub enum Focus {
     Ticks,
     /// The world is backed up under faults. It is then restored, and runs on under new ones. No seed draws this.
     Backup,
+    /// Some sessions have a role, with which they kick and ban players.
+    Kicks,
 }
 
 #[derive(Clone, Debug)]
@@ -105,6 +107,7 @@ impl Scenario {
         let edition = match focus {
             Some(Focus::Publishes) => Edition::Evolving(dice.roll(0..SEQUENCES)),
             Some(Focus::Ticks) => Edition::Ticking,
+            Some(Focus::Kicks) => Edition::Guarded,
             Some(Focus::Moves) if dice.chance(0.3) => Edition::Driftmere,
             Some(Focus::Backup) | None if dice.chance(0.7) => Edition::Driftmere,
             _ => Edition::Extended,
@@ -194,6 +197,7 @@ impl Scenario {
             }
             Focus::Ticks => {}
             Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),
+            Focus::Kicks => self.deeds.push((Deed::Expel, 1)),
             Focus::Sessions => {
                 self.extra_sessions = dice.roll(15..=20);
                 self.deed_gap =

@@ -316,3 +316,37 @@ fn it_finds_an_event_that_is_logged_away_from_its_place() {
 fn it_finds_events_that_a_resume_leaves_out() {
     is_found(Bug::ForgetEventsInNewMirror, &["S2", "S4"]);
 }
+
+#[test]
+fn roles_kicks_and_bans_pass() {
+    let summary = all_pass_with(Some(Focus::Kicks), &Vec::from_iter(1..=100));
+    for path in [
+        "shard: a connection was refused",
+        "shard: a kick is repeated",
+        "shard: a kicked session tried to resume",
+        "gateway: a kick came before a connection's admission",
+    ] {
+        assert!(summary.rare[path].0 > 0, "{summary}");
+    }
+}
+
+#[test]
+fn it_finds_a_role_that_is_not_required() {
+    is_found_with(Some(Focus::Kicks), Bug::IgnoreRequiredRoles, &["committed without its role"]);
+    is_found_with(Some(Focus::Kicks), Bug::IgnoreRequiredRoles, &["was shown without its role"]);
+}
+
+#[test]
+fn it_finds_a_welcome_that_does_not_wait_for_the_hook() {
+    is_found_with(Some(Focus::Kicks), Bug::WelcomeBeforeAdmission, &["a banned player was welcomed"]);
+}
+
+#[test]
+fn it_finds_a_kick_that_is_not_repeated() {
+    is_found_with(Some(Focus::Kicks), Bug::SendKickOnce, &["outlived a kick"]);
+}
+
+#[test]
+fn it_finds_a_kick_that_hits_a_player_who_has_come_back() {
+    is_found_with(Some(Focus::Kicks), Bug::KickLaterConnections, &["no kick or ban concerned"]);
+}

@@ -15,8 +15,10 @@
 //! | `streams` | the changes in a frame | S1 to S7, C2, C4 |
 //! | `results` | the results after a frame | R1 to R5 |
 //! | `aims` | the results of queries with a limit, or aimed by a column | R6, R7 |
+//! | `access` | what clients could do with their roles, and after a kick | A1 to A3 |
 //! | `progress` | what was late or never came | L1 to L3 |
 
+mod access;
 mod accounts;
 mod aims;
 mod answers;
@@ -46,9 +48,11 @@ impl History {
     /// Audits the logs and checks these clients. Merge the verdicts of all parts of a run, and then `conclude`.
     pub fn check(&self, clients: &[Transcript]) -> Verdict {
         let of_clients = || clients.par_iter().with_max_len(1).map(|client| self.check_client(client));
-        let (logs, clients) =
+        let (logs, seen) =
             rayon::join(|| self.audit(), || of_clients().reduce(Verdict::default, Verdict::merge));
-        logs.merge(clients)
+        let mut verdict = logs.merge(seen);
+        access::check_kicks(self, clients, &mut verdict);
+        verdict
     }
 
     /// Holds the logs against themselves and the game's rules.
@@ -98,7 +102,9 @@ impl History {
     /// Holds one client's calls and frames against the logs.
     pub fn check_client(&self, client: &Transcript) -> Verdict {
         let mut verdict = Verdict::default();
-        for call in calls::read(self, client) {
+        let calls = calls::read(self, client);
+        access::a1_roles(self, client, &calls, &mut verdict);
+        for call in calls {
             answers::c1_answers(&call, &mut verdict);
             answers::c2_one_history(self, &call, &mut verdict);
             answers::c3_durable(self, &call, &mut verdict);

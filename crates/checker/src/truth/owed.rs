@@ -132,8 +132,9 @@ impl<'a> Reckoning<'a, '_> {
     }
 
     fn owner(&mut self, owner: RowId) {
-        let from = self.from;
-        from.owned_by(owner).for_each(|held| self.follow(held));
+        let (from, lens) = (self.from, self.lens);
+        let is_read = |held: &Held| lens.columns(held.version.id.table()).is_some();
+        from.owned_by(owner).filter(is_read).for_each(|held| self.follow(held));
         let mut shown = Vec::new();
         for (timeline, after, last) in self.spans().into_iter().chain(self.stays_elsewhere(owner)) {
             if self.lens.has_events {
@@ -158,7 +159,7 @@ impl<'a> Reckoning<'a, '_> {
                 timeline.owned_by(owner).filter(|version| after < version.from && version.from <= last);
             let near =
                 made.filter(|version| version.bound().is_none_or(|(to, _)| from.frontier.contains(to)));
-            shown.extend(near.map(|version| Held { timeline, version }));
+            shown.extend(near.map(|version| Held { timeline, version }).filter(is_read));
         }
         shown.sort_by_key(Held::stamp);
         for held in shown {

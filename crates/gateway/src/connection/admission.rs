@@ -7,6 +7,7 @@ use super::{Connection, Farewell};
 use crate::context::Context;
 use std::sync::Arc;
 use zonedb_model::access::{Claims, Kick};
+use zonedb_model::planted::Bug;
 use zonedb_model::request::Outcome;
 use zonedb_model::{Stamp, rare};
 use zonedb_protocol::{Error, ErrorCode};
@@ -25,7 +26,8 @@ pub struct Access {
 impl Access {
     pub fn new(cx: &Context, claims: Arc<Claims>) -> Self {
         let rules = cx.schema.access();
-        let admitted = (!rules.has_admit_hook).then_some(Stamp(0));
+        let admitted =
+            (!rules.has_admit_hook || Bug::WelcomeBeforeAdmission.is_planted()).then_some(Stamp(0));
         Self { readable: rules.readable(&claims), claims, admitted, early_kick: None }
     }
 
@@ -62,7 +64,7 @@ impl Connection {
     /// Takes a kick of this connection's player. On `Err` the connection is to be closed.
     pub fn on_kick(&mut self, cx: &mut Context, kick: &Kick) -> Result<(), Farewell> {
         match self.access.admitted {
-            Some(admitted) if admitted <= kick.id.stamp => {
+            Some(admitted) if admitted <= kick.id.stamp || Bug::KickLaterConnections.is_planted() => {
                 cx.metrics.kicks += 1;
                 return Err(self.forbid(cx, kick.reason.clone()));
             }

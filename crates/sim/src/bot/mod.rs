@@ -5,8 +5,8 @@ mod ordered;
 
 use crate::agenda::Event;
 use crate::clients::Client;
-use crate::dice::Dice;
-use crate::game::Edition::{self, Evolving, Extended};
+use crate::dice::{Dice, millis};
+use crate::game::Edition::{self, Evolving, Extended, Guarded};
 use crate::scenario::Scenario;
 use crate::sim::{Phase, Sim};
 use zonedb_checker::{Event as Recorded, Transcript};
@@ -81,6 +81,8 @@ deeds! {
     Mark: 20 in Evolving(_),
     /// Sends a message and sets a timer, whose handler's parameters change between revisions.
     Relay: 5 in Evolving(_),
+    /// Kicks a player, and may ban it for a while. It requires a role.
+    Expel: 1 in Guarded,
 }
 
 /// What a bot goes by, besides its own client.
@@ -191,7 +193,11 @@ impl Bot {
                 let expected = args.last().filter(|_| name == "borrow").cloned();
                 (name.into(), Cells::numbered(args), expected)
             });
+            let int = |param| args.get(ColumnId(param)).and_then(|value| value.as_int()).unwrap_or(0) as u64;
+            let kick = (deed == Deed::Expel).then(|| (Key(int(0)), millis(int(1))));
             let number = core.call(now, name, args).expect("a run has fewer calls than a client may queue");
+            kick.into_iter()
+                .for_each(|(player, ban)| transcript.push(now, &Recorded::Kicks { number, player, ban }));
             self.respawns.extend((deed == Deed::Respawn).then_some(number));
             expected
                 .into_iter()
@@ -216,6 +222,7 @@ impl Bot {
         let (name, args) = match dice.roll(0..10) {
             _ if scenario.edition == Edition::Driftmere => query(scenario, dice),
             0 if scenario.bulk.is_some() => ("treasury", Cells::numbered([Value::Int(dice.roll(1..=2))])),
+            3 | 4 if scenario.edition == Guarded => ("oversee", Cells::numbered([player(scenario, dice)])),
             1 => ("treasury", Cells::numbered([vault(core, around, dice)])),
             2 => (
                 "track",
@@ -274,6 +281,10 @@ impl Bot {
             Deed::Drop => ("drop", vec![carried(dice)?]),
             Deed::Give => ("give", vec![player(scenario, dice), Value::Int(dice.roll(1..200))]),
             Deed::Resubscribe | Deed::Echo | Deed::Mark => return None,
+            Deed::Expel => {
+                let ban = Value::Int(dice.pick(&[0, 0, 1_000, 2_500]));
+                ("expel", vec![player(scenario, dice), ban, Value::Point(anywhere(grid, dice))])
+            }
             Deed::Relay => ("relay", vec![player(scenario, dice)]),
             Deed::Borrow => (
                 "borrow",
