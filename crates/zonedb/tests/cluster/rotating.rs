@@ -58,14 +58,39 @@ impl Rotation {
 
     /// Gives the servers these secrets, each once the last has taken them up.
     async fn roll_out(&mut self, changes: &[(&'static str, &[&'static str])]) {
+        self.change(changes);
+        for server in self.servers() {
+            self.write_file(server);
+            self.wait_for(server).await;
+        }
+    }
+
+    /// Gives the servers these secrets all at once, as a shared file does.
+    async fn switch_over(&mut self, changes: &[(&'static str, &[&'static str])]) {
+        self.change(changes);
+        self.servers().for_each(|server| self.write_file(server));
+        for server in self.servers() {
+            self.wait_for(server).await;
+        }
+    }
+
+    fn change(&mut self, changes: &[(&'static str, &[&'static str])]) {
         self.version += 1;
         self.secrets.extend(changes.iter().map(|(name, listed)| (*name, listed.to_vec())));
-        for server in self.cluster.nodes.iter().chain(&self.cluster.gateways).chain(&self.cluster.edges) {
-            std::fs::write(self.file_of(server), self.text_for(server)).unwrap();
-            let has_it =
-                async || (server.metric("secrets_version").await? == f64::from(self.version)).then_some(());
-            eventually(&format!("{} to take up its secrets", server.name), has_it).await;
-        }
+    }
+
+    fn servers(&self) -> impl Iterator<Item = &Process> {
+        self.cluster.nodes.iter().chain(&self.cluster.gateways).chain(&self.cluster.edges)
+    }
+
+    fn write_file(&self, server: &Process) {
+        std::fs::write(self.file_of(server), self.text_for(server)).unwrap();
+    }
+
+    async fn wait_for(&self, server: &Process) {
+        let has_it =
+            async || (server.metric("secrets_version").await? == f64::from(self.version)).then_some(());
+        eventually(&format!("{} to take up its secrets", server.name), has_it).await;
     }
 
     fn seeds(&self) -> Vec<String> {
@@ -139,6 +164,28 @@ async fn every_secret_is_rotated_under_load_with_no_failed_call_and_no_reset() {
         let header = format!("Authorization: Bearer {token}\r\n");
         assert_eq!(get_with(gateway.http, "/console/api/status", &header).await.unwrap().0, status);
     }
+}
+
+/// Every link in the cluster is then closed and made again within the same second.
+#[tokio::test]
+async fn no_call_fails_when_all_servers_drop_their_old_secrets_at_once() {
+    let mut rotation = Rotation::start().await;
+    let crowd = Crowd::start(&rotation.cluster).await;
+    let both: [(_, &[_]); 3] = [
+        ("secret", &[NEW_SECRET, SECRET]),
+        ("signing-secret", &[SECRET]),
+        ("edge-secret", &[NEW_EDGE_SECRET, EDGE_SECRET]),
+    ];
+    rotation.switch_over(&both).await;
+    rotation.switch_over(&[("secret", &[NEW_SECRET]), ("edge-secret", &[NEW_EDGE_SECRET])]).await;
+    let edge = &rotation.cluster.edges;
+    let failovers = async || {
+        Some(edge[0].metric("edge_failovers_total").await? + edge[1].metric("edge_failovers_total").await?)
+    };
+    eventually("the edges' links to be closed", async || failovers().await.filter(|count| *count > 0.0))
+        .await;
+    crowd.carry_on().await;
+    assert_eq!(crowd.audit(&rotation.cluster).await, Tally::default());
 }
 
 #[tokio::test]
