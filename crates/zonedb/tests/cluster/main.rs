@@ -26,6 +26,7 @@ mod loading;
 mod lost_files;
 mod many_zones;
 mod metrics;
+mod monitoring;
 mod moves;
 mod odd_rows;
 mod old_folders;

@@ -33,7 +33,7 @@ fn stderr_of_failure(output: Output) -> String {
 }
 
 /// A place for a backup, which outlives the clusters of a test.
-struct Store {
+pub struct Store {
     folder: TempDir,
     location: String,
     environment: Vec<(&'static str, PathBuf)>,
@@ -41,7 +41,7 @@ struct Store {
 }
 
 impl Store {
-    fn in_folder() -> Self {
+    pub fn in_folder() -> Self {
         let folder = tempfile::Builder::new().prefix("zonedb-backup-").tempdir().unwrap();
         let location = folder.path().join("backup").display().to_string();
         Self { folder, location, environment: Vec::new(), s3: None }
@@ -70,7 +70,7 @@ impl Store {
     }
 
     /// An agent that backs the cluster up to this store, five times a second. It is not started.
-    fn agent(&self, cluster: &Cluster) -> Process {
+    pub fn agent(&self, cluster: &Cluster) -> Process {
         let name = format!("agent-{}", zonedb_net::random());
         let mut agent = Process::new("backup", name, self.folder.path());
         agent.args = ["backup", "run", "--testing"].map(String::from).into();

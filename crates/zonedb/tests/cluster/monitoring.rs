@@ -1,0 +1,60 @@
+//! The alert rules and the dashboard in `monitoring/` refer only to what exists.
+
+use crate::backup::Store;
+use crate::harness::{Cluster, Crowd, Shape, eventually};
+use std::collections::BTreeSet;
+use zonedb_model::ShardId;
+
+const ALERTS: &str = include_str!("../../../../monitoring/alerts.yml");
+const DASHBOARD: &str = include_str!("../../../../monitoring/dashboard.json");
+const OPERATIONS: &str = include_str!("../../../../docs/operations.md");
+
+fn metrics_in(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+    words.filter(|word| word.starts_with("zonedb_")).collect()
+}
+
+#[tokio::test]
+async fn servers_export_every_metric_that_the_alerts_and_the_dashboard_name() {
+    let mut cluster = Cluster::start(Shape { edges: 1, ..Shape::default() }).await;
+    let (store, secrets) = (Store::in_folder(), cluster.folder().join("secrets.toml"));
+    std::fs::write(&secrets, "version = 1").unwrap();
+    let mut agent = store.agent(&cluster);
+    agent.set("--secrets-file", secrets.display());
+    agent.start();
+    agent.wait_ready().await;
+    let _crowd = Crowd::start(&cluster).await;
+    // One metric has series only while a shard is stalled.
+    for follower in cluster.followers(ShardId(0)).await {
+        cluster.nodes[follower].switch_now("slow_disk 600000").await;
+    }
+
+    let mut missing = &metrics_in(ALERTS) | &metrics_in(DASHBOARD);
+    assert!(missing.len() > 30);
+    let scrape = async || {
+        let before = missing.len();
+        for server in cluster.nodes.iter().chain(&cluster.gateways).chain(&cluster.edges).chain([&agent]) {
+            let (_, text) = server.get("/metrics").await?;
+            // Comments begin with `#`, so they name no series.
+            text.lines()
+                .filter_map(|line| line.split([' ', '{']).next())
+                .for_each(|name| _ = missing.remove(name));
+        }
+        if missing.len() < before {
+            println!("not exported so far: {missing:?}");
+        }
+        missing.is_empty().then_some(())
+    };
+    eventually("every metric to be exported", scrape).await;
+}
+
+#[test]
+fn every_alert_links_to_a_section_of_the_operations_guide() {
+    let headings = OPERATIONS.lines().filter_map(|line| line.strip_prefix("##"));
+    let anchor = |heading: &str| heading.trim_start_matches(['#', ' ']).to_lowercase().replace(' ', "-");
+    let links: Vec<_> = headings.map(|heading| format!("docs/operations.md#{}", anchor(heading))).collect();
+    for alert in ALERTS.split("- alert: ").skip(1) {
+        let runbook = alert.lines().find_map(|line| line.trim().strip_prefix("runbook: "));
+        assert!(links.iter().any(|link| Some(link.as_str()) == runbook), "{alert}");
+    }
+}
