@@ -21,6 +21,11 @@ The correction needs the first K rows at the frame's end. These are the options,
 A change beyond the cutoff costs 1.4 µs and sends nothing. The first subscriber pays about 13 ms to build the index, in slices, and the others share it. Building lazily means that
 a mirror which no such query reads has no index, at the price of one `RefCell`. Changes that come during the build are entered at once, so the builder only has to enter each row's current value.
 
+**We guessed wrong about the changes beyond the cutoff.** The counted figure above is for one change. With 500 watchers on two real gateways and 5,000 new prices a second among 50,000 listings,
+both gateways were saturated at 3,700 changes a second, at 870 ns for each change and watcher. A query by owner followed every changed row through history, in case it was leaving the shard, and that is
+quadratic in a frame's changes. It now passes over a row whose changes are all unseen and all in the owner's shard. The same run then kept up, at 290 ns
+(a debug build at optimisation level 1, on a shared host). A frame of 4,000 such changes counts as 0.5 ms.
+
 The scan always starts from the first row. Starting from the old cutoff would save up to K lookups, but needs a count of the client's rows that stays right while owned rows
 chase their owner between shards. We did not think 2.5 µs worth that.
 

@@ -1,26 +1,20 @@
 //! Makes a stream's next frame.
 
-use super::area::{Lens, Reach, Region};
+use super::area::Reach;
 use super::cut::Cut;
-use super::draft::{Desk, Draft, Scans, Suspended, Target};
-use super::follow::Anchor;
-use super::owned::Owner;
+use super::draft::{Desk, Draft, Suspended, Target};
+use super::live::write_live;
 use super::partial::{PartialSurvey, SliceClock};
-use super::references::{Keyed, NextPlans};
-use super::scan::{Scan, Turn};
-use super::section::Section;
-use super::survey::{Survey, index_of};
-use super::top::Top;
+use super::references::NextPlans;
+use super::scan::Turn;
+use super::survey::Survey;
 use super::{Lack, Query, Sealer, Stream, Workbench};
 use crate::Limits;
 use crate::feeds::Feeds;
-use crate::mirror::{Event, Kind};
-use crate::plan::{Scope, Selection};
 use smallvec::SmallVec;
 use std::time::Duration;
 use zonedb_model::order::Rank;
-use zonedb_model::planted::Bug;
-use zonedb_model::{Cells, FastSet, Frontier, RowId, ShardId, rare};
+use zonedb_model::{Frontier, ShardId, rare};
 use zonedb_protocol::{Frame, SubscriptionId};
 
 /// What a connection asks of its stream in one turn.
@@ -301,135 +295,4 @@ fn turn<'c, 'a>(
 ) -> Turn<'c, 'a> {
     let (before, after) = reshaped.map_or((end, end), |[before, after]| (before, after));
     Turn { start, before, after, grid: &request.feeds.world().grid }
-}
-
-/// Writes the section of a query that has had its snapshot: its changes, and then the rows that enter and leave.
-fn write_live<'a>(
-    query: &mut Query,
-    survey: &Survey<'a>,
-    old_anchors: &[Anchor],
-    draft: &mut Draft,
-    desk: &mut Desk<'_, 'a>,
-) {
-    let (Turn { start, before, after, grid }, room) = (desk.turn, draft.room(false, desk.request));
-    let is_reshaped = !std::ptr::eq(before, after);
-    if query.plan.is_fixed && !is_reshaped {
-        let ops = desk.workbench.changes_of_fixed(&query.plan, &survey.start, &survey.end, room, grid);
-        return draft.add(query.subscription.id, false, ops, desk.request);
-    }
-
-    let mut section = Section::new(&mut desk.workbench.bytes, room);
-    let (id, mut reaches) = (query.subscription.id, std::mem::take(&mut query.reaches));
-    let selections = query.plan.selections.iter().zip(&draft.next.of(query).selections);
-    let mut lenses = SmallVec::<[_; 2]>::new();
-    for ((selection, next), reach) in selections.clone().zip(&reaches) {
-        let lens = Lens::new(selection, old_anchors, *reach, grid);
-        let is_disturbed = match lens {
-            Some(lens) => lens.changes(&survey.start, &survey.end, &mut section),
-            None => followed_changes(selection, next, survey, old_anchors, &mut section),
-        };
-        lenses.push((lens, is_disturbed));
-    }
-    section.end_changes();
-
-    let mut scans = Scans::new();
-    for (index, (((selection, next), reach), (old, is_disturbed))) in
-        selections.zip(&mut reaches).zip(lenses).enumerate()
-    {
-        if let Some(old) = old {
-            let aim = |reach| Lens::new(selection, &survey.anchors, reach, grid).expect("it is by area");
-            let mut new = aim(*reach);
-            if let Some(count) =
-                selection.nearest().filter(|_| is_disturbed || is_reshaped || new.region != old.region)
-            {
-                *reach = aim(None).reach_of(count, *reach, after, grid, &mut desk.workbench.near);
-                new = aim(*reach);
-            }
-            let has_turned = is_reshaped || new.region != old.region;
-            draft.has_turned |= has_turned;
-            match &selection.limit {
-                Some(limit) if has_turned || is_disturbed => {
-                    scans
-                        .push((index, Top::refill(limit, old.region, new.region, FastSet::default()).into()));
-                }
-                None if has_turned => {
-                    scans
-                        .extend(Scan::of_turn(old.region, new.region, is_reshaped).map(|scan| (index, scan)));
-                }
-                _ => {}
-            }
-        } else if selection.owner() != next.owner() {
-            rare!("gateway: a query turns to another owner");
-            (draft.may_shrink, draft.reads_start) = (true, true);
-            scans.extend(selection.owner().map(|owner| (index, Scan::of_former_owner(selection, owner))));
-            scans.extend(next.owner().map(|owner| (index, Scan::of_owner(next, owner))));
-        } else if let Some(row) = selection.owner() {
-            let (owner, mut lacked) = (Owner { row, selection }, FastSet::default());
-            let brought =
-                is_reshaped.then(|| owner.brought_in(before, after, survey.belongings_of(selection)));
-            for (id, cells) in brought.into_iter().flatten() {
-                rare!("gateway: an owned row enters with its shard");
-                draft.may_shrink = true;
-                if selection.limit.is_some() {
-                    lacked.insert(id);
-                } else if selection.passes(id, cells) {
-                    section.enter(selection, id, cells);
-                }
-            }
-            if let Some(limit) = selection.limit.as_ref().filter(|_| is_disturbed || !lacked.is_empty()) {
-                scans.push((index, Top::refill(limit, Region::default(), Region::default(), lacked).into()));
-            }
-        } else if is_disturbed || !std::ptr::eq(selection, next) {
-            let old = Keyed { selection, anchors: old_anchors, cut: start };
-            let new = Keyed { selection: next, anchors: &survey.anchors, cut: after };
-            draft.cutoffs.push((id, index, new.write(Some(old), &mut section)));
-        }
-    }
-    drop(section);
-    query.reaches = reaches;
-    draft.scan_if_time(query, scans, desk);
-}
-
-/// Notes the changes of a selection by key or by owner, as far as it is still aimed at them when it has become `next`.
-/// The survey has already found them. Returns whether a limit must be counted again.
-fn followed_changes<'a>(
-    selection: &Selection,
-    next: &Selection,
-    survey: &Survey<'a>,
-    old_anchors: &[Anchor],
-    section: &mut Section<'a, '_>,
-) -> bool {
-    let mut is_disturbed = false;
-    let mut note = |event: &'a Event, was, is| {
-        section.change(selection.columns(event.id), event, was, is);
-        is_disturbed |= selection.moves_cutoff(event.id, was, is);
-    };
-    match &selection.scope {
-        Scope::Keys(rows) => {
-            let is_kept = |row: &&RowId| {
-                matches!(&next.scope, Scope::Keys(kept) if std::ptr::eq(kept, rows) || kept.binary_search(row).is_ok())
-                    || Bug::ChangesOutlastAccess.is_planted()
-            };
-            let events =
-                rows.iter().filter(is_kept).flat_map(|row| &survey.paths[index_of(old_anchors, *row)]);
-            for event in events.filter(|event| !matches!(event.kind, Kind::Arrive { .. })) {
-                let matches =
-                    |cells: Option<&Cells>| cells.is_some_and(|cells| selection.passes(event.id, cells));
-                note(event, matches(event.old()), matches(event.new.as_ref()));
-            }
-        }
-        Scope::OwnedBy(row) => {
-            let owner = Owner { row: *row, selection };
-            for &(event, was_followed) in
-                survey.belongings_of(selection).iter().flat_map(|belongings| &belongings.changes)
-            {
-                let matches = |cells: Option<&Cells>| {
-                    cells.is_some_and(|cells| owner.owns(cells) && selection.passes(event.id, cells))
-                };
-                note(event, was_followed && matches(event.old()), matches(event.new.as_ref()));
-            }
-        }
-        Scope::Within { .. } | Scope::Rect(_) => {}
-    }
-    is_disturbed
 }

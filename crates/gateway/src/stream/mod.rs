@@ -8,7 +8,7 @@
 //! 1. `cut` picks where it ends: the latest consistent frontier over the shards known to be involved.
 //! 2. `survey` follows the anchors to that end and works out which shards the queries touch there. If it
 //!    meets another shard, that joins and both steps are taken again.
-//! 3. `frame` writes each subscription's changes, and aims it anew.
+//! 3. `live` writes each subscription's changes, and aims it anew.
 //!
 //! The rows that enter a result may be very many, so `scan` reads them a slice at a time, and the frame waits as a
 //! `draft` meanwhile. A survey of very many anchors waits as a `partial` one. `top` does the same for a result with a limit, and `references` aims the queries that read their
@@ -19,6 +19,7 @@ mod cut;
 mod draft;
 mod follow;
 mod frame;
+mod live;
 mod owned;
 mod partial;
 mod references;

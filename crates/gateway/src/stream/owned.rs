@@ -120,14 +120,18 @@ impl Owner<'_> {
             .flat_map(move |table| mirror.owned_at(position, self.row, *table, RowId::default(), None))
     }
 
-    /// Follows the rows to which something happens from `start` to `end`. `path` is the owner's own changes meanwhile.
+    /// Follows the rows to which something happens from `start` to `end`. `path` is the owner's own changes meanwhile,
+    /// and `whereabouts` is where it was at the start.
     pub fn follow<'a>(
         &self,
         start: &Cut<'a>,
         end: &Cut<'a>,
+        whereabouts: Whereabouts,
         path: &[&Event],
         grid: &Grid,
     ) -> Result<Belongings<'a>, Lack> {
+        let notable = self.notable_rows(start, end, whereabouts, path);
+        let is_notable = |id: RowId| notable.as_ref().is_none_or(|ids| ids.contains(&id));
         let mut belongings = Belongings::default();
         let moving =
             |(from, it): (_, &Transit)| (it.row.id, Whereabouts::Moving { from, to: it.to, seq: it.seq });
@@ -135,8 +139,8 @@ impl Owner<'_> {
         let spot = Spot::with(self.row);
         for (mirror, after) in start.iter() {
             let changes = end.marks(mirror.shard, after, Clue::Tables(&self.selection.tables));
-            for (mark, event) in
-                changes.filter(|(mark, _)| mark.from == spot && self.selection.reads(mark.id))
+            for (mark, event) in changes
+                .filter(|(mark, _)| mark.from == spot && self.selection.reads(mark.id) && is_notable(mark.id))
             {
                 if event.old.as_ref().is_some_and(|old| old.since <= after) {
                     stirring.insert(mark.id, Whereabouts::Held(mirror.shard));
@@ -153,7 +157,7 @@ impl Owner<'_> {
             let trace = Trace::from(&start.frontier, row, whereabouts, grid);
             passed.insert(row, self.follow_row(trace, end, grid, &mut belongings)?);
         }
-        for event in self.gains(start, end, path) {
+        for event in self.gains(start, end, path).into_iter().filter(|event| is_notable(event.id)) {
             if event.kind == Kind::Emit {
                 belongings.changes.push((event, false));
             } else if passed.get(&event.id).is_none_or(|stamp| *stamp < event.stamp) {
@@ -162,6 +166,37 @@ impl Owner<'_> {
             }
         }
         Ok(belongings)
+    }
+
+    /// The only rows that need following, or `None` if all do.
+    ///
+    /// Most changes in a large market are beyond a result's limit, or fail its filters. While the owner stays in one shard,
+    /// a row that has only such changes, all in that shard, is as good as at rest.
+    fn notable_rows(
+        &self,
+        start: &Cut,
+        end: &Cut,
+        owner: Whereabouts,
+        path: &[&Event],
+    ) -> Option<FastSet<RowId>> {
+        let (Whereabouts::Held(here) | Whereabouts::Gone(here)) = owner else { return None };
+        if !self.selection.is_filtered || path.iter().any(|event| Whereabouts::after(event) != owner) {
+            return None;
+        }
+        let (spot, mut notable) = (Spot::with(self.row), FastSet::default());
+        for (mirror, after) in start.iter() {
+            for (mark, event) in end.marks(mirror.shard, after, Clue::Tables(&self.selection.tables)) {
+                if (mark.from == spot || mark.to == spot) && self.selection.reads(mark.id) {
+                    end.work.add(Step::Change, 2);
+                    let mut values = event.old().into_iter().chain(&event.new);
+                    let is_unseen = values.all(|cells| !self.selection.passes(mark.id, cells));
+                    if !(is_unseen && mirror.shard == here && event.kind == Kind::Local) {
+                        notable.insert(mark.id);
+                    }
+                }
+            }
+        }
+        Some(notable)
     }
 
     fn follow_row<'a>(

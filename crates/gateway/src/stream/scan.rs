@@ -23,6 +23,14 @@ pub struct Turn<'c, 'a> {
     pub grid: &'c Grid,
 }
 
+impl Turn<'_, '_> {
+    /// Whether the frontier gains or loses shards.
+    #[inline]
+    pub fn is_reshaped(&self) -> bool {
+        !std::ptr::eq(self.before, self.after)
+    }
+}
+
 /// What remains to be read for one selection.
 pub enum Scan {
     /// The rows in `rest` that are in one of two regions and not in the other.

@@ -174,10 +174,14 @@ impl Stream {
             self.live.iter().flat_map(|it| it.plan.selections.iter().zip(&next.of(it).selections))
         {
             let Some(row) = selection.owner().filter(|row| then.owner() == Some(*row)) else { continue };
-            let (owner, path) = (Owner { row, selection }, &survey.paths[index_of(&self.anchors, row)]);
+            let index = index_of(&self.anchors, row);
+            let (owner, path) = (Owner { row, selection }, &survey.paths[index]);
             let has_travelled = path.iter().any(|event| !self.frontier.contains(event.at.shard));
             if self.may_shrink || has_travelled || owner.is_touched(&survey.start, &survey.end) {
-                survey.belongings.push((selection, owner.follow(&survey.start, &survey.end, path, grid)?));
+                let whereabouts = self.anchors[index].whereabouts;
+                survey
+                    .belongings
+                    .push((selection, owner.follow(&survey.start, &survey.end, whereabouts, path, grid)?));
             }
         }
         let is_settled = survey.anchors == self.anchors

@@ -62,9 +62,14 @@ impl Market {
     }
 
     fn commit(&mut self, change: Change) -> Effort {
+        self.commit_all([change])
+    }
+
+    fn commit_all(&mut self, changes: impl IntoIterator<Item = Change>) -> Effort {
         self.position += 1;
         let (first, stamp) = (Position(self.position), Stamp(self.position));
-        let txns = codec::encode(&Txn { stamp, changes: [change].into(), ..Txn::default() }).into();
+        let txns =
+            codec::encode(&Txn { stamp, changes: changes.into_iter().collect(), ..Txn::default() }).into();
         let batch = Batch { first, count: 1, stamp, txns, ..Batch::default() };
         self.rig.hear(Message::FeedEvent(FeedEvent::Batch { feed: self.feed.unwrap(), batch }));
         self.settle(20)
@@ -119,6 +124,10 @@ fn the_index_is_built_once_in_slices_and_a_change_then_costs_microseconds() {
         println!("{effort:?}");
         assert!(effort.work < Duration::from_micros(25), "{effort:?}");
     }
+
+    let rush = market.commit_all((10_000..14_000).chain([7]).map(|price| Change::Delete(listing(price))));
+    println!("{rush:?}");
+    assert!(rush.removed == [7] && rush.longest_poll <= POLL_WORK_MAX, "{rush:?}");
 
     let page = market.subscribe(2, [None, Some(40_000), None]);
     assert_eq!(page.added, Vec::from_iter(40_000..40_020));

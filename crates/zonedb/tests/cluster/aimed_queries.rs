@@ -1,12 +1,15 @@
 //! Queries that a column aims, and queries with a limit. `Stage::finish` checks every frame against the logs.
 
+use crate::harness::bots::{Bot, Bots, Plays, any_of, below};
 use crate::harness::stage::*;
 use crate::harness::{Player, eventually};
+use crate::ticks::code_of;
 use serde_json::json;
 use zonedb_checker::Event as Recorded;
 use zonedb_client::Event;
 use zonedb_model::{Key, Value};
-use zonedb_protocol::{ErrorCode, ServerMessage, SubscriptionId};
+use zonedb_protocol::{Answer, ErrorCode, ServerMessage, SubscriptionId};
+use zonedb_script::Sources;
 
 const GAME: &str = r#"
 export const card = table({ id: t.key(), at: t.position(), room: t.key().optional(), friends: t.list(t.key()) });
@@ -120,4 +123,70 @@ async fn the_rust_client_sorts_a_result_with_a_limit() {
     let expected = ["apple", "fig", "lime"].map(|text| Some(Value::Text(text.into())));
     let is_sorted = || first.sorted("note").iter().map(|row| row.get("text")).eq(expected.clone());
     eventually("the first three", async || is_sorted().then_some(())).await;
+}
+
+/// What the guild guide lacks for bots that travel and trade.
+const BAZAAR: &str = r#"
+export const walk = call(player, { to: t.point() }, (ctx, { to }) => ctx.update(player, ctx.key, { at: to }));
+export const rename = call(player, { name: t.string() }, (ctx, { name }) => ctx.update(player, ctx.key, { name }));
+export const listing = table({ id: t.key(), at: t.owner(player), price: t.u32() });
+export const offer = call(player, { price: t.u32() }, (ctx, { price }) => ctx.insert(listing, { at: { owner: 1 }, price }));
+export const buy = call(player, { from: t.key(), listing: t.key() }, (ctx, args) => ctx.delete(listing, args.listing))
+  .addressedTo("from");
+export const cheapest = query({}, (q) => q.from(listing).ownedBy(player, 1).orderBy("price").limit(5));
+export const firstNames = query({}, (q) => q.from(player).within(150).of(player, q.caller).orderBy("name").limit(3));
+"#;
+
+const MEMBERS: u64 = 8;
+
+struct Member {
+    bot: Bot,
+    /// The guild that it leads, if any, and all guilds.
+    own: Option<i64>,
+    guilds: Vec<i64>,
+    cheapest: SubscriptionId,
+}
+
+impl Plays for Member {
+    async fn take_turn(&mut self) -> bool {
+        let (name, args) = match (below(10), self.own, any_of(&self.bot.rows(self.cheapest, "listing"))) {
+            (0..2, _, _) => ("walk", json!({ "to": { "x": below(300), "y": below(300) } })),
+            (2, _, _) => ("rename", json!({ "name": below(100).to_string() })),
+            (3..5, _, _) => ("offer", json!({ "price": below(1_000) })),
+            (5, _, Some(listing)) => ("buy", json!({ "from": 1, "listing": listing["id"] })),
+            (6.., Some(guild), _) => (
+                "setMember",
+                json!({ "guild": guild, "who": 3 + below(MEMBERS - 2), "member": below(2) == 0 }),
+            ),
+            _ => ("say", json!({ "guild": any_of(&self.guilds), "text": "hello" })),
+        };
+        self.bot.call(name, args).await.position().is_some()
+    }
+}
+
+#[tokio::test]
+async fn guilds_and_a_travelling_market_show_the_right_rows_while_servers_are_killed() {
+    let source = code_of(include_str!("../../../../docs/guides/guild.md")) + BAZAAR;
+    let mut stage =
+        Stage::for_bots(zonedb_script::compile(&Sources::single(&source), None).unwrap(), GRID).await;
+    let mut members = Vec::new();
+    for key in 1..=MEMBERS {
+        let bot = stage.bot(Key(key));
+        bot.insist("join", json!({ "name": "new", "at": { "x": 35 * key, "y": 35 * key } })).await;
+        let founded = if key <= 2 { bot.insist("found", json!({})).await } else { Answer::Unknown };
+        let own = if let Answer::Committed { value, .. } = founded { value.as_int() } else { None };
+        for query in ["chat", "roster", "firstNames"] {
+            bot.subscribe(query, json!({})).await;
+        }
+        let cheapest = bot.subscribe("cheapest", json!({})).await;
+        members.push(Member { bot, own, guilds: Vec::new(), cheapest });
+    }
+    let guilds: Vec<_> = members.iter().filter_map(|member| member.own).collect();
+    members.iter_mut().for_each(|member| member.guilds.clone_from(&guilds));
+    let bots = Bots::start(members);
+    stage.kill_servers_under(&bots).await;
+    bots.stop().await;
+    let counts = stage.finish().await;
+    println!("{counts}");
+    assert!(!stage.table("line").await.is_empty() && counts.resumes > 0, "{counts}");
 }
