@@ -34,6 +34,11 @@ impl Source {
         self.path.is_none()
     }
 
+    /// Whether Vite builds the game's page.
+    pub fn uses_vite(&self) -> bool {
+        self.path.as_deref().is_some_and(|path| project::uses_vite(project::folder_of(path)))
+    }
+
     /// The folder that has the game's page. Driftmere's comes out of the binary.
     pub fn folder(&self, data: &Path) -> Result<PathBuf> {
         if self.is_driftmere() {

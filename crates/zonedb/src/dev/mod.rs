@@ -80,6 +80,11 @@ async fn serve(data: &Path, grid: &GridArgs, settings: &Settings, mut source: So
     // Driftmere's page has a link to the console. A developer's own page is never given the token.
     let token = if source.is_driftmere() { format!("#{}", settings.admin_token) } else { String::new() };
     println!("  Open      http://{}/{token}", settings.gateways[0]);
+    if source.uses_vite() {
+        println!(
+            "            has what `npm run build` last made. `npm run dev` serves the page as you edit it."
+        );
+    }
     println!("  Console   http://{}/console#{}", settings.gateways[0], settings.admin_token);
     println!("  Connect   ws://{}/  or  ws://{}/", settings.gateways[0], settings.gateways[1]);
     println!("  World     {size}, kept in {}", data.display());

@@ -1,7 +1,7 @@
 //! The processes of a development cluster. One that dies is started again.
 
 use super::Settings;
-use crate::project::{PAGE, SHARED};
+use crate::project::{BUILT_PAGE, PAGE, SHARED, uses_vite};
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -66,7 +66,8 @@ impl Servers {
         for (address, number) in settings.gateways.iter().zip(1..) {
             let mut command = command("gateway", &address.to_string(), settings)?;
             command.env("ZONEDB_JWT_SECRET", &settings.jwt_secret).args(["--threads", "1"]);
-            command.arg("--page").arg(folder.join(PAGE)).arg("--page-shared").arg(folder.join(SHARED));
+            let page = if uses_vite(folder) { BUILT_PAGE } else { PAGE };
+            command.arg("--page").arg(folder.join(page)).arg("--page-shared").arg(folder.join(SHARED));
             command.arg("--dev-data").arg(data);
             command.args(["--page-gateways", &settings.gateway_urls().join(",")]);
             servers.push(Server::start(format!("gateway-{number}"), command, data)?);

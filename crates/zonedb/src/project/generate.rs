@@ -7,12 +7,15 @@ mod typescript;
 
 use super::{PAGE, folder_of, unpack, write};
 use anyhow::{Error, Result};
+use include_dir::{Dir, include_dir};
 use std::path::{Path, PathBuf};
 use zonedb_model::schema::Schema;
 use zonedb_script::Sources;
 
 const BINDINGS: &str = "bindings.ts";
 const TYPES: &str = ".zonedb";
+
+static REACT_HOOKS: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../clients/react/src");
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,6 +48,9 @@ pub fn run(Args { game, out, lang, namespace }: Args) -> Result<()> {
     }
     println!("Wrote {}.", write_bindings(&game, out)?.display());
     let folder = folder_of(&game);
+    if folder.join(TYPES).join("react").exists() {
+        write_packages(folder)?;
+    }
     if folder.join(TYPES).exists() { write_types(folder) } else { Ok(()) }
 }
 
@@ -71,4 +77,19 @@ pub fn write_types(folder: &Path) -> Result<()> {
     write(&folder.join(TYPES).join("zonedb.d.ts"), zonedb_script::TYPES)?;
     write(&folder.join(TYPES).join("test.d.ts"), zonedb_testbed::TYPES)?;
     unpack(&crate::site::CLIENT, &folder.join(TYPES).join("client"))
+}
+
+/// Adds the React hooks to what `write_types` writes, and makes them and the client packages that npm can install from
+/// their folders. So a project needs neither from a registry, and has the versions that fit this binary.
+pub fn write_packages(folder: &Path) -> Result<()> {
+    unpack(&REACT_HOOKS, &folder.join(TYPES).join("react"))?;
+    ["client", "react"].into_iter().try_for_each(|name| {
+        let manifest = serde_json::json!({
+            "name": format!("zonedb-{name}"),
+            "version": env!("CARGO_PKG_VERSION"),
+            "type": "module",
+            "exports": "./index.ts",
+        });
+        write(&folder.join(TYPES).join(name).join("package.json"), format!("{manifest:#}\n"))
+    })
 }

@@ -1,11 +1,13 @@
 //! `zonedb init`: a small game that works as it is, with a page and the types for an editor.
 
-use super::{generate, unpack, write};
+use super::{BUILT_PAGE, generate, unpack, write};
 use anyhow::{Result, ensure};
 use include_dir::{Dir, include_dir};
 use std::path::{Path, PathBuf};
 
 static FIREFLIES: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../games/fireflies");
+/// It replaces the page of Fireflies, and its `tsconfig.json`.
+static REACT_TEMPLATE: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../clients/react/template");
 
 const TSCONFIG: &str = r#"{
   "compilerOptions": {
@@ -24,10 +26,23 @@ pub struct Args {
     /// The folder to make the game in.
     #[arg(default_value = ".")]
     folder: PathBuf,
+    /// What the game's page is made with.
+    #[arg(long, value_enum, default_value = "plain")]
+    template: Template,
 }
 
-pub fn run(Args { folder }: Args) -> Result<()> {
-    let ours = FIREFLIES.entries().iter().map(|entry| entry.path()).chain([Path::new("tsconfig.json")]);
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Template {
+    /// TypeScript and a canvas, which need no Node.
+    Plain,
+    /// React and Vite.
+    React,
+}
+
+pub fn run(Args { folder, template }: Args) -> Result<()> {
+    let is_react = template == Template::React;
+    let entries = FIREFLIES.entries().iter().chain(if is_react { REACT_TEMPLATE.entries() } else { &[] });
+    let ours = entries.map(|entry| entry.path()).chain([Path::new("tsconfig.json")]);
     for path in ours.map(|name| folder.join(name)) {
         ensure!(
             !path.exists(),
@@ -35,10 +50,19 @@ pub fn run(Args { folder }: Args) -> Result<()> {
             path.display()
         );
     }
-    unpack(&FIREFLIES, &folder)?;
-    write(&folder.join("tsconfig.json"), TSCONFIG)?;
+    if is_react {
+        FIREFLIES.files().try_for_each(|file| write(&folder.join(file.path()), file.contents()))?;
+        unpack(&REACT_TEMPLATE, &folder)?;
+        generate::write_packages(&folder)?;
+    } else {
+        unpack(&FIREFLIES, &folder)?;
+        write(&folder.join("tsconfig.json"), TSCONFIG)?;
+    }
     if !folder.join(".gitignore").exists() {
-        write(&folder.join(".gitignore"), format!("/{}\nnode_modules\n", crate::config::DEV_DATA))?;
+        write(
+            &folder.join(".gitignore"),
+            format!("/{}\n/{BUILT_PAGE}\nnode_modules\n", crate::config::DEV_DATA),
+        )?;
     }
     generate::write_types(&folder)?;
     generate::write_bindings(&folder, None)?;
@@ -47,7 +71,13 @@ pub fn run(Args { folder }: Args) -> Result<()> {
     println!("Made a game in {}.\n", folder.display());
     println!("  index.ts        its tables, calls and queries");
     println!("  index.test.ts   its tests, which `zonedb test` runs");
-    println!("  page/main.ts    its browser client\n");
-    println!("Run it with `{enter}zonedb dev`, and open the address that it prints in two tabs.");
+    if is_react {
+        println!("  page/Meadow.tsx its browser client\n");
+        println!("Run `{enter}npm install && zonedb dev`, and `npm run dev` in a second terminal.");
+        println!("Then open the address that Vite prints in two tabs.");
+    } else {
+        println!("  page/main.ts    its browser client\n");
+        println!("Run it with `{enter}zonedb dev`, and open the address that it prints in two tabs.");
+    }
     Ok(())
 }

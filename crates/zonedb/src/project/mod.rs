@@ -10,6 +10,8 @@ use zonedb_model::{Grid, Point};
 
 /// What a game's browser client is called within its folder, and `zonedb dev` serves.
 pub const PAGE: &str = "page";
+/// Where Vite puts that page, in a game that is built with it.
+pub const BUILT_PAGE: &str = "dist";
 /// The folder of code that both a game and its page import.
 pub const SHARED: &str = "shared";
 
@@ -52,6 +54,11 @@ pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
 pub fn unpack(files: &include_dir::Dir, folder: &Path) -> Result<()> {
     files.files().try_for_each(|file| write(&folder.join(file.path()), file.contents()))?;
     files.dirs().try_for_each(|inner| unpack(inner, folder))
+}
+
+/// Whether a game's page must be built by Vite before it can be served.
+pub fn uses_vite(folder: &Path) -> bool {
+    ["vite.config.js", "vite.config.ts"].iter().any(|name| folder.join(name).exists())
 }
 
 /// The folder of a game that is named by its folder or by its entry file.

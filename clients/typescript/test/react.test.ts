@@ -1,0 +1,115 @@
+// Builds the project of `zonedb init --template react`, and plays it in Chromium.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { cpSync, lstatSync, mkdirSync, readdirSync, rmSync } from "node:fs";
+import { join, resolve } from "node:path";
+import { test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
+import type { Page } from "playwright-core";
+import { Dev, screenshot, until } from "./dev.js";
+
+function npm(dev: Dev, ...args: string[]): void {
+  const quietly = ["--no-audit", "--no-fund", "--prefer-offline", "--loglevel=error"];
+  execFileSync("npm", [...args, ...quietly], { cwd: dev.folder, stdio: "inherit" });
+}
+
+/** Moves the pointer in one tab, and waits until the other draws a firefly there. */
+async function seesMove(mover: Page, watcher: Page): Promise<void> {
+  for (const tab of [mover, watcher]) await tab.getByText("live, 2 in sight").waitFor();
+  const { width } = (await mover.locator("svg").boundingBox())!;
+  // The picture is 128 m wide, so these two points are in different zones.
+  for (const part of [0.125, 0.875]) {
+    await mover.hover("svg", { position: { x: part * width, y: part * width } });
+    await watcher.waitForFunction((metres) => {
+      const others = [...document.querySelectorAll<SVGCircleElement>('circle[r="1.3"]')];
+      return others.some(
+        ({ cx, cy }) => Math.hypot(cx.baseVal.value - metres, cy.baseVal.value - metres) < 1,
+      );
+    }, part * 128);
+  }
+}
+
+test("the template, built from the packed packages, shows one tab's move in another", async (t) => {
+  const dev = new Dev(t);
+  dev.run("init", "--template", "react");
+  const packed = join(dev.folder, "packed");
+  mkdirSync(packed);
+  execFileSync(resolve("../../packaging/pack-npm.sh"), [packed], { stdio: "inherit" });
+  const packages = readdirSync(packed).filter((name) => /^zonedb-(client|react)-/.test(name));
+  npm(dev, "install", ...packages.map((name) => join(packed, name)));
+  for (const name of ["client", "react"]) {
+    assert.ok(lstatSync(join(dev.folder, `node_modules/zonedb-${name}`)).isDirectory());
+    rmSync(join(dev.folder, ".zonedb", name), { recursive: true });
+  }
+  npm(dev, "run", "build");
+
+  await dev.start();
+  const tabs = [await dev.tab(dev.links.open), await dev.tab(dev.links.open)];
+  await seesMove(tabs[0], tabs[1]);
+  await tabs[0].click("svg");
+  await tabs[1].locator('circle[r="0.5"]').waitFor();
+  await screenshot(tabs[1], "react");
+  assert.deepEqual(dev.pageErrors, []);
+});
+
+test("the template runs under Vite as it is, and the hooks keep their promises", async (t) => {
+  const dev = new Dev(t);
+  dev.run("init", "--template", "react");
+  npm(dev, "install");
+  npm(dev, "run", "build");
+  await dev.start();
+  const vite = spawn(process.execPath, ["node_modules/vite/bin/vite.js", "--host", "127.0.0.1"], {
+    cwd: dev.folder,
+    env: { ...process.env, NO_COLOR: "1" },
+  });
+  try {
+    let printed = "";
+    vite.stdout.on("data", (text) => (printed += text));
+    const [url] = await until("Vite listens", () => printed.match(/http:\S+(?=\s)/));
+    await seesMove(await dev.tab(url), await dev.tab(url));
+
+    cpSync("../react/test", dev.folder, { recursive: true });
+    await dev.prints("Published version 2");
+    npm(dev, "exec", "tsc");
+    await checkHooks(await dev.tab(`${url}hooks.html`));
+    assert.deepEqual(dev.pageErrors, []);
+  } finally {
+    if (vite.kill()) await once(vite, "exit");
+  }
+});
+
+/** Drives clients/react/test/page/hooks.tsx, which shows what its hooks return as JSON. */
+async function checkHooks(tab: Page): Promise<void> {
+  const shows = (id: string, expected: unknown) =>
+    until(`#${id} shows ${JSON.stringify(expected)}`, async () =>
+      isDeepStrictEqual(JSON.parse(await tab.innerText(`#${id}`)), expected),
+    );
+  const run = (code: string) => tab.evaluate(code);
+  await shows("top", { status: "ready", points: [] });
+  await shows("state", "live");
+  await shows("refused", "failed");
+
+  await run("Promise.all([5, 9, 7].map((points) => probe.add({ points })))");
+  await shows("top", { status: "ready", points: [9, 7] });
+  await shows("twin", { status: "ready", points: [9, 7] });
+  await run("probe.setCount(3)");
+  await shows("top", { status: "ready", points: [9, 7, 5] });
+  // Two components, each mounted twice by StrictMode, have shared one subscription for each count.
+  assert.deepEqual(await run("probe.counts"), [2, 3]);
+  await until("the first subscription has ended", () =>
+    run("probe.subscriptions[0].rows('score').size === 0"),
+  );
+
+  await run("void probe.add({ points: 0 })");
+  await shows("call", { pending: false, error: "no points" });
+  await run("probe.db.goOffline(); void probe.add({ points: 8 })");
+  await shows("state", "offline");
+  await shows("call", { pending: true });
+  await run("probe.db.goOnline()");
+  await shows("call", { pending: false });
+  await shows("top", { status: "ready", points: [9, 8, 7] });
+  await shows("heard", [5, 9, 7, 8]);
+  assert.deepEqual(await run("probe.mistakes"), []);
+}

@@ -1,0 +1,82 @@
+#!/usr/bin/env bash
+# Makes a release of a binary that is already built, and installs its Debian package into a temporary root.
+# Usage: test.sh [the zonedb binary]
+set -euo pipefail
+here=$(cd "$(dirname "$0")" && pwd)
+binary=$(realpath "${1:-$here/../target/debug/zonedb}")
+PATH=$PATH:/usr/sbin:/sbin
+
+if ! command -v dpkg >/dev/null; then
+  echo "The test of the Debian package needs Debian or Ubuntu." >&2
+  exit 1
+fi
+for tool in strip dpkg-shlibdeps fakeroot systemd-analyze npm; do
+  command -v $tool >/dev/null && continue
+  sudo=$([ "$(id -u)" = 0 ] || echo sudo)
+  $sudo apt-get update -qq
+  $sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends \
+    binutils dpkg-dev fakeroot systemd $(command -v npm >/dev/null || echo npm) >/dev/null
+done
+
+work=$(mktemp -d)
+root=$work/root dev=
+stop_dev() { [ -z "$dev" ] || { kill "$dev" && wait "$dev"; }; }
+trap 'stop_dev || true; rm -rf "$work"' EXIT
+fail() { echo "FAILED: $*" >&2 && exit 1; }
+
+"$here/release" --binary "$binary" --out "$work/out"
+cd "$work/out"
+sha256sum --check --quiet SHA256SUMS
+for package in *.tgz; do
+  tar -tzf "$package" package/README.md >/dev/null || fail "$package has no README"
+done
+tar -xzf zonedb-*-linux.tar.gz -C "$work"
+readelf --sections "$work"/zonedb-*-linux/zonedb >"$work/sections"
+! grep -q '\.symtab\|\.debug_info' "$work/sections" || fail "the binary is not stripped"
+
+echo "Installing the Debian package."
+# The root has this machine's list of packages, so that dpkg checks the dependencies, and none of their files.
+mkdir -p "$root"/var/lib/dpkg/{info,updates} "$root/etc"
+cp /var/lib/dpkg/status "$root/var/lib/dpkg"
+cp /var/lib/dpkg/info/format "$root/var/lib/dpkg/info"
+dpkg_in_root() {
+  fakeroot dpkg --root="$root" --log=/dev/null --force-script-chrootless --no-triggers "$@" >"$work/dpkg.log" 2>&1 ||
+    { tail "$work/dpkg.log" && fail "dpkg $*"; }
+}
+dpkg_in_root --install zonedb_*.deb
+cmp "$root/usr/bin/zonedb" "$work"/zonedb-*-linux/zonedb
+
+echo "Checking its units."
+units=$root/usr/lib/systemd/system
+services=$(cd "$units" && ls zonedb-*.service)
+# A unit is valid only beside the targets that it depends on, and the programs that it runs.
+cp "$(dirname "$(find /usr/lib/systemd/system /lib/systemd/system -name sysinit.target -print -quit)")"/*.target "$units"
+touch "$root/usr/bin/kill" && chmod +x "$root/usr/bin/kill"
+mkdir -p "$root/etc/zonedb" && touch "$root"/etc/zonedb/{zonedb,edge}.toml
+for service in $services; do
+  # It reports a misspelt key and still succeeds, so it must also be silent.
+  said=$(systemd-analyze verify --man=no --root="$root" "${service/@/@7500}" 2>&1) && [ -z "$said" ] || fail "$service: $said"
+  grep -q "^$(sed -n 's/^User=//p' "$units/$service"):" "$root/etc/passwd" || fail "the user of $service was not created"
+  command=$(sed -z 's/\\\n//g' "$units/$service" | sed -n "s/^ExecStart=//p")
+  command=$(sed "s|\${ADDRESS}|127.0.0.1|g; s|\${BACKUP_TO}|$work/backup|; s|%i|7500|g; s| /etc/| $root/etc/|g" <<<"$command")
+  "$root"/usr/bin/$command --help >/dev/null || fail "zonedb does not take the flags of $service"
+done
+
+echo "Running \`zonedb dev\` from it."
+zonedb=$root/usr/bin/zonedb
+"$zonedb" init "$work/game" >/dev/null
+cd "$work/game"
+"$zonedb" dev >"$work/dev.log" 2>&1 &
+dev=$!
+for _ in $(seq 1200); do
+  grep -q Ctrl-C "$work/dev.log" || ! kill -0 $dev 2>/dev/null && break
+  sleep 0.1
+done
+grep -q Ctrl-C "$work/dev.log" || fail "zonedb dev did not start: $(cat "$work/dev.log")"
+answer=$("$zonedb" call flash) && [[ $answer == *committed* ]] || fail "a call was answered: $answer"
+stop_dev
+dev=
+
+dpkg_in_root --purge zonedb
+[ ! -e "$zonedb" ] || fail "a purge left the binary"
+echo "The packages passed."
