@@ -20,12 +20,15 @@
 //! # }
 //! ```
 //!
+//! `zonedb generate --lang rust` writes typed rows, calls and queries for a game, on top of [`typed`].
+//!
 //! [`Client`] runs on tokio. [`Core`] is the whole protocol with no I/O, for those who bring their own
 //! sockets and clock.
 
 mod client;
 mod core;
 mod jwt;
+pub mod typed;
 
 pub use crate::core::{
     Config, Core, Disconnect, Effect, Event, Observer, Rows, Saved, SocketId, TooManyCalls, Violation,

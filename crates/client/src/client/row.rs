@@ -30,6 +30,14 @@ pub enum Change {
     Event(Row),
 }
 
+impl Change {
+    /// The row as it now is, or last was, or else the event.
+    pub fn row(&self) -> &Row {
+        let (Self::Insert(row) | Self::Update { new: row, .. } | Self::Delete(row) | Self::Event(row)) = self;
+        row
+    }
+}
+
 impl Row {
     fn new(schema: &Arc<Schema>, query: &str, id: RowId, cells: CellsRef) -> Self {
         let shown = schema.query_named(query).map_or(cells.columns(), |query| query.columns(id.table()));

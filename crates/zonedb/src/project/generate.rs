@@ -1,8 +1,9 @@
-//! `zonedb generate`: a game's calls and queries as TypeScript or C# types. The client reads the schema
+//! `zonedb generate`: a game's calls and queries as TypeScript, C# or Rust types. The client reads the schema
 //! from the gateway, so bindings hold no ids and need no cluster.
 
 mod csharp;
 mod names;
+mod rust;
 mod typescript;
 
 use super::{PAGE, folder_of, unpack, write};
@@ -22,7 +23,7 @@ pub struct Args {
     /// The game's .ts file, or a folder with an index.ts.
     #[arg(default_value = ".")]
     game: PathBuf,
-    /// Where to write the bindings [default: page/bindings.ts, or Bindings.cs, in the game's folder]
+    /// Where to write the bindings [default: page/bindings.ts, Bindings.cs or bindings.rs, in the game's folder]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// The language of the client that will use the bindings.
@@ -37,17 +38,22 @@ pub struct Args {
 enum Language {
     Typescript,
     Csharp,
+    Rust,
 }
 
 pub fn run(Args { game, out, lang, namespace }: Args) -> Result<()> {
-    if lang == Language::Csharp {
-        let out = out.unwrap_or_else(|| folder_of(&game).join(csharp::FILE));
-        write(&out, csharp::bindings(&schema_of(&game)?, &namespace))?;
-        println!("Wrote {}.", out.display());
+    let (schema, folder) = (schema_of(&game)?, folder_of(&game));
+    let (usual, text) = match lang {
+        Language::Typescript => (usual_place(&game), typescript::bindings(&schema)),
+        Language::Csharp => (folder.join(csharp::FILE), csharp::bindings(&schema, &namespace)),
+        Language::Rust => (folder.join(rust::FILE), rust::bindings(&schema)),
+    };
+    let out = out.unwrap_or(usual);
+    write(&out, text)?;
+    println!("Wrote {}.", out.display());
+    if lang != Language::Typescript {
         return Ok(());
     }
-    println!("Wrote {}.", write_bindings(&game, out)?.display());
-    let folder = folder_of(&game);
     if folder.join(TYPES).join("react").exists() {
         write_packages(folder)?;
     }

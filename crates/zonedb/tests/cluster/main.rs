@@ -40,6 +40,7 @@ mod reshaping;
 mod resuming;
 mod rotating;
 mod runaway_scripts;
+mod rust_bindings;
 mod starting;
 mod status_check;
 mod syncs;

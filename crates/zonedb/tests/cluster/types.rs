@@ -24,7 +24,7 @@ async fn run(cluster: &Cluster, args: &[&str]) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-async fn publish(cluster: &Cluster, source: &str) {
+pub async fn publish(cluster: &Cluster, source: &str) {
     std::fs::write(cluster.folder().join("index.ts"), source).unwrap();
     run(cluster, &["publish"]).await;
 }

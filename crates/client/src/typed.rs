@@ -1,0 +1,128 @@
+//! What the bindings of `zonedb generate --lang rust` are made of.
+//!
+//! Typed values pass through the protocol's JSON form, which names every field. So bindings hold no ids, and go on
+//! working after a publish that only adds to the game.
+
+use crate::{Change, Error, Row, Subscription};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use std::marker::PhantomData;
+use zonedb_protocol::ErrorCode;
+
+pub use serde;
+pub use zonedb_model::Key;
+
+/// A row does not fit its type, because the game has changed since the bindings were generated.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{table}` does not fit the bindings, so generate them again: {problem}")]
+pub struct Outdated {
+    pub table: String,
+    pub problem: String,
+}
+
+/// A position in metres. The server keeps it to the millimetre.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Point {
+    pub x: f64,
+    pub y: f64,
+}
+
+/// The place of a row that travels with another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Owned {
+    #[serde(rename = "key")]
+    pub owner: Key,
+}
+
+/// The place of a row that may be on the ground or carried.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(untagged)]
+pub enum Place {
+    At(Point),
+    With(Owned),
+}
+
+/// The value of a `t.bytes()`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Bytes(pub Vec<u8>);
+
+impl Serialize for Bytes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        BASE64_STANDARD.encode(&self.0).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Bytes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        BASE64_STANDARD.decode(String::deserialize(deserializer)?).map(Self).map_err(de::Error::custom)
+    }
+}
+
+/// One table of a subscription's result.
+pub struct Table<'a, R> {
+    subscription: &'a Subscription,
+    name: &'static str,
+    rows: PhantomData<R>,
+}
+
+impl<'a, R: DeserializeOwned> Table<'a, R> {
+    pub fn new(subscription: &'a Subscription, name: &'static str) -> Self {
+        Self { subscription, name, rows: PhantomData }
+    }
+
+    /// Its rows as of the last frame, in the query's order, or by key if the query has none.
+    pub fn rows(&self) -> Result<Vec<R>, Outdated> {
+        self.subscription.sorted(self.name).iter().map(parse).collect()
+    }
+
+    /// The row with this key, if the result has it.
+    pub fn get(&self, key: Key) -> Result<Option<R>, Outdated> {
+        self.subscription.row(self.name, key).as_ref().map(parse).transpose()
+    }
+}
+
+/// A [`Change`] to one table.
+#[derive(Clone, Debug, PartialEq)]
+pub enum RowChange<R> {
+    Insert(R),
+    Update { old: R, new: R },
+    Delete(R),
+}
+
+impl<R: DeserializeOwned> RowChange<R> {
+    /// Gives a change its table's type.
+    pub fn of(change: &Change) -> Result<Self, Outdated> {
+        Ok(match change {
+            Change::Insert(row) | Change::Event(row) => Self::Insert(parse(row)?),
+            Change::Update { old, new } => Self::Update { old: parse(old)?, new: parse(new)? },
+            Change::Delete(row) => Self::Delete(parse(row)?),
+        })
+    }
+}
+
+/// Gives a row or an event its type.
+pub fn parse<R: DeserializeOwned>(row: &Row) -> Result<R, Outdated> {
+    row.parse().map_err(|error| Outdated { table: row.table().into(), problem: error.to_string() })
+}
+
+/// Arguments for [`Client::call`](crate::Client::call) or a subscription.
+pub fn arguments(args: impl Serialize) -> Result<serde_json::Value, Error> {
+    let refuse =
+        |why: serde_json::Error| zonedb_protocol::Error::new(ErrorCode::BadArguments, why.to_string());
+    serde_json::to_value(args).map_err(|why| Error::Refused(refuse(why)))
+}
+
+/// Writes a float that may be null. JSON would write one that is not finite as null too, which would pass for valid.
+pub fn finite<S: Serializer>(value: &Option<f64>, serializer: S) -> Result<S::Ok, S::Error> {
+    match value {
+        Some(float) if !float.is_finite() => Err(ser::Error::custom("a float must be finite")),
+        _ => value.serialize(serializer),
+    }
+}
+
+/// The same as [`finite`], for an argument that may also be left out.
+pub fn finite_if_given<S: Serializer>(value: &Option<Option<f64>>, serializer: S) -> Result<S::Ok, S::Error> {
+    finite(&value.flatten(), serializer)
+}

@@ -1,0 +1,201 @@
+//! Written by `zonedb generate --lang rust`. Change the game, not this file.
+
+#![allow(dead_code, unused_imports, non_camel_case_types, clippy::all)]
+
+use std::future::Future;
+use zonedb_client::typed::{self, serde::Deserialize, serde::Serialize};
+use zonedb_client::{Client, Committed, Error, Subscription};
+
+/// The game's calls and queries, made through one client.
+#[derive(Clone)]
+pub struct Game(pub Client);
+
+impl Game {
+    pub fn move_(&self, args: MoveArgs) -> impl Future<Output = Result<Committed, Error>> + use<> {
+        let answer = typed::arguments(args).map(|args| self.0.call("move", args));
+        async move { answer?.await }
+    }
+
+    pub fn make(&self, args: MakeArgs) -> impl Future<Output = Result<Committed, Error>> + use<> {
+        let answer = typed::arguments(args).map(|args| self.0.call("make", args));
+        async move { answer?.await }
+    }
+
+    /// Returns once the result is whole.
+    pub async fn everyone(&self, args: EveryoneArgs) -> Result<EveryoneQuery, Error> {
+        self.0.subscribe("everyone", typed::arguments(args)?).await.map(EveryoneQuery)
+    }
+
+    /// The same, and `on_change` is told of each row of the snapshot, and of every change and event after it.
+    pub async fn everyone_with(
+        &self, args: EveryoneArgs,
+        mut on_change: impl FnMut(Result<EveryoneChange, typed::Outdated>) + Send + 'static,
+    ) -> Result<EveryoneQuery, Error> {
+        let listen = move |change: &zonedb_client::Change| match change.row().table() {
+            "walker" => on_change(typed::RowChange::of(change).map(EveryoneChange::Walker)),
+            "stomp" => on_change(typed::parse(change.row()).map(EveryoneChange::Stomp)),
+            _ => {}
+        };
+        self.0.subscribe_with("everyone", typed::arguments(args)?, listen).await.map(EveryoneQuery)
+    }
+
+    /// Returns once the result is whole.
+    pub async fn mine(&self) -> Result<MineQuery, Error> {
+        self.0.subscribe("mine", typed::arguments(())?).await.map(MineQuery)
+    }
+
+    /// The same, and `on_change` is told of each row of the snapshot, and of every change and event after it.
+    pub async fn mine_with(
+        &self,
+        mut on_change: impl FnMut(Result<MineChange, typed::Outdated>) + Send + 'static,
+    ) -> Result<MineQuery, Error> {
+        let listen = move |change: &zonedb_client::Change| match change.row().table() {
+            "thing" => on_change(typed::RowChange::of(change).map(MineChange::Thing)),
+            _ => {}
+        };
+        self.0.subscribe_with("mine", typed::arguments(())?, listen).await.map(MineQuery)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Copy, Eq, Hash, Serialize, Deserialize)]
+#[serde(crate = "typed::serde")]
+pub enum Grade {
+    #[serde(rename = "poor")]
+    Poor,
+    #[serde(rename = "unknown")]
+    Unknown_,
+    #[serde(rename = "very-fine")]
+    VeryFine,
+    /// A variant that was published after these bindings were made. It cannot be sent.
+    #[serde(other, skip_serializing)]
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(crate = "typed::serde")]
+pub struct Option_ {
+    pub item: typed::Key,
+    pub grade: Grade,
+    #[serde(serialize_with = "typed::finite")]
+    pub wear: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(crate = "typed::serde")]
+#[serde(tag = "kind")]
+pub enum Order {
+    #[serde(rename = "idle")]
+    Idle,
+    #[serde(rename = "self")]
+    Self_ {
+        to: typed::Point,
+    },
+    #[serde(rename = "carry")]
+    Carry {
+        load: Vec<Option_>,
+    },
+    /// A variant that was published after these bindings were made. It cannot be sent.
+    #[serde(other, skip_serializing)]
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(crate = "typed::serde")]
+pub struct WalkerRow {
+    pub id: typed::Key,
+    pub at: typed::Point,
+    pub steps: i64,
+    pub secret: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(crate = "typed::serde")]
+pub struct StompEvent {
+    pub at: typed::Point,
+    #[serde(rename = "byWhom")]
+    pub by_whom: typed::Key,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(crate = "typed::serde")]
+pub struct ThingRow {
+    pub serial: typed::Key,
+    pub at: typed::Place,
+    #[serde(rename = "type")]
+    pub type_: bool,
+    #[serde(rename = "crate")]
+    pub crate_: typed::Bytes,
+    #[serde(rename = "hitPoints")]
+    pub hit_points: i64,
+    #[serde(rename = "hit_points")]
+    pub hit_points_: Option<Vec<String>>,
+    #[serde(serialize_with = "typed::finite")]
+    pub luck: Option<f64>,
+    pub order: Order,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(crate = "typed::serde")]
+pub struct MoveArgs {
+    pub to: typed::Point,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(crate = "typed::serde")]
+pub struct MakeArgs {
+    #[serde(rename = "type")]
+    pub type_: bool,
+    #[serde(rename = "crate")]
+    pub crate_: typed::Bytes,
+    #[serde(rename = "hitPoints", skip_serializing_if = "Option::is_none")]
+    pub hit_points: Option<i64>,
+    #[serde(rename = "hit_points")]
+    pub hit_points_: Option<Vec<String>>,
+    #[serde(serialize_with = "typed::finite_if_given", skip_serializing_if = "Option::is_none")]
+    pub luck: Option<Option<f64>>,
+    pub order: Order,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(crate = "typed::serde")]
+pub struct EveryoneWalkerRow {
+    pub id: typed::Key,
+    pub at: typed::Point,
+    pub steps: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Default, Serialize)]
+#[serde(crate = "typed::serde")]
+pub struct EveryoneArgs {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub radius: Option<i64>,
+}
+
+/// A live result. Dropping it unsubscribes.
+pub struct EveryoneQuery(pub Subscription);
+
+impl EveryoneQuery {
+    pub fn walker(&self) -> typed::Table<'_, EveryoneWalkerRow> {
+        typed::Table::new(&self.0, "walker")
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum EveryoneChange {
+    Walker(typed::RowChange<EveryoneWalkerRow>),
+    Stomp(StompEvent),
+}
+
+/// A live result. Dropping it unsubscribes.
+pub struct MineQuery(pub Subscription);
+
+impl MineQuery {
+    pub fn thing(&self) -> typed::Table<'_, ThingRow> {
+        typed::Table::new(&self.0, "thing")
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum MineChange {
+    Thing(typed::RowChange<ThingRow>),
+}

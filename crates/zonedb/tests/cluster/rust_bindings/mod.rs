@@ -1,0 +1,123 @@
+//! The output of `zonedb generate --lang rust` compiles, and plays against a real cluster.
+
+#[rustfmt::skip]
+mod bindings;
+
+use crate::harness::{Cluster, eventually, zonedb};
+use bindings::*;
+use zonedb_client::typed::{Bytes, Key, Owned, Place, Point, RowChange};
+use zonedb_client::{Error, json};
+use zonedb_model::Value;
+
+const GAME: &str = include_str!("game.ts");
+
+#[test]
+fn the_bindings_that_these_tests_compile_are_what_the_generator_writes() {
+    let (folder, here) =
+        (tempfile::tempdir().unwrap(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/rust_bindings"));
+    std::fs::write(folder.path().join("index.ts"), GAME).unwrap();
+    assert!(
+        zonedb().args(["generate", "--lang", "rust"]).current_dir(&folder).output().unwrap().status.success()
+    );
+    let fresh = std::fs::read_to_string(folder.path().join("bindings.rs")).unwrap();
+    assert!(fresh == include_str!("bindings.rs"), "run `zonedb generate {here}/game.ts --lang rust`");
+}
+
+async fn start() -> (Cluster, Game) {
+    let cluster = crate::types::start(GAME).await;
+    let game = Game(cluster.client(Key(1)).await);
+    eventually("the first step", async || game.move_(MoveArgs { to: Point::default() }).await.ok()).await;
+    (cluster, game)
+}
+
+#[tokio::test]
+async fn typed_changes_and_events_come_in_order() {
+    let (_cluster, game) = start().await;
+    let (sender, mut changes) = tokio::sync::mpsc::unbounded_channel();
+    let listen = move |change: Result<_, _>| _ = sender.send(change.unwrap());
+    let everyone = game.everyone_with(EveryoneArgs::default(), listen).await.unwrap();
+    let to = Point { x: 1.5, y: 2.0 };
+    assert_eq!(game.move_(MoveArgs { to }).await.unwrap().value, Value::Int(2));
+
+    let old = EveryoneWalkerRow { id: Key(1), at: Point::default(), steps: 1 };
+    let new = EveryoneWalkerRow { id: Key(1), at: to, steps: 2 };
+    for expected in [
+        EveryoneChange::Walker(RowChange::Insert(old.clone())),
+        EveryoneChange::Walker(RowChange::Update { old, new: new.clone() }),
+        EveryoneChange::Stomp(StompEvent { at: to, by_whom: Key(1) }),
+    ] {
+        assert_eq!(crate::harness::patiently("a change", changes.recv()).await, Some(expected));
+    }
+    assert_eq!((everyone.walker().get(Key(1)), everyone.walker().get(Key(2))), (Ok(Some(new)), Ok(None)));
+}
+
+#[tokio::test]
+async fn every_type_is_sent_and_read_and_old_bindings_outlast_a_publish() {
+    let (cluster, game) = start().await;
+    let load = vec![Option_ { item: Key(1 << 52), grade: Grade::Unknown_, wear: None }];
+    let bare = MakeArgs {
+        type_: true,
+        crate_: Bytes(vec![1, 255]),
+        hit_points: None,
+        hit_points_: None,
+        luck: None,
+        order: Order::Idle,
+    };
+    let full = MakeArgs {
+        hit_points: Some(9),
+        hit_points_: Some(vec!["é".into()]),
+        luck: Some(None),
+        order: Order::Carry { load },
+        ..bare.clone()
+    };
+    let mut keys = Vec::new();
+    for args in [&bare, &full] {
+        keys.push(Key(game.make(args.clone()).await.unwrap().value.as_int().unwrap() as u64));
+    }
+    let first = ThingRow {
+        serial: keys[0],
+        at: Place::With(Owned { owner: Key(1) }),
+        type_: true,
+        crate_: Bytes(vec![1, 255]),
+        hit_points: -7,
+        hit_points_: None,
+        luck: Some(0.5),
+        order: Order::Idle,
+    };
+    let second = ThingRow {
+        serial: keys[1],
+        hit_points: 9,
+        hit_points_: full.hit_points_,
+        luck: None,
+        order: full.order,
+        ..first.clone()
+    };
+    let mine = game.mine().await.unwrap();
+    assert_eq!(mine.thing().rows(), Ok(vec![second, first]));
+
+    for bad in [
+        MakeArgs { luck: Some(Some(f64::NAN)), ..bare.clone() },
+        MakeArgs { hit_points: Some(1 << 40), ..bare.clone() },
+        MakeArgs { order: Order::Unknown, ..bare.clone() },
+    ] {
+        assert!(matches!(game.make(bad).await, Err(Error::Refused(_))));
+    }
+
+    crate::types::publish(&cluster, &GAME.replace("idle: {}", "fly: { high: t.u8() }, idle: {}")).await;
+    let flying =
+        json!({ "type": false, "crate": "", "hitPoints": 99, "order": { "kind": "fly", "high": 1 } });
+    eventually("the new game", async || game.0.call("make", flying.clone()).await.ok()).await;
+    eventually("the new row", async || {
+        (mine.thing().rows().unwrap().first()?.order == Order::Unknown).then_some(())
+    })
+    .await;
+    crate::types::publish(
+        &cluster,
+        &GAME
+            .replace("idle: {}", "fly: { high: t.u8() }, idle: {}")
+            .replace("from(thing)", "from(thing.without('type'))"),
+    )
+    .await;
+    let error = eventually("the hidden column to be missed", async || mine.thing().rows().err()).await;
+    assert!(error.to_string().contains("generate them again"), "{error}");
+}
