@@ -46,7 +46,7 @@ enum Verb {
     Dev(dev::Args),
     /// Make a small game to start from, with a page and the types for an editor.
     Init(project::init::Args),
-    /// Write a game's calls and queries as TypeScript or C# types, for its clients.
+    /// Write a game's calls and queries as TypeScript, C# or Rust types, for its clients.
     Generate(project::generate::Args),
     /// Run a game's own tests, on a cluster in this process and in virtual time.
     Test(project::test::Args),

@@ -73,10 +73,12 @@ fn many_tables() -> Scene {
     let fillers: String =
         (0..300).map(|n| format!("export const t{n} = table({{ id: t.key() }});")).collect();
     let game = format!(
-        r#"import {{ call, onConnect, query, t, table }} from "zonedb"; {fillers}
-        export const hero = table({{ id: t.key(), at: t.position() }});
+        r#"import {{ call, onConnect, query, request, t, table }} from "zonedb"; {fillers}
+        export const hero = table({{ id: t.key(), at: t.position(), idol: t.key().optional() }});
         export const gem = table({{ id: t.key(), at: t.positionOrOwner(hero) }});
         export const ping = call(hero, {{}}, () => {{}});
+        export const plea = request({{}}, () => {{}});
+        export const envied = query({{}}, (q) => q.from(gem).ownedBy(hero, q.row(hero, q.caller).idol).orderBy("id").limit(3));
         export const hello = onConnect(hero, () => {{}});
         export const mine = query({{}}, (q) => [
           q.from(hero).within(5).of(hero, q.caller), q.from(gem).ownedBy(hero, q.caller), q.from(t44, t200).keys(1)]);"#

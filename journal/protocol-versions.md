@@ -1,0 +1,47 @@
+# A second version of the client protocol
+
+## The problem
+
+Structs, events, ordered queries and requests all put new things on the wire. Clients that were written from release 0.1's documents had to keep working with games that use none of them,
+and to get a clear error otherwise. Data folders of that release had to keep opening.
+
+One fact made this hard: the same `postcard` bytes of a `Schema` are stored in the directory's log and sent to clients, and `postcard` has no optional fields.
+Any new field in `Table` or `QueryDef` would have broken both at once.
+
+## Options
+
+| | For | Against |
+|---|---|---|
+| Two encoders, chosen for each connection | Version 2 could fix old mistakes | A gateway encodes a change once for all its watchers, and an edge forwards ops without reading them. Both would have to stop |
+| A version number in `Hello` | It also works without WebSocket | It changes the bytes of `Hello`, so an old server could only say "malformed" |
+| **Version 2 only adds, and the subprotocol names it** | Nothing is encoded twice. The version decides one thing: which games a client may join | Old mistakes stay, such as the one-byte table id |
+
+We chose the last without building the others. `Schema::version_2_feature` is the one list of what needs version 2, and its text goes into the error. The check is in the edge's core, at the
+two points where a client is told of a game, so it also covers a gateway that takes clients directly. No frame or call does any work for it.
+
+## Extensions
+
+The schema's last field was an `Option`, whose tag is 0 or 1. Tag 2 now says that a list of extensions follows, each with its length. An extension that only servers read, such as a tick,
+is left out when the schema goes to a client. So ticks, roles and reads over borders do not cost a game its old clients.
+
+## 1,024 tables
+
+A table's id was one raw byte, and `postcard` writes a wider integer as a varint, which differs from 128 up. An escape byte would have misread a stored game of exactly 256 tables.
+A larger schema is therefore written as an empty old one, followed by the real one with varints. The ids lie deep inside derived types, so a thread-local flag tells them which form to take.
+The alternative was a second copy of every schema type, to be kept in step by hand.
+
+A row id had three spare bits at its top. The table's two high bits went there, so all old ids keep their bytes. The price is that a row of table 256 or above always takes 9 bytes for its id,
+where a small key takes 3 or 4. A key that comes from a hashed subject or a guest takes 9 anyway.
+
+A feed's filter has 64 bits for tables, and all tables from 63 up shared the last one. A gateway that wanted one of them would have mirrored up to 961. They now share by their id modulo 64, so it mirrors at most 16.
+
+## Cost to old games
+
+A loop that reads 1,000 updates into a row and packs 1,000 rows, repeated 1,000 times, ran 849.29 million instructions both before (`413a138`) and after (`4265b71`) the wider ids, structs and events.
+Its best times were the same too: 11 ns for an update and 22 ns for a row, on a shared host.
+
+## Not covered
+
+- Calls that a client of version 1 sends right behind its `Hello` may run before it is dismissed. It must report them as unknown, as after any close.
+- A node can take up a new game before a gateway does. For that moment, a client of version 1 can be sent an answer that only version 2 has. It then reconnects, and gets the clear error.
+- Deleting a row looks at every table to find those that it may own. That is linear in the number of tables, and was not measured at 1,024.
