@@ -33,7 +33,10 @@ struct Listener {
 impl Listener {
     async fn at(cluster: &Cluster, player: u64, (x, y): (f64, f64)) -> Self {
         let (client, heard) = (cluster.client(Key(player)).await, Arc::<Mutex<Vec<_>>>::default());
-        commit(&client, "go", json!({ "to": { "x": x, "y": y } })).await;
+        // The first call runs in the key's home. The second runs in the player's zone, so the snapshot is no older (S5).
+        for _ in 0..2 {
+            commit(&client, "go", json!({ "to": { "x": x, "y": y } })).await;
+        }
         let list = heard.clone();
         let note = move |change: &Change| {
             if let Change::Event(event) = change {

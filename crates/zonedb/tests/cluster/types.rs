@@ -48,12 +48,13 @@ async fn structs_and_enums_pass_through_loads_calls_messages_moves_and_a_publish
     let client = cluster.client(Key(1)).await;
     commit(&client, "hire", json!({ "at": { "x": 9, "y": 9 }, "grade": "common" })).await;
     let rare = client.subscribe("herd", json!({ "grade": "rare" })).await.unwrap();
-    assert_eq!(Vec::from_iter(rare.rows().iter().map(|row| row.key())), [Key(2)]);
+    shows(&rare, "mule", 2, "grade", json!("rare")).await;
 
     let (x, y) = cluster.centre(zonedb_model::ShardId(1)).metres();
     let walk = json!({ "kind": "walk", "to": { "x": x, "y": y } });
     commit(&client, "command", json!({ "who": 2, "order": walk })).await;
     shows(&rare, "mule", 2, "order", walk).await;
+    assert_eq!(rare.rows().len(), 1);
 
     // A script in JSON gives the next order, and reads the same shapes.
     let mut wire = Wire::open(&cluster.edges[0], json::SUBPROTOCOL).await;

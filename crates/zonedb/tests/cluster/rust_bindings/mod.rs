@@ -3,7 +3,7 @@
 #[rustfmt::skip]
 mod bindings;
 
-use crate::harness::{Cluster, eventually, zonedb};
+use crate::harness::{Cluster, eventually, patiently, zonedb};
 use bindings::*;
 use zonedb_client::typed::{Bytes, Key, Owned, Place, Point, RowChange};
 use zonedb_client::{Error, json};
@@ -26,7 +26,6 @@ fn the_bindings_that_these_tests_compile_are_what_the_generator_writes() {
 async fn start() -> (Cluster, Game) {
     let cluster = crate::types::start(GAME).await;
     let game = Game(cluster.client(Key(1)).await);
-    eventually("the first step", async || game.move_(MoveArgs { to: Point::default() }).await.ok()).await;
     (cluster, game)
 }
 
@@ -36,17 +35,17 @@ async fn typed_changes_and_events_come_in_order() {
     let (sender, mut changes) = tokio::sync::mpsc::unbounded_channel();
     let listen = move |change: Result<_, _>| _ = sender.send(change.unwrap());
     let everyone = game.everyone_with(EveryoneArgs::default(), listen).await.unwrap();
-    let to = Point { x: 1.5, y: 2.0 };
-    assert_eq!(game.move_(MoveArgs { to }).await.unwrap().value, Value::Int(2));
-
+    let mut next = async || patiently("a change", changes.recv()).await.unwrap();
     let old = EveryoneWalkerRow { id: Key(1), at: Point::default(), steps: 1 };
-    let new = EveryoneWalkerRow { id: Key(1), at: to, steps: 2 };
-    for expected in [
-        EveryoneChange::Walker(RowChange::Insert(old.clone())),
-        EveryoneChange::Walker(RowChange::Update { old, new: new.clone() }),
-        EveryoneChange::Stomp(StompEvent { at: to, by_whom: Key(1) }),
+    let new = EveryoneWalkerRow { id: Key(1), at: Point { x: 1.5, y: 2.0 }, steps: 2 };
+    for (row, change) in [
+        (&old, RowChange::Insert(old.clone())),
+        (&new, RowChange::Update { old: old.clone(), new: new.clone() }),
     ] {
-        assert_eq!(crate::harness::patiently("a change", changes.recv()).await, Some(expected));
+        let done = eventually("a step", async || game.move_(MoveArgs { to: row.at }).await.ok()).await;
+        assert_eq!(done.value, Value::Int(row.steps));
+        assert_eq!(next().await, EveryoneChange::Walker(change));
+        assert_eq!(next().await, EveryoneChange::Stomp(StompEvent { at: row.at, by_whom: Key(1) }));
     }
     assert_eq!((everyone.walker().get(Key(1)), everyone.walker().get(Key(2))), (Ok(Some(new)), Ok(None)));
 }
@@ -54,6 +53,7 @@ async fn typed_changes_and_events_come_in_order() {
 #[tokio::test]
 async fn every_type_is_sent_and_read_and_old_bindings_outlast_a_publish() {
     let (cluster, game) = start().await;
+    eventually("a step", async || game.move_(MoveArgs { to: Point::default() }).await.ok()).await;
     let load = vec![Option_ { item: Key(1 << 52), grade: Grade::Unknown_, wear: None }];
     let bare = MakeArgs {
         type_: true,
