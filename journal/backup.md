@@ -41,6 +41,15 @@ Shards keep their positions. That gave the best test for free: the old logs up t
 **Keys.** Deriving the counter of minted keys from the clock would need no record, but 2^38 keys a shard over 68 years is only 128 a second, and a town mints more than that.
 So a restore skips ahead of the highest count in the backup, and notes itself there so that a second restore skips further.
 
+## Exports and the record of commands
+
+An export of the present takes a backup into memory and restores that. Reading each shard's rows in turn would have been less work for the command, but it would miss or double the rows that move meanwhile.
+
+`zonedb load` refused minted keys, and owned rows with keys. An export that dropped those keys would break every column that refers to one, so a load now takes them.
+The key's home creates the row and raises its counter. An owned row then follows its owner, or waits at the owner's home, by the rules for any gift to another zone.
+
+The directory keeps the record of commands beside its map, and not in it, because the map is sent whole to every gateway.
+
 ## What the simulator found
 
 - With equal links to all nodes, only 2 of 100 seeds ever had to roll a shard forward, so the cut was hardly tested. With one link at a time slowed by up to 600 ms, 79 of 200 did.
@@ -54,3 +63,4 @@ So a restore skips ahead of the highest count in the backup, and notes itself th
 - The cut respects what passed between shards, and not what passed through a client. Of two calls to different zones within one survey, it may have only the later.
 - One agent uploads the log in one stream, and a restore holds the whole world in one process.
 - Sixteen restores in a chain, each from the backup of the one before, reach the range of keys of a second restore from the first backup.
+- A load can give a minted key a second row, after the first was deleted. A home keeps no trail for a deleted minted key, so a client whose view of the old row's zone is still from before the deletion could see both.

@@ -5,6 +5,7 @@
 //! log/GROUP/NUMBER        segments, numbered from 0 without holes, a thousand to a group
 //! bases/SEGMENT-ID/SHARD  a snapshot of each shard, which the segments from SEGMENT on continue
 //! games/VERSION-CHECKSUM  each game that a restore point may need
+//! commands/TIME-TIME      the publishes and other commands of that period, which may overlap with other periods
 //! newest                  the number of a segment that was stored, so that the loss of the last ones is noticed
 //! oldest                  the first segment that the retention has kept, so that the loss of later ones is noticed
 //! restores/NUMBER         one for each restore, which reserves a range of keys for it
@@ -46,6 +47,7 @@ pub const NEWEST: &str = "newest";
 pub const OLDEST: &str = "oldest";
 pub const LOG: &str = "log";
 pub const BASES: &str = "bases";
+pub const COMMANDS: &str = "commands";
 pub const RESTORES: &str = "restores";
 /// Object stores list this many names at a time.
 const SEGMENTS_A_GROUP: u64 = 1000;

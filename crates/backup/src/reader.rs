@@ -4,6 +4,7 @@ use crate::format::{self, Catalog, Defect, Landmark, Segment, number_in, segment
 use crate::{Error, Result, Store};
 use serde::de::DeserializeOwned;
 use std::time::Duration;
+use zonedb_model::command::Command;
 use zonedb_model::map::World;
 use zonedb_model::{HistoryId, ShardId};
 
@@ -152,6 +153,19 @@ impl<'a> Backup<'a> {
             }
         }
         Ok(best.filter(|landmark| landmark.first_segment >= self.first))
+    }
+
+    /// Every publish and other command that an agent has seen, oldest first. They never expire.
+    pub fn commands(&self) -> Result<Vec<Command>> {
+        let mut commands = Vec::new();
+        for name in self.store.list(format::COMMANDS)? {
+            let found = self.read::<Vec<Command>>(&name)?;
+            commands
+                .extend(found.map_err(|defect| Error::Unusable(format!("the backup's `{name}` {defect}")))?);
+        }
+        commands.sort_by_key(|command| (command.time, command.map_version, command.id));
+        commands.dedup();
+        Ok(commands)
     }
 
     /// Deletes all that is not needed to restore the last `keep` of the time that the backup covers. Returns how many

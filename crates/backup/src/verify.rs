@@ -43,6 +43,10 @@ impl Backup<'_> {
             }))?;
             next = self.newest_where(|it| it.first_segment < last.first_segment)?;
         }
+        match self.commands() {
+            Err(Error::Unusable(why)) => flaws.push(why),
+            other => _ = other?,
+        }
         flaws.dedup();
         if moments.is_empty() && flaws.is_empty() {
             flaws.push("the backup has no restore point yet".into());

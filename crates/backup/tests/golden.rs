@@ -50,6 +50,8 @@ fn format_1_is_restored() {
     assert_eq!((verified.rows, verified.gaps.len()), (4, 0));
     let latest = restore(&store, Target::Latest).unwrap();
     assert_eq!((latest.game_version, purses(&latest)), (2, vec![(1, 970), (2, 1030)]));
+    let commands = Backup::open(&store).unwrap().commands().unwrap();
+    assert_eq!(Vec::from_iter(commands.iter().map(|it| it.name.as_str())), ["found", "publish", "publish"]);
     let before = restore(&store, Target::BeforeGame(2)).unwrap();
     assert_eq!((before.game_version, purses(&before)), (1, vec![(1, 990), (2, 1010)]));
 }

@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_model::NodeId;
+use zonedb_model::command::Command;
 use zonedb_model::map::{Edit, Map, Member};
-use zonedb_model::operator::Response;
+use zonedb_model::operator::{DirectoryOrder, Response};
 use zonedb_model::schema::Game;
 
 /// A game is part of every whole map that is sent.
@@ -74,4 +75,15 @@ pub fn drain(map: &Map, node: NodeId, draining: bool) -> Verdict {
         }
     }
     member_is(map, node, Member { draining, ..member.clone() })
+}
+
+/// How to record an operator's order that is about to change the map. One version has at most one such change.
+pub fn as_command(map: &Map, order: &DirectoryOrder) -> Option<Command> {
+    let (name, details) = match order {
+        DirectoryOrder::Publish { .. } => ("publish", format!("version {}", map.game_version + 1)),
+        DirectoryOrder::Drain { node, draining: true } => ("drain", format!("node {node} is to be emptied")),
+        DirectoryOrder::Drain { node, draining: false } => ("drain", format!("node {node} is back in use")),
+        _ => return None,
+    };
+    Some(Command::new(map.version + 1, name, &details))
 }

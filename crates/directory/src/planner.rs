@@ -7,9 +7,10 @@ use crate::orders::{self, Verdict};
 use crate::placement::Placer;
 use crate::regions::Surveyor;
 use std::time::Duration;
+use zonedb_model::command::Command;
 use zonedb_model::map::{Delta, Edit, GATEWAY_HOLD, GatewayEntry, GatewayReport, LEASE, Map, PARTITION_HOLD};
 use zonedb_model::operator::{DirectoryOrder, GatewayLoad, NodeReport, Overview, Response};
-use zonedb_model::{GatewayId, Grid, Moment, Peer, ShardId, codec, rare};
+use zonedb_model::{GatewayId, Grid, Moment, Peer, ShardId, Timestamp, codec, rare};
 
 const ROUND_EVERY: Duration = Duration::from_millis(500);
 /// A proposal that has not been applied by then is planned again.
@@ -62,6 +63,8 @@ pub struct Planner {
     may_be_partitioned_until: Moment,
     /// The next round takes every gateway off the map.
     dismisses_gateways: bool,
+    /// The time that commands are recorded with.
+    wall: Timestamp,
     effects: Vec<Effect>,
 }
 
@@ -79,6 +82,7 @@ impl Planner {
             doubts_itself_until: now,
             may_be_partitioned_until: now,
             dismisses_gateways: false,
+            wall: Timestamp::default(),
             effects: Vec::new(),
         }
     }
@@ -86,6 +90,11 @@ impl Planner {
     /// Takes the gateways that are on the map off it in the next round, without waiting for their leases to run out.
     pub fn dismiss_gateways(&mut self) {
         self.dismisses_gateways = true;
+    }
+
+    /// Tells it the wall clock, before a poll.
+    pub fn set_wall(&mut self, wall: Timestamp) {
+        self.wall = wall;
     }
 
     pub fn on_node_report(&mut self, now: Moment, report: NodeReport) {
@@ -169,6 +178,12 @@ impl Planner {
                 }
                 DirectoryOrder::Publish { game, replacing } => orders::publish(map, game, *replacing),
                 DirectoryOrder::Drain { node, draining } => orders::drain(map, *node, *draining),
+                DirectoryOrder::Record(Command { id, name, details, .. }) => {
+                    edits.push(self.record(map, Command::new(*id, name, details)));
+                    Verdict::Answer(Response::Pending)
+                }
+                // The planner sees only the map, so its node answers this.
+                DirectoryOrder::Commands => continue,
             };
             match verdict {
                 Verdict::Answer(response) => self.effects.push(Effect::Respond { to, ticket, response }),
@@ -177,12 +192,18 @@ impl Planner {
                     let is_newcomer = matches!(&edit, Edit::Node(node, _) if !map.nodes.contains_key(node));
                     if edits.is_empty() || is_newcomer {
                         edits.push(edit);
+                        edits.extend(orders::as_command(map, &order).map(|it| self.record(map, it)));
                     }
                     self.orders.push((to, ticket, order));
                 }
             }
         }
         edits
+    }
+
+    /// The edit that records a command in the version after `map`.
+    fn record(&self, map: &Map, command: Command) -> Edit {
+        Edit::Command(Command { map_version: map.version + 1, time: self.wall, ..command })
     }
 
     /// Puts gateways on the map as they report, and takes off those whose lease has run out.

@@ -10,8 +10,11 @@ use std::time::Duration;
 /// One request. Each may be sent again safely.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum BackupOrder {
-    /// Asks how far each replica has committed, and tells the node how the backup stands. Answered with `Survey`.
-    Survey(BackupStatus),
+    /// Asks how far each replica has committed, and may tell the node how the backup stands. Answered with `Survey`.
+    Survey(Option<BackupStatus>),
+    /// Asks a replica of the directory for the commands that were recorded after this version of the map. Answered with
+    /// `Response::Commands`.
+    ReadCommands(u64),
     /// Asks for the committed batches that follow each tip. Answered with `Logs`, which may leave out the last shards.
     ReadLogs(Vec<(ShardId, Tip)>),
     /// Asks for one piece of a shard's whole state. Answered with `Snapshot`.
@@ -71,6 +74,8 @@ pub struct Survey {
     pub game_version: u64,
     /// The most keys that any one of its replicas has minted.
     pub minted: u64,
+    /// The version of the map that recorded the last command in its replica of the directory, or 0.
+    pub last_command: u64,
     /// Its replicas of shards, except those that have restarted and do not yet know their group's term.
     pub replicas: Vec<ReplicaSurvey>,
 }

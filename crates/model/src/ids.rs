@@ -124,11 +124,19 @@ impl Key {
     /// Chosen keys are below this, and minted keys are not.
     pub const FIRST_MINTED: u64 = 1 << 52;
     pub const LIMIT: u64 = 1 << 53;
+    /// A loaded key is below this, which leaves its shard a billion more to mint.
+    pub const LOADED_LIMIT: u64 = Self::LIMIT - (ShardId::LIMIT as u64) * (1 << 30);
 
     pub fn minted(shard: ShardId, count: u64) -> Self {
         let key = Self::FIRST_MINTED + count * ShardId::LIMIT as u64 + u64::from(shard.0);
         assert!(key < Self::LIMIT, "shard {shard} has minted all its keys");
         Self(key)
+    }
+
+    /// How many keys `shard` has minted before this one, if this is one that it mints.
+    pub fn minted_count(self, shard: ShardId) -> Option<u64> {
+        let (offset, shards) = (self.0.checked_sub(Self::FIRST_MINTED)?, ShardId::LIMIT as u64);
+        (offset % shards == u64::from(shard.0)).then_some(offset / shards)
     }
 
     pub fn is_minted(self) -> bool {

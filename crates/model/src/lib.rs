@@ -7,6 +7,7 @@ pub mod backup;
 pub mod borders;
 mod cells;
 pub mod codec;
+pub mod command;
 pub mod edge;
 pub mod feed;
 pub mod fencing;

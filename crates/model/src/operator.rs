@@ -3,6 +3,7 @@
 //! Every order may be sent again safely.
 
 use crate::backup::{BackupOrder, BackupReport, BackupResponse};
+use crate::command::Command;
 use crate::map::{Group, Map, Member};
 use crate::schema::Game;
 use crate::ticks::TickTrouble;
@@ -44,6 +45,11 @@ pub enum DirectoryOrder {
     Publish { game: Arc<Game>, replacing: u64 },
     /// Starts to empty a node, or puts it back in use. Answered with `Done` once that is on the map.
     Drain { node: NodeId, draining: bool },
+    /// Adds a command to the record, in which publishes and drains are put without this. Answered with `Pending` until
+    /// it is there, and then with `Done`.
+    Record(Command),
+    /// Answered with `Commands`.
+    Commands,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,6 +75,10 @@ pub enum Response {
         map_version: u64,
     },
     Backup(BackupResponse),
+    /// The order is being carried out. Ask again soon.
+    Pending,
+    /// The recent commands, oldest first.
+    Commands(Vec<Command>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

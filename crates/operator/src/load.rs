@@ -10,7 +10,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use zonedb_model::map::Map;
 use zonedb_model::request::{Ask, Load, NewRow, Outcome};
-use zonedb_model::{NodeId, Place, RowId, ShardId, schema};
+use zonedb_model::{Key, NodeId, Place, RowId, ShardId, schema};
 
 /// A load is one transaction, and its writer runs no call meanwhile.
 const LOAD_ROWS_MAX: usize = 1000;
@@ -23,7 +23,7 @@ const LOADS_IN_FLIGHT_MAX: usize = 64;
 type Parsed = std::result::Result<NewRow, String>;
 
 impl Operator {
-    /// An owned row must follow its owner, or another row of that owner. Returns how many rows were loaded.
+    /// An owned row without a key must follow its owner, or another row of that owner. Returns how many rows were loaded.
     ///
     /// It is not one transaction: after an error, some of the rows are there. A row with a chosen key is made in
     /// that key's home, so it may still be on its way to its zone when this returns.
@@ -89,20 +89,19 @@ fn route(
     let table =
         map.game.schema.table(row.table).ok_or("the game has no such table: publish the game first")?;
     schema::check(&table.columns, &row.cells)?;
-    if row.key.is_some_and(|key| key.is_minted()) {
-        return Err("a chosen key must be below 2^52".into());
+    if row.key.is_some_and(|key| key.0 >= Key::LOADED_LIMIT) {
+        return Err("its key is too large".into());
     }
     let home = row.key.map(|key| grid.home(key));
     let shard = match row.cells.place() {
         Place::At(point) => home.unwrap_or(grid.shard_at(point).ok_or("its position is outside the world")?),
         Place::Home => home.unwrap_or(ShardId((number % grid.zone_count() as u64) as u16)),
+        // It is made in its own key's home, and then finds its owner or waits for it.
+        Place::With(_) if let Some(home) = home => return Ok((home, false)),
         Place::With(its_owner) => {
             let (_, with_owner) =
                 owner.filter(|(id, _)| *id == its_owner).ok_or("it must come right after its owner")?;
-            return match home {
-                Some(_) => Err("an owned row cannot be loaded with a chosen key: leave its key out".into()),
-                None => Ok((with_owner, true)),
-            };
+            return Ok((with_owner, true));
         }
     };
     *owner = row.key.map(|key| (RowId::new(row.table, key), shard));

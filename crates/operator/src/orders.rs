@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
+use zonedb_model::command::Command;
 use zonedb_model::map::{Group, Holds, Map, Member};
 use zonedb_model::operator::{DirectoryOrder, Order, Response};
 use zonedb_model::schema::Game;
@@ -78,6 +79,22 @@ impl Operator {
             Some(format!("the game is published as version {version}, but node {node} does not run it yet"))
         };
         self.wait_until(PATIENCE, behind).await.map(|_| version)
+    }
+
+    /// Adds a command to the directory's record. Publishes and drains are recorded without this.
+    pub async fn record(&self, name: &str, details: &str) -> Result<()> {
+        match self.direct(DirectoryOrder::Record(Command::new(zonedb_net::random(), name, details))).await? {
+            Response::Done { .. } => Ok(()),
+            other => Err(failure(other)),
+        }
+    }
+
+    /// The recent publishes and other commands, oldest first.
+    pub async fn commands(&self) -> Result<Vec<Command>> {
+        match self.direct(DirectoryOrder::Commands).await? {
+            Response::Commands(commands) => Ok(commands),
+            other => Err(failure(other)),
+        }
     }
 
     /// Starts to empty a node, or puts it back in use.
@@ -161,6 +178,7 @@ impl Operator {
             });
             match self.hub.order(Peer::Node(node), Order::Directory(order.clone()), ANSWER_WITHIN).await {
                 Some(Response::NotWriter(writer)) => hint = writer,
+                Some(Response::Pending) => hint = Some(node),
                 Some(response) => return Ok(response),
                 None => {}
             }

@@ -199,6 +199,19 @@ impl<'a> Draft<'a> {
         self.spend(args, "a handler's arguments")
     }
 
+    /// For a load: creates a row with a key that some world has minted, and never mints that key afterwards.
+    pub fn insert_exported(&mut self, table: TableId, key: Key, cells: Cells) -> Result<(), String> {
+        if key.0 >= Key::LOADED_LIMIT {
+            return Err(format!("the key {key} is too large"));
+        }
+        let id = RowId::new(table, key);
+        self.check_chosen(id)?;
+        self.write(id, cells)?;
+        let needed = key.minted_count(self.state.id).map_or(0, |before| before + 1);
+        self.effects.minted = self.effects.minted.max(needed.saturating_sub(self.state.books.minted));
+        Ok(())
+    }
+
     /// Only one shard at a time may create a row under a chosen key: the shard in which calls to that row run.
     /// It is the shard that held the row when this transaction began or, if there was no row, the key's home.
     fn check_chosen(&self, id: RowId) -> Result<(), String> {

@@ -207,7 +207,10 @@ impl Transaction<'_> {
             }
             schema::check(&table.columns, &row.cells)
                 .map_err(|error| format!("a row of {}: {error}", table.name))?;
-            draft.insert(row.table, row.key, row.cells.clone())?;
+            match row.key {
+                Some(key) if key.is_minted() => draft.insert_exported(row.table, key, row.cells.clone())?,
+                key => _ = draft.insert(row.table, key, row.cells.clone())?,
+            }
         }
         let effects = draft.effects;
         self.plan(effects, None)

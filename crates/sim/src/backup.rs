@@ -77,12 +77,12 @@ impl Sim {
             Backup::resume(&self.backup.store, &map.world).expect("the backup is of this cluster");
         let (usual, dice) = (Settings::default(), &mut self.dice);
         let settings = Settings {
+            location: Some("the store".into()),
             interval: millis(dice.pick(&[50, 200, 1_000])),
             snapshot_every: millis(dice.pick(&[1_500, 5_000, 3_600_000])),
             log_bytes_min: dice.pick(&[20_000, usual.log_bytes_min]),
             buffer_bytes: dice.pick(&[30_000, usual.buffer_bytes]),
             keep: millis(dice.pick(&[4_000, 60_000, 60_000])),
-            ..usual
         };
         (self.backup.life, self.backup.keep) = (self.backup.life + 1, settings.keep);
         self.backup.agent =

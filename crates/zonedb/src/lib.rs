@@ -77,6 +77,10 @@ enum Verb {
     Backup(backup::Verb),
     /// Make a cluster of the new nodes that --join lists, with the world as it was at a moment in a backup.
     Restore(backup::restore::Args),
+    /// Write the tables as JSON lines, as they are now or as they were at a moment in a backup.
+    Export(backup::export::Args),
+    /// List publishes and operators' other commands, with their times.
+    Commands(operate::commands::Args),
     /// Move everything off a node, so that it can be taken away.
     Drain(operate::drain::Args),
     /// Let restarted replicas go on without nodes that are gone for good. It may lose data.
@@ -103,6 +107,8 @@ impl Verb {
             Self::DeadLetters(args) => operate::dead_letters::run(args).await,
             Self::Backup(verb) => verb.run().await,
             Self::Restore(args) => backup::restore::run(args).await,
+            Self::Export(args) => backup::export::run(args).await,
+            Self::Commands(args) => operate::commands::run(args).await,
             Self::Drain(args) => operate::drain::run(args).await,
             Self::StopWaiting(args) => operate::stop_waiting::run(args).await,
         }

@@ -22,6 +22,7 @@ use std::time::Duration;
 use survey::OpenSurvey;
 use upload::Object;
 use zonedb_model::backup::{BackupOrder, BackupResponse, BackupStatus, Gap, Tip};
+use zonedb_model::command::Command;
 use zonedb_model::map::{Map, MapUpdate};
 use zonedb_model::operator::{Order, Response};
 use zonedb_model::{Message, Moment, NodeId, Peer, Position, ShardId, Timestamp, codec, rare};
@@ -41,8 +42,8 @@ const SEGMENT_BYTES: usize = 32 << 20;
 /// How a backup is taken.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// What to call the store in `zonedb status`.
-    pub location: String,
+    /// What to call the store in `zonedb status`. Without this, the nodes are told nothing of the backup.
+    pub location: Option<String>,
     /// The time between restore points.
     pub interval: Duration,
     /// The longest time between bases.
@@ -58,7 +59,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            location: String::new(),
+            location: None,
             interval: Duration::from_secs(1),
             snapshot_every: Duration::from_secs(3600),
             log_bytes_min: 256 << 20,
@@ -108,6 +109,8 @@ pub struct Agent {
     new_base: Option<NewBase>,
     /// By version, with whether each is in the store yet.
     games: BTreeMap<u64, (GameRef, bool)>,
+    /// The version of the map that recorded the last command which has been read.
+    last_command: u64,
 
     /// The number, the logs and the catalog of the segment that is being filled.
     next_segment: u64,
@@ -144,6 +147,7 @@ impl Agent {
             log_reads: BTreeMap::new(),
             new_base: None,
             games: BTreeMap::new(),
+            last_command: 0,
             next_segment,
             logs: Vec::new(),
             log_bytes: 0,
@@ -172,6 +176,7 @@ impl Agent {
         let Peer::Node(node) = from else { return };
         match message {
             Message::Map(update) => self.on_map(update),
+            Message::Response { response: Response::Commands(commands), .. } => self.on_commands(commands),
             Message::Response { ticket, response: Response::Backup(response) } => match response {
                 BackupResponse::Survey(answer) => {
                     if let Some(survey) = self.survey.as_mut().filter(|survey| survey.ticket == ticket) {
@@ -192,6 +197,7 @@ impl Agent {
         self.unstored_bytes -= upload.object.bytes();
         self.store_trouble = None;
         match upload.object {
+            Object::Commands(_) => {}
             Object::Snapshot(base, ..) => self.on_snapshot_stored(base.id),
             Object::Game(name, _) => _ = self.games.entry(name.version).and_modify(|it| it.1 |= it.0 == name),
             Object::Segment(_, segment) => {
@@ -242,7 +248,7 @@ impl Agent {
                 .map(|(stored, all)| format!("the first snapshots are being stored ({stored} of {all})")))
             .or((self.segments.len() > 2).then(|| "the store is slow".to_owned()));
         let (gaps, gap_count) = (self.stored.gaps.clone(), self.stored.gap_count);
-        let (location, age_limit) = (self.settings.location.clone(), self.gap_min());
+        let (location, age_limit) = (self.settings.location.clone().unwrap_or_default(), self.gap_min());
         BackupStatus { location, newest, age, age_limit, gaps, gap_count, trouble }
     }
 
@@ -321,7 +327,8 @@ impl Agent {
     }
 
     fn begin_survey(&mut self) {
-        let (ticket, order) = (self.next_ticket(), Order::Backup(BackupOrder::Survey(self.status())));
+        let status = self.settings.location.is_some().then(|| self.status());
+        let (ticket, order) = (self.next_ticket(), Order::Backup(BackupOrder::Survey(status)));
         for node in self.map.nodes.keys() {
             self.effects.push(Effect::Send(*node, Message::Order { ticket, order: order.clone() }));
         }
@@ -353,6 +360,7 @@ impl Agent {
         self.unconfirmed = unconfirmed.map(|index| ShardId(index as u16));
         self.catalog.minted = self.catalog.minted.max(survey.greatest(|it| it.minted));
         self.ask_for_map(&survey);
+        self.ask_for_commands(&survey);
         self.grow_to(findings.len());
         let positions: Vec<_> = findings.iter().map(|finding| finding.committed).collect();
         // Replicas that are cut off from the rest may lack a log that the rest still have.
@@ -384,6 +392,19 @@ impl Agent {
         let newest = survey.answers.iter().max_by_key(|(_, answer)| answer.map_version);
         if let Some((node, _)) = newest.filter(|(_, answer)| answer.map_version > have) {
             self.effects.push(Effect::Send(*node, Message::MapWanted { have }));
+        }
+    }
+
+    fn ask_for_commands(&mut self, survey: &OpenSurvey) {
+        if let Some((node, _)) = survey.answers.iter().find(|(_, it)| it.last_command > self.last_command) {
+            self.order(*node, BackupOrder::ReadCommands(self.last_command));
+        }
+    }
+
+    fn on_commands(&mut self, commands: Vec<Command>) {
+        if let Some(last) = commands.last().filter(|last| last.map_version > self.last_command) {
+            self.last_command = last.map_version;
+            self.upload(Object::Commands(commands.into()));
         }
     }
 
@@ -447,6 +468,7 @@ impl Agent {
         self.confirmed.clear();
         self.log_reads.clear();
         self.games.clear();
+        self.last_command = 0;
         self.sources.fill_with(Source::default);
         (self.log_bytes, self.new_base, self.survey, self.doubts_map) = (0, None, None, true);
     }

@@ -4,6 +4,7 @@ use crate::format::{self, Base, GameRef, Segment};
 use crate::{Error, Result, Store};
 use bytes::Bytes;
 use std::sync::Arc;
+use zonedb_model::command::Command;
 use zonedb_model::schema::Game;
 use zonedb_model::{HistoryId, ShardId};
 
@@ -19,6 +20,8 @@ pub enum Object {
     Segment(u64, Arc<Segment>),
     Snapshot(Base, ShardId, Bytes),
     Game(GameRef, Arc<Game>),
+    /// Never empty.
+    Commands(Arc<[Command]>),
 }
 
 impl Object {
@@ -31,6 +34,7 @@ impl Object {
             }
             Self::Snapshot(.., image) => image.len(),
             Self::Game(_, game) => game.program.len(),
+            Self::Commands(commands) => size_of_val(&commands[..]),
         }
     }
 }
@@ -51,6 +55,11 @@ impl Upload {
                 put(&name, format::encode(&name, self.cluster, image))
             }
             Object::Game(name, game) => put(&name.name(), format::encode(&name.name(), self.cluster, game)),
+            Object::Commands(commands) => {
+                let [first, last] = [0, commands.len() - 1].map(|index| &commands[index]);
+                let name = format!("{}/{:020}-{:020}", format::COMMANDS, first.time.0, last.time.0);
+                put(&name, format::encode(&name, self.cluster, commands))
+            }
             Object::Segment(number, segment) => {
                 let name = format::segment_name(*number);
                 let bytes = format::encode(&name, self.cluster, segment);

@@ -1,6 +1,7 @@
 //! How a map changes, and how the changes spread. A whole map is sent only to one who has none, or a very old one.
 
 use super::{GatewayEntry, Group, Map, Member, Placement, Share};
+use crate::command::Command;
 use crate::schema::Game;
 use crate::{GatewayId, HistoryId, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,8 @@ pub enum Edit {
     /// No shares means any gateway.
     Region(ShardId, Vec<Share>),
     Game(Arc<Game>),
+    /// It changes nothing in the map. The directory adds it to its record of commands.
+    Command(Command),
 }
 
 impl Delta {
@@ -89,6 +92,7 @@ impl Map {
             }
             Edit::Region(zone, shares) if shares.is_empty() => _ = self.regions.remove(&zone),
             Edit::Region(zone, shares) => _ = self.regions.insert(zone, shares),
+            Edit::Command(_) => {}
             Edit::Game(game) => {
                 self.game_version += 1;
                 self.game = game;

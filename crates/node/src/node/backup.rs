@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use zonedb_model::backup::{
     BackupOrder, BackupReport, BackupResponse, BackupStatus, LogPage, SnapshotPage, StagedPiece, Survey,
 };
+use zonedb_model::command::Command;
 use zonedb_model::operator::Response;
 use zonedb_model::{HistoryId, Moment};
 
@@ -49,8 +50,14 @@ impl Node {
         let mut budget = self.commons.config.limits.piece_bytes * PIECES_AN_ANSWER;
         Response::Backup(match order {
             BackupOrder::Survey(status) => {
-                self.backup.heard = Some((self.commons.now, status));
+                if let Some(status) = status {
+                    self.backup.heard = Some((self.commons.now, status));
+                }
                 BackupResponse::Survey(self.survey())
+            }
+            BackupOrder::ReadCommands(after) => {
+                let later = self.commands().iter().filter(|command| command.map_version > after);
+                return Response::Commands(later.cloned().collect());
             }
             BackupOrder::ReadLogs(tips) => {
                 let pages = tips.into_iter().map_while(|(shard, tip)| {
@@ -70,12 +77,17 @@ impl Node {
         })
     }
 
+    fn commands(&self) -> &[Command] {
+        self.replicas.get(GroupId::DIRECTORY).map_or(&[], Replica::commands)
+    }
+
     fn survey(&self) -> Survey {
         let Some(map) = self.map() else { return Survey::default() };
         let mut survey = Survey {
             map_version: map.version,
             shard_count: map.placements.len(),
             game_version: map.game_version,
+            last_command: self.commands().last().map_or(0, |command| command.map_version),
             ..Survey::default()
         };
         for (replica, game_version, minted) in self.replicas.iter().filter_map(Replica::survey) {

@@ -417,6 +417,12 @@ impl Node {
                 });
                 Response::Overridden(groups.into_iter().map(Into::into).collect())
             }
+            Order::Directory(order)
+                if let Some(directory) = self.replicas.get(GroupId::DIRECTORY)
+                    && let Some(answer) = directory.answer_from_commands(&order) =>
+            {
+                answer
+            }
             Order::Directory(order) => {
                 match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
                     Some(planner) => return planner.on_order(from, ticket, order),

@@ -5,6 +5,8 @@ use crate::commons::Commons;
 use crate::machine::Machine;
 use crate::record::Payload;
 use zonedb_directory::{Directory, Effect, Planner};
+use zonedb_model::command::Command;
+use zonedb_model::operator::{DirectoryOrder, Response};
 use zonedb_model::{Message, Moment};
 
 impl Replica {
@@ -27,6 +29,25 @@ impl Replica {
         if self.is_handing_over() { None } else { self.planner.as_deref_mut() }
     }
 
+    /// The commands that this replica knows to be recorded. A shard has none.
+    pub fn commands(&self) -> &[Command] {
+        if let Machine::Directory(Some(directory)) = &self.machine { directory.commands() } else { &[] }
+    }
+
+    /// The answer to an order that the record of commands settles without the planner.
+    pub fn answer_from_commands(&self, order: &DirectoryOrder) -> Option<Response> {
+        match order {
+            DirectoryOrder::Commands if self.planner.is_some() => {
+                Some(Response::Commands(self.commands().to_vec()))
+            }
+            DirectoryOrder::Record(command) => {
+                let recorded = self.commands().iter().find(|known| known.id == command.id)?;
+                Some(Response::Done { map_version: recorded.map_version })
+            }
+            _ => None,
+        }
+    }
+
     /// Returns when the planner next has something to do.
     pub(super) fn plan(&mut self, node: &mut Commons) -> Option<Moment> {
         let frozen = self.is_handing_over() || node.writes.has_failed();
@@ -35,6 +56,7 @@ impl Replica {
         else {
             return None;
         };
+        planner.set_wall(node.wall);
         let next = planner.poll(node.now, directory.map());
         for effect in planner.effects().collect::<Vec<_>>() {
             match effect {

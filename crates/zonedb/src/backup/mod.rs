@@ -1,6 +1,7 @@
 //! `zonedb backup`, `zonedb restore` and `zonedb export`: sockets, an object store and words for `zonedb_backup`.
 
 mod driver;
+pub mod export;
 pub mod restore;
 mod run;
 mod store;
@@ -11,6 +12,7 @@ pub use run::publish_status;
 use anyhow::{Context, Result, ensure};
 use std::time::UNIX_EPOCH;
 use zonedb_backup::{Backup, Target};
+use zonedb_model::command::Command;
 use zonedb_model::{HistoryId, Timestamp};
 
 const LOCATIONS: &str = "\
@@ -69,6 +71,12 @@ impl When {
 fn time(text: &str) -> Result<Timestamp> {
     let time = humantime::parse_rfc3339_weak(text).context("write it in UTC, like 2027-01-05T09:30:00Z")?;
     Ok(Timestamp::default() + time.duration_since(UNIX_EPOCH)?)
+}
+
+/// The publishes and other commands that the backup at `location` has.
+pub async fn stored_commands(location: &str) -> Result<Vec<Command>> {
+    let store = store::open(location, false)?;
+    Ok(blocking(move || Backup::open(&*store)?.commands()).await?)
 }
 
 /// Runs work that blocks, away from the thread that serves sockets.

@@ -70,6 +70,8 @@ pub async fn run(args: Args) -> Result<()> {
     let ready = operator.wait_ready(0, READY_WITHIN).await;
     let map =
         ready.context("the world is restored but not ready: does each node's --join name another?")?.map;
+    let details = format!("cluster {} as of {}, from {}", old.history, show_time(time), args.from);
+    crate::operate::commands::record(&operator, "restore", &details).await;
     if args.json {
         let (time, game_version) = (show_time(time), map.game_version);
         println!(

@@ -68,7 +68,7 @@ pub async fn run(args: Args) -> Result<()> {
 async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Result<()> {
     let operator = crate::operate::operator(&args.access)?;
     let settings = Settings {
-        location: args.to.clone(),
+        location: Some(args.to.clone()),
         interval: args.interval,
         snapshot_every: args.snapshot_every,
         keep: args.keep,

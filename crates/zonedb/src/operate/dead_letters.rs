@@ -35,6 +35,10 @@ pub async fn run(args: Args) -> Result<()> {
     if shards.is_empty() {
         shards.extend(map.world.grid.shards());
     }
+    if args.clear {
+        super::commands::record(&operator, "dead-letters", &format!("clearing {} shards", shards.len()))
+            .await;
+    }
     for shard in shards {
         let mut after = Position(0);
         while let page = operator.dead_letters(shard, after, args.clear).await?

@@ -47,6 +47,12 @@ pub async fn run(args: Args) -> Result<()> {
     let ready = operator.wait_ready(0, READY_WITHIN).await;
     let map =
         ready.context("the cluster is founded but not ready: does each node's --join name another?")?.map;
+    super::commands::record(
+        &operator,
+        "found",
+        &format!("{columns}x{rows} zones on {} nodes", map.nodes.len()),
+    )
+    .await;
     println!("Founded a world of {} zones on {} nodes.", map.placements.len(), map.nodes.len());
     println!("Give it a game with `zonedb publish`.");
     Ok(())

@@ -16,7 +16,8 @@ use zonedb_protocol::json;
 const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
   {"table": "player", "row": {"id": 7, "at": {"x": 10, "y": 20.5}, "gold": 100}}
   {"table": "item", "row": {"at": {"table": "player", "key": 7}, "payload": ""}}
-Leave a key out to have one minted. An owned row comes right after its owner.
+Leave a key out to have one minted. An owned row without a key comes right after its owner.
+The files that `zonedb export` writes can be loaded in any order, and their rows keep their keys.
 A load is not one transaction, and loading a file twice makes its rows without keys twice.
 If a load is interrupted, run the same command again: it creates just the rows that are missing. For that it keeps
 FILE.resume until it has finished. Standard input and pipes cannot be resumed, so save a large load to a file first."#;
@@ -48,6 +49,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Box::new(BufReader::new(open()?))
     };
+    super::commands::record(&operator, "load", &args.file.display().to_string()).await;
     let spinner =
         ProgressBar::new_spinner().with_style(indicatif::ProgressStyle::with_template("{human_pos} rows")?);
     let job = progress.as_ref().map_or_else(zonedb_net::random, |progress| progress.job);

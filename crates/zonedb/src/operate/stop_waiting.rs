@@ -46,6 +46,7 @@ pub async fn run(args: Args) -> Result<()> {
         );
     }
     let groups = operator.stop_waiting_for(lost).await?;
+    super::commands::record(&operator, "stop-waiting", &format!("for {}", args.lost.join(", "))).await;
     println!(
         "{} groups have stopped waiting. Erase the lost nodes' folders before they ever start again.",
         groups.len()

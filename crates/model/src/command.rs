@@ -1,0 +1,30 @@
+//! The record of what operators have done to a cluster, which the directory keeps.
+
+use crate::Timestamp;
+use serde::{Deserialize, Serialize};
+
+/// One publish, or one other command that changed the cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Command {
+    /// A command that is sent again with the same id is recorded once.
+    pub id: u64,
+    /// The version of the map that recorded it.
+    pub map_version: u64,
+    /// When it was recorded, by the clock of the directory's writer.
+    pub time: Timestamp,
+    /// The verb, such as `publish`.
+    pub name: String,
+    /// What it did, in words.
+    pub details: String,
+}
+
+impl Command {
+    /// Longer texts are cut to this many bytes.
+    const TEXT_BYTES_MAX: usize = 500;
+
+    /// A command whose time and map version the directory has yet to fill in.
+    pub fn new(id: u64, name: &str, details: &str) -> Self {
+        let cut = |text: &str| text[..text.floor_char_boundary(Self::TEXT_BYTES_MAX)].to_owned();
+        Self { id, map_version: 0, time: Timestamp::default(), name: cut(name), details: cut(details) }
+    }
+}

@@ -1,0 +1,123 @@
+//! `zonedb export`: writes a world's tables as JSON lines, as they are now or as they were at a moment in a backup.
+//!
+//! The present is exported by taking a backup into memory, so it too is a consistent cut and pauses nothing.
+
+use super::driver::Driver;
+use super::{When, blocking, store};
+use crate::access::Access;
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use zonedb_backup::{Backup, MemoryStore, Restored, Settings, Store, show_time};
+use zonedb_model::schema::{Schema, Table};
+use zonedb_model::{ColumnSet, Row};
+use zonedb_protocol::json::row_to_json;
+use zonedb_shard::Shard;
+
+/// An export of the present gives up once the same thing has held it up for this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+const FORMAT: &str = "\
+It writes FOLDER/TABLE.jsonl for each table, with a line for each row in the order of the keys. `zonedb load` takes
+such a file back, with the same keys. DuckDB reads it too:
+  SELECT sum(row.gold) FROM 'FOLDER/player.jsonl'
+All the tables are of one moment. Timers, and messages that were under way at that moment, are not exported.";
+
+#[derive(clap::Args)]
+#[command(after_help = FORMAT)]
+pub struct Args {
+    /// The folder to write to. Files of the same names are replaced.
+    folder: PathBuf,
+    /// The tables to write, separated by commas [default: all]
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    tables: Vec<String>,
+    /// Read the backup in this folder or s3:// URL, and not the running cluster.
+    #[arg(long, value_name = "LOCATION")]
+    from: Option<String>,
+    #[command(flatten)]
+    when: When,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let store = match &args.from {
+        Some(location) => store::open(location, false)?,
+        None => copy_present(&args.access).await?,
+    };
+    blocking(move || {
+        let backup = Backup::open(&*store)?;
+        args.when.check_cluster(&backup)?;
+        let restored = backup.restore(args.when.target())?;
+        restored.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+        let count = write_tables(&restored, &args.tables, &args.folder)?;
+        println!("Exported {count} rows as of {} to {}.", show_time(restored.time), args.folder.display());
+        Ok(())
+    })
+    .await
+}
+
+/// A backup with one restore point, which has everything that was committed before this was called.
+async fn copy_present(access: &Access) -> Result<Arc<dyn Store>> {
+    let map = Arc::unwrap_or_clone(crate::operate::reach(access).await?.map().await?);
+    let store: Arc<dyn Store> = Arc::new(MemoryStore::default());
+    let settings = Settings { interval: Duration::from_millis(100), ..Settings::default() };
+    let resumption = Backup::resume(&*store, &map.world)?;
+    let mut driver = Driver::new(access, store.clone(), settings, map, resumption);
+    let (mut trouble, mut since) = (None, Instant::now());
+    loop {
+        driver.turn().await?;
+        match driver.agent.status() {
+            status if status.newest.is_some() => return Ok(store),
+            status if status.trouble != trouble => (trouble, since) = (status.trouble, Instant::now()),
+            _ if since.elapsed() < PATIENCE => {}
+            _ => bail!("nothing was exported: {}", trouble.as_deref().unwrap_or("the nodes do not answer")),
+        }
+    }
+}
+
+/// Returns how many rows it wrote.
+fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<usize> {
+    let schema = &restored.game.schema;
+    let stored = || schema.tables.iter().filter(|table| !table.is_event());
+    for name in names {
+        let all = || stored().map(|table| table.name.as_str()).collect::<Vec<_>>().join(", ");
+        ensure!(
+            stored().any(|table| table.name == *name),
+            "the game has no table `{name}`, only [{}]",
+            all()
+        );
+    }
+    let mut rows = vec![Vec::new(); schema.tables.len()];
+    for row in Shard::rows_at_cut(&restored.shards) {
+        rows.get_mut(usize::from(row.id.table().0)).context("a row is of no table in the game")?.push(row);
+    }
+    fs::create_dir_all(folder).with_context(|| format!("cannot make the folder {}", folder.display()))?;
+    let mut count = 0;
+    for table in stored().filter(|table| names.is_empty() || names.contains(&table.name)) {
+        let (rows, path) = (&mut rows[usize::from(table.id.0)], folder.join(format!("{}.jsonl", table.name)));
+        rows.sort_unstable_by_key(|row| row.id);
+        write_table(schema, table, rows, &path)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        count += rows.len();
+    }
+    Ok(count)
+}
+
+/// The file appears only once it is whole.
+fn write_table(schema: &Schema, table: &Table, rows: &[Row], path: &Path) -> std::io::Result<()> {
+    let (unfinished, name) = (path.with_extension("unfinished"), json!(table.name).to_string());
+    let columns = table.columns.iter().fold(ColumnSet::NONE, |all, column| all | ColumnSet::of(column.id));
+    let mut out = BufWriter::new(File::create(&unfinished)?);
+    for row in rows {
+        write!(out, r#"{{"table":{name},"row":"#)?;
+        serde_json::to_writer(&mut out, &row_to_json(schema, row.id, row.cells.view(), columns))?;
+        writeln!(out, "}}")?;
+    }
+    out.into_inner()?.sync_all()?;
+    fs::rename(unfinished, path)
+}

@@ -1,0 +1,47 @@
+//! `zonedb commands`: lists publishes and operators' other commands, with their times.
+
+use crate::access::Access;
+use anyhow::Result;
+use serde_json::json;
+use std::io::Write;
+use std::time::Duration;
+use zonedb_backup::show_time;
+use zonedb_operator::Operator;
+
+/// A command that works without the directory waits only this long for it to take a record.
+const RECORD_WITHIN: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Read them from the backup in this folder or s3:// URL, which has them all. A cluster keeps the last 4,096.
+    #[arg(long, value_name = "LOCATION")]
+    from: Option<String>,
+    /// Print each as a line of JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let commands = match &args.from {
+        Some(location) => crate::backup::stored_commands(location).await?,
+        None => super::reach(&args.access).await?.commands().await?,
+    };
+    for command in commands {
+        let (time, name, details) = (show_time(command.time), command.name, command.details);
+        let line = match args.json {
+            true => json!({ "time": time, "command": name, "details": details }).to_string(),
+            false => format!("{time}  {name}  {details}"),
+        };
+        _ = writeln!(std::io::stdout(), "{line}");
+    }
+    Ok(())
+}
+
+/// Records a command. That is no reason for the command to fail, so it only warns if the directory is down.
+pub async fn record(operator: &Operator, name: &str, details: &str) {
+    if !matches!(tokio::time::timeout(RECORD_WITHIN, operator.record(name, details)).await, Ok(Ok(()))) {
+        eprintln!("warning: the directory does not answer, so `zonedb commands` may not list this `{name}`");
+    }
+}
