@@ -41,6 +41,9 @@ pub struct Run {
     /// Do not touch the machine's memory beforehand
     #[arg(long)]
     pub cold: bool,
+    /// Take a continuous backup during the run, and then time its restore onto a new cluster
+    #[arg(long)]
+    pub backup: bool,
 }
 
 #[derive(Subcommand)]

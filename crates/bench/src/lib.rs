@@ -8,6 +8,7 @@
 //! runs from the schedule, so the bots' own lateness counts against the system. And what never
 //! arrives is infinite.
 
+mod backup;
 mod bots;
 mod certificate;
 mod cli;

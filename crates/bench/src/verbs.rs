@@ -1,5 +1,6 @@
 //! What each verb does, from its arguments to its exit code.
 
+use crate::backup::Backup;
 use crate::cli::{Access, Outputs, PartArgs, Run, WorkloadArgs};
 use crate::cluster::{Cluster, Instance, fill_world, find_zonedb, found_world, operator};
 use crate::folder::Folder;
@@ -31,8 +32,9 @@ pub async fn run(args: Run) -> Result<Grade> {
         progress.step("warming the machine's memory");
         host::warm_memory(WARM_BYTES_A_BOT * plan.bot_count(), cores.len())?;
     }
-    let recording =
-        conduct(&plan, &zonedb, folder.path(), layout, &progress).await.inspect_err(|_| folder.keep())?;
+    let recording = conduct(&plan, &zonedb, folder.path(), layout, args.backup, &progress)
+        .await
+        .inspect_err(|_| folder.keep())?;
     host::confine(&cores)?;
     let outcome = judge_and_keep(recording.into(), None, args.keeping.record, &folder, &progress).await?;
     progress.step("done");
@@ -51,6 +53,7 @@ async fn conduct(
     zonedb: &Path,
     folder: &Path,
     layout: Layout<'_>,
+    takes_backup: bool,
     progress: &Progress,
 ) -> Result<Recording> {
     let (own, shared) = layout.cores.split_at(layout.pinned);
@@ -87,16 +90,22 @@ async fn conduct(
         death = death => return Err(death),
     };
 
+    let mut backup = None;
+    if takes_backup {
+        progress.step("starting the backup");
+        backup = Some(Backup::start(plan, zonedb, folder, &cluster, &operator, shared).await?);
+    }
+
     let cluster = RefCell::new(cluster);
     let (folder, cores, servers) = (folder.into(), shared.to_vec(), Servers::Here(&cluster));
-    part::play(
-        plan,
-        share,
-        recorder,
-        &Stage { operator, gateways, certificate, jwt_secret, folder, cores, servers },
-        progress,
-    )
-    .await
+    let stage =
+        Stage { operator: operator.clone(), gateways, certificate, jwt_secret, folder, cores, servers };
+    let recording = part::play(plan, share, recorder, &stage, progress).await?;
+    if let Some(backup) = backup {
+        progress.step("restoring the backup");
+        println!("{}", backup.restore(plan, cluster.into_inner(), &operator, layout.cores).await?);
+    }
+    Ok(recording)
 }
 
 /// On another thread, so that an interrupt is still heard. The recording is saved where `asked`, or after a broken promise.

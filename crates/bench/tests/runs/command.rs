@@ -45,6 +45,15 @@ fn the_report_shows_the_nodes_disks_and_each_gateways_share() {
 }
 
 #[test]
+fn a_run_with_a_backup_ends_by_restoring_it() {
+    let (_turn, folder) = (turn(), TempDir::new().unwrap());
+    let output =
+        start(folder.path(), &[&workload("smoke"), "--no-pin", "--backup"]).wait_with_output().unwrap();
+    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success() && stdout.contains("; restored in "), "{stderr}{stdout}");
+}
+
+#[test]
 fn a_saved_record_gives_the_same_figures() {
     let again = judge_altered(0, |_| {});
     assert_eq!(
