@@ -29,6 +29,26 @@ that an edge was just moving does not miss a kick that comes with no ban.
 
 A gateway has no index of connections by player, and a game without kicks should not pay for one. Kicks wait for the next upkeep, 50 ms at most, and share one scan.
 
+## What was measured
+
+`crates/zonedb/examples/kicks.rs` bans 300 players one after another, each with a client on each of two edges, while 400 others make 4,000 calls a second. The cluster had three nodes
+and two gateways, in a debug build, on a host that other work kept fully busy. These are two runs.
+
+| | Median | p99 | Longest |
+|---|--:|--:|--:|
+| From sending a ban to the last of that player's clients stopping | 30 and 34 ms | 64 and 59 ms | 71 and 63 ms |
+| From dialling to the welcome, with `onAdmit` and `onConnect` | 5.7 and 5.9 ms | 34 and 22 ms | 72 and 82 ms |
+
+Most of a kick's time is the wait for the gateway's upkeep. Kicks were not measured on separate machines, or with many gateways.
+
+## What the simulator found
+
+`zonedb-sim --focus kicks` passes 3,000 seeds, and finds each of four planted bugs. It found no bug in kicks, but it showed two things.
+
+- The checker demanded the shards of all of an owner's rows, also of tables that the query does not read. No earlier game had given one owner two tables.
+- **`onAdmit` weakens L4 by more than we expected.** In about 7% of the seeds an edge closed a client although a gateway was healthy, because the client had to move while its own zone was
+  stopped or its row was stuck between two zones. The promise now says so. A seal could carry the admission from one gateway to the next, but then a resume would not check for a ban.
+
 ## Claims
 
 A caller's roles and declared claims go with each call. The alternative was to store them with the player's row, but a call may be addressed to any row, and a JWT's claims

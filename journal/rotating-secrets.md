@@ -31,6 +31,8 @@ None of these was built.
 
 `every_secret_is_rotated_under_load_with_no_failed_call_and_no_reset` rotates four secrets, one server at a time, under twelve players who each make up to 50 calls a second,
 and then restarts nodes and gateways with only the new secrets. It holds every answer against the logs, and allows no refusal, no unknown outcome and no reset.
+`no_call_fails_when_all_servers_drop_their_old_secrets_at_once` does the same with one edit of all the files, which closes every link in the cluster within a second.
+Rotation has not been tried on a large cluster, where that many handshakes at once might cause elections.
 
 ## Not covered
 

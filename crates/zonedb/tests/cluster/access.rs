@@ -106,6 +106,23 @@ async fn calls_and_queries_that_require_a_role_refuse_all_who_lack_it() {
 }
 
 #[tokio::test]
+async fn roles_come_only_from_the_claim_that_the_gateways_name() {
+    let gateway_flags = vec![("--jwt-roles-claim", "realm.roles")];
+    let cluster = Cluster::start(Shape { gateway_flags, ..shape() }).await;
+    for (claims, is_allowed) in [
+        (json!({ "realm": { "roles": ["gm"] } }), true),
+        (json!({ "realm.roles": ["gm"] }), true),
+        (json!({ "roles": ["gm"] }), false),
+        (json!({ "realm": { "roles": { "gm": true } } }), false),
+    ] {
+        let answer = client(&cluster, 1, claims.clone()).await.call("pardon", json!({ "who": 1 })).await;
+        assert_eq!(answer.is_ok(), is_allowed, "{claims}");
+    }
+    let huge = cluster.client_builder(Key(1)).credential(jwt(1, json!({ "name": "a".repeat(20_000) })));
+    assert_eq!(code_of(huge.connect().await), Some(ErrorCode::Unauthorized));
+}
+
+#[tokio::test]
 async fn a_token_does_not_resume_a_query_whose_role_the_player_has_lost() {
     let cluster = Cluster::start(shape()).await;
     let greet = async |hello: Hello| {

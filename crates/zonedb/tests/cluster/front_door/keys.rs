@@ -1,6 +1,7 @@
 //! Each kind of key that may sign a JWT, and a key set that comes by HTTPS.
 
 use super::sign_in::{REFUSED, caller, in_seconds};
+use super::{Wire, hello};
 use crate::harness::{Cluster, Process, Shape, eventually};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
@@ -12,7 +13,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::PrivateKeyDer;
 use zonedb_model::Key;
-use zonedb_protocol::ErrorCode;
+use zonedb_protocol::{ClientMessage, ErrorCode, ServerMessage, Subscription, SubscriptionId};
 
 /// A public key in both its forms, and a JWT for the player 7 that it verifies.
 #[derive(serde::Deserialize)]
@@ -120,4 +121,32 @@ async fn a_key_set_comes_by_https_and_only_from_a_server_that_is_trusted() {
     eventually("the refusal", async || gateway.log().contains("invalid peer certificate").then_some(()))
         .await;
     assert_eq!(caller(gateway, &signers[0].jwt).await, Err(ErrorCode::Unavailable));
+}
+
+#[tokio::test]
+async fn a_public_key_is_rotated_through_the_secrets_file() {
+    let mut cluster = Cluster::start(Shape { gateways: 0, ..Shape::default() }).await;
+    let (old, new, file) = (rsa(), ed25519(), cluster.folder().join("0.pem"));
+    let listing = |keys: &[&Signer]| {
+        format!("jwt-public-key = {:?}", keys.iter().map(|key| &key.pem).collect::<Vec<_>>())
+    };
+    let gateway = start_gateway(&mut cluster, "--secrets-file", &listing(&[&old]), None).await;
+    let (mut early, _) = Wire::greet(gateway, hello(&old.jwt)).await.unwrap();
+    assert_eq!(caller(gateway, &new.jwt).await, REFUSED);
+
+    std::fs::write(&file, listing(&[&new, &old])).unwrap();
+    let (mut late, _) =
+        eventually("the new key", async || Wire::greet(gateway, hello(&new.jwt)).await.ok()).await;
+    old.assert_signs_in(gateway).await;
+
+    std::fs::write(&file, listing(&[&new])).unwrap();
+    assert_eq!(early.goodbye().await, ErrorCode::Expired);
+    assert_eq!(caller(gateway, &old.jwt).await, REFUSED);
+    late.send(ClientMessage::Subscribe(Subscription {
+        id: SubscriptionId(1),
+        query: "inventory".into(),
+        args: Default::default(),
+    }))
+    .await;
+    late.find(|message| matches!(message, ServerMessage::Frame(_)).then_some(())).await;
 }
