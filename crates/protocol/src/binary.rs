@@ -29,6 +29,23 @@ pub fn encode(message: &impl Serialize, out: &mut Vec<u8>) {
     codec::append(message, out);
 }
 
+/// Appends the `ServerMessage` that holds a frame. Returns how many of its bytes come before the sections: see
+/// [`decode_frame_head`].
+#[inline]
+pub fn encode_frame(frame: &Frame, out: &mut Vec<u8>) -> usize {
+    let (Frame { reset, frontier, left, seal, sections, ended }, start) = (frame, out.len());
+    codec::append(&(FRAME, reset, frontier, left, seal), out);
+    let head_bytes = out.len() - start;
+    codec::append(&(sections, ended), out);
+    head_bytes
+}
+
+/// Reads the frontier and the seal from the front of an encoded frame.
+pub fn decode_frame_head(mut head: &[u8]) -> Result<(Frontier, &[u8]), Malformed> {
+    let (_, _, frontier, _, seal): (u8, Option<Reset>, _, Frontier, _) = codec::take(&mut head)?;
+    Ok((frontier, seal))
+}
+
 /// Appends the `Piece` that holds `bytes`.
 pub fn encode_piece(bytes: &[u8], last: bool, out: &mut Vec<u8>) {
     out.push(PIECE);

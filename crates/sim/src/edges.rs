@@ -121,6 +121,10 @@ impl Sim {
                 self.spend(host, SOCKET_WRITE_MICROS);
                 self.tell_client(id.0 as usize, message);
             }
+            Effect::TellEncoded(id, bytes) => {
+                let frame = zonedb_protocol::binary::decode_server(&bytes).expect("a gateway has encoded it");
+                self.carry_out_for_edge(host, thread, Effect::Tell(id, frame));
+            }
             Effect::Close(id, message) => {
                 let id = id.0 as usize;
                 trace!(self, "{host:?} closes connection {id} with {message:?}");

@@ -10,6 +10,7 @@ use crate::limits::{
 };
 use crate::link::{Down, Received, Route, Turns, units};
 use crate::session::{Output, Session};
+use bytes::Bytes;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +57,8 @@ pub struct Client {
 pub enum Effect {
     /// Send this to a client.
     Tell(ConnectionId, ServerMessage),
+    /// Send a client this frame, which is in the binary encoding.
+    TellEncoded(ConnectionId, Bytes),
     /// The edge has forgotten this connection. Send it this last message, and close it.
     Close(ConnectionId, ServerMessage),
     /// Send this to a gateway's process.
@@ -268,7 +271,7 @@ impl Edge {
                 };
                 spent += units(bytes);
                 // A session has left the processor's cache since its last frame, so a turn's are fetched together.
-                if let Some(Down::Message(route, _)) = record {
+                if let Some(Down::Message(route, _) | Down::Encoded(route, _)) = record {
                     self.sessions.prefetch(route.slot);
                 }
                 records.extend(record);
@@ -286,6 +289,11 @@ impl Edge {
         let gateway = self.gateways.get(from).expect("its channel has just been read");
         match record {
             Down::Message(route, message) => self.pass_on(from, route, message),
+            Down::Encoded(route, frame) => {
+                if self.sessions.is_attached(from, route) || Bug::EdgePassesOnOldFrames.is_planted() {
+                    self.with(route.slot, |session, out| session.on_encoded_frame(frame, out));
+                }
+            }
             Down::Game(route) => {
                 let game =
                     ServerMessage::Game { version: gateway.game_version, schema: gateway.schema.clone() };

@@ -16,7 +16,7 @@ mod records;
 mod sender;
 
 pub use receiver::{Received, Receiver};
-pub use records::{Down, Open, Route, Up, frame_bytes};
+pub use records::{Down, EncodedFrame, Open, Route, Up, frame_bytes};
 pub use sender::Sender;
 
 use crate::limits::{BYTES_A_UNIT, GATEWAY_SILENT_CHECKS, Limits, UNITS_A_TURN};
@@ -35,6 +35,8 @@ mod tag {
     pub const LAST_CHUNK: u8 = 3;
     /// A route whose long record will not be finished.
     pub const ABANDON: u8 = 4;
+    /// A short frame that has only changes, in the clients' binary encoding.
+    pub const ENCODED_FRAME: u8 = 5;
 }
 
 /// What a record of this size costs of a window.

@@ -74,9 +74,9 @@ impl Receiver {
     ) -> Result<Option<R>, Malformed> {
         match *rest.split_off_first().ok_or(Malformed)? {
             tag::RECORD => codec::take(rest).map(Some),
-            tag::FRAME => {
-                let (route, frame) = records::take_frame(packet, rest)?;
-                R::from_frame(route, frame).ok_or(Malformed).map(Some)
+            tag::FRAME => R::from_down(records::take_shared_frame(packet, rest)?).ok_or(Malformed).map(Some),
+            tag::ENCODED_FRAME => {
+                R::from_down(records::take_encoded_frame(packet, rest)?).ok_or(Malformed).map(Some)
             }
             tag @ (tag::CHUNK | tag::LAST_CHUNK) => {
                 let (route, chunk): (Route, &[u8]) = codec::take(rest)?;

@@ -10,12 +10,17 @@ use zonedb_model::GatewayId;
 use zonedb_model::codec::{self, Malformed, put_varint, take_varint};
 use zonedb_model::edge::GatewayList;
 use zonedb_model::schema::Schema;
-use zonedb_protocol::{ClientMessage, Error, Frame, Hello, Ops, Section, ServerMessage, SubscriptionId};
+use zonedb_protocol::{
+    ClientMessage, Error, Frame, Hello, Ops, Section, ServerMessage, SubscriptionId, binary,
+};
 
 /// About what a frame takes besides its ops.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 /// Shorter ops are not worth looking for among those that a packet already has.
 const SHARED_BYTES_MIN: usize = 64;
+/// A frame of up to this many bytes of credit travels in the clients' encoding. A longer one may be a crowd's, whose
+/// ops are worth sharing.
+const ENCODED_BYTES_MAX: usize = 640;
 /// How many of a packet's latest ops a section is compared with.
 const SHARED_RECENT: usize = 8;
 
@@ -85,23 +90,38 @@ pub enum Down {
     /// Whether it may keep a new client waiting for its `Welcome`. It does not until it says so.
     MayDelay(bool),
     Gateways(GatewayList),
+    /// Stands for a `Message` with a frame. It has a tag of its own in a packet.
+    #[serde(skip)]
+    Encoded(Route, EncodedFrame),
+}
+
+/// A frame that begins and ends no result and drops no shard, as a client of the binary protocol gets it.
+///
+/// Nearly every frame is of this kind. An edge passes it on without decoding it, and keeps only its head.
+#[derive(Debug, PartialEq)]
+pub struct EncodedFrame {
+    pub bytes: Bytes,
+    /// How many of the bytes come before the sections.
+    pub head_bytes: u16,
+    /// What it takes of its client's credit.
+    pub credit_bytes: u16,
 }
 
 /// The records of one direction.
 pub trait Record: Serialize + DeserializeOwned {
-    /// The record that holds a frame, if this direction has one.
-    fn from_frame(route: Route, frame: Frame) -> Option<Self>;
+    /// Returns a record with a frame as one of this direction, if frames go this way.
+    fn from_down(record: Down) -> Option<Self>;
 }
 
 impl Record for Up {
-    fn from_frame(_: Route, _: Frame) -> Option<Self> {
+    fn from_down(_: Down) -> Option<Self> {
         None
     }
 }
 
 impl Record for Down {
-    fn from_frame(route: Route, frame: Frame) -> Option<Self> {
-        Some(Self::Message(route, ServerMessage::Frame(frame)))
+    fn from_down(record: Down) -> Option<Self> {
+        Some(record)
     }
 }
 
@@ -128,9 +148,41 @@ impl RecentOps {
     }
 }
 
-/// Appends a frame to a packet. Each section has its length, and then either zero and its ops, or the offset of the
-/// same ops earlier in the packet.
-pub fn put_frame(route: Route, frame: &Frame, recent: &mut RecentOps, packet: &mut Vec<u8>) {
+/// Appends a frame that takes `bytes` of credit to a packet.
+pub fn put_frame(route: Route, frame: &Frame, bytes: usize, recent: &mut RecentOps, packet: &mut Vec<u8>) {
+    let has_only_changes = frame.reset.is_none()
+        && frame.left.is_empty()
+        && frame.ended.is_empty()
+        && frame.sections.iter().all(|section| !section.fresh);
+    // A seal and a frontier are not counted in the credit, and grow with the rows that a client follows.
+    if has_only_changes && bytes + frame.seal.len() + 8 * frame.frontier.len() <= ENCODED_BYTES_MAX {
+        put_encoded_frame(route, frame, bytes, packet);
+    } else {
+        put_shared_frame(route, frame, recent, packet);
+    }
+}
+
+/// The frame follows three lengths of two bytes each: its own, its head's, and what it takes of the credit.
+fn put_encoded_frame(route: Route, frame: &Frame, credit_bytes: usize, packet: &mut Vec<u8>) {
+    codec::append(&(tag::ENCODED_FRAME, route), packet);
+    let start = packet.len();
+    packet.extend_from_slice(&[0; 6]);
+    let head_bytes = binary::encode_frame(frame, packet);
+    let lengths = [packet.len() - start - 6, head_bytes, credit_bytes];
+    let lengths = lengths.map(|length| u16::try_from(length).expect("the frame is short").to_le_bytes());
+    packet[start..start + 6].copy_from_slice(lengths.as_flattened());
+}
+
+/// Reads such a frame off the front of `rest`, which is a part of `packet`. The frame shares the packet's memory.
+pub fn take_encoded_frame(packet: &Bytes, rest: &mut &[u8]) -> Result<Down, Malformed> {
+    let (route, lengths): (Route, [[u8; 2]; 3]) = codec::take(rest)?;
+    let [length, head_bytes, credit_bytes] = lengths.map(u16::from_le_bytes);
+    let bytes = rest.split_off(..length.into()).filter(|_| head_bytes <= length).ok_or(Malformed)?;
+    Ok(Down::Encoded(route, EncodedFrame { bytes: packet.slice_ref(bytes), head_bytes, credit_bytes }))
+}
+
+/// Each section has its length, and then either zero and its ops, or the offset of the same ops earlier in the packet.
+fn put_shared_frame(route: Route, frame: &Frame, recent: &mut RecentOps, packet: &mut Vec<u8>) {
     let Frame { reset, frontier, left, seal, sections, ended } = frame;
     packet.push(tag::FRAME);
     codec::append(&(route, reset, frontier, left, seal, ended, sections.len()), packet);
@@ -146,8 +198,8 @@ pub fn put_frame(route: Route, frame: &Frame, recent: &mut RecentOps, packet: &m
     }
 }
 
-/// Reads a frame off the front of `rest`, which is a part of `packet`. The frame shares the packet's memory.
-pub fn take_frame<'a>(packet: &'a Bytes, rest: &mut &'a [u8]) -> Result<(Route, Frame), Malformed> {
+/// Reads such a frame off the front of `rest`, which is a part of `packet`. The frame shares the packet's memory.
+pub fn take_shared_frame<'a>(packet: &'a Bytes, rest: &mut &'a [u8]) -> Result<Down, Malformed> {
     let (route, reset, frontier, left, seal, ended, count): (_, _, _, _, &[u8], _, usize) =
         codec::take(rest)?;
     let mut sections = Vec::with_capacity(count.min(rest.len()));
@@ -159,5 +211,6 @@ pub fn take_frame<'a>(packet: &'a Bytes, rest: &mut &'a [u8]) -> Result<(Route, 
         };
         sections.push(Section { subscription, fresh, ops: Ops(packet.slice_ref(ops.ok_or(Malformed)?)) });
     }
-    Ok((route, Frame { reset, frontier, left, seal: packet.slice_ref(seal), sections, ended }))
+    let frame = Frame { reset, frontier, left, seal: packet.slice_ref(seal), sections, ended };
+    Ok(Down::Message(route, ServerMessage::Frame(frame)))
 }

@@ -155,7 +155,7 @@ impl Sender {
             }
             return;
         }
-        records::put_frame(route, &frame, &mut self.recent_ops, &mut self.packet);
+        records::put_frame(route, &frame, bytes, &mut self.recent_ops, &mut self.packet);
         self.charge(Cost { frame_units: units(bytes), ..Cost::default() });
     }
 

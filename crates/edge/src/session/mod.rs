@@ -10,7 +10,7 @@ use crate::edge::{Client, Effect};
 use crate::limits::{
     ALL_UNANSWERED_BYTES_MAX, CLOCKS_DIFFER_BY, UNANSWERED_BYTES_ASSURED, UNANSWERED_CALLS_MAX,
 };
-use crate::link::{Open, Route, Sender, Up, frame_bytes};
+use crate::link::{EncodedFrame, Open, Route, Sender, Up, frame_bytes};
 use calls::Calls;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ use zonedb_model::schema::Schema;
 use zonedb_model::{GatewayId, Moment, SessionId, ShardId, Timestamp, rare};
 use zonedb_protocol::{
     Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, ClientMessage, ConnectionId, Error, ErrorCode, Hello, Known,
-    ServerMessage, Welcome,
+    ServerMessage, Welcome, binary,
 };
 
 /// Gateways order a session's connections by number. The low bits count the edge's moves, so that every move is
@@ -318,6 +318,18 @@ impl Session {
 
     fn tell(&self, message: ServerMessage, out: &mut Output) {
         out.effects.push(Effect::Tell(self.id, message));
+    }
+
+    /// Passes on a frame from its gateway, if possible without decoding it. On `Err` the connection is to be closed.
+    pub fn on_encoded_frame(&mut self, frame: EncodedFrame, out: &mut Output) -> Result<(), Error> {
+        let EncodedFrame { bytes, head_bytes, credit_bytes } = frame;
+        if !self.declined_by.is_empty() || !self.stream.on_frame_head(&bytes[..head_bytes.into()]) {
+            let malformed = |_| Error::new(ErrorCode::Unavailable, "a gateway has sent a malformed frame");
+            return self.on_gateway(binary::decode_server(&bytes).map_err(malformed)?, out);
+        }
+        self.attachment.iter_mut().for_each(|it| it.received_bytes += u64::from(credit_bytes));
+        out.effects.push(Effect::TellEncoded(self.id, bytes));
+        Ok(())
     }
 
     /// Passes on a message from its gateway, other than a `Welcome`. On `Err` the connection is to be closed.

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use zonedb_model::{Frontier, ShardId, rare};
-use zonedb_protocol::{ClientMessage, Error, ErrorCode, Frame, Reset, Subscription, SubscriptionId, Token};
+use zonedb_protocol::{
+    ClientMessage, Error, ErrorCode, Frame, Reset, Subscription, SubscriptionId, Token, binary,
+};
 
 pub struct Stream {
     subscriptions: BTreeMap<SubscriptionId, Entry>,
@@ -18,9 +20,9 @@ pub struct Stream {
     origin: Origin,
     /// A gateway has vouched for the frontier that the client brought.
     is_trusted: bool,
-    frontier: Frontier,
+    /// The frontier and the seal, as the head of an encoded frame.
+    head: SmallVec<[u8; 64]>,
     floors: Frontier,
-    seal: SmallVec<[u8; 64]>,
 }
 
 /// Where the frontier and the seal came from.
@@ -58,12 +60,11 @@ impl Stream {
             has_failures: false,
             origin: Origin::Nowhere,
             is_trusted: false,
-            frontier: Frontier::default(),
+            head: SmallVec::new(),
             floors,
-            seal: SmallVec::new(),
         };
         let Some(Token { subscriptions, frontier, seal }) = token else { return Ok(stream) };
-        (stream.origin, stream.frontier, stream.seal) = (Origin::Client, frontier, seal[..].into());
+        (stream.origin, stream.head) = (Origin::Client, head_of(frontier, seal));
         for subscription in subscriptions {
             if stream.has(subscription.id) || !stream.add(subscription, true) {
                 let why = "the token has too many subscriptions, or one of them twice";
@@ -117,11 +118,28 @@ impl Stream {
 
     /// A gateway that is waiting for a shard sends frames that change nothing.
     pub fn is_advanced_by(&self, frame: &Frame) -> bool {
-        !frame.sections.is_empty() || frame.frontier != self.frontier
+        !frame.sections.is_empty() || frame.frontier != self.frontier_and_seal().0
+    }
+
+    /// They are empty before the first frame of a client that brought no token.
+    fn frontier_and_seal(&self) -> (Frontier, &[u8]) {
+        binary::decode_frame_head(&self.head).unwrap_or_default()
+    }
+
+    /// Takes note of a frame that has only changes. Returns false if `on_frame` must see the whole frame instead.
+    #[inline]
+    pub fn on_frame_head(&mut self, head: &[u8]) -> bool {
+        let is_enough = self.origin == Origin::Frame && !self.has_failures;
+        if is_enough {
+            self.head.clear();
+            self.head.extend_from_slice(head);
+        }
+        is_enough
     }
 
     /// Takes note of a frame, and removes from it what shows that the edge has resumed.
     pub fn on_frame(&mut self, frame: &mut Frame) {
+        let mut frontier = self.frontier_and_seal().0;
         if frame.reset == Some(Reset::BadToken) {
             if self.origin == Origin::Frame {
                 // The token was a gateway's own, so it can only have failed because a query means something else now.
@@ -129,7 +147,7 @@ impl Stream {
                 frame.reset = Some(Reset::Redefined);
             } else if !self.is_trusted {
                 // A forged frontier must not become floors that no gateway can reach.
-                self.frontier = Frontier::default();
+                frontier = Frontier::default();
             }
         }
         if std::mem::take(&mut self.has_failures) {
@@ -147,19 +165,11 @@ impl Stream {
         }
         frame.ended.iter().for_each(|id| self.remove(*id));
 
-        if !frame.left.is_empty() || !self.frontier.shards().eq(frame.frontier.shards()) {
-            for (shard, position) in self.frontier.iter().chain(frame.left.iter()) {
-                self.floors.raise(shard, position);
-            }
-            self.floors.retain(|shard| !frame.frontier.contains(shard));
+        for (shard, position) in frontier.iter().chain(frame.left.iter()) {
+            self.floors.raise(shard, position);
         }
-        self.frontier.clone_from(&frame.frontier);
-        if self.origin == Origin::Client {
-            // The client's seal may have been padded to megabytes.
-            self.seal = SmallVec::new();
-        }
-        self.seal.clear();
-        self.seal.extend_from_slice(&frame.seal);
+        self.floors.retain(|shard| !frame.frontier.contains(shard));
+        self.head = head_of(frame.frontier.clone(), frame.seal.clone());
         self.origin = Origin::Frame;
     }
 
@@ -190,10 +200,11 @@ impl Stream {
     /// every shard of its frontier.
     pub fn token(&self) -> Option<Token> {
         let sealed = self.subscriptions.values().filter(|entry| entry.has_result);
+        let (frontier, seal) = self.frontier_and_seal();
         (self.origin != Origin::Nowhere).then(|| Token {
             subscriptions: sealed.map(|entry| entry.subscription.clone()).collect(),
-            frontier: self.frontier.clone(),
-            seal: Bytes::copy_from_slice(&self.seal),
+            frontier,
+            seal: Bytes::copy_from_slice(seal),
         })
     }
 
@@ -213,6 +224,12 @@ impl Stream {
             std::iter::once(ClientMessage::Subscribe(entry.subscription.clone())).chain(end)
         })
     }
+}
+
+fn head_of(frontier: Frontier, seal: Bytes) -> SmallVec<[u8; 64]> {
+    let mut bytes = Vec::with_capacity(128);
+    let head_bytes = binary::encode_frame(&Frame { frontier, seal, ..Frame::default() }, &mut bytes);
+    bytes[..head_bytes].into()
 }
 
 fn size(subscription: &Subscription) -> usize {

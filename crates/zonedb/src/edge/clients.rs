@@ -56,13 +56,14 @@ impl Clients {
         let due = self.core.poll(now);
         let effects = self.core.effects();
         for effect in effects.as_slice() {
-            if let Effect::Tell(id, _) = effect {
+            if let Effect::Tell(id, _) | Effect::TellEncoded(id, _) = effect {
                 self.sockets.prefetch(*id);
             }
         }
         for effect in effects {
             match effect {
                 Effect::Tell(id, message) => self.sockets.tell(id, &message),
+                Effect::TellEncoded(id, frame) => self.sockets.tell_encoded(id, &frame),
                 Effect::Close(id, ServerMessage::Goodbye(error)) if is_clients_fault(error.code) => {
                     self.sockets.dismiss(now, id, error);
                 }

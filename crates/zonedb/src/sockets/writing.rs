@@ -1,6 +1,7 @@
 //! From messages to a socket's bytes, and how a connection ends.
 
 use super::{Input, PATIENCE, Reading, Sockets, Stage};
+use bytes::Bytes;
 use zonedb_gateway::ConnectionId;
 use zonedb_model::Moment;
 use zonedb_model::schema::Schema;
@@ -56,6 +57,25 @@ impl Sockets {
             self.counts.dismissed += 1;
             self.drop_connection(id);
         }
+    }
+
+    /// The same as `tell`, for a frame in the binary encoding.
+    pub fn tell_encoded(&mut self, id: ConnectionId, frame: &Bytes) {
+        let Some(connection) = self.connections.get(id).filter(|connection| connection.is_websocket()) else {
+            return;
+        };
+        if connection.json.is_some() {
+            return binary::decode_server(frame).iter().for_each(|frame| self.tell(id, frame));
+        }
+        connection.list(id, &mut self.to_write);
+        let out = connection.outbox.buffer(&mut self.pool);
+        let before = out.len();
+        put_in_pieces(frame, out);
+        if connection.pulse.ask() {
+            put_frame(Opcode::Ping, None, &[], out);
+        }
+        let bytes = out.len() - before;
+        connection.outbox.excuse(bytes);
     }
 
     /// Says why, and closes.
