@@ -2,13 +2,16 @@
 //!
 //! A frame costs about the same whatever it carries, so the tick trades latency for CPU. The controller picks the
 //! shortest tick at which this gateway, and the busiest edge that it feeds, stay about 80% busy. The other fifth
-//! absorbs bursts, so that answers do not queue behind frames.
+//! absorbs bursts, so that answers do not queue behind frames. As the tick nears its bound, that idle time would
+//! cost more latency than it saves, so it stops growing.
 
 use crate::Config;
 use std::time::Duration;
 
 /// The busy fraction to aim at.
 const TARGET_BUSY: f64 = 0.8;
+/// The idle time of a round is at most the longest tick divided by this.
+const IDLE_PARTS: u32 = 10;
 /// The least that the tick allows for each connection. Without it, a gateway would spend its whole target on
 /// visiting connections that have nothing new.
 const LEAST_A_CONNECTION: Duration = Duration::from_micros(2);
@@ -47,7 +50,8 @@ impl Tick {
     /// target over a few measurements. Each goes half of the way, which also damps a single stall.
     pub fn update(&mut self, work_a_round: Duration, connections: usize, config: &Config) {
         let edges_work = self.current(connections, config).mul_f64(self.edge_busy);
-        let wanted = work_a_round.max(edges_work).div_f64(TARGET_BUSY);
+        let work = work_a_round.max(edges_work);
+        let wanted = work.div_f64(TARGET_BUSY).min(work + config.longest_tick / IDLE_PARTS);
         self.needed =
             ((self.needed + wanted) / 2).min(MOST_A_CONNECTION * connections as u32).min(config.longest_tick);
         let change = if std::mem::take(&mut self.has_dropped) { DROPS_ADD } else { -DROPS_FADE };
@@ -96,14 +100,14 @@ mod tests {
     fn the_tick_follows_the_load_up_to_its_bound_and_back() {
         let mut tick = Tick::default();
         let ticks = [1.0, 18.0, 42.0, 200.0, 6.0].map(|own_ms| settle(&mut tick, 3000, own_ms, 0.0, 0.2));
-        assert_eq!(ticks, [6, 30, 70, 80, 10]);
+        assert_eq!(ticks, [6, 30, 63, 80, 10]);
     }
 
     #[test]
     fn the_tick_follows_whichever_is_busier_of_the_gateway_and_its_edges() {
         let mut tick = Tick::default();
         let ticks = [48.0, 8.0].map(|edge_ms| settle(&mut tick, 3000, 16.0, edge_ms, 0.0));
-        assert_eq!(ticks, [60, 20]);
+        assert_eq!(ticks, [56, 20]);
     }
 
     #[test]
