@@ -238,3 +238,4 @@
 | A gateway that was cut off together with one node kept its players for ever, while the rest of the cluster ran their `onDisconnect` (C10) | Reading the code | `a_gateway_that_nobody_vouches_for_keeps_a_player_only_while_the_player_s_shard_confirms_it` |
 | An edge learnt of new gateways only from those that it was using. When the last of them was cut off, it closed its clients, although a restarted gateway had been usable for 2 s (L4) | The simulator, seed 59192 | `an_edge_finds_a_new_gateway_that_its_only_gateway_has_never_heard_of` |
 | The checker demanded that a frontier have the shard of every row that an owner owns, also of tables that the query does not read (R2). It was wrong only once an owner had rows of two tables | The simulator, seed 225 of `--focus kicks` | `roles_kicks_and_bans_pass` |
+| A newcomer that had got an empty frame while its row was being found was never sent on. In a wave of logins every gateway came to mirror every zone, and did not recover | `login_wave.toml` on a slow host | `a_newcomer_whose_row_takes_long_to_find_is_still_sent_on` |

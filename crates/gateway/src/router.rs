@@ -57,6 +57,8 @@ pub struct Router {
     tails: FastMap<(ClientId, RowId), u64>,
     /// The lines whose new calls are refused, and until when.
     backoffs: FastMap<(ClientId, RowId), Moment>,
+    /// The clients whose calls have lately had to wait for another attempt, each with when that attempt is due.
+    declined: FastMap<ClientId, Moment>,
     routes: FastMap<RowId, Route>,
     pauses: BinaryHeap<Reverse<(Moment, u64)>>,
     serial: u64,
@@ -145,6 +147,7 @@ impl Router {
             dispatches,
             tails,
             backoffs: FastMap::default(),
+            declined: FastMap::default(),
             routes,
             pauses,
             serial: 0,
@@ -174,6 +177,11 @@ impl Router {
             .get(&row)
             .filter(|route| route.unanswered_since.is_some_and(|since| now - since > span))
             .map(|route| route.shard)
+    }
+
+    /// Whether one of a client's calls has lately found no writer that would take it.
+    pub fn is_declining(&self, client: ClientId) -> bool {
+        self.declined.contains_key(&client)
     }
 
     pub fn learn(&mut self, now: Moment, row: RowId, shard: ShardId) {
@@ -401,6 +409,8 @@ impl Router {
             return;
         }
         dispatch.pauses += 1;
+        let caller = matches!(dispatch.ask, Ask::Call(_)).then_some(dispatch.client);
+        self.declined.extend(caller.map(|client| (client, now + pause)));
         self.pauses.push(Reverse((now + pause, serial)));
     }
 
@@ -447,6 +457,7 @@ impl Router {
     pub fn upkeep(&mut self, cx: &mut Context) {
         let now = cx.now;
         self.backoffs.retain(|_, until| now < *until);
+        self.declined.retain(|_, due| now - *due < RESEND_AFTER);
         let is_lost = |cx: &Context, dispatch: &Dispatch| {
             dispatch.flying.is_some_and(|(shard, node, sent)| {
                 now - sent > RESEND_AFTER * (dispatch.open.len() + dispatch.late_declines).min(4) as u32

@@ -48,6 +48,14 @@ pub struct Wire {
     leaving: VecDeque<(Moment, Vec<u8>)>,
 }
 
+/// Gives a socket a loopback address that only this process uses. Linux searches for a free port in `connect`, and
+/// when tens of thousands of sockets share both their addresses, that search took nine tenths of the bots' time.
+fn use_own_address(socket: &Socket) -> io::Result<()> {
+    let [.., high, low] = std::process::id().to_be_bytes();
+    nix::sys::socket::setsockopt(socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
+    socket.bind(&SocketAddr::from(([127, high, low, 1], 0)).into())
+}
+
 impl Wire {
     /// `may_narrow` is for a bot whose link is, or may later be, limited. A window cannot be taken back
     /// once it is offered, so it is narrow from the start.
@@ -63,6 +71,9 @@ impl Wire {
         if may_narrow {
             socket.set_tcp_mss(SEGMENT_BYTES)?;
             socket.set_recv_buffer_size(NARROW_WINDOW_BYTES)?;
+        }
+        if address.is_ipv4() && address.ip().is_loopback() {
+            use_own_address(&socket)?;
         }
         let mut wire = Self {
             stream: TcpStream::from_std(socket.into()),

@@ -157,6 +157,9 @@ impl Connection {
         if self.stream.is_starting() {
             self.search(cx, services);
         }
+        if self.bounce(cx, &services.router, false)? {
+            return Ok(());
+        }
         let oldest = self.oldest_unsent(&services.feeds);
         let (mut waiting_for, mut has_lacked, was_surveying) = (None, false, self.stream.is_surveying());
         // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs.
@@ -190,7 +193,9 @@ impl Connection {
                 }
                 Err(lack) => {
                     has_lacked = true;
-                    if matches!(lack, Lack::Shards(_) | Lack::Past(..)) && self.bounce(cx)? {
+                    if matches!(lack, Lack::Shards(_) | Lack::Past(..))
+                        && self.bounce(cx, &services.router, true)?
+                    {
                         break;
                     }
                     waiting_for = self.mend(cx, services, lack).or(waiting_for);
@@ -246,7 +251,7 @@ impl Connection {
         }
         let Some(frame) = frame else { return };
         self.pace.beat = cx.now;
-        self.steering.note_frame();
+        self.steering.note_frame(&frame);
         let has_snapshot = frame.sections.iter().any(|section| section.fresh);
         self.pace.pins_history |= has_snapshot;
         if has_snapshot || anchors_travelled {

@@ -145,9 +145,9 @@ impl Connection {
         cx.effects.tell(self.id, ServerMessage::Welcome(Box::new(welcome)));
         greeting.token.map_or(Ok(()), |token| self.resume(cx, services, token))?;
         // The token says where the client is. If it belongs elsewhere, it goes before any of its calls is started.
-        if self.stream.frontier().shards().any(|shard| services.feeds.mirror(shard).is_none()) {
-            self.bounce(cx)?;
-        }
+        let lacks_mirrors =
+            self.stream.frontier().shards().any(|shard| services.feeds.mirror(shard).is_none());
+        self.bounce(cx, &services.router, lacks_mirrors)?;
         Ok(greeting.early.into_iter().try_for_each(|message| self.on_message(cx, services, message))?)
     }
 }

@@ -1,17 +1,19 @@
 //! Sends a client to the gateway that serves the zone it stands in.
 //!
 //! Any gateway can serve any client, so this is about cost alone: without it every gateway would mirror
-//! every zone. A newcomer is sent on at once only if serving it would take new mirrors. Anyone else is
-//! handed over at leisure, straight after a frame, when it has a fresh token. That goes for a zone that this
-//! gateway shares, too, or a crowd would stay with whichever gateway had it first.
+//! every zone. A newcomer is sent on at once if it is far from this gateway's region, or if serving it would take new
+//! mirrors. Anyone else is handed over at leisure, straight after a frame, when it has a fresh token. That goes for a
+//! zone that this gateway shares, too, or a crowd would stay with whichever gateway had it first.
 //!
-//! No client is ever handed over while it has a call under way. Its edge would have to assume that the call has run,
-//! and could no longer pass on a refusal (C1, C8).
+//! A hand-over waits for the client's answers. An edge must assume that a call under way has run, and could then no
+//! longer pass on a refusal (C1, C8).
 
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
+use crate::router::Router;
 use std::time::Duration;
 use zonedb_model::{GatewayId, Moment, Point, Rect, ShardId, rare};
+use zonedb_protocol::Frame;
 
 /// A player who walks along a region's edge is not handed back and forth. One who has teleported goes at once.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -19,14 +21,15 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_WITH_THE_MAP: Duration = Duration::from_millis(200);
 /// A client that was sent here, and seems to belong elsewhere, may have been sent by a gateway with a newer map.
 const PATIENCE_WITH_THE_SENT: Duration = Duration::from_secs(12);
-/// A newcomer that belongs elsewhere waits this long for its answers, and is then served here. Only a shard that has
-/// stopped takes longer, and that must not stall the client's queries (L3).
+/// A newcomer that belongs elsewhere waits this long for its answers. If its calls are then being declined, it is
+/// served here, because a stopped shard must not stall its queries (L3). Otherwise the cluster is only slow, which
+/// more mirrors would make worse, so it goes without its answers.
 const PATIENCE_WITH_ANSWERS: Duration = Duration::from_millis(400);
 /// The distances at which a stand-in is looked for. The threads of a dead process may have served a large area.
 const STAND_INS_WITHIN_ZONES: [i32; 6] = [1, 2, 3, 5, 8, 13];
 
 pub struct Steering {
-    /// It has had no frame here yet.
+    /// It has had no result here yet.
     may_bounce: bool,
     /// It came by a redirect, and has not yet been seen to belong here.
     was_sent: bool,
@@ -43,8 +46,9 @@ impl Steering {
         Self { may_bounce: true, was_sent: redirected, belonged_in: None, due: None, answers_due: None }
     }
 
-    pub fn note_frame(&mut self) {
-        self.may_bounce = false;
+    /// A client that is waiting for its first snapshot gets empty frames, which do not count.
+    pub fn note_frame(&mut self, frame: &Frame) {
+        self.may_bounce &= frame.frontier.is_empty();
     }
 }
 
@@ -61,15 +65,29 @@ impl Connection {
         gateway.filter(|gateway| *gateway != me).map(|gateway| Farewell::HandOver(Ok(gateway)))
     }
 
-    /// Sends on a newcomer whose stream needs mirrors that this gateway does not have. Returns whether it is only
-    /// waiting for its answers before it goes, in which case no mirror should be opened for it.
-    pub(super) fn bounce(&mut self, cx: &Context) -> Result<bool, Farewell> {
-        let may_bounce = self.steering.may_bounce && !self.steering.was_sent;
-        let zone = self.zone().filter(|zone| may_bounce && !cx.map().serves(cx.config.id, *zone));
-        let Some(farewell) = zone.and_then(|zone| self.better_gateway(cx, zone)) else { return Ok(false) };
+    /// Sends on a newcomer that should not be served here. Returns whether it is only waiting for its answers before
+    /// it goes, in which case nothing should be done for its queries.
+    #[inline]
+    pub(super) fn bounce(
+        &mut self,
+        cx: &Context,
+        router: &Router,
+        lacks_mirrors: bool,
+    ) -> Result<bool, Farewell> {
+        if !self.steering.may_bounce || self.steering.was_sent {
+            return Ok(false);
+        }
+        let is_foreign = |zone: &ShardId| {
+            if lacks_mirrors { !cx.map().serves(cx.config.id, *zone) } else { !cx.is_near(*zone) }
+        };
+        let farewell = self.zone().filter(is_foreign).and_then(|zone| self.better_gateway(cx, zone));
+        let Some(farewell) = farewell else { return Ok(false) };
         if self.has_unanswered_calls() {
             rare!("gateway: a newcomer waits for its answers before it is sent on");
-            return Ok(cx.now < *self.steering.answers_due.get_or_insert(cx.now + PATIENCE_WITH_ANSWERS));
+            let waits = cx.now < *self.steering.answers_due.get_or_insert(cx.now + PATIENCE_WITH_ANSWERS);
+            if waits || router.is_declining(self.client) {
+                return Ok(waits);
+            }
         }
         rare!("gateway: a newcomer is sent on");
         Err(farewell)

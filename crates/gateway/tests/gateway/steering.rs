@@ -96,7 +96,28 @@ fn a_newcomer_is_not_sent_on_while_it_has_a_call_under_way() {
             .iter()
             .find(|it| matches!(it, ServerMessage::Answer { .. } | ServerMessage::Redirect { .. }));
         assert!(matches!(first, Some(ServerMessage::Answer { .. })), "{told:?}");
-        assert_eq!(told.iter().any(|it| matches!(it, ServerMessage::Redirect { .. })), !is_shard_stopped);
+        assert!(told.iter().any(|it| matches!(it, ServerMessage::Redirect { .. })), "{told:?}");
         assert_eq!(!rig.feed_requests.is_empty(), is_shard_stopped, "only a long wait is worth a mirror");
     }
+}
+
+/// In a wave of logins, each gateway that kept such players came to mirror the whole world.
+#[test]
+fn a_newcomer_whose_row_takes_long_to_find_is_still_sent_on() {
+    let mut rig = Rig::among((0..40).map(|zone| Some(GatewayId(1 + zone / 2))).collect(), schema(), |_| {});
+    rig.gateway.on_edge_input(rig.now, Input::Usable(EDGE, (1..=20).map(GatewayId).collect()));
+    rig.latency = Duration::from_millis(900);
+    let id = rig.connect(1, None);
+    let subscription = Subscription { id: SubscriptionId(1), query: "me".into(), args: Cells::default() };
+    rig.gateway.on_client(rig.now, id, ClientMessage::Subscribe(subscription));
+    let outcome = || Outcome::Committed(Value::Bool(true));
+    let found = |_: &Ask| Ok(Answer::Done { shard: ShardId(20), position: Position(1), outcome: outcome() });
+    let told = rig.pass(Duration::from_secs(1), found);
+    assert!(
+        told.iter().any(|it| matches!(it, ServerMessage::Frame(_))),
+        "it has had an empty frame meanwhile"
+    );
+    assert!(
+        told.iter().any(|it| matches!(it, ServerMessage::Redirect { .. })) && rig.feed_requests.is_empty()
+    );
 }
