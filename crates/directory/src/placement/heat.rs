@@ -18,7 +18,7 @@ const TOO_HOT: f64 = 1.2;
 const MARGIN: f64 = 0.2;
 
 impl Slot {
-    fn heat(&self, node: NodeId) -> f64 {
+    pub(super) fn heat(&self, node: NodeId) -> f64 {
         self.load() * if self.placement.writer == node { 1.0 } else { FOLLOWING }
     }
 }
@@ -58,7 +58,7 @@ impl Layout<'_> {
     }
 
     /// Of the nodes that hold shards.
-    fn heats(&self) -> BTreeMap<NodeId, f64> {
+    pub(super) fn heats(&self) -> BTreeMap<NodeId, f64> {
         let mut heats = BTreeMap::new();
         for slot in self.slots.iter().filter(|slot| slot.group != Group::Directory) {
             for (_, node) in &slot.placement.replicas {

@@ -43,7 +43,7 @@ impl Placer {
             })
         });
         layout.repair();
-        layout.spread_replicas();
+        layout.spread_replicas(settings.hot_load);
         layout.spread_heat(settings.hot_load);
         layout.evacuate_writers();
         for group in layout.spread_writers() {
@@ -62,7 +62,7 @@ pub fn settle(map: &mut Map) {
             Some(Activity { writer: placement.writer, load: 0.0, settled: true, resting: false })
         };
         let mut layout = Layout::new(map, |_| Health::Well, idle);
-        if layout.spread_replicas() == 0 && layout.spread_writers().is_empty() {
+        if layout.spread_replicas(f64::INFINITY) == 0 && layout.spread_writers().is_empty() {
             return;
         }
         for Slot { group, mut placement, .. } in layout.slots {

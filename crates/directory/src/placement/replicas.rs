@@ -60,8 +60,9 @@ impl Layout<'_> {
         lost.or_else(|| nodes().find(unwanted).filter(|_| slot.placement.leaving.is_empty()))
     }
 
-    /// Returns how many it moved.
-    pub fn spread_replicas(&mut self) -> usize {
+    /// Returns how many it moved. A shard of at least `hot_load` goes only to a cooler node, or `spread_heat` would
+    /// move it back.
+    pub fn spread_replicas(&mut self, hot_load: f64) -> usize {
         let takers = self.sites.iter().filter(|(_, site)| site.takes(Group::Shard(ShardId(0))));
         let mut takers: Vec<_> = takers.map(|(node, site)| (site.replicas, *node)).collect();
         takers.sort_unstable();
@@ -74,7 +75,7 @@ impl Layout<'_> {
         });
         let mut moved = 0;
         for (_, new) in takers.into_iter().take(SEARCHES_A_ROUND_MAX) {
-            if let Some((index, old)) = self.spare_replica_for(new, tolerance) {
+            if let Some((index, old)) = self.spare_replica_for(new, tolerance, hot_load) {
                 rare!("replica moved to an emptier node");
                 self.replace(index, old, new);
                 moved += 1;
@@ -83,8 +84,9 @@ impl Layout<'_> {
         moved
     }
 
-    fn spare_replica_for(&self, new: NodeId, tolerance: usize) -> Option<(usize, NodeId)> {
-        let has = self.sites[&new].replicas;
+    fn spare_replica_for(&self, new: NodeId, tolerance: usize, hot_load: f64) -> Option<(usize, NodeId)> {
+        let (has, heats) = (self.sites[&new].replicas, std::cell::LazyCell::new(|| self.heats()));
+        let heat_of = |node| heats.get(&node).copied().unwrap_or_default();
         let shards = self.slots.iter().enumerate().filter(|(_, slot)| slot.group != Group::Directory);
         let offers = shards.flat_map(|(index, slot)| {
             slot.placement.replicas.iter().map(move |(_, old)| (index, slot, *old))
@@ -94,6 +96,9 @@ impl Layout<'_> {
             let calm = slot.placement.leaving.is_empty()
                 && slot.placement.nodes().all(|node| self.sites[&node].health == Health::Well);
             if !calm || !self.may_copy(slot, MOVES_AT_ONCE) || !self.fits(slot, old, new) {
+                return None;
+            }
+            if slot.load() >= hot_load && heat_of(new) + slot.heat(old) > heat_of(old) {
                 return None;
             }
             let over = self.peers_over(slot, old, new);

@@ -240,3 +240,14 @@ fn a_city_is_spread_beyond_the_few_nodes_that_it_began_on() {
     stage.settle();
     assert!(hottest(&stage) < 1.35 && most_peers(stage.map()) <= 20);
 }
+
+/// Relieving a hot node makes the counts of replicas uneven. Evening those out must not heat that node again.
+#[test]
+fn a_few_busy_shards_come_to_rest_whatever_their_loads() {
+    let levels = [0, 2500, 5000, 20_000];
+    for (nodes, choice) in (4..=6).flat_map(|nodes| (0..64).map(move |choice| (nodes, choice))) {
+        let mut stage = Stage::new(3, 1, nodes);
+        stage.loads.extend((0..3).map(|zone| (ShardId(zone), levels[choice >> (2 * zone) & 3])));
+        stage.settle();
+    }
+}
