@@ -35,12 +35,16 @@ pub struct Checkpoints {
     /// and its readers must still have their time after it commits.
     commits: VecDeque<(Moment, u64)>,
     committed_long_ago: u64,
+    /// The times of the last upkeep, and of the last at which this replica served feeds.
+    looked: Moment,
+    served: Moment,
 }
 
 impl Checkpoints {
     pub fn new(node: &mut Commons) -> Self {
         let due = node.random.random_range(0.3..1.0);
-        Self { index: 0, bytes: 0, storing: None, due, commits: VecDeque::new(), committed_long_ago: 0 }
+        let (commits, looked, served) = (VecDeque::new(), node.now, node.now);
+        Self { index: 0, bytes: 0, storing: None, due, commits, committed_long_ago: 0, looked, served }
     }
 
     pub fn stored(&mut self, index: u64, bytes: usize) {
@@ -50,6 +54,16 @@ impl Checkpoints {
     /// The first entry that is within the retention, counting from its commit.
     pub fn first_retained(&self) -> u64 {
         self.committed_long_ago + 1
+    }
+
+    /// Takes the time since the last upkeep off the age of every commit if no feed was served in it, for up to `GRACE`.
+    fn note_service(&mut self, now: Moment, serves: bool) {
+        let span = now - std::mem::replace(&mut self.looked, now);
+        if serves {
+            self.served = now;
+        } else if now - self.served < GRACE {
+            self.commits.iter_mut().for_each(|(at, _)| *at = *at + span);
+        }
     }
 
     fn note_commit(&mut self, now: Moment, committed: u64, span: Duration) {
@@ -125,6 +139,7 @@ impl Replica {
         let keep = node.map().world.retention + RETENTION_SLACK;
         // The retention is the readers' time, so it does not pass while this replica serves no feeds. A disk that is
         // nearly full cannot wait for that, since its replicas catch up only once it has room.
+        self.checkpoints.note_service(node.now, self.may_serve(node) || node.writes.is_cramped);
         if self.caught_up || node.writes.is_cramped {
             self.checkpoints.note_commit(node.now, self.raft.raft_log.committed, keep - UPKEEP_EVERY);
         }

@@ -92,7 +92,7 @@ impl Replica {
     }
 
     /// A follower on an unwell node would lag, so it leaves its readers to the writer.
-    fn may_serve(&self, node: &Commons) -> bool {
+    pub(super) fn may_serve(&self, node: &Commons) -> bool {
         let has_better = self.leading.is_none() && self.leader().is_some();
         self.caught_up && !(node.health() >= Health::Unwell && has_better)
     }

@@ -180,3 +180,25 @@ fn pictures_do_not_wait_for_the_pauses_of_a_replica_with_many_readers() {
     let events = messages.into_iter().chain(rig.received.drain(..)).filter_map(feed_event);
     assert_eq!(events.filter(is_end).count(), 250);
 }
+
+/// Its readers are sent to the writer meanwhile, which may be unable to serve them either (S6).
+#[test]
+fn the_retention_does_not_pass_while_a_follower_with_a_slow_disk_serves_no_feeds() {
+    let mut rig = Rig::new(Shape { retention: ms(5000), ..Shape::default() });
+    let [_, follower, _] = rig.cast();
+    let token = rig.auditor.end(ZONE);
+    rig.hosts[follower].sync_time = ms(600);
+    rig.run(ms(15_000));
+    rig.hosts[follower].sync_time = ms(1);
+    let is_served =
+        |events: &[FeedEvent]| !matches!(events, [FeedEvent::Ended { why: Ending::NotHere(_), .. }, ..] | []);
+    let mut events = Vec::new();
+    while !is_served(&events) {
+        rig.run(ms(200));
+        events = read(&mut rig, follower, Start::After(token));
+    }
+    assert!(
+        matches!(&events[0], FeedEvent::Batch { batch, .. } if batch.first == token.next()),
+        "{events:?}"
+    );
+}
