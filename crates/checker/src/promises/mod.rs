@@ -102,6 +102,7 @@ impl History {
     /// Holds one client's calls and frames against the logs.
     pub fn check_client(&self, client: &Transcript) -> Verdict {
         let mut verdict = Verdict::default();
+        let mut turns = std::collections::BTreeMap::new();
         let calls = calls::read(self, client);
         access::a1_roles(self, client, &calls, &mut verdict);
         for call in calls {
@@ -111,7 +112,10 @@ impl History {
             answers::c5_first_answer(&call, &mut verdict);
             answers::c8_refusal(self, &call, &mut verdict);
             exchanges::c11_one_outcome(self, &call, &mut verdict);
-            progress::call_was_prompt(self, &call, &mut verdict);
+            progress::call_was_prompt(self, &call, call.row.and_then(|row| turns.remove(&row)), &mut verdict);
+            let acknowledged =
+                call.answers.iter().find(|(_, answer)| calls::acknowledged_at(answer).is_some());
+            turns.extend(call.row.zip(acknowledged.map(|(when, _)| *when)));
             accounts::enter_call(self, client, &call, &mut verdict);
             verdict.counts.calls += 1;
         }

@@ -114,10 +114,13 @@ fn broken_by(setting: &Setting, wait: &Wait) -> Option<Promise> {
     kept.into_iter().find(|(_, kept)| !kept).map(|(promise, _)| promise)
 }
 
-pub fn call_was_prompt(history: &History, call: &CallStory, verdict: &mut Verdict) {
+/// A session's calls to one row run in order (C5), so a call's wait begins no earlier than `turn`, which is when the
+/// call before it was acknowledged.
+pub fn call_was_prompt(history: &History, call: &CallStory, turn: Option<Moment>, verdict: &mut Verdict) {
     let setting = &history.setting;
     let answered = call.answers.first().map(|(when, _)| *when).or(call.abandoned).or(setting.due);
     let (Some(&from), Some(until), false) = (call.attempts.last(), answered, call.hindered) else { return };
+    let from = turn.filter(|turn| *turn <= until).map_or(from, |turn| turn.max(from));
     // Finding a row may mean asking its home, or a shard where it once was.
     // An exchange may touch any shard.
     let touches = |shard| {
