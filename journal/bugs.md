@@ -239,3 +239,7 @@
 | An edge learnt of new gateways only from those that it was using. When the last of them was cut off, it closed its clients, although a restarted gateway had been usable for 2 s (L4) | The simulator, seed 59192 | `an_edge_finds_a_new_gateway_that_its_only_gateway_has_never_heard_of` |
 | The checker demanded that a frontier have the shard of every row that an owner owns, also of tables that the query does not read (R2). It was wrong only once an owner had rows of two tables | The simulator, seed 225 of `--focus kicks` | `roles_kicks_and_bans_pass` |
 | A newcomer that had got an empty frame while its row was being found was never sent on. In a wave of logins every gateway came to mirror every zone, and did not recover | `login_wave.toml` on a slow host | `a_newcomer_whose_row_takes_long_to_find_is_still_sent_on` |
+| A request to open a feed that came twice made a node send two snapshots. A gateway that had lost the end of the first joined their parts, and stopped. Real links never repeat a message | The simulator, seed 13750 | `parts_of_two_snapshots_are_not_joined` |
+| The planner moved a busy shard's replica to a cooler node, moved one back to even out the counts, and so on for ever | The simulator, seed 5935 | `a_few_busy_shards_come_to_rest_whatever_their_loads` |
+| A follower with a slow disk refused feeds, and trimmed its log meanwhile. With no other replica to read from, a connected client was then reset (S6) | The simulator, seed 44966 | `the_retention_does_not_pass_while_a_follower_with_a_slow_disk_serves_no_feeds` |
+| The checker blamed a server for the time that a call waited behind 80 earlier calls of its own session, each of which moved the row (L2). It now counts from the acknowledgement of the call before | The simulator, seed 54533 | A fault of the checker |

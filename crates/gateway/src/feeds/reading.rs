@@ -102,10 +102,11 @@ impl Reading {
 
     pub fn on_part(&mut self, cx: &mut Context, index: u32, part: Part) {
         let expected = self.picture.as_ref().map_or(0, |picture| picture.parts);
-        if self.mirror.is_some() || index < expected {
+        if self.mirror.is_some() {
             return;
         }
-        if index > expected {
+        // A part that comes again may be of a second snapshot, which must not be joined to the first.
+        if index != expected {
             rare!("gateway: a gap in a picture");
             return self.reopen(cx);
         }

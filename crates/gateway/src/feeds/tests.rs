@@ -164,3 +164,13 @@ fn a_refused_picture_is_asked_of_each_replica_and_then_ever_more_slowly() {
     assert!((20..30).contains(&asked.len()), "{asked:?}");
     assert_eq!(rig.0.cluster.writer(ZONE), NODE, "calls still go to the writer");
 }
+
+#[test]
+fn parts_of_two_snapshots_are_not_joined() {
+    let (mut rig, feed) = Rig::wanting(Sieve::ALL);
+    for _ in 0..2 {
+        rig.send(FeedEvent::Part { feed, index: 0, part: Part::Rows(Vec::new()) });
+    }
+    rig.send(FeedEvent::Part { feed, index: 1, part: Part::End(Outline::default()) });
+    assert!(rig.1.mirror(ZONE).is_none() && rig.picture_asked() != feed);
+}
