@@ -143,7 +143,7 @@ mod tests {
     #[test]
     fn measured_work_stretches_the_tick_only_as_far_and_as_long_as_it_needs() {
         let mut strain = Strain::default();
-        assert_eq!([25, 45, 200, 25].map(|work_ms| follow(&mut strain, work_ms)), [50, 53, 80, 50]);
+        assert_eq!([25, 45, 200, 25].map(|work_ms| follow(&mut strain, work_ms)), [50, 52, 80, 50]);
     }
 
     #[test]

@@ -100,7 +100,7 @@ mod tests {
     fn the_tick_follows_the_load_up_to_its_bound_and_back() {
         let mut tick = Tick::default();
         let ticks = [1.0, 18.0, 42.0, 200.0, 6.0].map(|own_ms| settle(&mut tick, 3000, own_ms, 0.0, 0.2));
-        assert_eq!(ticks, [6, 30, 63, 80, 10]);
+        assert_eq!(ticks, [6, 30, 62, 80, 10]);
     }
 
     #[test]

@@ -41,7 +41,14 @@ impl Pair {
         let (bytes, mut frames) = (packet.records.len(), Vec::new());
         assert!(self.edge.on_packet(packet).is_ok());
         while let Some(received) = self.edge.receiver.next().transpose().unwrap() {
-            if let Some(Down::Message(route, ServerMessage::Frame(frame))) = received.record {
+            let message = match received.record {
+                Some(Down::Message(route, message)) => Some((route, message)),
+                Some(Down::Encoded(route, frame)) => {
+                    Some((route, zonedb_protocol::binary::decode_server(&frame.bytes).unwrap()))
+                }
+                _ => None,
+            };
+            if let Some((route, ServerMessage::Frame(frame))) = message {
                 frames.push((route.slot, frame));
             }
         }
@@ -178,7 +185,7 @@ proptest! {
     }
 
     #[test]
-    fn any_bytes_are_records_or_an_error(tag in 0..6u8, bytes in vec(prop_oneof![0..4u8, any::<u8>()], 0..60)) {
+    fn any_bytes_are_records_or_an_error(tag in 0..7u8, bytes in vec(prop_oneof![0..4u8, any::<u8>()], 0..60)) {
         let mut channel = Channel::new(ID, 1, Limits::default());
         let records = [&[tag][..], &bytes].concat().into();
         let packet = Packet { channel: ID, sequence: 1, received: 9, acknowledged: 9, wants_acknowledgement: false, records };
