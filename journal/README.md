@@ -35,7 +35,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - One run of a script can hold its node's thread for about 270 ms ([stopping-scripts.md](stopping-scripts.md#not-covered)).
 - A gateway shares its time among identities, but some work is still done in one go, such as copying one very large snapshot ([gateway-isolation.md](gateway-isolation.md#not-covered)).
 - A gateway that a node cannot hear delays `onDisconnect` in that node's zones, for as long as the gateway is on the map ([seeing-players-off.md](seeing-players-off.md#one-rule-in-place-of-the-exceptions)).
-  A gateway that some node has never answered, or that has had no directory for 12 s, refuses the players whose own zone it cannot reach ([seeing-players-off.md](seeing-players-off.md#a-gateway-that-a-node-does-not-know)).
+  A gateway that some node has never answered, or that has had no directory for 10 s, refuses the players whose own zone it cannot reach ([seeing-players-off.md](seeing-players-off.md#a-gateway-that-a-node-does-not-know)).
 - Messages go round a stopped home only once the directory has noticed the stop, after about 3 s. Those sent earlier, and rows given to an owner in another zone, wait for that home ([keys-and-homes.md](keys-and-homes.md#when-the-home-has-stopped)).
 - `audit/run --short` once saw no `BadToken` reset for a token of another query. The audit's forger skipped frames that came in pieces, which would explain it, and it now joins them.
   The record does not show whether that was the cause ([independent-audit.md](independent-audit.md#four-checks-that-had-become-too-loose)).

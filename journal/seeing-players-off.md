@@ -148,7 +148,7 @@ Each time is measured on one steady clock. A confirmation that waits in a queue,
 |---|---|--:|---|
 | An edge | The gateway that has welcomed the client, by acknowledging a packet | 2 s | The gateway begins its ten seconds when the edge closes the route or the channel ends, and adds 2 s unless the client has left |
 | A gateway, for all players | Every node with a zone, by answering a report | 3 s | A node waits for a gateway until 15 s after its last report |
-| The same | The directory's writer, for as long as some node answers | 12 s | The directory keeps a silent gateway for 10 s, or for 19 s if a node is silent too. Nodes wait 5 s more |
+| The same | The directory's writer, for as long as some node answers | 10 s | The directory keeps a silent gateway for 10 s, or for 17 s if a node is silent too. Nodes wait 5 s more |
 | A gateway, for one player | The player's shard, by committing a transaction | 3 s | The lease records since when no writer has heard its gateway, and lasts 15 s from then |
 
 The last row is used only while the two before it fail, so a healthy cluster pays nothing new. A node that has restarted also ends no lease until the directory has confirmed its map, since its saved map may lack a gateway that it once answered.
@@ -159,13 +159,17 @@ The last row is used only while the two before it fail, so a healthy cluster pay
 | A gateway keeps its players only while it hears a majority of the nodes | Not built. Two dead nodes of three would disconnect everybody, and the directory can be in a minority of the nodes |
 | No gateway counts as dead while any node is silent | Not built. After the loss of a whole machine, its players would stay online until an operator came |
 | A hold of 3 s from the directory too | Built first. When two machines of three were out for 8 s, every player whose zone had stopped was disconnected. 7 of 1,500 seeds broke C8, because the edge had to report the calls under way as unknown |
-| A hold of 20 s | Built second. After a machine was lost, players who had left were still online 25 s later, in 2 of 2,500 seeds |
-| **A hold of 12 s from the directory, and a longer wait only while a node is silent** | Kept. A gateway that must give a player up first refuses the calls that cannot have run |
+| A hold of 20 s, and then of 12 s | After a machine was lost, players who had left were still online 25 s later: in 2 of about 1,500 seeds with the first, and 1 of 100,000 with the second |
+| **A hold of 10 s from the directory, and a longer wait only while a node is silent** | Kept. A gateway that must give a player up first refuses the calls that cannot have run |
 
-**What it costs.** A gateway that hears one node cannot tell a partition from an outage of the others, so something must give. After 12 s without the directory, it disconnects the players whose own zone it cannot reach.
-A dead gateway's players go offline after about 18 s instead of 15 s, and after about 27 s if a node has failed with it. Every other `onDisconnect` can wait for that gateway too.
+**What it costs.** A gateway that hears one node cannot tell a partition from an outage of the others, so something must give. After 10 s without the directory, it disconnects the players whose own zone it cannot reach.
+A dead gateway's players go offline after about 18 s instead of 15 s, and after about 25 s if a node has failed with it. Every other `onDisconnect` can wait for that gateway too.
 A gateway that is silent for 1.5 s costs each of its players two small transactions. An edge that is paused for 2 s closes its clients, if the game has hooks.
 
 **A wrong guess.** Two seconds seemed ample for an edge to move a player. One seed in 1,500 left a player at a gateway that was holding its welcome back, while another gateway had become usable (L4). The edge now tries another gateway 400 ms before the hold ends.
+At first it tried only gateways that every node knows, which failed one seed in 100,000.
+
+**The checks were wrong in six seeds of 100,000.** The check of absences did not count the time before a player's first `Welcome` as time away (three seeds), and took refusals on a connection that was never welcomed for service (one).
+The check of L4 took a player's shard for reachable while the row was on its way to a shard that had stopped (two).
 
 **What it assumes.** The servers' steady clocks run at about the same rate, and count the time for which a process is paused. The 15 s in a lease are measured by writers' wall clocks, so a clock that jumps ahead shortens them. The node's own wait does not depend on that clock.

@@ -9,7 +9,7 @@ use crate::sim::{EPOCH, Sim};
 use std::time::Duration;
 use zonedb_model::log::Cause;
 use zonedb_model::map::LEASE;
-use zonedb_model::{FastMap, Key, Moment};
+use zonedb_model::{FastMap, FastSet, Key, Moment};
 use zonedb_protocol::ServerMessage;
 
 /// The most that clocks may be wrong by in a run that is checked.
@@ -21,14 +21,29 @@ const SHORTEST_ABSENCE: Duration = LEASE.saturating_sub(CLOCK_ERROR_MAX).saturat
 #[derive(Default)]
 pub struct Absences {
     last_served: FastMap<Key, Moment>,
+    /// The connections that have been sent a `Welcome`.
+    welcomed: FastSet<usize>,
     /// The start and the end of each of a player's absences that is over.
     past: FastMap<Key, Vec<(Moment, Moment)>>,
 }
 
 impl Absences {
+    /// Call it when an edge reads a `Hello`. A player who leaves before its first `Welcome` has been away since then.
+    pub fn observe_hello(&mut self, now: Moment, player: Key) {
+        self.last_served.entry(player).or_insert(now);
+    }
+
+    /// Call it for every `Welcome`, before `observe`.
+    pub fn observe_welcome(&mut self, connection: usize) {
+        self.welcomed.insert(connection);
+    }
+
     /// Call it for every message that an edge sends on a client's current connection.
-    pub fn observe(&mut self, now: Moment, player: Key, message: &ServerMessage) {
-        if !matches!(message, ServerMessage::Goodbye(_) | ServerMessage::Redirect { .. }) {
+    pub fn observe(&mut self, now: Moment, connection: usize, player: Key, message: &ServerMessage) {
+        // A connection that is closed without a `Welcome` gets refusals, but its player has not come back.
+        if self.welcomed.contains(&connection)
+            && !matches!(message, ServerMessage::Goodbye(_) | ServerMessage::Redirect { .. })
+        {
             let last = self.last_served.entry(player).or_insert(now);
             if now - *last >= SHORTEST_ABSENCE {
                 self.past.entry(player).or_default().push((*last, now));

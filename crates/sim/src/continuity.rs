@@ -171,7 +171,7 @@ impl Sim {
             });
             changes.is_some_and(|(has_left, time)| !has_left || !is_calm(time))
         };
-        if map.game.schema.access().has_admit_hook && self.was_long_in_transit(map, player) {
+        if self.was_long_in_transit(map, player) {
             return false;
         }
         let mut logs = self
@@ -182,7 +182,7 @@ impl Sim {
         logs.all(|log| is_committing(log) && map.placement(log.shard).nodes().all(is_reachable))
     }
 
-    /// Whether a move of the player's row has lately been held up. Meanwhile no shard could run `onAdmit` for it.
+    /// Whether a move of the player's row has lately been held up. Meanwhile no shard could confirm a connection of it.
     fn was_long_in_transit(&self, map: &Map, player: Key) -> bool {
         let mut steps = Vec::new();
         for (batch, (_, time)) in

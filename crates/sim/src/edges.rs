@@ -106,6 +106,9 @@ impl Sim {
                     .iter_mut()
                     .for_each(|since| *since = read_at.max(*since));
             }
+            if matches!(upward, Upward::Message(ClientMessage::Hello(_))) {
+                self.absences.observe_hello(self.now, self.connections[id].caller);
+            }
             take_from_client(&mut self.thread(host, thread).edge, now, ConnectionId(id as u64), upward);
         }
         let edge = &mut self.thread(host, thread).edge;

@@ -65,8 +65,11 @@ impl Sim {
     }
 
     pub fn tell_client(&mut self, id: usize, message: ServerMessage) {
+        if let ServerMessage::Welcome(_) = message {
+            self.absences.observe_welcome(id);
+        }
         if self.is_in_use(id) {
-            self.absences.observe(self.now, self.connections[id].caller, &message);
+            self.absences.observe(self.now, id, self.connections[id].caller, &message);
         }
         let connection = &mut self.connections[id];
         connection.told_at = Some(self.now);

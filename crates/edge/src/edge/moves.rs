@@ -5,7 +5,6 @@
 
 use super::Edge;
 use super::table::Slot;
-use crate::gateways::Gateway;
 use crate::limits::{ASK_AGAIN_AFTER, LAST_CHANCE, RETURNS_MAX};
 use crate::link::Up;
 use zonedb_model::planted::Bug;
@@ -83,19 +82,33 @@ impl Edge {
             }
             let is_due = session.may_be_served_until.is_some_and(|until| self.now + LAST_CHANCE >= until)
                 && self.now - session.attached_at >= LAST_CHANCE / 2;
-            let is_better = |other, gateway: &Gateway| {
-                other != id && !gateway.may_delay && !session.declined_by.contains(&other)
-            };
-            match is_due.then(|| self.gateways.pick(session.session, None, is_better)).flatten() {
+            match is_due.then(|| self.pick_last_chance(slot, id)).flatten() {
                 Some(other) => {
                     rare!("edge: a client is moved off a gateway that has not welcomed it");
                     self.metrics.failovers += 1;
                     self.detach(slot, u64::MAX);
+                    self.sessions.get(slot).into_iter().for_each(|session| session.note_declined(id));
                     self.attach(slot, other, false);
                 }
                 None => self.awaiting_welcome.push((slot, id, route)),
             }
         }
+    }
+
+    /// The gateway that is likeliest to welcome a client at once, other than the `slow` one that has it. The threads of
+    /// one process tend to be slow together.
+    fn pick_last_chance(&mut self, slot: Slot, slow: GatewayId) -> Option<GatewayId> {
+        let session = self.sessions.get(slot)?;
+        let is_fresh =
+            |id| id != slow && session.asked_at(id).is_none_or(|at| self.now - at >= ASK_AGAIN_AFTER);
+        let pick = |(accepts_delay, accepts_sibling): (bool, bool)| {
+            self.gateways.pick(session.session, None, |id, gateway| {
+                is_fresh(id)
+                    && (accepts_delay || !gateway.may_delay)
+                    && (accepts_sibling || id.process() != slow.process())
+            })
+        };
+        [(false, false), (false, true), (true, false)].into_iter().find_map(pick)
     }
 
     /// Takes a client off its gateway, which has not seen any call above `last_call`, and returns that gateway.

@@ -292,6 +292,7 @@ fn an_edge_finds_a_new_gateway_that_its_only_gateway_has_never_heard_of() {
 #[test]
 fn a_player_whose_new_gateway_does_not_welcome_it_is_tried_on_another_before_it_is_closed() {
     let mut rig = Rig::with_hooks(3);
+    rig.links.iter_mut().for_each(|links| links.set_may_delay(true));
     let (slow, _) = rig.hand_over(Err(unavailable("it is stopping")));
     rig.run(Duration::from_millis(1700));
     assert_eq!((rig.hellos.len(), rig.hellos.last().unwrap().0 == slow), (3, false));

@@ -232,7 +232,7 @@ fn the_calls_of_a_player_that_a_gateway_must_give_up_are_refused_first() {
 
 /// The gateway is cut off with a node that has no zone, or else the directory and the player's zone have both stopped.
 #[test]
-fn a_gateway_that_hears_only_some_node_keeps_its_players_for_twelve_seconds_after_the_directory_heard_it() {
+fn a_gateway_that_hears_only_some_node_keeps_its_players_for_ten_seconds_after_the_directory_heard_it() {
     let mut rig = with_one_player();
     rig.acks_as_directory = Some(true);
     rig.pass(Duration::from_secs(30), |_| Ok(done()));
@@ -245,5 +245,5 @@ fn a_gateway_that_hears_only_some_node_keeps_its_players_for_twelve_seconds_afte
         });
         goodbye(&each_second.collect::<Vec<_>>())
     };
-    assert_eq!((pass(11), pass(1)), (None, Some(ErrorCode::Unavailable)));
+    assert_eq!((pass(9), pass(1)), (None, Some(ErrorCode::Unavailable)));
 }

@@ -241,6 +241,6 @@ pub const GATEWAY_HOLD: Duration = Duration::from_secs(3);
 pub const EDGE_HOLD: Duration = Duration::from_secs(2);
 /// A gateway that still hears some node may serve every player for this long after the directory last heard it. It cannot
 /// tell a stopped directory from a partition, so the directory waits longer for a gateway while any node is silent.
-pub const PARTITION_HOLD: Duration = Duration::from_secs(12);
+pub const PARTITION_HOLD: Duration = Duration::from_secs(10);
 /// The players of a gateway that nobody has heard for this long have been without a connection for a whole `LEASE`.
 pub const GATEWAY_TIMEOUT: Duration = GATEWAY_HOLD.saturating_add(EDGE_HOLD).saturating_add(LEASE);

@@ -157,10 +157,10 @@ fn a_node_that_has_never_heard_of_a_gateway_waits_as_long_for_it_as_for_any_othe
     assert!(parting.rig.auditor.has_seen_off(row_of(2)));
 }
 
-/// The gateway may be cut off together with that node, and it then serves its players for twelve seconds.
+/// The gateway may be cut off together with that node, and it then serves its players for ten seconds.
 #[test]
 fn a_silent_gateway_stays_on_the_map_for_longer_while_a_node_is_silent_too() {
-    for (is_node_silent, seconds) in [(false, 10), (true, 19)] {
+    for (is_node_silent, seconds) in [(false, 10), (true, 17)] {
         let mut rig = Parting::new().rig;
         let map = |rig: &Rig, host: usize| rig.hosts[host].node.as_ref().unwrap().map().unwrap().clone();
         let keeper = map(&rig, 0).directory.writer.0 as usize;
