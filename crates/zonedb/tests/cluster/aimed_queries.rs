@@ -55,7 +55,7 @@ fn was_sent(player: &Player, text: &str) -> bool {
 }
 
 #[tokio::test]
-async fn no_old_token_shows_a_former_member_what_was_written_after_it_left() {
+async fn no_old_token_shows_a_former_member_anything_more() {
     let mut stage = Stage::with_calls(GAME).await;
     let (writer, member) = (stage.player(at(250, 250)).await, stage.player(at(50, 50)).await);
     writer.commit(post("welcome", 1)).await;
@@ -66,13 +66,15 @@ async fn no_old_token_shows_a_former_member_what_was_written_after_it_left() {
     let as_a_member = member.act(|core, _| core.save());
     member.go_offline();
 
-    // These are more changes than one frame takes, and nothing orders them after the change of the card.
-    let other_tab = stage.session(member.id().key());
-    other_tab.go_online(stage.gateway(0));
-    other_tab.commit(enter(Value::Null, [])).await;
+    // These are more changes than one frame takes. They come before the card's change, as any later ones would seem to
+    // if the card's shard had a fast clock, and so a frame that was cut short would have them.
     for _ in 0..3 {
         writer.commit(post("secret", 2_000)).await;
     }
+    let other_tab = stage.session(member.id().key());
+    other_tab.go_online(stage.gateway(0));
+    other_tab.commit(enter(Value::Null, [])).await;
+    writer.commit(post("secret", 1)).await;
     for (gateway, token) in [(0, &as_a_member), (1, &as_a_member), (0, &before_joining)] {
         member.act(|core, _| core.restore(token.clone()));
         member.go_online(stage.gateway(gateway));
@@ -84,7 +86,7 @@ async fn no_old_token_shows_a_former_member_what_was_written_after_it_left() {
 
     member.go_online(stage.gateway(1));
     member.commit(enter(ROOM, [])).await;
-    holds(&member, board, 6_001).await;
+    holds(&member, board, 6_002).await;
     stage.finish().await;
 }
 
