@@ -244,3 +244,5 @@
 | A follower with a slow disk refused feeds, and trimmed its log meanwhile. With no other replica to read from, a connected client was then reset (S6) | The simulator, seed 44966 | `the_retention_does_not_pass_while_a_follower_with_a_slow_disk_serves_no_feeds` |
 | The checker blamed a server for the time that a call waited behind 80 earlier calls of its own session, each of which moved the row (L2). It now counts from the acknowledgement of the call before | The simulator, seed 54533 | A fault of the checker |
 | An edge closed a player that waited behind others at a starved gateway, although another gateway could have had the player's shard confirm it (L4) | The simulator, seed 21882 | `a_player_whose_new_gateway_does_not_welcome_it_is_tried_on_another_before_it_is_closed` |
+| A gateway that took over a dead one's clients rationed their calls as if they were a flood, and refused 25,000 in seven seconds | `power_cuts.toml` | `the_clients_of_a_failed_gateway_bring_their_share_of_calls_with_them` |
+| A connection whose lease was about to expire still started calls, and was then handed over with them under way (C8) | The simulator, seeds 26140, 37989, 51188 and 79147 | Only the simulator's check of C8 |

@@ -431,7 +431,7 @@ impl Gateway {
         } else {
             Rounds::OnTime
         };
-        services.intake.look(now, rounds);
+        services.intake.look(now, rounds, self.clients.len());
         let is_late = self.clients.is_late(now, &cx.config);
         services.fairness.adjust(now, self.clients.tick(), is_late, self.clients.len(), &cx.config);
         if services.intake.is_flooded(now) {

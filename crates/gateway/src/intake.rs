@@ -1,8 +1,8 @@
 //! How many calls a gateway takes, once its clients' frames are late.
 //!
 //! Nodes can commit far more than gateways can show, so they do not hold a flood back. While rounds are late, calls
-//! are therefore rationed to a little more than is usual here. A round that is late for another reason, such as a wave
-//! of resumes, costs no call that way. Only when rounds are very late is every call refused.
+//! are therefore rationed to a little more than is usual for this many clients. A round that is late for another reason,
+//! such as a wave of resumes, costs no call that way. Only when rounds are very late is every call refused.
 
 use std::time::Duration;
 use zonedb_model::planted::Bug;
@@ -12,7 +12,9 @@ use zonedb_model::{Moment, rare};
 const USUAL_OVER: Duration = Duration::from_secs(10);
 /// A ration is this many times the usual rate. A second's worth may be saved.
 const RATION_TIMES_USUAL: f64 = 1.5;
-/// It grows by this part a second while rounds are on time, and ends when nothing has been refused for so long.
+/// The usual rate counts for at most this many times the usual number of clients.
+const CLIENTS_TIMES_USUAL_MAX: f64 = 4.0;
+/// A ration grows by this part a second while rounds are on time, and ends when nothing has been refused for so long.
 const RATION_GROWTH: f64 = 0.5;
 const RATION_OUTLASTS: Duration = Duration::from_secs(1);
 
@@ -31,6 +33,7 @@ pub struct Intake {
     /// Since then.
     taken: u32,
     usual_a_second: f64,
+    usual_clients: f64,
     /// How long that rests on. A gateway that has only begun to get calls must not take a lull for the usual.
     known_seconds: f64,
     ration: Option<Ration>,
@@ -71,26 +74,28 @@ impl Intake {
         self.ration.as_ref().is_some_and(|ration| now - ration.last_needed <= RATION_OUTLASTS)
     }
 
-    fn note_usual(&mut self, taken: f64, seconds: f64) {
+    fn note_usual(&mut self, taken: f64, clients: f64, seconds: f64) {
         if taken > 0.0 && seconds > 0.0 {
             self.known_seconds = (self.known_seconds + seconds).min(USUAL_OVER.as_secs_f64());
             self.usual_a_second += (taken - self.usual_a_second * seconds) / self.known_seconds;
+            self.usual_clients += (clients - self.usual_clients) * seconds / self.known_seconds;
         }
     }
 
     /// Call every few tens of milliseconds.
-    pub fn look(&mut self, now: Moment, rounds: Rounds) {
+    pub fn look(&mut self, now: Moment, rounds: Rounds, clients: usize) {
         let seconds = (now - std::mem::replace(&mut self.looked, now)).min(USUAL_OVER).as_secs_f64();
         let taken = f64::from(std::mem::take(&mut self.taken));
         if !self.is_flooded(now) {
-            self.note_usual(taken, seconds);
+            self.note_usual(taken, clients as f64, seconds);
         }
         self.is_shut = rounds == Rounds::VeryLate || self.is_shut && Bug::AdmissionStaysClosed.is_planted();
         if rounds == Rounds::OnTime {
             self.ration.take_if(|ration| now - ration.last_needed > RATION_OUTLASTS);
             self.ration.iter_mut().for_each(|ration| ration.a_second *= 1.0 + RATION_GROWTH * seconds);
         } else {
-            let a_second = (self.usual_a_second * RATION_TIMES_USUAL).max(self.least_a_second);
+            let crowd = (clients as f64 / self.usual_clients.max(1.0)).clamp(1.0, CLIENTS_TIMES_USUAL_MAX);
+            let a_second = (self.usual_a_second * crowd * RATION_TIMES_USUAL).max(self.least_a_second);
             self.ration.get_or_insert(Ration { a_second, left: a_second, last_needed: Moment(0) }).a_second =
                 a_second;
         }
@@ -106,10 +111,20 @@ mod tests {
 
     /// Returns the share that was taken.
     fn offer(intake: &mut Intake, a_second: usize, seconds: usize, rounds: Rounds) -> f64 {
+        offer_from(1000, intake, a_second, seconds, rounds)
+    }
+
+    fn offer_from(
+        clients: usize,
+        intake: &mut Intake,
+        a_second: usize,
+        seconds: usize,
+        rounds: Rounds,
+    ) -> f64 {
         let mut taken = 0;
         for _ in 0..seconds * 20 {
             let now = intake.looked + Duration::from_millis(50);
-            intake.look(now, rounds);
+            intake.look(now, rounds, clients);
             taken += (0..a_second / 20).filter(|_| intake.take(now, |_| true)).count();
         }
         taken as f64 / (a_second * seconds) as f64
@@ -123,6 +138,13 @@ mod tests {
         assert!((0.1..0.25).contains(&offer(&mut intake, 80_000, 10, Rounds::Late)));
         assert_eq!(offer(&mut intake, 8000, 1, Rounds::VeryLate), 0.0);
         assert_eq!(offer(&mut intake, 8000, 1, Rounds::Late), 1.0);
+    }
+
+    #[test]
+    fn the_clients_of_a_failed_gateway_bring_their_share_of_calls_with_them() {
+        let mut intake = Intake::new(5000);
+        assert_eq!(offer_from(2000, &mut intake, 4000, 30, Rounds::OnTime), 1.0);
+        assert_eq!(offer_from(6000, &mut intake, 12_000, 5, Rounds::Late), 1.0);
     }
 
     #[test]

@@ -90,6 +90,13 @@ impl Connection {
 
     /// Returns the row that the call is addressed to.
     fn admit(&mut self, cx: &Context, services: &mut Services, call: &Call) -> Result<RowId, Error> {
+        // It is about to be handed over, and a call that was still under way then could no longer be refused (C8).
+        if cx.schema.presence.is_some() && !cx.is_known_to_nodes() && self.is_expiring(cx) {
+            return Err(Error::new(
+                ErrorCode::Unavailable,
+                "this player's zone has not confirmed its connection",
+            ));
+        }
         let (limits, calls) = (cx.config.limits_of(self.is_guest), &mut self.calls);
         if calls.unanswered >= limits.unanswered_calls
             || calls.unanswered_bytes >= limits.unanswered_bytes
