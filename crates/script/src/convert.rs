@@ -33,6 +33,7 @@ pub(crate) struct Shape {
     is_variant: bool,
     /// What a new row is given in place of these fields' defaults. See `rounding`.
     pub exact_defaults: Values,
+    _specimens: Vec<JsObject>,
 }
 
 impl Shape {
@@ -52,6 +53,7 @@ impl Shape {
                 .collect::<JsResult<_>>()?,
             is_variant: false,
             exact_defaults: Values::new(),
+            _specimens: specimens(cx, key.into_iter().chain(fields.iter().map(|field| field.name.as_str())))?,
         })
     }
 
@@ -88,6 +90,7 @@ pub(crate) struct Converter {
     tag: Name,
     /// The class and the prototype of `{}`.
     plain: (qjs::JSClassID, Option<JsObject>),
+    _specimens: Vec<JsObject>,
 }
 
 impl Converter {
@@ -96,6 +99,7 @@ impl Converter {
         let empty = Object::new(cx.clone())?;
         Ok(Self {
             plain: (class_of(&empty), empty.get_prototype()),
+            _specimens: specimens(cx, ["x", "y"].into_iter())?,
             cx: cx.clone(),
             vetted: Cell::new(None),
             items: Scratch::default(),
@@ -394,6 +398,21 @@ impl Converter {
         };
         text.unwrap_or_else(|| value.type_name().into())
     }
+}
+
+/// Makes an object with the first of these properties, one with the first two, and so on.
+///
+/// QuickJS shares a hidden class between objects whose properties were added in the same order, but frees it with the last
+/// of them. While these exist, each run finds the classes of its rows and does not build them again.
+fn specimens<'a>(cx: &Cx, names: impl Iterator<Item = &'a str>) -> JsResult<Vec<JsObject>> {
+    const PROPERTIES_MAX: usize = 12;
+    let names: Vec<_> = names.take(PROPERTIES_MAX).collect();
+    let with_first = |count| {
+        let object = Object::new(cx.clone())?;
+        names[..count].iter().try_for_each(|name| object.set(*name, 0))?;
+        Ok(object)
+    };
+    (0..=names.len()).map(with_first).collect()
 }
 
 fn class_of(object: &JsObject) -> qjs::JSClassID {

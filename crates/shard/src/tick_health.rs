@@ -11,6 +11,8 @@ use zonedb_model::ticks::{TickCounts, TickTrouble};
 const LATE: Duration = Duration::from_secs(1);
 /// A function's trouble is logged at once, and then at most this often.
 const LOG_EVERY: Duration = Duration::from_secs(5);
+/// So many different errors of one function are logged at once, however soon they follow each other.
+const ERRORS_LOGGED_AT_ONCE: usize = 8;
 /// Operators are shown a function's trouble until there has been none for this long and one interval.
 const SHOWN_FOR: Duration = Duration::from_secs(30);
 
@@ -18,6 +20,7 @@ const SHOWN_FOR: Duration = Duration::from_secs(30);
 pub struct TickHealth {
     counts: TickCounts,
     troubles: Vec<Record>,
+    to_log: Vec<TickTrouble>,
 }
 
 #[derive(Default)]
@@ -27,7 +30,7 @@ struct Record {
     last: Timestamp,
     interval: Duration,
     logged: Option<Timestamp>,
-    is_log_due: bool,
+    errors_logged: Vec<String>,
 }
 
 /// The time between two readings of a clock that may have been set back.
@@ -40,8 +43,10 @@ impl TickHealth {
     pub fn on_begun(&mut self, function: &str, delay: Duration, interval: Duration, wall: Timestamp) {
         if delay >= interval.min(LATE) {
             self.counts.late += 1;
-            let trouble = self.trouble_of(function, interval, wall);
-            (trouble.late, trouble.late_by_ms) = (trouble.late + 1, delay.as_millis() as u64);
+            self.record(function, interval, wall, |Record { trouble, .. }| {
+                (trouble.late, trouble.late_by_ms) = (trouble.late + 1, delay.as_millis() as u64);
+                false
+            });
         }
     }
 
@@ -59,12 +64,23 @@ impl TickHealth {
             Err(error) => error,
         };
         self.counts.failed += 1;
-        let trouble = self.trouble_of(function, interval, wall);
-        (trouble.failed, trouble.error) = (trouble.failed + 1, Some(error));
+        self.record(function, interval, wall, |Record { trouble, errors_logged, .. }| {
+            let is_new = errors_logged.len() < ERRORS_LOGGED_AT_ONCE && !errors_logged.contains(&error);
+            errors_logged.extend(is_new.then(|| error.clone()));
+            (trouble.failed, trouble.error) = (trouble.failed + 1, Some(error));
+            is_new
+        });
         None
     }
 
-    fn trouble_of(&mut self, function: &str, interval: Duration, wall: Timestamp) -> &mut TickTrouble {
+    /// Lets `add` put one more trouble on a function's record, and logs that if it is time or if `add` returns true.
+    fn record(
+        &mut self,
+        function: &str,
+        interval: Duration,
+        wall: Timestamp,
+        add: impl FnOnce(&mut Record) -> bool,
+    ) {
         let index =
             self.troubles.iter().position(|it| it.trouble.function == function).unwrap_or_else(|| {
                 let trouble = TickTrouble { function: function.into(), ..TickTrouble::default() };
@@ -73,10 +89,10 @@ impl TickHealth {
             });
         let record = &mut self.troubles[index];
         (record.last, record.interval) = (wall, interval);
-        if record.logged.is_none_or(|logged| apart(logged, wall) >= LOG_EVERY) {
-            (record.logged, record.is_log_due) = (Some(wall), true);
+        if add(record) || record.logged.is_none_or(|logged| apart(logged, wall) >= LOG_EVERY) {
+            record.logged = Some(wall);
+            self.to_log.push(record.trouble.clone());
         }
-        &mut record.trouble
     }
 
     /// Forgets all trouble, because a new game may have cured it or removed its function.
@@ -90,8 +106,7 @@ impl TickHealth {
 
     /// The counts since they were last taken, and the troubles that it is time to log.
     pub fn take_news(&mut self, wall: Timestamp) -> (TickCounts, Vec<TickTrouble>) {
-        self.troubles.retain(|it| it.is_log_due || apart(it.last, wall) < SHOWN_FOR + it.interval);
-        let due = |it: &mut Record| std::mem::take(&mut it.is_log_due).then(|| it.trouble.clone());
-        (std::mem::take(&mut self.counts), self.troubles.iter_mut().filter_map(due).collect())
+        self.troubles.retain(|it| apart(it.last, wall) < SHOWN_FOR + it.interval);
+        (std::mem::take(&mut self.counts), std::mem::take(&mut self.to_log))
     }
 }

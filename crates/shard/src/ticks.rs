@@ -21,7 +21,10 @@ use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{Interval, Schedule, TickRun};
-use zonedb_model::{Cells, RowId, TableId, Timestamp, Value, rare};
+use zonedb_model::{Cells, RowId, TableId, Timestamp, Value, prefetch, rare};
+
+/// A pass fetches this many rows from memory at once, so that it waits for them together.
+const ROWS_PREFETCHED: usize = 32;
 
 /// The last run of a tick that changed something.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -157,6 +160,12 @@ impl Tick {
                 self.begin_pass(state, writer, context.wall);
             }
             self.pass.advanced = context.wall;
+            if count % ROWS_PREFETCHED == 0 {
+                let upcoming = self.pass.rows.iter().rev().take(ROWS_PREFETCHED);
+                upcoming
+                    .filter_map(|row| state.rows.get(row))
+                    .for_each(|cells| prefetch(cells.view().bytes()));
+            }
             let is_here = |row: &RowId| self.table.is_none() || state.rows.contains_key(row);
             if let Some(row) = self.pass.rows.pop().filter(is_here) {
                 // The clock may have been set back since the pass began, and no run comes before its period.

@@ -201,3 +201,16 @@ fn a_tick_that_is_declared_wrongly_is_refused_with_its_remedy() {
         assert!(error.contains(words), "{error}");
     }
 }
+
+#[test]
+fn an_error_that_many_runs_repeat_is_logged_once_and_does_not_hide_a_rare_one() {
+    let mut world = world(&HERD.replace(
+        "60000, (ctx, { id, count }) => {",
+        "100, (ctx, { id, count }) => { if (count) throw new Error('common');",
+    ));
+    (0..3).for_each(|_| pass(&mut world, 100));
+    let wall = world.wall;
+    let (counts, logged) = world.zone(A).writer.take_tick_news(wall);
+    let errors: Vec<_> = logged.iter().filter_map(|it| it.error.as_ref()?.rsplit(": ").next()).collect();
+    assert_eq!((counts.failed, errors), (601, vec!["not this one", "common"]));
+}
