@@ -103,14 +103,16 @@ async fn main() -> Result<ExitCode> {
         let rates: Vec<_> = (1..after.len()).map(|npc| (after[npc] - before[npc]) / seconds).collect();
         let (mean, least) =
             (rates.iter().sum::<f64>() / rates.len() as f64, rates.into_iter().fold(f64::MAX, f64::min));
-        let [p50, p99, max] =
-            [0.5, 0.99, 1.0].map(|at| latencies[((latencies.len() - 1) as f64 * at) as usize]);
+        let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| quantile(&latencies, share));
         let mut cores = [0, 1, 2, 3].map(|server| (cpu_after[server] - cpu_before[server]) / seconds);
         cores[..3].sort_by(f64::total_cmp);
         let (name, npcs, [_, follower, writer, gateway]) = (format!("{style:?}"), args.npcs, cores);
         println!(
             "{name:<10} {npcs:6} {mean:15.2} {least:6.2} {p50:16.1} {p99:7.1} {max:7.1} {writer:15.2} {follower:9.2} {gateway:8.2}"
         );
+        let tenths = latencies.chunks(latencies.len().div_ceil(10));
+        let p99s: Vec<_> = tenths.map(|tenth| format!("{:.0}", quantile(tenth, 0.99))).collect();
+        println!("           p99 in each tenth of the run: {}", p99s.join(" "));
         all_held &= p99 <= P99_MAX_MS && least >= STEPS_A_SECOND_MIN;
     }
     Ok(if all_held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -204,16 +206,23 @@ async fn progress(client: &Client, sample: &[i64]) -> Result<Vec<f64>> {
     Ok(numbers.iter().filter_map(Value::as_number).collect())
 }
 
-/// Returns the latency of each call in milliseconds, in ascending order.
+/// Returns the latency of each call in milliseconds, in the order made.
 async fn play(players: &[(Client, Subscription)], seconds: u32) -> Vec<f64> {
     let (began, gap, mut calls) = (Instant::now(), MOVE_EVERY / PLAYERS, JoinSet::new());
     for number in 0..Duration::from_secs(seconds.into()).div_duration_f64(gap) as u32 {
         let (due, player) = (began + gap * number, number % PLAYERS);
         sleep_until(due).await;
         let call = players[player as usize].0.call("move", place(player, number / PLAYERS));
-        calls.spawn(async move { call.await.map_or(f64::INFINITY, |_| due.elapsed().as_secs_f64() * 1e3) });
+        calls.spawn(
+            async move { (due, call.await.map_or(f64::INFINITY, |_| due.elapsed().as_secs_f64() * 1e3)) },
+        );
     }
     let mut latencies = calls.join_all().await;
-    latencies.sort_by(f64::total_cmp);
-    latencies
+    latencies.sort_by_key(|(due, _)| *due);
+    latencies.into_iter().map(|(_, latency)| latency).collect()
+}
+
+fn quantile(latencies: &[f64], share: f64) -> f64 {
+    let index = ((latencies.len() - 1) as f64 * share) as usize;
+    *latencies.to_vec().select_nth_unstable_by(index, f64::total_cmp).1
 }
