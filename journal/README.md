@@ -5,7 +5,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 | | |
 |---|---|
-| **Shards** | [Transactions](shard-transactions.md), [moves](moves.md), [keys and homes](keys-and-homes.md), [call records](call-records.md), [seeing players off](seeing-players-off.md), [the game's runtime](game-runtime.md), [parameters across publishes](signatures.md), [queries' placeholders](query-placeholders.md), [errors for callers](errors-for-callers.md), [resuming a load](resuming-loads.md), [large transactions](large-transactions.md), [stopping scripts](stopping-scripts.md), [requests with replies](requests-and-replies.md) |
+| **Shards** | [Transactions](shard-transactions.md), [moves](moves.md), [keys and homes](keys-and-homes.md), [call records](call-records.md), [seeing players off](seeing-players-off.md), [the game's runtime](game-runtime.md), [parameters across publishes](signatures.md), [queries' placeholders](query-placeholders.md), [errors for callers](errors-for-callers.md), [resuming a load](resuming-loads.md), [large transactions](large-transactions.md), [stopping scripts](stopping-scripts.md), [ticks](ticks.md), [seeing over borders](seeing-over-borders.md), [requests with replies](requests-and-replies.md) |
 | **Nodes** | [Every start is suspect](restart-rule.md), [two processes with one id](fencing.md), [changing members](changing-members.md), [their model](membership-model.md), [liveness](liveness.md), [failover](failover.md), [sharing a node](node-fairness.md), [batching](node-batching.md), [who serves feeds](feeds-from-followers.md), [too many pictures](backfills.md), [old values](old-values.md), [one log and one sync](log-and-sync.md), [lost and foreign files](stored-files.md), [the log in memory](log-in-memory.md), [links](links.md), [starting 2,000 zones](starting-2000-zones.md) |
 | **The directory** | [Placement](placement.md), [regions](regions.md), [a thousand processes](many-processes.md) |
 | **Gateways** | [One way to make a frame](frames.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [floods through an edge](floods.md), [waiting for memory](gateway-cache.md), [far zones](far-zones.md), [limits and aiming columns](limits-and-columns.md), [several threads](gateway-threads.md), [sockets](client-sockets.md), [from accept to WebSocket](listener.md), [the cost of TLS](tls-cost.md), [budgets](client-budgets.md), [sharing a gateway among players](gateway-isolation.md) |
@@ -44,6 +44,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - The C# client has not been run in Unity, Godot or .NET, and Mono's TLS makes garbage for it ([csharp-client.md](csharp-client.md#not-covered)).
 
 ### Speed
+- A zone of 10,000 NPCs at 10 Hz has met its bounds in ten of twelve runs, all on a busy host. With repeating timers in place of `everyRow` it misses 10 Hz ([ticks.md](ticks.md#ten-thousand-npcs)).
 - A gateway makes a fifth to a third fewer frames than at `1f32755`, so `world.toml` misses its bound. `internet.toml` and `storm.toml --tls` miss theirs too ([edge-measurements.md](edge-measurements.md)).
 - The test `a_json_script_is_redirected_by_a_gateway_unless_redirects_are_off` has failed once, with too few redirects. The cause is not known.
 - `hot_zone.toml` keeps every promise, but has met its bounds on no host so far. On a starved host, floods cost more than they did before edges ([floods.md](floods.md#still-missed)).

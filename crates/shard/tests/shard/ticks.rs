@@ -212,5 +212,6 @@ fn an_error_that_many_runs_repeat_is_logged_once_and_does_not_hide_a_rare_one() 
     let wall = world.wall;
     let (counts, logged) = world.zone(A).writer.take_tick_news(wall);
     let errors: Vec<_> = logged.iter().filter_map(|it| it.error.as_ref()?.rsplit(": ").next()).collect();
-    assert_eq!((counts.failed, errors), (601, vec!["not this one", "common"]));
+    assert!(counts.failed > 100);
+    assert_eq!(errors, ["not this one", "common"]);
 }

@@ -1,0 +1,80 @@
+# Ticks
+
+## The problem
+
+A game used to make its world move with a timer that set itself again. One exception ended such a loop for good, every run wrote to the log even when nothing
+happened, and nothing started the loop in a new zone. A loop over a whole table also ran as one transaction, and every call of the node waited for it.
+
+## The schedule follows from the clock
+
+We considered three ways to keep a tick's schedule.
+
+| Design | Why not, or why |
+|---|---|
+| A durable timer on a hidden row of each zone | Every run must log its next time, so an idle world of 2,000 zones at 20 Hz would commit 40,000 empty transactions a second |
+| A deadline in the writer's memory only | A new writer cannot tell whether the last one has run this period, so a daily payment could be made twice |
+| Periods counted from 1970, and a record of the last run that changed something | Chosen. An idle tick logs nothing, and a run that matters says in the same transaction which period and row it was for |
+
+The record costs about 6 bytes a run. A new writer uses it to finish a pass over a table from the row at which the last writer stopped.
+
+A clock that is set back needs a rule. If a tick always waited for the recorded period to pass, a clock that had been an hour ahead would freeze the world for an hour.
+If it never waited, two writers whose clocks differ by a second would both run a daily tick at midnight. So a tick waits only if the recorded period is at most one interval ahead.
+That needs no constant, and it gives a slow tick a large tolerance, where running twice is costly, and a fast tick a small one, where stopping is.
+
+Repeating timers keep their next time in the row's papers, because they travel. An idle run moves that time on only in the writer's agenda, and the next run that changes something logs it.
+
+An idle world of 1,024 zones on three nodes used 0.058 cores in all, and 0.115 with an empty tick at 10 Hz in every zone.
+
+## One transaction for each row
+
+`everyZone` with a loop is the obvious way to move NPCs. It is cheaper for each NPC, because a transaction has a fixed cost and 30 bytes of log beside its change.
+But calls wait for the whole loop, one exception undoes every NPC's step, and 10,000 NPCs go beyond the limit of a million steps.
+
+`everyRow` makes a transaction for each row, and the node serves calls after every 128. We also considered slices of many rows in one transaction, which would fall back to single rows after an exception.
+We did not build that, since the numbers below bound what it could save, at a sixth of the writer's time, and a game would have had to know which rows share a transaction.
+A run that updates one row is also the shape of transaction that followers and gateways have a fast path for.
+
+## Ten thousand NPCs
+
+[The benchmark](../crates/bench/examples/npcs/main.rs) has one zone with three replicas, and 100 players who watch the NPCs and make 1,000 calls a second. It wants 9.8 steps a second from every sampled NPC,
+and a p99 of the calls under 50 ms. **Every run below was on a shared host with 32 cores and a load average of 25 to 45**, and none is left out, but for one under the profiler (9.91 steps, 49 ms).
+
+| NPCs | Style | Build | Seconds | Steps a second | p99 of calls, ms | Writer's cores |
+|--:|---|---|--:|---|---|---|
+| 10,000 | `everyRow` | first | 10 | 9.99, 10.02, 9.99, 10.01 | 22, 25, 22, 28 | 0.76, 0.72, 0.74, 0.72 |
+| 10,000 | `everyRow` | tuned | 10 | **9.69**, 9.98, 9.98 | 45, 26, 40 | 0.64, 0.71, 0.68 |
+| 10,000 | `everyRow` | tuned | 30 | 9.99, 10.00 | 30, 20 | 0.66, 0.65 |
+| 10,000 | `everyRow` | tuned | 90 | 10.00, 9.99, 10.00 | **73**, 36, 39 | 0.63, 0.64, 0.57 |
+| 13,000 | `everyRow` | tuned | 30 | **9.58** | 44 | 0.73 |
+| 6,000 | `everyRow` | tuned | 15 | 9.99 | 19 | 0.53 |
+| 6,000 | `everyZone` | first, tuned | 10, 15 | 9.94, 10.01 | **53**, **97** | 0.50, 0.44 |
+| 10,000 | `everyZone` | first | 10 | **0**: too many steps | 40 | 0.46 |
+| 10,000 | repeating timers | first, tuned | 10, 30 | **9.68**, **9.51** | 35, 36 | 0.91, 0.79 |
+| 10,000 | timers that set themselves | first | 10 | **9.23** | 33 | 1.06 |
+| 10,000 | timers that set themselves | `1f32755` | 10, 30, 30 | **9.11**, 9.97, **9.78** | 37, 27, 26 | 0.86, 0.86, 0.83 |
+| 6,000 | timers that set themselves | `1f32755` | 15 | 10.01 | 23 | 0.62 |
+
+Ten of the twelve runs of `everyRow` with 10,000 NPCs met both bounds. After the p99 of 73 ms we looked for a stall once the log begins to be trimmed. The next two runs printed the p99 of each tenth, and had none over 47 ms,
+so we take that run for noise from the host, without proof. The last of them kept its data in memory, and was no faster.
+
+We had expected the old way to stop near 6,000 NPCs. With a timer on each NPC it comes close to 10,000, and the limit of 6,000 matches one loop over all of them.
+So most of the latency is won by slicing, and `everyRow` saves a quarter of the processor time beside that.
+
+The profile is flat, with no function over 6%. Two changes made the tuned build, and together saved 7% in runs by turns:
+
+- A pass prefetches 32 rows at a time. Cache misses on the table of rows had been 5%.
+- QuickJS frees a hidden class with its last object, and a run leaves no objects. So each run built the classes of its row again, one property at a time. The runtime now keeps specimens alive, which helps calls too.
+
+## Checking
+
+T1 and T2 are in the checker. A log cannot show a run that is missing, since idle runs are not logged. So each function of the simulator's game (`--focus ticks`) changes something a fixed number of times,
+and a seed fails unless all of them get there. The simulator finds three planted bugs: a tick that an exception ends, a period that is run again after a failover, and a zone that starts twice.
+Seeds draw this game only under that focus, so that the stored seeds keep their meaning.
+
+## Not covered
+
+- A row that is in transit as a pass begins misses that period. It can run twice in one period if its two zones are out of step.
+- A tick that a failover has skipped is not counted as late, because the new writer cannot tell it from one that was idle.
+- Nothing limits what ticks add to the log. At about 75 bytes a step, 10,000 NPCs add 7.5 MB a second, and a zone whose retained log reaches 2 GiB declines calls.
+- A search in a run looks at every row that the run has written, so an `everyZone` that searches and writes for each of thousands of rows takes quadratic time.
+- The checker wants a repeating timer to have been set within its record.
