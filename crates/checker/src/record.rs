@@ -59,6 +59,16 @@ pub struct Setting {
 }
 
 impl Setting {
+    /// The zones, and the shared shard if the game has shared tables.
+    pub fn shard_count(&self) -> usize {
+        self.grid.zone_count() + usize::from(!self.schema.shared_tables().is_empty())
+    }
+
+    /// The shard that is asked about a row when nobody knows where it is.
+    pub(crate) fn home(&self, row: zonedb_model::RowId) -> ShardId {
+        if self.schema.is_shared(row.table()) { self.grid.shared_shard() } else { self.grid.home(row.key()) }
+    }
+
     /// With no outages, nothing due, and clocks that agree within 100 ms.
     pub fn new(grid: Grid, schema: Schema, rules: Rules, retention: Duration, epoch: Timestamp) -> Self {
         Self {

@@ -320,6 +320,13 @@ impl<'h> Stream<'h> {
         skimmed: Option<&[u32]>,
         look: &mut impl FnMut(Sight<'_, 'h>),
     ) {
+        for watch in self.put_off_by(frame).cloned().collect::<Vec<_>>() {
+            self.watches.remove(&watch.subscription.id);
+            self.ask(self.connected_at, watch.subscription.clone());
+            self.asked
+                .entry(watch.subscription.id)
+                .and_modify(|it| it.answered = self.answered_at_hello.clone());
+        }
         let end: Frontier = frame.frontier.iter().chain(frame.left.iter()).collect();
         let to = self.history.cut(&frame.frontier);
         let reach = self.reach(now, frame, &end);
@@ -374,15 +381,27 @@ impl<'h> Stream<'h> {
         Some(Subscription { args, ..subscription.clone() })
     }
 
+    /// The subscriptions to shared tables that a reset leaves for a later frame, which wait like new ones.
+    fn put_off_by<'s>(&'s self, frame: &'s Frame) -> impl Iterator<Item = &'s Rc<Watch>> {
+        let is_put_off = |watch: &&Rc<Watch>| {
+            watch.lenses().iter().any(|lens| lens.is_shared)
+                && !frame.frontier.contains(self.history.setting.grid.shared_shard())
+                && !frame.ended.contains(&watch.subscription.id)
+        };
+        self.watches.values().map(|(watch, _)| watch).filter(|_| frame.reset.is_some()).filter(is_put_off)
+    }
+
     fn watches_after(&self, frame: &Frame) -> Vec<Rc<Watch>> {
+        let shared = self.history.setting.schema.shared_tables();
         let mut watches: BTreeMap<_, _> =
             self.watches.iter().map(|(id, (watch, _))| (*id, watch.clone())).collect();
         for id in frame.sections.iter().filter(|section| section.fresh).map(|section| section.subscription) {
             let going_on = watches.get(&id).map(|watch| (&watch.subscription, watch.asked));
             let waiting = self.asked.get(&id).map(|asked| (&asked.subscription, asked.when));
             if let Some((subscription, asked)) = going_on.or(waiting) {
-                let lenses =
-                    self.as_meant(subscription).and_then(|it| Lens::of(self.schema(), self.caller, &it));
+                let lenses = self
+                    .as_meant(subscription)
+                    .and_then(|it| Lens::of(self.schema(), shared, self.caller, &it));
                 let query = self.schema().query_named(&subscription.query).cloned();
                 let types = query.iter().flat_map(|query| self.schema().compound_types_shown(query));
                 let (subscription, compound_types) = (subscription.clone(), types.cloned().collect());

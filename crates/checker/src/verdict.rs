@@ -19,6 +19,7 @@ pub enum Promise {
     L1, L2, L3,
     T1, T2, T3,
     A1, A2, A3,
+    D1, D2, D3,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,6 +106,8 @@ counts! {
     ticks,
     /// Searches over a border that were worked out again from the logs.
     searches,
+    /// Transactions of zones that logged a version of the shared tables.
+    shared_reads,
     clients,
     /// Those whose every row was checked in every frame.
     clients_in_full,

@@ -113,7 +113,7 @@ fn holders(
 }
 
 /// The first `count` of `candidates` that are on different machines.
-fn apart(
+pub(crate) fn apart(
     nodes: &BTreeMap<NodeId, Member>,
     candidates: impl Iterator<Item = NodeId>,
     count: usize,
@@ -123,7 +123,7 @@ fn apart(
 }
 
 /// The first node writes.
-fn placement(nodes: Vec<NodeId>) -> Placement {
+pub(crate) fn placement(nodes: Vec<NodeId>) -> Placement {
     let newest = ReplicaId(nodes.len() as u64);
     Placement {
         writer: nodes[0],

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::map::{GatewayReport, Group, Map};
 use zonedb_model::operator::{Disk, NodeReport, ReplicaReport, Role};
-use zonedb_model::{FastMap, GatewayId, Moment, NodeId, Position, ReplicaId};
+use zonedb_model::{FastMap, GatewayId, Moment, NodeId, Position, ReplicaId, ShardId};
 
 /// Reports come once a second, so this forgives one that is lost.
 pub const SILENT_AFTER: Duration = Duration::from_millis(2500);
@@ -138,7 +138,18 @@ impl News {
 
     /// Whether every shard has had a writer since the planner began to listen.
     pub fn has_heard_of_every_shard(&self, map: &Map) -> bool {
-        map.world.grid.shards().all(|shard| self.groups.contains_key(&shard.into()))
+        map.world.grid.shards().all(|shard| self.has_heard_of(shard))
+    }
+
+    /// Whether every node that is up has had time to be found well.
+    pub fn has_sized_up_nodes(&self, now: Moment, map: &Map) -> bool {
+        now - self.listening_since > SILENT_AFTER + STEADY_AFTER
+            || map.nodes.keys().all(|node| self.health(now, *node, SILENT_AFTER) == Health::Well)
+    }
+
+    /// Whether this shard has had a writer since the planner began to listen.
+    pub fn has_heard_of(&self, shard: ShardId) -> bool {
+        self.groups.contains_key(&shard.into())
     }
 
     /// Whether no writer of the group has spoken for so long that it has most likely stopped.

@@ -3,13 +3,14 @@
 //! An order is judged afresh on every map until the map satisfies it. So it does not matter whose proposal was
 //! committed, or how often the order was sent.
 
+use crate::founding;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use zonedb_model::NodeId;
 use zonedb_model::command::Command;
-use zonedb_model::map::{Edit, Map, Member};
+use zonedb_model::map::{Edit, Map, Member, Placement};
 use zonedb_model::operator::{DirectoryOrder, Response};
 use zonedb_model::schema::Game;
+use zonedb_model::{NodeId, ShardId};
 
 /// A game is part of every whole map that is sent.
 const PROGRAM_BYTES_MAX: usize = 4 << 20;
@@ -18,6 +19,8 @@ const NODES_MAX: usize = 10_000;
 pub enum Verdict {
     Answer(Response),
     Needs(Edit),
+    /// It is judged again later.
+    Wait,
 }
 
 fn failed(why: String) -> Verdict {
@@ -53,6 +56,29 @@ pub fn publish(map: &Map, game: &Arc<Game>, replacing: u64) -> Verdict {
         failed(format!("the game's program is over {PROGRAM_BYTES_MAX} bytes: keep its data in tables"))
     } else {
         Verdict::Needs(Edit::Game(game.clone()))
+    }
+}
+
+/// Places the shared shard on the nodes that have the fewest replicas. A group is founded only once all its founders
+/// have met, so it waits until enough nodes are well.
+pub fn add_shared_shard(map: &Map, is_well: impl Fn(NodeId) -> bool) -> Verdict {
+    let (shard, replicas) = (map.world.grid.shared_shard(), usize::from(map.world.replicas));
+    if usize::from(shard.0) >= ShardId::LIMIT {
+        return failed(format!("a world with shared tables may have at most {} zones", ShardId::LIMIT - 1));
+    }
+    let takes = |(node, member): &(&NodeId, &Member)| {
+        is_well(**node) && !member.draining && member.holds.admits(shard.into())
+    };
+    let mut candidates: Vec<_> = map.nodes.iter().filter(takes).map(|(node, _)| *node).collect();
+    candidates.sort_by_cached_key(|node| {
+        map.placements.iter().flat_map(Placement::nodes).filter(|it| it == node).count()
+    });
+    match founding::apart(&map.nodes, candidates.into_iter(), replicas) {
+        mut nodes if nodes.len() == replicas => {
+            nodes.sort_by_key(|node| map.placements.iter().filter(|it| it.writer == *node).count());
+            Verdict::Needs(Edit::Placement(shard.into(), founding::placement(nodes)))
+        }
+        _ => Verdict::Wait,
     }
 }
 

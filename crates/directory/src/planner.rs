@@ -2,7 +2,7 @@
 //!
 //! One proposal is under way at a time, and each is planned on the map that it will follow.
 
-use crate::news::{News, SILENT_AFTER};
+use crate::news::{Health, News, SILENT_AFTER};
 use crate::orders::{self, Verdict};
 use crate::placement::Placer;
 use crate::regions::Surveyor;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use zonedb_model::command::Command;
 use zonedb_model::map::{Delta, Edit, GATEWAY_HOLD, GatewayEntry, GatewayReport, LEASE, Map, PARTITION_HOLD};
 use zonedb_model::operator::{DirectoryOrder, GatewayLoad, NodeReport, Overview, Response};
+use zonedb_model::schema::Game;
 use zonedb_model::{GatewayId, Grid, Moment, Peer, ShardId, Timestamp, codec, rare};
 
 const ROUND_EVERY: Duration = Duration::from_millis(500);
@@ -176,7 +177,22 @@ impl Planner {
                     self.orders.push((to, ticket, order));
                     continue;
                 }
-                DirectoryOrder::Publish { game, replacing } => orders::publish(map, game, *replacing),
+                DirectoryOrder::Publish { game, replacing } => match orders::publish(map, game, *replacing) {
+                    Verdict::Needs(_)
+                        if !game.schema.shared_tables().is_empty() && map.shared_shard().is_none() =>
+                    {
+                        let is_well =
+                            |node| self.news.health(now, node, self.settings.repair_after) == Health::Well;
+                        // Placed on the first nodes to report, it would upset the balance and make zones move.
+                        match self.news.has_sized_up_nodes(now, map) {
+                            true => orders::add_shared_shard(map, is_well),
+                            false => Verdict::Wait,
+                        }
+                    }
+                    // In the same way, nodes found the shared shard only while the game has no shared table.
+                    Verdict::Needs(_) if self.awaits_shared_shard(map, game) => Verdict::Wait,
+                    verdict => verdict,
+                },
                 DirectoryOrder::Drain { node, draining } => orders::drain(map, *node, *draining),
                 DirectoryOrder::Record(Command { id, name, details, .. }) => {
                     edits.push(self.record(map, Command::new(*id, name, details)));
@@ -187,12 +203,16 @@ impl Planner {
             };
             match verdict {
                 Verdict::Answer(response) => self.effects.push(Effect::Respond { to, ticket, response }),
+                Verdict::Wait => self.orders.push((to, ticket, order)),
                 Verdict::Needs(edit) => {
                     // Two publishes, or two drains, may each be right alone and wrong together.
                     let is_newcomer = matches!(&edit, Edit::Node(node, _) if !map.nodes.contains_key(node));
                     if edits.is_empty() || is_newcomer {
+                        // Placing the shared shard only prepares for a publish.
+                        let command =
+                            orders::as_command(map, &order).filter(|_| !matches!(edit, Edit::Placement(..)));
                         edits.push(edit);
-                        edits.extend(orders::as_command(map, &order).map(|it| self.record(map, it)));
+                        edits.extend(command.map(|it| self.record(map, it)));
                     }
                     self.orders.push((to, ticket, order));
                 }
@@ -204,6 +224,12 @@ impl Planner {
     /// The edit that records a command in the version after `map`.
     fn record(&self, map: &Map, command: Command) -> Edit {
         Edit::Command(Command { map_version: map.version + 1, time: self.wall, ..command })
+    }
+
+    /// Whether `game` is the first with a shared table, and the shared shard has yet to have a writer.
+    fn awaits_shared_shard(&self, map: &Map, game: &Game) -> bool {
+        let is_first = map.game.schema.shared_tables().is_empty() && !game.schema.shared_tables().is_empty();
+        is_first && !self.news.has_heard_of(map.world.grid.shared_shard())
     }
 
     /// Puts gateways on the map as they report, and takes off those whose lease has run out.
@@ -232,7 +258,7 @@ impl Planner {
             self.news.gateways().filter(|report| self.news.gateway_silence(now, report.id) <= SILENT_AFTER);
         Overview {
             map_version: map.version,
-            loads: map.world.grid.shards().filter_map(load).filter(|(_, load)| *load > 0).collect(),
+            loads: map.shards().filter_map(load).filter(|(_, load)| *load > 0).collect(),
             gateways: heard
                 .map(|it| GatewayLoad {
                     id: it.id,

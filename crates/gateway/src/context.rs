@@ -69,6 +69,9 @@ impl Context {
     pub fn is_near(&self, zone: ShardId) -> bool {
         let map = self.map();
         let around = map.world.grid.area(zone).grown(1);
+        if zone == map.world.grid.shared_shard() {
+            return false;
+        }
         !self.has_regions() || map.world.grid.shards_in(around).any(|zone| map.serves(self.config.id, zone))
     }
 

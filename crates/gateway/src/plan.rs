@@ -39,6 +39,12 @@ impl Plan {
         }
     }
 
+    /// Whether it reads shared tables. It then reads no others.
+    #[inline]
+    pub fn is_shared(&self) -> bool {
+        self.selections.first().is_some_and(|selection| matches!(selection.scope, Scope::Shared(_)))
+    }
+
     pub fn anchors(&self) -> impl Iterator<Item = RowId> {
         self.selections.iter().flat_map(Selection::anchors).copied()
     }
@@ -72,10 +78,16 @@ pub struct Selection {
 
 #[derive(Clone, Serialize)]
 pub enum Scope {
-    Within { centre: Centre, radius: i32, nearest: Option<usize> },
+    Within {
+        centre: Centre,
+        radius: i32,
+        nearest: Option<usize>,
+    },
     Rect(Rect),
     Keys(SmallVec<[RowId; 2]>),
     OwnedBy(RowId),
+    /// Rows of shared tables: all of them, or these, which are in order.
+    Shared(Option<Vec<RowId>>),
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -99,7 +111,7 @@ impl Selection {
         match &self.scope {
             Scope::Within { centre: Centre::Row(row), .. } | Scope::OwnedBy(row) => std::slice::from_ref(row),
             Scope::Keys(rows) => rows,
-            Scope::Within { .. } | Scope::Rect(_) => &[],
+            Scope::Within { .. } | Scope::Rect(_) | Scope::Shared(_) => &[],
         }
     }
 
@@ -128,7 +140,7 @@ impl Selection {
                 let across = (2 * radius as usize).div_ceil(grid.zone_mm as usize) + 1;
                 across.min(grid.columns.into()) * across.min(grid.rows.into())
             }
-            Scope::Keys(_) | Scope::OwnedBy(_) => 0,
+            Scope::Keys(_) | Scope::OwnedBy(_) | Scope::Shared(_) => 0,
         }
     }
 
@@ -228,7 +240,10 @@ impl Planner<'_> {
         self.schema.compound_types_shown(query).for_each(|kind| codec::append(kind, &mut definition));
         let fingerprint = SipHasher13::new_with_key(self.seal_key).hash(&definition);
         let is_fixed = selections.iter().all(|selection| {
-            selection.anchors().is_empty() && selection.nearest().is_none() && selection.limit.is_none()
+            !matches!(selection.scope, Scope::Shared(_))
+                && selection.anchors().is_empty()
+                && selection.nearest().is_none()
+                && selection.limit.is_none()
         });
         let has_references = selections.iter().any(|selection| selection.reference.is_some());
         Ok(Plan { selections, fingerprint, is_fixed, has_references })
@@ -296,6 +311,11 @@ impl Binding<'_> {
             Some(reference) => selection.aim_at(reference.unresolved()),
             None => selection.scope = self.scope(&select.scope, &selection.tables)?,
         }
+        if let Scope::Keys(rows) = &selection.scope
+            && select.sources.iter().any(|source| self.planner.schema.is_shared(source.table))
+        {
+            selection.scope = Scope::Shared(Some(rows.to_vec()));
+        }
         Ok(selection)
     }
 
@@ -347,6 +367,7 @@ impl Binding<'_> {
                 }
                 Scope::Keys(rows_of(&keys, tables).into())
             }
+            query::Scope::All => Scope::Shared(None),
             query::Scope::Ordered { scope, .. } => self.scope(scope, tables)?,
         })
     }

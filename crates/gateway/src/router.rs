@@ -253,7 +253,9 @@ impl Router {
 
     fn send(&mut self, cx: &mut Context, serial: u64, after: Option<u64>) {
         let dispatch = self.dispatches.get_mut(&serial).expect("the dispatch is under way");
-        let home = Route::new(self.grid.home(dispatch.row.key()), cx.now);
+        let (row, is_shared) = (dispatch.row, cx.schema.is_shared(dispatch.row.table()));
+        let home =
+            Route::new(if is_shared { self.grid.shared_shard() } else { self.grid.home(row.key()) }, cx.now);
         let route = self.routes.entry(dispatch.row).or_insert(home);
         route.used = cx.now;
         let archive = dispatch.archives_to_search.last().copied();

@@ -56,6 +56,12 @@ impl Frontier {
         self.iter().map(|(shard, _)| shard)
     }
 
+    /// The entry of the highest shard.
+    #[inline]
+    pub fn last(&self) -> Option<(ShardId, Position)> {
+        self.0.last().copied()
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }

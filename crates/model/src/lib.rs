@@ -28,6 +28,7 @@ pub mod rare;
 pub mod request;
 mod row;
 pub mod schema;
+pub mod shared;
 mod sieve;
 pub mod sifting;
 pub mod ticks;

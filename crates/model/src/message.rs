@@ -7,6 +7,7 @@ use crate::fencing::Fencing;
 use crate::map::{GatewayReport, MapUpdate};
 use crate::operator::{NodeReport, Order, Response};
 use crate::request::{PresenceAck, PresenceReport, Reply, Request};
+use crate::shared::CopyMessage;
 use crate::{EdgeId, GatewayId, NodeId, RowId, ShardId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -84,4 +85,6 @@ pub enum Message {
         gateway: GatewayId,
         kicks: Vec<KickId>,
     },
+    /// Between nodes, about their copies of the shared tables.
+    Shared(CopyMessage),
 }

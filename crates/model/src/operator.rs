@@ -6,6 +6,7 @@ use crate::backup::{BackupOrder, BackupReport, BackupResponse};
 use crate::command::Command;
 use crate::map::{Group, Map, Member};
 use crate::schema::Game;
+use crate::shared::{Page, PageRequest};
 use crate::ticks::TickTrouble;
 use crate::usage::Consumer;
 use crate::{GatewayId, NodeId, Position, ReplicaId, ShardId};
@@ -33,6 +34,8 @@ pub enum Order {
     Directory(DirectoryOrder),
     /// From the backup agent or `zonedb restore`. Answered with `Backup`.
     Backup(BackupOrder),
+    /// Answered with `Shared`, from the node's copy of the shared tables.
+    ReadShared(PageRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,6 +82,8 @@ pub enum Response {
     Pending,
     /// The recent commands, oldest first.
     Commands(Vec<Command>),
+    /// `None` if the node has no later version than the asker.
+    Shared(Option<Page>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -87,6 +92,8 @@ pub struct NodeReport {
     pub map_version: u64,
     /// The game that it runs now.
     pub game_version: u64,
+    /// The version of its copy of the shared tables, if it has one.
+    pub shared_version: Option<Position>,
     pub disk: Disk,
     /// Files on its disk are damaged or missing, and have not been written again yet.
     pub is_damaged: bool,
@@ -153,6 +160,8 @@ pub enum StallCause {
     },
     /// The writer's node cannot run the game that the shard needs.
     NoGame,
+    /// The writer's node lacks the version of the shared tables that the zone has used.
+    NoSharedTables,
     /// The writer declines calls because a queue or its log is at its limit.
     Overloaded,
     /// The leader is taking over or handing over.
@@ -171,6 +180,7 @@ impl StallCause {
             Self::DiskFull => "disk_full",
             Self::Unreplicated { .. } => "unreplicated",
             Self::NoGame => "no_game",
+            Self::NoSharedTables => "no_shared_tables",
             Self::Overloaded => "overloaded",
             Self::ChangingWriter => "changing_writer",
             Self::Timers => "timers",
@@ -192,6 +202,7 @@ impl fmt::Display for Stall {
             }
             StallCause::DiskFull => "its writer's disk is full or failing",
             StallCause::NoGame => "its writer's node has not loaded the game that it needs",
+            StallCause::NoSharedTables => "its writer's node waits for a copy of the shared tables",
             StallCause::Overloaded => {
                 "its writer declines calls, because its log or its queue of writes is full"
             }

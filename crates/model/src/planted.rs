@@ -82,6 +82,12 @@ pub enum Bug {
     SendKickOnce,
     /// A kick also ends connections that were admitted after it.
     KickLaterConnections,
+    /// A new writer runs its zone on its node's copy of the shared tables, however old that is.
+    WriteWithOlderSharedTables,
+    /// A zone takes a row whatever version of the shared tables its last zone had used.
+    ArriveAheadOfSharedTables,
+    /// Nodes take each step of an upload for a version of the shared tables.
+    ShowHalfAnUpload,
 }
 
 #[cfg(feature = "planted")]
@@ -90,7 +96,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 42] = [
+    pub const ALL: [Self; 45] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -133,6 +139,9 @@ impl Bug {
         Self::WelcomeBeforeAdmission,
         Self::SendKickOnce,
         Self::KickLaterConnections,
+        Self::WriteWithOlderSharedTables,
+        Self::ArriveAheadOfSharedTables,
+        Self::ShowHalfAnUpload,
     ];
 
     #[cfg(not(feature = "planted"))]

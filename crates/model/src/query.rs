@@ -57,6 +57,8 @@ pub enum Scope {
     OwnedBy { table: TableId, key: Operand },
     /// The rows of another scope that pass the filters, in an order and perhaps only the first of them.
     Ordered { scope: Box<Scope>, order: Order },
+    /// Every row. Only shared tables have this scope, and clients are sent it as no keys: see `Schema::for_clients`.
+    All,
 }
 
 impl Scope {

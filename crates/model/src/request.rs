@@ -6,6 +6,7 @@
 use crate::access::Claims;
 use crate::leg::CallSite;
 use crate::log::Receipt;
+use crate::shared::Upload;
 use crate::{
     CallId, Cells, Frontier, GatewayId, Key, Moment, NodeId, Position, RowId, SessionId, ShardId, TableId,
     Timestamp, Value,
@@ -32,7 +33,7 @@ impl Request {
             Ask::SearchArchives(search) => Some(search.id.caller),
             Ask::Await { call, .. } => Some(call.caller),
             Ask::Presence(presence) => Some(presence.row.key()),
-            Ask::Locate(_) | Ask::Load(_) | Ask::DeadLetters { .. } => None,
+            Ask::Locate(_) | Ask::Load(_) | Ask::Upload(_) | Ask::DeadLetters { .. } => None,
         }
     }
 }
@@ -58,6 +59,8 @@ pub enum Ask {
         call: CallId,
         site: CallSite,
     },
+    /// To the shared shard.
+    Upload(Upload),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use crate::log::Allowance;
 use crate::peers::Peers;
 use crate::scheduler::{Scheduler, Work};
 use crate::search::Search;
+use crate::shared::Shared;
 use crate::wire::{Health, Item};
 use crate::writes::Writes;
 use rand::rngs::SmallRng;
@@ -20,7 +21,7 @@ use zonedb_model::map::{Atlas, Edit, Map, MapUpdate, Placement};
 use zonedb_model::schema::Game;
 use zonedb_model::usage::Cost;
 use zonedb_model::{FastMap, FastSet, Key, Message, Moment, NodeId, Peer, ReplicaId, ShardId, Timestamp};
-use zonedb_shard::Context;
+use zonedb_shard::{Context, SharedTables};
 
 pub struct Loaded {
     pub version: u64,
@@ -30,9 +31,21 @@ pub struct Loaded {
 }
 
 impl Loaded {
-    pub fn context(&mut self, wall: Timestamp, shard: ShardId, work: Work) -> Context<'_> {
+    pub fn context<'a>(
+        &'a mut self,
+        wall: Timestamp,
+        shared: Option<&'a SharedTables>,
+        shard: ShardId,
+        work: Work,
+    ) -> Context<'a> {
         self.scheduler.begin(shard, work);
-        Context { wall, game_version: self.version, schema: &self.game.schema, logic: &mut self.scheduler }
+        Context {
+            wall,
+            game_version: self.version,
+            schema: &self.game.schema,
+            logic: &mut self.scheduler,
+            shared,
+        }
     }
 }
 
@@ -68,6 +81,7 @@ pub struct Commons {
     pub gateways: GatewayReports,
     pub search: Search,
     pub game: Option<Loaded>,
+    pub shared: Shared,
     pub peers: Peers,
     pub incarnations: Incarnations,
     pub writes: Writes,
@@ -105,6 +119,7 @@ impl Commons {
             gateways: GatewayReports::new(now),
             search: Search::default(),
             game: None,
+            shared: Shared::default(),
             incarnations: Incarnations::default(),
             writes: Writes::default(),
             effects: Vec::new(),

@@ -29,6 +29,7 @@ mod replica;
 mod replicas;
 mod scheduler;
 mod search;
+mod shared;
 pub mod wire;
 mod writes;
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::fencing::{CrashVector, Incarnation};
-use zonedb_model::{HistoryId, NodeId, ReplicaId, ShardId};
+use zonedb_model::{HistoryId, NodeId, Position, ReplicaId, ShardId};
 use zonedb_shard::{Ack, BorderUpdate, Envelope};
 
 /// How fit a node is to be a writer, best first.
@@ -107,6 +107,8 @@ pub enum Item {
         to: ShardId,
         /// None of their letters or timers was made by a later game.
         game_version: u64,
+        /// None of them was made by a transaction that had seen a later version of the shared tables.
+        shared_version: Position,
         envelopes: Vec<Envelope>,
     },
     Ack(Ack),

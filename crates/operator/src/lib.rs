@@ -7,12 +7,14 @@ mod error;
 mod hub;
 mod load;
 mod orders;
+mod shared;
 mod staging;
 mod status;
 mod tail;
 mod writers;
 
 pub use error::{Error, Result};
+pub use shared::Shared;
 pub use staging::ShardImage;
 pub use status::Status;
 pub use tail::{Tail, TailFrom, Tailed};

@@ -88,6 +88,9 @@ fn route(
     let grid = map.world.grid;
     let table =
         map.game.schema.table(row.table).ok_or("the game has no such table: publish the game first")?;
+    if map.game.schema.is_shared(table.id) {
+        return Err(format!("`{}` is a shared table: set its rows with `zonedb share`", table.name));
+    }
     schema::check(&table.columns, &row.cells)?;
     if row.key.is_some_and(|key| key.0 >= Key::LOADED_LIMIT) {
         return Err("its key is too large".into());

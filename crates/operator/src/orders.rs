@@ -9,7 +9,7 @@ use zonedb_model::command::Command;
 use zonedb_model::map::{Group, Holds, Map, Member};
 use zonedb_model::operator::{DirectoryOrder, Order, Response};
 use zonedb_model::schema::Game;
-use zonedb_model::{NodeId, Peer};
+use zonedb_model::{FastSet, NodeId, Peer};
 
 /// An order that gets no answer for this long is sent again, perhaps to another node.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
@@ -67,6 +67,20 @@ impl Operator {
                 ))
             };
             self.wait_until(PATIENCE, unfounded).await?;
+        }
+        if !game.schema.shared_tables().is_empty() {
+            let lacks_founders = |status: &Status| {
+                let machines = status.reports.keys().filter_map(|node| status.map.nodes.get(node));
+                let machines = machines.filter(|it| it.holds != Holds::Directory && !it.draining);
+                let (count, needed) =
+                    (machines.map(|it| &it.machine).collect::<FastSet<_>>().len(), status.map.world.replicas);
+                (status.map.shared_shard().is_none() && count < needed.into()).then(|| {
+                    format!(
+                        "a world's first shared table needs nodes on {needed} machines, and {count} answer"
+                    )
+                })
+            };
+            self.wait_until(PATIENCE, lacks_founders).await?;
         }
         let version = match self.direct(DirectoryOrder::Publish { game: Arc::new(game), replacing }).await? {
             Response::Published { game_version } => game_version,

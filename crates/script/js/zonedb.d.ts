@@ -225,6 +225,11 @@ declare module "zonedb" {
 
   /** The first field is the key. At most one is a position or an owner. Export it: that gives it its name. */
   export function table<F extends Fields>(fields: F): Table<F>;
+  /**
+   * A table that every zone can read, and none can change. It has no position or owner. Its rows come from a file, by
+   * `zonedb share`, or from a `call` on it that `.requires()` a role.
+   */
+  export function shared<F extends Fields>(fields: F): Table<F>;
   /** What clients may do. It runs as one transaction, in the zone that holds the caller's row of `table`. */
   export function call<F extends Fields>(
     table: AnyTable,
@@ -289,6 +294,8 @@ declare module "zonedb" {
     inside(min: Operand<Point>, max: Operand<Point>): Scoped;
     keys(keys: Operand<Key> | Operand<Key[]> | Column<Key | Key[] | null>): Scoped;
     ownedBy(table: AnyTable, key: Operand<Key> | Column<Key | null>): Scoped;
+    /** Every row of shared tables. */
+    all(): Scoped;
   }
   export interface Scoped extends Select {
     readonly __scoped: true;

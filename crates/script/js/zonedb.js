@@ -241,6 +241,14 @@ export function keyOf(text) {
 }
 
 export const table = (columns) => new Table({ table: fieldsOf(columns) });
+export function shared(columns) {
+  const fields = fieldsOf(columns);
+  need(
+    fields.every((field) => !field.kind.place),
+    "a shared table is in no zone, so it has no t.position() or t.owner(): use t.point() or t.key()",
+  );
+  return Object.assign(new Table({ table: fields }), { is_shared: true });
+}
 export const call = (on, params, run) =>
   new Call({ call: { table: numberOf(on), params: fieldsOf(params) } }, runnable(run));
 export const handler = (params, run) => new Handler({ handler: fieldsOf(params) }, runnable(run));
@@ -359,6 +367,9 @@ class Select {
   keys(keys) {
     return scoped(this, { keys: keyOperand(keys, true) });
   }
+  all() {
+    return scoped(this, "all");
+  }
   ownedBy(owner, key) {
     return scoped(this, { owned: [numberOf(owner), keyOperand(key)] });
   }
@@ -401,7 +412,7 @@ export function query(types, build) {
     [runnable(build)(q, args)].flat().map((select) => {
       need(
         select?.spec?.scope,
-        "a query returns q.from(...) with .within(...).of(...), .inside(), .keys() or .ownedBy()",
+        "a query returns q.from(...) with .within(...).of(...), .inside(), .keys(), .ownedBy() or .all()",
       );
       return select.spec;
     });
@@ -420,7 +431,7 @@ export function __describe(exports) {
     if (compound) typeNames.set(compound, name);
   }
   return JSON.stringify(
-    found.map(([name, { number, spec, reach }]) => ({ name, number, spec, reach })),
+    found.map(([name, { number, spec, reach, is_shared }]) => ({ name, number, spec, reach, is_shared })),
     (_, value) => (typeNames.has(value) ? { ...value, name: typeNames.get(value) } : value),
   );
 }

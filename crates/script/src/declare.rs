@@ -48,6 +48,8 @@ struct Export {
     spec: Spec,
     /// For a table that is visible across borders: how far, in millimetres.
     reach: Option<i32>,
+    #[serde(default)]
+    is_shared: bool,
 }
 
 /// How declarations refer to one another, since they have no names until they are exported.
@@ -143,6 +145,9 @@ pub(crate) fn read(
     let reading = Reading { ids, purpose };
     exports.sort_by_key(|export| !matches!(export.spec, Spec::Table(_)));
     let mut declared = Declared { signatures, ..Declared::default() };
+    let shared =
+        exports.iter().filter(|export| export.is_shared).map(|export| reading.ids.get(export.number));
+    crate::shared::declare(&mut declared.schema, shared.collect::<Result<_, _>>()?);
     for export in &exports {
         declared.add(export, &reading, previous).map_err(|reason| format!("`{}`: {reason}", export.name))?;
     }
@@ -150,6 +155,7 @@ pub(crate) fn read(
     if declared.access != *Rules::NONE {
         declared.schema.extensions.push(Extension::Access(declared.access.clone()));
     }
+    crate::shared::check(&declared.schema)?;
     Ok(declared)
 }
 

@@ -25,6 +25,7 @@ mod program;
 mod queries;
 mod rounding;
 mod runtime;
+mod shared;
 mod signatures;
 mod sources;
 mod stateless;

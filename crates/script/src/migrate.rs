@@ -18,6 +18,12 @@ pub fn may_follow(old: &Schema, new: &Schema) -> Result<(), String> {
                     "`{name}` cannot change between a table and an event: keep it, and use a new name"
                 ));
             }
+            Some(_) if old.is_shared(table.id) != new.is_shared(table.id) => {
+                return Err(format!(
+                    "table `{name}` cannot change between shared() and table(), since its rows are kept elsewhere: \
+                     keep it as it was, and add another"
+                ));
+            }
             Some(next) => table_may_follow(table, next)?,
         }
     }

@@ -39,6 +39,7 @@ enum ScopeSpec {
     Inside(OperandSpec, OperandSpec),
     Keys(OperandSpec),
     Owned(Number, OperandSpec),
+    All,
 }
 
 #[derive(Deserialize)]
@@ -134,6 +135,15 @@ impl Reader<'_> {
             tables.iter().try_for_each(|table| positioned(table).map(drop))?;
         }
         Ok(match spec {
+            ScopeSpec::All => match tables.iter().find(|table| !self.schema.is_shared(table.id)) {
+                Some(table) => {
+                    return Err(format!(
+                        ".all() is only for shared tables, and `{}` is spread over the zones",
+                        table.name
+                    ));
+                }
+                None => Scope::All,
+            },
             ScopeSpec::Within { centre, radius, nearest } => {
                 let count = Type::Int { min: 0, max: i64::MAX };
                 let centre = match centre {

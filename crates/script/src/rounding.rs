@@ -66,7 +66,7 @@ fn constants(schema: &mut Schema) -> impl Iterator<Item = &mut Value> {
                 }
                 Scope::Within { radius, .. } => operands.push(radius),
                 Scope::Rect { min, max } => operands.extend([min, max]),
-                Scope::Keys(_) | Scope::OwnedBy { .. } | Scope::Ordered { .. } => {}
+                Scope::Keys(_) | Scope::OwnedBy { .. } | Scope::Ordered { .. } | Scope::All => {}
             }
         }
     }

@@ -61,8 +61,13 @@ fn measure(players: u64) {
         calls: vec![CallDef { name: "move".into(), params: vec![], table: PLAYER, key: None }],
         ..Schema::default()
     };
-    let mut context =
-        Context { wall: Timestamp(1 << 50), game_version: 1, schema: &schema, logic: &mut Walk };
+    let mut context = Context {
+        wall: Timestamp(1 << 50),
+        game_version: 1,
+        schema: &schema,
+        logic: &mut Walk,
+        shared: None,
+    };
     let (mut writer, mut follower) = (Shard::new(ShardId(0), GRID), Shard::new(ShardId(0), GRID));
     writer.lead(Limits::default(), 0);
     let (mut writing, mut following, mut bytes) = (0.0, 0.0, 0);

@@ -88,6 +88,7 @@ impl Transaction<'_> {
                 self.carry_out(self.plan_chase(rows, *origin), context.schema);
                 if self.txn.changes.is_empty() { Cause::Upkeep } else { Cause::Arrival { origin: *origin } }
             }
+            Errand::ApplyUpload { index } => self.apply_upload(context.schema, *index),
             Errand::Delete { owner, rows } => self.delete_owned(context, *owner, rows),
         };
         self.finish(cause);

@@ -19,6 +19,7 @@ use zonedb_model::{CallId, Cells, Row, RowId, ShardId, Timestamp, rare};
 impl Transaction<'_> {
     pub fn open(mut self, context: &mut Context, envelope: &Envelope) {
         self.take(envelope);
+        self.catch_up_with(context.shared);
         let cause = match &*envelope.content {
             Content::Bundle { rows, origin } => self.arrive(envelope.from, rows, *origin),
             Content::Letter(letter) => {

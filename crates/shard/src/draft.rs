@@ -9,9 +9,11 @@ use crate::limits::{
     TIMERS_PER_ROW, WRITES_PER_TRANSACTION, shorten,
 };
 use crate::shard::Writer;
+use crate::shared::SharedTables;
 use crate::state::State;
 use crate::timers::{Timer, insert_timer};
 use rand::RngCore;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_model::access::Claims;
@@ -74,9 +76,9 @@ impl Effects {
 }
 
 pub struct Draft<'a> {
-    state: &'a State,
+    pub state: &'a State,
     writer: &'a mut Writer,
-    schema: &'a Schema,
+    pub schema: &'a Schema,
     wall: Timestamp,
     scene: Scene,
     bytes: usize,
@@ -85,6 +87,9 @@ pub struct Draft<'a> {
     pub claims: Option<&'a Claims>,
     /// The position of each neighbour whose rows the logic has searched.
     pub neighbours_read: Frontier,
+    /// The node's copy of the shared tables, and whether the run has read it.
+    pub shared: Option<&'a SharedTables>,
+    pub has_read_shared: Cell<bool>,
     pub searches: Vec<Search>,
     pub effects: Effects,
 }
@@ -107,6 +112,8 @@ impl<'a> Draft<'a> {
             cascaded: 0,
             claims: None,
             neighbours_read: Frontier::default(),
+            shared: None,
+            has_read_shared: Cell::new(false),
             searches: Vec::new(),
             effects: Effects::default(),
         }
@@ -129,6 +136,9 @@ impl<'a> Draft<'a> {
 
     fn existing(&self, id: RowId) -> Result<&Cells, String> {
         self.cells(id).ok_or_else(|| {
+            if let Err(why) = self.check_writable(id.table()) {
+                return why;
+            }
             let may_be_copy = self.writer.borders.as_ref().is_some_and(|it| it.reach(id.table()).is_some());
             let remedy = if may_be_copy { ": send it a message if `ctx.get` does not find it" } else { "" };
             format!("{} is not in this shard{remedy}", self.name(id))
@@ -257,6 +267,7 @@ impl<'a> Draft<'a> {
     }
 
     fn post(&mut self, to: RowId, handler: &str, args: Cells, leg: Leg) -> Result<(), String> {
+        self.check_addressee(to.table())?;
         let index = self.effects.letters.len();
         if index >= LETTERS_PER_TRANSACTION {
             return Err(format!("a transaction may send at most {LETTERS_PER_TRANSACTION} messages"));
@@ -342,10 +353,13 @@ impl Host for Draft<'_> {
     }
 
     fn get(&self, id: RowId) -> Option<Cells> {
-        self.cells(id).cloned()
+        self.cells(id).or_else(|| self.copy_of(id.table())?.get(id)).cloned()
     }
 
     fn all(&self, table: TableId) -> Vec<Row> {
+        if let Some(copy) = self.copy_of(table) {
+            return copy.all(table).map(|(id, cells)| Row { id, cells: cells.clone() }).collect();
+        }
         self.select(self.writer.indexes.of_table(self.state, table), |id, _| id.table() == table)
     }
 
@@ -405,6 +419,9 @@ impl Host for Draft<'_> {
         let field = declared.column(column).filter(|_| declared.indexes.contains(&column));
         let field = field.ok_or_else(|| format!("{} has no index on that column", declared.name))?;
         let range = SortKey::of(min)..=SortKey::of(max);
+        if let Some(copy) = self.copy_of(table) {
+            return Ok(copy.between(table, field, range));
+        }
         let named =
             self.writer.indexes.between(self.state, table, field, range.start().clone(), range.end().clone());
         Ok(self.select(named, |id, cells| {
@@ -414,6 +431,7 @@ impl Host for Draft<'_> {
 
     fn insert(&mut self, table: TableId, key: Option<Key>, mut cells: Cells) -> Result<Key, String> {
         let declared = self.table(table)?;
+        self.check_writable(table)?;
         let Some(key) = key else {
             let key = Key::minted(self.state.id, self.state.books.minted + self.effects.minted);
             self.write(RowId::new(table, key), cells)?;
@@ -478,6 +496,7 @@ impl Host for Draft<'_> {
     }
 
     fn emit(&mut self, event: TableId, cells: Cells) -> Result<(), String> {
+        self.check_addressee(event)?;
         self.check_place(cells.place())?;
         if let Some(to) = self.state.addressee_of_event(cells.place()) {
             return self.send(to, &[Letter::EVENT_PREFIX, &self.table(event)?.name].concat(), cells);

@@ -6,6 +6,7 @@ use crate::state::State;
 use std::collections::hash_map::IntoIter;
 use zonedb_model::feed::Outline;
 use zonedb_model::log::DeadLetter;
+use zonedb_model::shared::Version;
 use zonedb_model::{Cells, Position, Row, RowId, Seq, Stamp, codec};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -18,6 +19,11 @@ impl Image {
 
     pub fn stamp(&self) -> Stamp {
         self.0.stamp
+    }
+
+    /// For the shared shard: the version that its rows are, unless they are between two.
+    pub fn shared_version(&self) -> Option<Version> {
+        (!self.0.is_applying_upload()).then_some(self.0.books.shared_version)
     }
 
     /// A checkpoint, for `Shard::restore`.

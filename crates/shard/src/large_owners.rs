@@ -28,9 +28,9 @@ impl State {
 }
 
 impl Context<'_> {
-    /// Whether this logic may not run yet, because it is throttled or a deletion is under way.
+    /// Whether this logic may not run yet, because it is throttled, or a deletion or an upload is under way.
     pub(crate) fn must_wait(&self, state: &State, entry: Entry) -> bool {
-        state.is_deleting() || self.logic.must_wait(entry)
+        state.is_deleting() || state.is_applying_upload() || self.logic.must_wait(entry)
     }
 }
 

@@ -116,6 +116,10 @@ pub enum Errand {
         owner: RowId,
         rows: Vec<RowId>,
     },
+    /// Applies this staged part of an upload to the shared tables.
+    ApplyUpload {
+        index: u32,
+    },
 }
 
 pub trait Weighed {
@@ -136,6 +140,7 @@ impl Weighed for Arc<Errand> {
             + match &**self {
                 Errand::Letter(letter) => letter.variable_bytes(),
                 Errand::Chase { rows, .. } | Errand::Delete { rows, .. } => size_of_val(&rows[..]),
+                Errand::ApplyUpload { .. } => 0,
             }
     }
 }

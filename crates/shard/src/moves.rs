@@ -129,7 +129,7 @@ impl Transaction<'_> {
         let grid = self.state.grid;
         match cells.place() {
             Place::At(point) => grid.shard_at(point).expect("the draft checked the point"),
-            Place::Home => grid.home(id.key()),
+            Place::Home => self.state.home(id.key()),
             Place::With(owner) => match effects.writes.get(&owner) {
                 Some(Some(cells)) => self.destination(effects, owner, cells),
                 Some(None) => grid.home(owner.key()),
@@ -199,7 +199,7 @@ impl Transaction<'_> {
     fn delete(&mut self, id: RowId, schema: &Schema, obituaries: &mut BTreeMap<ShardId, Vec<Papers>>) {
         let Some(cells) = self.put_row(id, None) else { return };
         self.txn.changes.push(Change::Delete(Row { id, cells }));
-        let home = self.state.grid.home(id.key());
+        let home = self.state.home(id.key());
         if home != self.state.id {
             rare!("shard: row deleted away from home");
             obituaries.entry(home).or_default().push(self.hand_over(id, home, schema));

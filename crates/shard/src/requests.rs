@@ -22,8 +22,11 @@ use zonedb_model::{Position, RowId, Value, codec, rare};
 impl Transaction<'_> {
     pub fn serve(self, context: &mut Context, request: &Request) -> Held {
         let row = match &request.ask {
-            Ask::Load(_) if self.state.is_deleting() => return self.reply(Err(Decline::Overloaded)),
+            Ask::Load(_) if self.state.is_deleting() || self.state.is_applying_upload() => {
+                return self.reply(Err(Decline::Overloaded));
+            }
             Ask::Load(load) => return self.load(context.schema, load),
+            Ask::Upload(upload) => return self.upload(context.schema, upload),
             Ask::DeadLetters { after, clear } => return self.dead_letters(*after, *clear),
             Ask::SearchArchives(search) => return self.serve_search(search),
             Ask::Await { site, .. } => return self.serve_await(site.position),
@@ -41,6 +44,7 @@ impl Transaction<'_> {
             | Ask::SearchArchives(_)
             | Ask::Await { .. }
             | Ask::Load(_)
+            | Ask::Upload(_)
             | Ask::DeadLetters { .. } => {
                 let exists = self.state.rows.contains_key(&row);
                 self.answer(Cause::Upkeep, Outcome::Committed(Value::Bool(exists)))

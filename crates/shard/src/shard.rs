@@ -8,6 +8,7 @@ use crate::image::Rows;
 use crate::index::Indexes;
 use crate::leases::{Gateways, LeaseWatch};
 use crate::parked::Detours;
+use crate::shared::SharedTables;
 use crate::sizes::MoveBudgets;
 use crate::state::{Note, State};
 use crate::tail::Tail;
@@ -25,6 +26,7 @@ use zonedb_model::codec::{self, Malformed};
 use zonedb_model::feed::Outline;
 use zonedb_model::log::{Batch, Letter, LoneUpdate};
 use zonedb_model::logic::{Entry, Logic};
+use zonedb_model::planted::Bug;
 use zonedb_model::request::{Answer, Decline, Request};
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{TickCounts, TickTrouble};
@@ -39,6 +41,8 @@ pub struct Context<'a> {
     pub game_version: u64,
     pub schema: &'a Schema,
     pub logic: &'a mut dyn Logic,
+    /// The node's copy of the shared tables, indexed for `schema`. A zone must be lent none that it [`Shard::outruns`].
+    pub shared: Option<&'a SharedTables>,
 }
 
 /// A reply, to be sent once the shard has committed `until`, and dropped if the writer is deposed first.
@@ -136,6 +140,23 @@ impl Shard {
         self.state.books.game_version
     }
 
+    /// The latest version of the shared tables that this zone has used, committed or not. In the shared shard it is the
+    /// latest that there is.
+    pub fn shared_version(&self) -> Position {
+        self.state.books.shared_version.position
+    }
+
+    /// Whether this is a zone that must wait for a later copy of the shared tables, or for the first that its game needs.
+    #[inline]
+    pub fn outruns(&self, copy: Option<&SharedTables>, schema: &Schema) -> bool {
+        let is_behind = match copy {
+            Some(_) if Bug::WriteWithOlderSharedTables.is_planted() => false,
+            Some(copy) => copy.version().position < self.shared_version(),
+            None => self.shared_version() > Position(0) || !schema.shared_tables().is_empty(),
+        };
+        is_behind && !self.state.is_shared()
+    }
+
     pub fn id(&self) -> ShardId {
         self.state.id
     }
@@ -153,7 +174,8 @@ impl Shard {
     /// committed, so it is good only as a hint.
     pub fn speaks_for(&self, row: RowId) -> bool {
         let state = &self.state;
-        state.rows.contains_key(&row) || state.is_home_of(row) && !state.books.pointers.contains_key(&row)
+        state.rows.contains_key(&row)
+            || state.is_home_of(row) && !state.books.pointers.contains_key(&row) && !state.is_shared()
     }
 
     pub fn is_writer(&self) -> bool {
@@ -240,6 +262,12 @@ impl Shard {
             rare!("shard: uncommitted tail undone");
         }
         writer.tail.rewind(&mut self.state);
+    }
+
+    /// Writer: lets a start hook that waits for the shared tables run, once they have been filled.
+    #[inline]
+    pub fn follow_shared(&mut self, copy: Option<&SharedTables>) {
+        self.writing().1.ticks.follow_shared(copy);
     }
 
     /// Writer: takes up what this game has its zones do by themselves, which is to tick and to watch their borders.

@@ -12,6 +12,7 @@ use crate::ordering::{self, Order, Slot};
 use crate::papers::{Pointer, Trail};
 use crate::parked::Parked;
 use crate::sessions::Earlier;
+use crate::shared::UploadProgress;
 use crate::ticks::LastRun;
 use crate::timers::Timer;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,7 @@ use std::sync::Arc;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::log::{Batch, Change, DeadLetter, Letter, LetterId, LoneUpdate, Receipt, Txn};
 use zonedb_model::request::Outcome;
+use zonedb_model::shared::{RowEdit, Version};
 use zonedb_model::{
     Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Sieve, Stamp, Timestamp,
 };
@@ -78,6 +80,14 @@ pub struct Books {
     /// For the rows that have ordered messages under way. None is empty. A checkpoint has them as notes.
     #[serde(skip)]
     pub orders: FastMap<RowId, Order>,
+    /// The latest version of the shared tables that this zone has used or, in the shared shard, that there is.
+    #[serde(skip)]
+    pub shared_version: Version,
+    #[serde(skip)]
+    pub upload: Option<UploadProgress>,
+    /// The parts of that upload that have not been applied, by their indexes.
+    #[serde(skip)]
+    pub staged: FastMap<u32, Arc<[RowEdit]>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -130,6 +140,10 @@ pub enum Note {
     TickContinued(usize, RowId),
     Exchange(Position, Option<Arc<Exchange>>),
     Order(RowId, Slot, Option<ordering::Entry>),
+    SharedVersion(Version),
+    Upload(Option<UploadProgress>),
+    /// The part of an upload that has this index.
+    Staged(u32, Option<Arc<[RowEdit]>>),
 }
 
 /// How to take back one step. They are applied last first.
@@ -198,7 +212,7 @@ impl State {
     }
 
     pub fn is_home_of(&self, row: RowId) -> bool {
-        self.grid.home(row.key()) == self.id
+        self.home(row.key()) == self.id
     }
 
     /// Where to ask next for a row. `None` if this shard speaks for it: it is here, or it does not exist
@@ -207,7 +221,7 @@ impl State {
         if self.rows.contains_key(&row) {
             return None;
         }
-        let next = self.books.pointers.get(&row).map_or(self.grid.home(row.key()), |pointer| pointer.to);
+        let next = self.books.pointers.get(&row).map_or(self.home(row.key()), |pointer| pointer.to);
         (next != self.id).then_some(next)
     }
 
@@ -331,6 +345,11 @@ impl Books {
         for (row, order) in &self.orders {
             notes.extend(order.iter().map(|(slot, entry)| Note::Order(*row, *slot, Some(entry.clone()))));
         }
+        notes.extend(
+            Some(self.shared_version).filter(|it| *it != Version::default()).map(Note::SharedVersion),
+        );
+        notes.extend(self.upload.map(|upload| Note::Upload(Some(upload))));
+        notes.extend(self.staged.iter().map(|(index, part)| Note::Staged(*index, Some(part.clone()))));
         notes
     }
 
@@ -347,6 +366,11 @@ impl Books {
             Note::Forgotten(born) => Undo::Note(Note::Forgotten(replace(&mut self.forgotten, born))),
             Note::Minted(count) => Undo::Note(Note::Minted(replace(&mut self.minted, count))),
             Note::GameVersion(new) => Undo::Note(Note::GameVersion(replace(&mut self.game_version, new))),
+            Note::SharedVersion(new) => {
+                Undo::Note(Note::SharedVersion(replace(&mut self.shared_version, new)))
+            }
+            Note::Upload(upload) => Undo::Note(Note::Upload(replace(&mut self.upload, upload))),
+            Note::Staged(index, part) => Undo::Note(Note::Staged(index, put(&mut self.staged, index, part))),
             Note::Posted(envelope) => {
                 let to = envelope.to;
                 self.outbox.entry(to).or_default().push(envelope);

@@ -10,6 +10,7 @@
 use crate::draft::Scene;
 use crate::limits::{CHORES_PER_TICK, START_RETRY};
 use crate::shard::{Context, Writer};
+use crate::shared::SharedTables;
 use crate::state::{Books, Note, State, Undo};
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,7 @@ use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
+use zonedb_model::shared::Version;
 use zonedb_model::ticks::{Interval, Schedule, TickRun};
 use zonedb_model::{Cells, RowId, TableId, Timestamp, Value, prefetch, rare};
 
@@ -42,6 +44,8 @@ pub struct Ticks {
     starts: VecDeque<String>,
     /// When the first of those may next be tried.
     start_at: Timestamp,
+    /// That hook has read shared tables that have never been filled, and is tried again as soon as they are.
+    awaits_shared: bool,
     ticks: Vec<Tick>,
 }
 
@@ -102,6 +106,14 @@ impl Ticks {
     pub fn is_starting(&self, wall: Timestamp) -> bool {
         // A clock that has been set back must not put off the next try.
         !self.starts.is_empty() && (self.start_at <= wall || self.start_at > wall + START_RETRY)
+    }
+
+    /// Takes note of the node's copy of the shared tables.
+    #[inline]
+    pub fn follow_shared(&mut self, copy: Option<&SharedTables>) {
+        if self.awaits_shared && copy.is_some_and(|copy| copy.version() != Version::default()) {
+            (self.awaits_shared, self.start_at) = Default::default();
+        }
     }
 
     pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
@@ -206,7 +218,14 @@ impl Transaction<'_> {
     /// Returns whether the hook succeeded.
     fn run_start_hook(mut self, context: &mut Context, name: String) -> bool {
         let scene = Scene { row: RowId::of_zone(self.state.id), ..Scene::default() };
-        let result = self.run(context, Entry::Tick(&name), &Cells::default(), scene);
+        let mut result = self.run(context, Entry::Tick(&name), &Cells::default(), scene);
+        // A game is published before its shared tables can be filled, and a hook has only one chance to see them.
+        if self.shared_version == Some(Version::default()) {
+            if !replace(&mut self.writer.ticks.awaits_shared, true) {
+                return false;
+            }
+            result = Err("it reads shared tables, which have never been filled: run `zonedb share`".into());
+        }
         let Some((_, plan)) = self.writer.tick_health.on_ended(&name, result, START_RETRY, self.wall) else {
             return false;
         };

@@ -16,6 +16,7 @@ use zonedb_model::access::Claims;
 use zonedb_model::borders::Search;
 use zonedb_model::log::{Cause, Letter, Need, Receipt, Sent, Story, TimerRequest, Txn};
 use zonedb_model::logic::{Entry, without_numbers};
+use zonedb_model::shared::Version;
 use zonedb_model::{Cells, Frontier, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value};
 
 pub struct Transaction<'a> {
@@ -33,6 +34,8 @@ pub struct Transaction<'a> {
     /// For the story: the positions of the other shards that it has read.
     pub reads: Frontier,
     searches: Vec<Search>,
+    /// The version of the shared tables that it has used or made.
+    pub shared_version: Option<Version>,
 }
 
 impl<'a> Transaction<'a> {
@@ -49,6 +52,7 @@ impl<'a> Transaction<'a> {
             timer_requests: Vec::new(),
             reads: Frontier::default(),
             searches: Vec::new(),
+            shared_version: None,
         }
     }
 
@@ -71,9 +75,18 @@ impl<'a> Transaction<'a> {
     ) -> Result<(Value, Plan), String> {
         // Counting a large shard's rows could use up the time of the first run that deletes one.
         self.writer.indexes.bytes_owned_by(self.state, scene.row);
+        let version = context.shared.map(|copy| copy.version());
+        version.inspect(|version| self.follow(version.stamp));
         let mut draft = Draft::new(self.state, self.writer, context.schema, self.wall, scene);
         draft.claims = self.claims.as_deref();
-        let value = context.logic.run(entry, args, &mut draft).map_err(shorten)?;
+        draft.shared = context.shared;
+        let value = context.logic.run(entry, args, &mut draft);
+        // A rejection, too, may rest on what the run has read.
+        if let Some(version) = version.filter(|_| draft.has_read_shared.get()) {
+            self.reads.set(draft.state.grid.shared_shard(), version.position);
+            self.shared_version = Some(version);
+        }
+        let value = value.map_err(shorten)?;
         if value_bytes(&value) > RESULT_BYTES {
             return Err(format!("a result may take at most {RESULT_BYTES} bytes"));
         }
@@ -191,6 +204,7 @@ impl<'a> Transaction<'a> {
 
     pub fn finish(mut self, cause: Cause) -> Position {
         self.prune_if_due();
+        self.settle_shared();
         let Self { state, writer, wall, txn, sent, timer_requests: timers, reads, searches, .. } = self;
         (state.position, state.stamp) = (state.position.next(), txn.stamp);
         if let Some(receipt) = txn.received {

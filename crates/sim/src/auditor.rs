@@ -4,13 +4,15 @@
 //! called committed is on record, and is compared with what every other has.
 
 use crate::network::node_id;
+use crate::scenario::Scenario;
+use crate::sharing::PriceTally;
 use crate::sim::Sim;
 use crate::ticking::TickTally;
 use std::collections::BTreeMap;
 use zonedb_checker::{Picture, ShardLog};
 use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Part, RENEW_EVERY, Since, Start};
 use zonedb_model::log::{Batch, Cause, Change};
-use zonedb_model::{Grid, Message, Moment, Peer, Position, RowId, ShardId, Sieve};
+use zonedb_model::{Message, Moment, Peer, Position, RowId, ShardId, Sieve};
 
 pub const AUDITOR: Peer = Peer::Operator(2);
 
@@ -27,6 +29,8 @@ pub struct Auditor {
     /// The rows with minted keys that have been created, oldest first. Bots use them to predict the next keys.
     pub minted: Vec<RowId>,
     pub ticks: TickTally,
+    pub prices: PriceTally,
+    shared_shard: ShardId,
 }
 
 struct Feed {
@@ -38,9 +42,9 @@ struct Feed {
 }
 
 impl Auditor {
-    pub fn new(grid: Grid) -> Self {
+    pub fn new(scenario: &Scenario) -> Self {
         Self {
-            logs: grid.shards().map(|shard| ShardLog { shard, ..ShardLog::default() }).collect(),
+            logs: scenario.shards().map(|shard| ShardLog { shard, ..ShardLog::default() }).collect(),
             feeds: BTreeMap::new(),
             openings: 0,
             next_renewal: Moment(0),
@@ -48,6 +52,8 @@ impl Auditor {
             under_way: 0,
             minted: Vec::new(),
             ticks: TickTally::default(),
+            prices: PriceTally::default(),
+            shared_shard: scenario.grid.shared_shard(),
         }
     }
 
@@ -91,6 +97,7 @@ impl Auditor {
         }
         for (txn, story) in batch.txns().flatten().zip(batch.stories().flatten()) {
             self.ticks.record(shard, &story);
+            self.prices.record(shard, self.shared_shard, &txn, &story);
             self.under_way +=
                 story.sent.len() as i64 - i64::from(matches!(story.cause, Cause::Message { .. }));
             for change in &txn.changes {
@@ -162,7 +169,7 @@ impl Sim {
                 continue;
             }
             let is_here = |shard: &ShardId| map.placement(*shard).nodes().any(|id| id == node_id(node));
-            let shards: Vec<_> = map.world.grid.shards().filter(is_here).collect();
+            let shards: Vec<_> = map.shards().filter(is_here).collect();
             let open = self.auditor.feeds.range((node, ShardId(0))..(node + 1, ShardId(0)));
             let renewal = renews.then(|| FeedRequest::Renew(open.map(|(_, feed)| feed.id).collect()));
             let opens: Vec<_> =

@@ -52,13 +52,15 @@ impl Client {
         config.call_limit = millis(dice.pick(&[2_000, 60_000, 60_000]));
         config.attempts_at_once = dice.pick(&[1, config.attempts_at_once]);
         let is_master = scenario.edition == Edition::Guarded && dice.chance(0.6);
-        if is_master {
-            config.credential += " gm";
+        let is_designer = scenario.edition == Edition::Sharing;
+        let role = is_master.then_some("gm").or(is_designer.then_some("designer"));
+        if let Some(role) = role {
+            config.credential += &format!(" {role}");
         }
         let mut core = Core::new(config);
         let mut transcript = Transcript::new(caller, core.session(), Detail::Everything);
-        if is_master {
-            transcript.push(Moment(0), &checker::Event::Roles(vec!["gm".into()]));
+        if let Some(role) = role {
+            transcript.push(Moment(0), &checker::Event::Roles(vec![role.into()]));
         }
         if dice.chance(0.05) {
             visit_another_history(&mut core, caller, scenario);

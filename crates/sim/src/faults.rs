@@ -221,7 +221,7 @@ impl Sim {
             edges.clear();
         }
         let (host, node) = (dice.pick(&servers), dice.roll(0..self.nodes.len()));
-        let shard = ShardId(dice.roll(0..self.scenario.grid.zone_count() as u16));
+        let shard = ShardId(dice.roll(0..self.scenario.shards().len() as u16));
         let machine = self.scenario.machines[node];
         let others: Vec<_> = servers.iter().chain(&edges).copied().filter(|&other| other != host).collect();
         match kind {

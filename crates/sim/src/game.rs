@@ -22,6 +22,8 @@ pub enum Edition {
     Ticking,
     /// The extended game with `guarded.ts`: roles, an `onAdmit` hook, kicks and bans.
     Guarded,
+    /// The extended game with `sharing.ts`: a shared table.
+    Sharing,
 }
 
 const HOOKS: &str = "
@@ -42,6 +44,11 @@ impl Edition {
         static EVOLVING: LazyLock<[Sequences; COMPILER_BUGS.len() + 1]> = LazyLock::new(Default::default);
         static TICKING: LazyLock<[Arc<Game>; 2]> =
             LazyLock::new(|| sources(&(extended() + include_str!("ticking.ts"))).map(compile));
+        static SHARING: LazyLock<[Arc<Game>; 2]> =
+            LazyLock::new(|| sources(&(extended() + include_str!("sharing.ts"))).map(compile));
+        if self == Self::Sharing {
+            return &SHARING[usize::from(version.is_multiple_of(2))];
+        }
         if self == Self::Ticking {
             return &TICKING[usize::from(version.is_multiple_of(2))];
         }

@@ -41,6 +41,7 @@ mod restore;
 mod revisions;
 mod scenario;
 mod servers;
+mod sharing;
 mod sim;
 mod sockets;
 mod strikes;

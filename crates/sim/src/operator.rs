@@ -9,10 +9,11 @@ use crate::network::node_id;
 use crate::nodes::member;
 use crate::scenario::Scenario;
 use crate::sim::{Phase, Sim};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use zonedb_model::map::{Map, World};
 use zonedb_model::operator::{DirectoryOrder, Order, Response};
 use zonedb_model::request::{Answer, Ask, Decline, Load, NewRow, Outcome, Reply, Request};
+use zonedb_model::shared::Upload;
 use zonedb_model::{Cells, HistoryId, Key, Message, Peer, RowId, ShardId, Value};
 
 const OPERATOR: Peer = Peer::Operator(1);
@@ -30,6 +31,8 @@ pub struct Operator {
     first_map: Box<Map>,
     /// The steps of founding that are still to come, last first. Each waits for the one before.
     steps: Vec<Vec<Task>>,
+    /// The parts of a change to the shared tables that are still to be sent.
+    pub parts: VecDeque<Upload>,
 }
 
 impl Operator {
@@ -40,14 +43,14 @@ impl Operator {
         let map = zonedb_directory::found(world, founders.collect()).expect("there are machines enough");
         let publish = DirectoryOrder::Publish { game: scenario.edition.game(1).clone(), replacing: 0 };
         let steps = vec![first_rows(scenario, dice), vec![Task::Order(Order::Directory(publish))]];
-        Self { tasks: BTreeMap::new(), tickets: 0, first_map: Box::new(map), steps }
+        Self { tasks: BTreeMap::new(), tickets: 0, first_map: Box::new(map), steps, parts: VecDeque::new() }
     }
 
     /// One that founds a restored world, and waits until each of its shards takes a write.
     pub fn restoring(map: Map) -> Self {
         let write = |shard| Task::Ask(shard, Ask::Load(Load { id: map.world.history.0, rows: Vec::new() }));
         let steps = vec![map.world.grid.shards().map(write).collect()];
-        Self { tasks: BTreeMap::new(), tickets: 0, first_map: Box::new(map), steps }
+        Self { tasks: BTreeMap::new(), tickets: 0, first_map: Box::new(map), steps, parts: VecDeque::new() }
     }
 
     pub fn add(&mut self, task: Task) {
@@ -56,7 +59,12 @@ impl Operator {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.tasks.is_empty() && self.steps.is_empty()
+        self.tasks.is_empty() && self.steps.is_empty() && self.parts.is_empty()
+    }
+
+    /// Whether a part of a change to the shared tables is unanswered.
+    pub fn is_uploading(&self) -> bool {
+        self.tasks.values().any(|task| matches!(task, Task::Ask(_, Ask::Upload(_))))
     }
 }
 
@@ -112,6 +120,14 @@ impl Sim {
             let node = self.dice.roll(0..self.nodes.len());
             self.attempt(ticket, Peer::Node(node_id(node)));
         }
+        self.upload_prices();
+    }
+
+    /// Adds a task, and does not leave its first attempt to the next round.
+    pub fn add_and_attempt(&mut self, task: Task) {
+        self.operator.add(task);
+        let node = self.dice.roll(0..self.nodes.len());
+        self.attempt(self.operator.tickets, Peer::Node(node_id(node)));
     }
 
     fn attempt(&mut self, ticket: u64, node: Peer) {
@@ -140,6 +156,13 @@ impl Sim {
                 }
             }
             Message::Reply(Reply {
+                ticket,
+                result: Ok(Answer::Done { outcome: Outcome::Rejected(why), .. }),
+            }) if why == Upload::CONFLICT => {
+                let is_latest = self.operator.tasks.remove(&ticket).is_some();
+                self.operator.parts.retain(|_| !is_latest);
+            }
+            Message::Reply(Reply {
                 result: Ok(Answer::Done { outcome: Outcome::Rejected(why), .. }),
                 ..
             }) => {
@@ -147,6 +170,9 @@ impl Sim {
             }
             Message::Response { ticket, .. } | Message::Reply(Reply { ticket, result: Ok(_) }) => {
                 self.operator.tasks.remove(&ticket);
+                if !self.operator.parts.is_empty() {
+                    self.upload_prices();
+                }
             }
             _ => {}
         }

@@ -79,7 +79,7 @@ impl Sim {
             }
         }
 
-        for shard in self.scenario.grid.shards() {
+        for shard in self.scenario.shards() {
             self.operator.add(Task::Ask(shard, Ask::Load(Load { id: self.dice.bits(), rows: Vec::new() })));
         }
     }
@@ -102,7 +102,8 @@ impl Sim {
         match unrest.and_then(|()| self.missing_picture()).and_then(|()| self.timers_had_time()) {
             Ok(()) => {
                 self.healing_took = self.healing_took.max(waited);
-                if let Err(why) = self.check_arrivals().and_then(|()| self.check_absences()) {
+                let checked = self.check_arrivals().and_then(|()| self.check_absences());
+                if let Err(why) = checked.and_then(|()| self.check_appraisals()) {
                     self.fail(why);
                 } else if !self.begin_parting() {
                     self.phase = Phase::Over;

@@ -14,7 +14,7 @@ use crate::faults::Kind;
 use crate::game::Edition;
 use crate::revisions::SEQUENCES;
 use std::time::Duration;
-use zonedb_model::{Grid, Key};
+use zonedb_model::{Grid, Key, ShardId};
 use zonedb_node::Limits;
 
 /// A kind of scenario that few seeds draw, for a run in which every seed is of that kind.
@@ -36,6 +36,8 @@ pub enum Focus {
     Backup,
     /// Some sessions have a role, with which they kick and ban players.
     Kicks,
+    /// The game has a shared table, which calls and an operator change all the time.
+    Shared,
 }
 
 #[derive(Clone, Debug)]
@@ -108,6 +110,7 @@ impl Scenario {
             Some(Focus::Publishes) => Edition::Evolving(dice.roll(0..SEQUENCES)),
             Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Kicks) => Edition::Guarded,
+            Some(Focus::Shared) => Edition::Sharing,
             Some(Focus::Moves) if dice.chance(0.3) => Edition::Driftmere,
             Some(Focus::Backup) | None if dice.chance(0.7) => Edition::Driftmere,
             _ => Edition::Extended,
@@ -198,6 +201,11 @@ impl Scenario {
             Focus::Ticks => {}
             Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),
             Focus::Kicks => self.deeds.push((Deed::Expel, 1)),
+            // The storm begins late enough for hot zones to be moved, and an outage is reckoned from fixed placements.
+            Focus::Shared if self.replicas == 3 && dice.chance(0.25) => {
+                return Self { crowd_factor: 1, ..self.into_timed() };
+            }
+            Focus::Shared => {}
             Focus::Sessions => {
                 self.extra_sessions = dice.roll(15..=20);
                 self.deed_gap =
@@ -289,6 +297,11 @@ impl Scenario {
     /// Calls run once and in order even then, but may be answered unknown: see `journal/call-records.md`.
     pub fn confounds_births(&self) -> bool {
         self.has_wrong_clocks() && self.limits.shard != Default::default()
+    }
+
+    /// The zones' shards, and the shared shard if the game has one.
+    pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + use<> {
+        (0..self.grid.zone_count() as u16 + u16::from(self.edition == Edition::Sharing)).map(ShardId)
     }
 
     pub fn has_wrong_clocks(&self) -> bool {

@@ -160,7 +160,7 @@ impl Sim {
             clients: Vec::new(),
             transcripts: Vec::new(),
             operator: Operator::new(&scenario, &mut dice),
-            auditor: Auditor::new(scenario.grid),
+            auditor: Auditor::new(&scenario),
             harmed: None,
             outages: Vec::new(),
             parting: None,

@@ -73,6 +73,21 @@ fn ticks_and_searches_over_borders_pass() {
 }
 
 #[test]
+fn shared_tables_pass() {
+    let summary = all_pass_with(Some(Focus::Shared), &Vec::from_iter(1..=100));
+    for path in [
+        "gateway: a stream goes on without the shared shard",
+        "node: a writer waited for the shared tables",
+        "node: envelopes waited for the shared tables",
+        "shard: an unfinished upload was discarded",
+        "shard: an upload is applied in steps",
+        "shard: an upload lost a race",
+    ] {
+        assert!(summary.rare[path].0 > 0, "{summary}");
+    }
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     all_pass(&failed_seeds());
 }
@@ -280,6 +295,21 @@ fn it_finds_an_edge_that_drops_a_client_whom_another_gateway_could_serve() {
 #[test]
 fn it_finds_an_edge_that_falls_silent() {
     is_found(Bug::EdgeSendsNoHeartbeats, &["nothing for"]);
+}
+
+#[test]
+fn it_finds_half_a_change_to_the_shared_tables() {
+    is_found_with(Some(Focus::Shared), Bug::ShowHalfAnUpload, &["a version of half a change"]);
+}
+
+#[test]
+fn it_finds_a_zone_whose_shared_tables_go_back() {
+    is_found_with(Some(Focus::Shared), Bug::WriteWithOlderSharedTables, &["went back from version"]);
+}
+
+#[test]
+fn it_finds_a_row_that_arrives_ahead_of_the_shared_tables() {
+    is_found_with(Some(Focus::Shared), Bug::ArriveAheadOfSharedTables, &["arrived at version"]);
 }
 
 #[test]

@@ -66,6 +66,8 @@ enum Verb {
     Publish(operate::publish::Args),
     /// Load many rows from JSON lines.
     Load(operate::load::Args),
+    /// Set the rows of shared tables from a file.
+    Share(operate::share::Args),
     /// Show the machines, the gateways, the hottest zones and whatever is wrong.
     Status(operate::status::Args),
     /// Print shards' committed transactions as JSON lines.
@@ -102,6 +104,7 @@ impl Verb {
             Self::Found(args) => operate::found::run(args).await,
             Self::Publish(args) => operate::publish::run(args).await,
             Self::Load(args) => operate::load::run(args).await,
+            Self::Share(args) => operate::share::run(args).await,
             Self::Status(args) => operate::status::run(args).await,
             Self::Log(args) => operate::log::run(args).await,
             Self::DeadLetters(args) => operate::dead_letters::run(args).await,

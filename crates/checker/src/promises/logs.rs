@@ -214,7 +214,7 @@ pub fn c6_owned(transaction: &Transaction, verdict: &mut Verdict) {
             Cause::Message { letter, .. } => matches!(letter.leg, Leg::Request(_) | Leg::Reply(..)),
             cause => matches!(cause, Cause::Call { .. }),
         };
-        let at_home = transaction.history.setting.grid.home(row.key()) == transaction.timeline.shard;
+        let at_home = transaction.history.setting.home(row) == transaction.timeline.shard;
         if (is_call && !at_home) || lives_elsewhere(transaction, row) {
             let what = format!("{:?} ran in a shard that did not hold its row", transaction.story.cause);
             verdict.add(transaction.breaks(Promise::C6, what).row(row));

@@ -8,6 +8,7 @@
 //! | `timers` | the timers that were set, and those that fired | C9 |
 //! | `ticks` | the ticks and start hooks that ran | T1, T2 |
 //! | `borders` | what transactions saw of their neighbours | T3 |
+//! | `shared` | the versions of the shared tables that were made and used | D1 to D3 |
 //! | `hooks` | the connect and disconnect hooks that ran | C10 |
 //! | `exchanges` | requests, replies and ordered messages | C11, C12 |
 //! | `answers` | a client's calls | C1, C2, C3, C5, C8 |
@@ -31,6 +32,7 @@ mod logs;
 mod post;
 mod progress;
 mod results;
+mod shared;
 mod streams;
 mod ticks;
 mod timers;
@@ -95,6 +97,9 @@ impl History {
             borders::t3_borders(&transaction, &mut verdict);
             verdict.counts.transactions += 1;
         }
+        shared::d1_whole_versions(self, timeline, &mut verdict);
+        shared::d2_never_back(timeline, &mut verdict);
+        shared::d3_never_ahead(self, timeline, &mut verdict);
         timers::c9_timers_in_one_shard(self, timeline, timer_events, &mut verdict);
         verdict
     }

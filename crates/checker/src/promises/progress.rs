@@ -128,7 +128,7 @@ pub fn call_was_prompt(history: &History, call: &CallStory, turn: Option<Moment>
             || call.row.is_none_or(|row| {
                 let has_held =
                     history.timeline(shard).is_none_or(|timeline| timeline.versions_of(row).next().is_some());
-                has_held || setting.grid.home(row.key()) == shard
+                has_held || setting.home(row) == shard
             })
     };
     if let Some(promise) = broken_by(setting, &Wait { from, until, touches: &touches }) {
@@ -136,7 +136,13 @@ pub fn call_was_prompt(history: &History, call: &CallStory, turn: Option<Moment>
     }
 }
 
+/// An outage of the shared shard excuses only the changes of shared tables.
 pub fn frame_was_prompt(step: &Step, verdict: &mut Verdict) {
+    changes_were_prompt(step, false, verdict);
+    changes_were_prompt(step, true, verdict);
+}
+
+fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
     let (stream, setting) = (step.stream, &step.stream.history.setting);
     let (Some(_), Some(fast_since)) = (setting.patience, stream.fast_since) else { return };
     let made = |due: &Due| {
@@ -145,8 +151,12 @@ pub fn frame_was_prompt(step: &Step, verdict: &mut Verdict) {
             .filter(|made| *made >= fast_since.max(stream.connected_at))
     };
     let dues = step.parts.iter().flat_map(|part| &part.debt).flat_map(|debt| &debt.dues);
+    let shared = setting.grid.shared_shard();
+    let dues = dues.filter(|due| (due.timeline.shard == shared) == of_shared);
     let Some(from) = dues.filter_map(made).min() else { return };
-    let touches = |shard| step.end.contains(shard) || stream.frontier.contains(shard);
+    let touches = |shard| {
+        (of_shared || shard != shared) && (step.end.contains(shard) || stream.frontier.contains(shard))
+    };
     let (mut not_ours, mut counted_to) = (Duration::ZERO, from);
     for &(since, until) in &stream.link_full {
         not_ours += until.min(step.now) - since.max(counted_to);

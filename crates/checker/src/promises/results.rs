@@ -65,8 +65,9 @@ pub fn r2_one_frontier(step: &Step, verdict: &mut Verdict) {
 /// The zones of its areas, and the shards of the rows that it followed into this frame.
 fn touched<'a>(step: &'a Step, part: &'a Part) -> impl Iterator<Item = (Option<RowId>, ShardId)> {
     let aims = part.watch.lenses().iter().zip(&part.aims).filter(|(lens, _)| !lens.is_blind());
-    let zones =
-        aims.flat_map(|(_, aim)| aim.area.zones(&step.stream.history.setting.grid)).map(|zone| (None, zone));
+    let grid = &step.stream.history.setting.grid;
+    let shared = aims.clone().filter(|(lens, _)| lens.is_shared).map(|_| grid.shared_shard());
+    let zones = aims.flat_map(|(_, aim)| aim.area.zones(grid)).chain(shared).map(|zone| (None, zone));
     let followed = part.debt.iter().filter(|_| !part.is_fresh()).flat_map(|debt| {
         let ends = debt.followed.iter().flat_map(|Held { timeline, version }| {
             [Some(timeline.shard), version.bound().map(|(to, _)| to)]

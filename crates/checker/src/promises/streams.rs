@@ -140,7 +140,11 @@ pub fn s5_own_writes(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
     for part in step.parts.iter().filter(|part| part.is_fresh()) {
         let answered =
             stream.asked.get(&part.id()).map_or(&stream.answered_at_hello, |asked| &asked.answered);
-        for write in step.behind(answered).filter(|write| step.frame.frontier.contains(write.shard)) {
+        // A snapshot of other tables does not wait for the shared shard.
+        let is_shared = part.watch.lenses().iter().any(|lens| lens.is_shared);
+        let counts = |shard| is_shared || shard != stream.history.setting.grid.shared_shard();
+        let behind = step.behind(answered).filter(|write| counts(write.shard));
+        for write in behind.filter(|write| step.frame.frontier.contains(write.shard)) {
             verdict.add(
                 step.breaks(
                     Promise::S5,

@@ -113,7 +113,7 @@ pub fn c9_timers_in_one_shard(
 ) {
     let travelling = &mut verdict.ledger.timers;
     travelling.has_unknown_past |= timeline.base.0 > 0;
-    travelling.shards = history.setting.grid.zone_count();
+    travelling.shards = history.setting.shard_count();
     events.sort_by_key(|event| event.row);
     for life in events.chunk_by(|one, other| one.row == other.row) {
         let made_by = || timeline.versions_of(life[0].row).map(|version| version.made_by());

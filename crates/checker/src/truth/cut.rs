@@ -85,6 +85,15 @@ impl<'a> Cut<'a> {
         )
     }
 
+    /// The rows of all the shared tables.
+    pub fn shared_rows(&self) -> impl Iterator<Item = Held<'a>> + '_ {
+        let shared = self.history.setting.grid.shared_shard();
+        self.shards.iter().filter(move |(it, _)| it.shard == shared).flat_map(|&(timeline, position)| {
+            let standing = timeline.versions.iter().filter(move |version| version.is_resident_at(position));
+            standing.map(move |version| Held { timeline, version })
+        })
+    }
+
     pub fn within(&self, table: TableId, area: Rect, mut each: impl FnMut(Held<'a>, Point)) {
         for &(timeline, position) in &self.shards {
             timeline.plots.within(table, position, area, |index, point| {

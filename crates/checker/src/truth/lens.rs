@@ -17,6 +17,8 @@ pub struct Lens {
     pub has_events: bool,
     reference: Option<Reference>,
     limit: Option<Limit>,
+    /// It reads shared tables, whose rows are all in the shared shard.
+    pub is_shared: bool,
 }
 
 /// The columns that give a select its keys: each holds the key of the next one's row.
@@ -54,10 +56,16 @@ struct Shown {
 
 #[derive(Clone, Debug)]
 pub enum Shape {
-    Around { centre: Middle, radius_mm: i32, nearest: Option<usize> },
+    Around {
+        centre: Middle,
+        radius_mm: i32,
+        nearest: Option<usize>,
+    },
     Rect(Rect),
     Rows(Vec<RowId>),
     OwnedBy(RowId),
+    /// Every row of its tables, which are shared.
+    All,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -109,8 +117,14 @@ impl Area {
 }
 
 impl Lens {
-    /// `None` if there is no such query, or the arguments make no sense.
-    pub fn of(schema: &Schema, caller: Key, subscription: &Subscription) -> Option<Vec<Self>> {
+    /// `None` if there is no such query, or the arguments make no sense. `schema` is the client's, which does not say
+    /// which tables are `shared`.
+    pub fn of(
+        schema: &Schema,
+        shared: &[TableId],
+        caller: Key,
+        subscription: &Subscription,
+    ) -> Option<Vec<Self>> {
         let query = schema.query_named(&subscription.query)?;
         let value = |operand: &Operand| match operand {
             Operand::Constant(value) => value.clone(),
@@ -121,10 +135,15 @@ impl Lens {
                 param.map_or(Value::Null, |param| param.read(&subscription.args))
             }
         };
-        query.selects.iter().map(|select| Self::of_select(schema, select, &value)).collect()
+        query.selects.iter().map(|select| Self::of_select(schema, shared, select, &value)).collect()
     }
 
-    fn of_select(schema: &Schema, select: &Select, value: &impl Fn(&Operand) -> Value) -> Option<Self> {
+    fn of_select(
+        schema: &Schema,
+        shared: &[TableId],
+        select: &Select,
+        value: &impl Fn(&Operand) -> Value,
+    ) -> Option<Self> {
         let only = select.only.as_ref().map_or(Value::Null, value);
         let shown = |source: &Source| {
             let table = schema.table(source.table)?;
@@ -153,15 +172,24 @@ impl Lens {
             let count = usize::try_from(value(order.limit.as_ref()?).as_int()?).ok()?;
             Some(Limit { count, descending: order.descending })
         });
+        let is_shared = select.sources.iter().any(|source| shared.contains(&source.table));
         if select.scope.reads_a_column() {
             let reference = Some(reference(schema, select.scope.unordered(), value)?);
-            return Some(Self { has_events, shape: Shape::Rows(Vec::new()), tables, reference, limit });
+            return Some(Self {
+                has_events,
+                shape: Shape::Rows(Vec::new()),
+                tables,
+                reference,
+                limit,
+                is_shared,
+            });
         }
         Some(Self {
             has_events,
             shape: shape(&select.scope, &tables, value)?,
             tables,
             reference: None,
+            is_shared,
             limit,
         })
     }
@@ -199,6 +227,7 @@ impl Lens {
     #[inline]
     pub fn matches(&self, aim: &Aim, version: &Version, point: Option<Point>) -> bool {
         let in_scope = match self.shape(aim) {
+            Shape::All => true,
             Shape::Rows(ids) => ids.contains(&version.id),
             Shape::OwnedBy(owner) => version.place() == Place::With(*owner),
             _ => point.is_some_and(|point| aim.area.covers(version.id, point)),
@@ -234,7 +263,7 @@ impl Lens {
     pub fn anchors<'s>(&'s self, aim: &'s Aim) -> impl Iterator<Item = RowId> {
         let named: &[RowId] = match self.shape(aim) {
             Shape::Around { centre: Middle::Row(id), .. } | Shape::OwnedBy(id) => std::slice::from_ref(id),
-            Shape::Rows(ids) => ids,
+            Shape::Rows(ids) if !self.is_shared => ids,
             _ => &[],
         };
         named.iter().copied().chain(self.columns_read(aim).map(|(row, _)| row))
@@ -270,7 +299,7 @@ impl Lens {
     fn area(&self, cut: &Cut) -> Area {
         let (centre, radius_mm, nearest) = match self.shape {
             Shape::Rect(rect) => return Area::Rect(rect),
-            Shape::Rows(_) | Shape::OwnedBy(_) => return Area::Nowhere,
+            Shape::Rows(_) | Shape::OwnedBy(_) | Shape::All => return Area::Nowhere,
             Shape::Around { centre, radius_mm, nearest } => (centre, radius_mm, nearest),
         };
         let centre = match centre {
@@ -310,6 +339,7 @@ impl Lens {
         match self.shape(aim) {
             Shape::Around { nearest: Some(0), .. } => {}
             Shape::Rows(ids) => out.extend(ids.iter().filter_map(|id| cut.row(*id)).filter(admitted)),
+            Shape::All => out.extend(cut.shared_rows().filter(admitted)),
             Shape::OwnedBy(owner) => out.extend(cut.owned_by(*owner).filter(admitted)),
             _ => self.in_area(cut, &aim.area, |held, _| out.extend(Some(held).filter(is_within))),
         }
@@ -347,6 +377,7 @@ fn shape(scope: &Scope, tables: &[Shown], value: &impl Fn(&Operand) -> Value) ->
             Shape::Rect(Rect { min: value(min).as_point()?, max: value(max).as_point()? })
         }
         Scope::OwnedBy { table, key } => Shape::OwnedBy(row(table, key)?),
+        Scope::All | Scope::Keys(Operand::Constant(Value::Null)) => Shape::All,
         Scope::Keys(keys) => rows(value(keys), tables)?,
         Scope::Ordered { scope, .. } => shape(scope, tables, value)?,
     })

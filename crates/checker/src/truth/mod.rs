@@ -37,7 +37,7 @@ pub struct History {
 impl History {
     pub fn new(setting: &Setting, logs: &[ShardLog]) -> Self {
         let replayed: Vec<_> = logs.par_iter().map(|log| Timeline::replay(log, &setting.grid)).collect();
-        let mut timelines: Vec<_> = setting.grid.shards().map(|_| None).collect();
+        let mut timelines: Vec<_> = (0..setting.shard_count()).map(|_| None).collect();
         let mut runs = Vec::with_capacity(replayed.iter().map(|(_, runs)| runs.len()).sum());
         for (timeline, mut its_runs) in replayed {
             runs.append(&mut its_runs);

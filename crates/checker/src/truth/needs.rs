@@ -42,7 +42,7 @@ pub fn work_out(history: &History) -> Vec<Needs> {
         }));
     }
     all.sort_by_key(|need| need.since.position);
-    let mut by_shard = vec![Needs::default(); history.setting.grid.zone_count()];
+    let mut by_shard = vec![Needs::default(); history.setting.shard_count()];
     for need in all {
         let rising = by_shard[usize::from(need.since.shard.0)].entry(need.of.shard).or_default();
         if rising.last().is_none_or(|last| last.of.position < need.of.position) {

@@ -57,11 +57,12 @@ impl<'a> Debt<'a> {
         };
         let mut reckoning = Reckoning { debt: self, lens, aim, from, end, passed: Vec::new() };
         match lens.shape(aim) {
+            _ if lens.is_shared => reckoning.shared(),
             Shape::Around { nearest: Some(0), .. } => {}
             Shape::Around { .. } | Shape::Rect(_) => reckoning.area(),
             Shape::Rows(ids) => ids.iter().filter(|id| is_kept(id)).for_each(|id| reckoning.key(*id)),
             Shape::OwnedBy(owner) if is_kept(owner) => reckoning.owner(*owner),
-            Shape::OwnedBy(_) => {}
+            Shape::OwnedBy(_) | Shape::All => {}
         }
     }
 }
@@ -98,6 +99,15 @@ impl<'a> Reckoning<'a, '_> {
                 if edit.points().into_iter().any(inside) && !was_in_transit {
                     self.owe(timeline, index, edit.before());
                 }
+            }
+        }
+    }
+
+    fn shared(&mut self) {
+        let shared = self.from.history.setting.grid.shared_shard();
+        for (timeline, after, last) in self.spans().into_iter().filter(|span| span.0.shard == shared) {
+            for index in timeline.edits_between(after, last) {
+                self.owe(timeline, index, timeline.edit(index).before());
             }
         }
     }

@@ -403,7 +403,7 @@ impl Session {
         let before = self.known.replace(known);
         // The gateway has ignored positions of another history, and the next one must not be told that they are of its own.
         let is_same_history = before.is_some_and(|before| before.history == known.history);
-        let is_trusted = |shard: ShardId| is_same_history && usize::from(shard.0) < welcome.grid.zone_count();
+        let is_trusted = |shard: ShardId| is_same_history && shard <= welcome.grid.shared_shard();
         self.stream.keep_floors(is_trusted);
         self.calls.keep_positions(is_trusted);
         self.welcomed = Some((out.now, welcome.time));

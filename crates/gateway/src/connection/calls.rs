@@ -140,7 +140,14 @@ impl Connection {
                     return self.on_verdict(cx, outcome);
                 }
             }
-            (Ask::Presence(_) | Ask::SearchArchives(_) | Ask::Load(_) | Ask::DeadLetters { .. }, _) => {}
+            (
+                Ask::Presence(_)
+                | Ask::SearchArchives(_)
+                | Ask::Load(_)
+                | Ask::Upload(_)
+                | Ask::DeadLetters { .. },
+                _,
+            ) => {}
         }
         Ok(())
     }

@@ -11,6 +11,8 @@ use zonedb_model::request::Ask;
 use zonedb_model::{Moment, Position, ShardId, Sieve, rare};
 use zonedb_protocol::{Error, ErrorCode, Frame, HEARTBEAT_EVERY, Reset, ServerMessage};
 
+/// How long a reset waits for the shared shard, so that it brings every result at once if it can.
+const RESET_WAITS_FOR_SHARED: Duration = Duration::from_secs(1);
 /// Turns come at least this often, so a heartbeat goes out this much early.
 const HEARTBEAT_MARGIN: Duration = Duration::from_millis(120);
 const UPKEEP_EVERY: Duration = Duration::from_millis(400);
@@ -41,6 +43,8 @@ pub struct Pace {
     asked: BTreeMap<ShardId, Sieve>,
     /// What the client was last told that it is waiting for.
     stalled: Vec<ShardId>,
+    /// Since when some query of shared tables could not be served.
+    shared_lacked: Option<Moment>,
 }
 
 impl Pace {
@@ -54,6 +58,7 @@ impl Pace {
             waiting: None,
             asked: BTreeMap::new(),
             stalled: Vec::new(),
+            shared_lacked: None,
         }
     }
 
@@ -162,13 +167,20 @@ impl Connection {
         }
         let oldest = self.oldest_unsent(&services.feeds);
         let (mut waiting_for, mut has_lacked, was_surveying) = (None, false, self.stream.is_surveying());
+        let shared_lack = self.stream.shared_lack(&services.feeds);
+        self.pace.shared_lacked = shared_lack.as_ref().map(|_| self.pace.shared_lacked.unwrap_or(cx.now));
+        if let Some(lack) = shared_lack {
+            (waiting_for, has_lacked) = (self.mend(cx, services, lack), true);
+        }
+        let reset_waits = self.stream.awaits_snapshots()
+            && self.pace.shared_lacked.is_some_and(|since| cx.now - since < RESET_WAITS_FOR_SHARED);
         // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs.
         for with_snapshots in [true, false] {
             let is_possible = match with_snapshots {
                 true => self.stream.has_snapshots_ready(),
                 false => !self.stream.awaits_snapshots() || self.stream.draft_bytes().is_some(),
             };
-            if !is_possible {
+            if !is_possible || reset_waits {
                 continue;
             }
             let sealer =

@@ -94,7 +94,7 @@ impl Connection {
         let trusted = |positions: &Frontier| {
             positions
                 .iter()
-                .filter(|(shard, _)| is_this_history && usize::from(shard.0) < world.grid.zone_count())
+                .filter(|(shard, _)| is_this_history && *shard <= world.grid.shared_shard())
                 .collect()
         };
         Self {

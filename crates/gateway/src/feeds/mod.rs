@@ -47,7 +47,7 @@ pub struct Feeds {
 
 impl Feeds {
     pub fn new(world: World) -> Self {
-        let supplies = world.grid.shards().map(|_| None).collect();
+        let supplies = (0..=world.grid.shared_shard().0).map(|_| None).collect();
         Self {
             world,
             supplies,
@@ -164,7 +164,12 @@ impl Feeds {
         let mut idle = None;
         for &shard in &self.supplied {
             let supply = self.supplies[usize::from(shard.0)].as_mut().expect("it is supplied");
-            let linger = 2 * round + if cx.is_near(shard) { LINGER } else { LINGER_FAR };
+            let linger = 2 * round
+                + if cx.is_near(shard) || shard == self.world.grid.shared_shard() {
+                    LINGER
+                } else {
+                    LINGER_FAR
+                };
             idle = idle.or((now - supply.wanted > linger).then_some(shard));
             supply.readings().for_each(|reading| reading.tend(cx));
             supply.trim(now, self.world.retention);

@@ -110,7 +110,9 @@ impl Reading {
             rare!("gateway: a gap in a picture");
             return self.reopen(cx);
         }
-        let blank = || Picture::new(self.id.shard, self.sieve, cx.map().world.grid.area(self.id.shard));
+        let (shard, grid) = (self.id.shard, cx.map().world.grid);
+        let blank =
+            || Picture::new(shard, self.sieve, grid.area(shard)).listing_rows(shard == grid.shared_shard());
         let mut picture = self.picture.take().unwrap_or_else(|| Box::new(blank()));
         match picture.add(part) {
             Ok(None) => self.picture = Some(picture),

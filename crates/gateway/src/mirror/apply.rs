@@ -154,7 +154,7 @@ impl Mirror {
         match place {
             Place::At(point) => self.buckets(id.table()).insert(id, point),
             Place::With(owner) => _ = self.owned.insert((owner, id.table(), id)),
-            Place::Home => {}
+            Place::Home => self.listed.iter_mut().for_each(|listed| _ = listed.insert((id.table(), id))),
         }
     }
 
@@ -164,7 +164,7 @@ impl Mirror {
             Place::With(owner) => {
                 assert!(self.owned.remove(&(owner, id.table(), id)), "an owned row is indexed")
             }
-            Place::Home => {}
+            Place::Home => self.listed.iter_mut().for_each(|listed| _ = listed.remove(&(id.table(), id))),
         }
     }
 

@@ -37,6 +37,8 @@ pub struct Mirror {
     placed: Vec<Buckets>,
     /// Each owned row, after its owner and its table.
     owned: BTreeSet<(RowId, TableId, RowId)>,
+    /// In the shared shard, whose rows have no place: each row after its table.
+    listed: Option<BTreeSet<(TableId, RowId)>>,
     sorted: sorted::SortedIndexes,
     /// Rows in transit, each with the position of its departure.
     departed: Vec<(Transit, Position)>,
@@ -74,6 +76,7 @@ impl Mirror {
             rows: FastMap::default(),
             placed: Vec::new(),
             owned: BTreeSet::new(),
+            listed: None,
             sorted: Default::default(),
             departed: Vec::new(),
             released: VecDeque::new(),
@@ -138,6 +141,14 @@ impl Mirror {
             move |mark: &Mark| mark.from == spot && mark.id.table() == table && is_wanted(&mark.id);
         let changed = self.overwritten(position, Clue::Table(table), was_owned);
         unchanged.map(|(id, version)| (id, &version.cells)).chain(changed)
+    }
+
+    /// In the shared shard: the rows of one table now, in order, beginning with `first`.
+    pub fn listed_now(&self, table: TableId, first: RowId) -> impl Iterator<Item = RowId> {
+        self.listed
+            .iter()
+            .flat_map(move |it| it.range((table, first)..=(table, RowId::LAST)))
+            .map(|(_, id)| *id)
     }
 
     /// How many rows of `tables` are now in each bucket of the index that `area` touches.

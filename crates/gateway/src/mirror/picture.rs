@@ -27,6 +27,12 @@ impl Picture {
         Self { parts: 0, mirror: Mirror::empty(shard, sieve, area, BEFORE, Stamp(0)), past: Vec::new() }
     }
 
+    /// For the shared shard, whose tables are read whole.
+    pub fn listing_rows(mut self, lists_rows: bool) -> Self {
+        self.mirror.listed = lists_rows.then(Default::default);
+        self
+    }
+
     /// Returns the outline if this part was the last.
     pub fn add(&mut self, part: Part) -> Result<Option<Outline>, Malformed> {
         self.parts += 1;

@@ -52,6 +52,8 @@ impl SortedBy {
 pub enum Extent {
     OwnedBy(RowId),
     Positioned,
+    /// The rows that have no place. Only those of the shared shard are ever sorted.
+    Unplaced,
 }
 
 impl Extent {
@@ -60,7 +62,7 @@ impl Extent {
         match cells.place() {
             Place::At(_) => Some(Self::Positioned),
             Place::With(owner) => Some(Self::OwnedBy(owner)),
-            Place::Home => None,
+            Place::Home => Some(Self::Unplaced),
         }
     }
 }
@@ -138,6 +140,7 @@ impl Mirror {
         let mut ids = Vec::new();
         match extent {
             Extent::OwnedBy(owner) => ids.extend(self.owned_now(owner, table, RowId::default())),
+            Extent::Unplaced => ids.extend(self.listed_now(table, RowId::default())),
             Extent::Positioned => {
                 self.search_at(self.head(), &[table], self.area, |_| true, |found| ids.push(found.id));
             }

@@ -55,7 +55,7 @@ impl<'s> Lens<'s> {
                     centre.map(|centre| (centre, reach)),
                 )
             }
-            Scope::Keys(_) | Scope::OwnedBy(_) => return None,
+            Scope::Keys(_) | Scope::OwnedBy(_) | Scope::Shared(_) => return None,
         };
         Some(Self { selection, region: Region { bounds: bounds.within(grid.world()), circle } })
     }

@@ -130,6 +130,13 @@ impl Draft {
         request.limits.snapshot_bytes.saturating_sub(taken)
     }
 
+    /// Whether it has, or is to have, a section for this subscription.
+    pub fn has(&self, id: SubscriptionId) -> bool {
+        self.snapshots.contains(&id)
+            || self.unfinished.iter().any(|section| section.id == id)
+            || self.sections.iter().any(|section| section.subscription == id)
+    }
+
     /// Leaves out a subscription that has ended.
     pub fn remove(&mut self, id: SubscriptionId) {
         self.sections.retain(|section| section.subscription != id);
@@ -232,6 +239,7 @@ impl Draft {
                     let cutoff = Keyed { selection, anchors, cut }.write(None, &mut section);
                     self.cutoffs.extend(cutoff.map(|cutoff| (id, index, Some(cutoff))));
                 }
+                Scope::Shared(_) => scans.push((index, Scan::of_shared(selection))),
                 Scope::OwnedBy(owner) => {
                     self.may_shrink = true;
                     scans.push((index, Scan::of_owner(selection, *owner)));

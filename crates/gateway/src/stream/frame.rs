@@ -18,6 +18,7 @@ use zonedb_model::{Frontier, ShardId, rare};
 use zonedb_protocol::{Frame, SubscriptionId};
 
 /// What a connection asks of its stream in one turn.
+#[derive(Clone, Copy)]
 pub struct Request<'a> {
     pub feeds: &'a Feeds,
     pub limits: &'a Limits,
@@ -54,9 +55,8 @@ impl Stream {
             && self.frontier.iter().all(at_head)
     }
 
-    /// Does one slice of the work on the next frame. The result is `None` if that frame needs further calls.
-    /// On `Err` the stream has not moved.
-    pub fn advance(
+    /// The work of [`Stream::advance`], over every shard of the frontier and every subscription that is starting.
+    pub(super) fn advance_as_it_is(
         &mut self,
         request: &Request,
         workbench: &mut Workbench,

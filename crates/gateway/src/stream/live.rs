@@ -8,6 +8,7 @@ use super::owned::Owner;
 use super::references::Keyed;
 use super::scan::{Scan, Turn};
 use super::section::Section;
+use super::shared_tables;
 use super::survey::{Survey, index_of};
 use super::top::Top;
 use crate::mirror::{Event, Kind};
@@ -38,6 +39,9 @@ pub fn write_live<'a>(
         let lens = Lens::new(selection, old_anchors, *reach, turn.grid);
         let is_disturbed = match lens {
             Some(lens) => lens.changes(&survey.start, &survey.end, &mut section),
+            None if query.plan.is_shared() => {
+                shared_tables::changes(selection, desk.turn, &survey.end, &mut section)
+            }
             None => followed_changes(selection, next, survey, old_anchors, &mut section),
         };
         lenses.push((lens, is_disturbed));
@@ -50,6 +54,11 @@ pub fn write_live<'a>(
         let mut aimer = Aimer { survey, turn, is_disturbed, index, scans: &mut scans };
         if let Some(old) = lens {
             draft.has_turned |= aimer.area(old, &mut reaches[index], &mut desk.workbench.near);
+        } else if query.plan.is_shared() {
+            if let Some(limit) = selection.limit.as_ref().filter(|_| is_disturbed) {
+                let none = Region::default();
+                scans.push((index, Top::refill(limit, none, none, FastSet::default()).into()));
+            }
         } else if selection.owner() != next.owner() {
             aimer.other_owner(selection, next);
             (draft.may_shrink, draft.reads_start) = (true, true);
@@ -175,7 +184,7 @@ fn followed_changes<'a>(
                 note(event, was_followed && matches(event.old()), matches(event.new.as_ref()));
             }
         }
-        Scope::Within { .. } | Scope::Rect(_) => {}
+        Scope::Within { .. } | Scope::Rect(_) | Scope::Shared(_) => {}
     }
     is_disturbed
 }

@@ -27,6 +27,7 @@ mod scan;
 mod seal;
 mod section;
 mod shared;
+mod shared_tables;
 mod steady;
 mod survey;
 mod top;
@@ -68,6 +69,10 @@ pub struct Stream {
     reset: Option<Reset>,
     /// The frontier may have shards that no query needs any more.
     may_shrink: bool,
+    /// Its last turn left the shared shard out, since that could not be read at the frontier.
+    holds_shared: bool,
+    /// The queries of shared tables that its last turn could not begin.
+    set_aside: Vec<SubscriptionId>,
     /// The client is waiting for a frame, even an empty one.
     owes_frame: bool,
     /// The frame that is being written, if that takes more than one turn.

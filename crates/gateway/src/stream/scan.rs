@@ -7,6 +7,7 @@ use super::area::{Lens, Region, search, top_strip};
 use super::cut::Cut;
 use super::owned::Owner;
 use super::section::Section;
+use super::shared_tables;
 use super::top::Top;
 use crate::plan::Selection;
 use zonedb_model::{Grid, Rect, RowId};
@@ -38,6 +39,8 @@ pub enum Scan {
     /// An owner's rows in the selection's tables from the `table`-th on, beginning with `next`. They enter as they are
     /// at the frame's end or, if `is_dropped`, leave as they were at its start.
     Owned { owner: RowId, table: usize, next: RowId, is_dropped: bool },
+    /// Shared rows in the selection's tables from the `table`-th on, beginning with `next`.
+    Shared { table: usize, next: RowId },
     /// The first rows of a selection with a limit.
     Top(Box<Top>),
 }
@@ -64,6 +67,14 @@ impl Scan {
         match &selection.limit {
             Some(limit) => Top::snapshot(limit, Region::default()).into(),
             None => Self::Owned { owner, table: 0, next: RowId::default(), is_dropped: false },
+        }
+    }
+
+    /// Scans for a snapshot of shared tables.
+    pub fn of_shared(selection: &Selection) -> Self {
+        match &selection.limit {
+            Some(limit) => Top::snapshot(limit, Region::default()).into(),
+            None => Self::Shared { table: 0, next: RowId::default() },
         }
     }
 
@@ -100,6 +111,12 @@ impl Scan {
         let [_, selection] = selections;
         match self {
             Self::Top(top) => top.step(selections, turn, rows, section),
+            Self::Shared { table, next } => {
+                let Some(&id) = selection.tables.get(*table) else { return true };
+                let rest = shared_tables::read(selection, turn, id, *next, rows, section);
+                (*table, *next) = rest.map_or((*table + 1, RowId::default()), |next| (*table, next));
+                *table == selection.tables.len()
+            }
             Self::Area { old, new, pass, rest } => {
                 let cut = if matches!(pass, Pass::Leaving) { turn.before } else { turn.after };
                 let strip = top_strip(selection, *rest, rows, cut, turn.grid);

@@ -94,6 +94,7 @@ impl From<SealedAnchor> for Anchor {
 }
 
 /// Makes and opens the seals of one caller's tokens.
+#[derive(Clone, Copy)]
 pub struct Sealer<'a> {
     pub keys: &'a TokenKeys,
     pub history: HistoryId,

@@ -28,7 +28,10 @@ impl Stream {
             return None;
         };
         let is_readable = |(shard, position)| {
-            feeds.mirror(shard).is_some_and(|it| it.sieve == Sieve::ALL && it.history.oldest() <= position)
+            feeds.mirror(shard).is_some_and(|it| match shard == grid.shared_shard() {
+                true => it.head() == position,
+                false => it.sieve == Sieve::ALL && it.history.oldest() <= position,
+            })
         };
         let is_steady = matches!(anchor.whereabouts, Whereabouts::Held(_))
             && !(self.owes_frame || self.may_shrink || self.is_starting());

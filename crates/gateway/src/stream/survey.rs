@@ -194,9 +194,12 @@ impl Stream {
             (survey.frontier, survey.may_shrink) = chosen;
         } else if with_snapshots || self.may_shrink || !is_settled {
             clock.admit(work, size)?;
-            survey.choose_shards(plans.clone(), grid)?;
+            let reads_shared = !self.holds_shared && plans.clone().any(Plan::is_shared);
+            survey.choose_shards(plans.clone(), reads_shared, grid)?;
         }
-        if survey.end.iter().any(|(mirror, _)| mirror.sieve != Sieve::ALL) {
+        // What the shared shard's mirror has was checked before the turn began.
+        let is_zone = |shard| shard != grid.shared_shard();
+        if survey.end.iter().any(|(mirror, _)| mirror.sieve != Sieve::ALL && is_zone(mirror.shard)) {
             attempt.chosen = Some((survey.frontier.clone(), survey.may_shrink));
             if attempt.sieves.is_none() {
                 clock.admit(work, size)?;
@@ -209,7 +212,8 @@ impl Stream {
             // The mirrors are checked in the turn that begins to read them, since one may have been replaced meanwhile.
             clock.admit(work, 1)?;
             let read = survey.end.iter().zip(attempt.sieves.iter().flatten());
-            let lacking = read.filter(|((mirror, _), sieve)| !mirror.sieve.includes(**sieve));
+            let lacking =
+                read.filter(|((mirror, _), sieve)| is_zone(mirror.shard) && !mirror.sieve.includes(**sieve));
             attempt.missing.extend(lacking.map(|((it, _), &sieve)| Want {
                 shard: it.shard,
                 since: None,
@@ -324,6 +328,10 @@ impl Stream {
             let followed =
                 here.map(|anchor| beyond_limit(Clue::Row(anchor.row), &|mark| mark.id == anchor.row));
             let owned = self.live.iter().flat_map(|query| &query.plan.selections).map(|selection| {
+                if let Scope::Shared(_) = selection.scope {
+                    let is_read = |mark: &Mark| selection.reads(mark.id);
+                    return beyond_limit(Clue::Tables(&selection.tables), &is_read);
+                }
                 let Scope::OwnedBy(owner) = selection.scope else { return None };
                 let spot = Spot::with(owner);
                 beyond_limit(Clue::Tables(&selection.tables), &|mark| mark.from == spot || mark.to == spot)
@@ -434,6 +442,7 @@ impl<'a> Survey<'a> {
     fn choose_shards<'q>(
         &mut self,
         plans: impl Iterator<Item = &'q Plan> + Clone,
+        reads_shared: bool,
         grid: &Grid,
     ) -> Result<(), Lack> {
         let selections = plans.clone().flat_map(|plan| &plan.selections);
@@ -448,6 +457,9 @@ impl<'a> Survey<'a> {
         lenses.iter().flat_map(|lens| lens.zones(grid)).for_each(|shard| need(&mut needed, shard));
         let anchored = self.anchors.iter().flat_map(|anchor| anchor.whereabouts.shards(anchor.row, grid));
         anchored.for_each(|shard| need(&mut needed, shard));
+        if reads_shared {
+            need(&mut needed, grid.shared_shard());
+        }
 
         let lasting = needed.len();
         let owned = || self.belongings.iter().flat_map(|(_, belongings)| belongings.whereabouts());

@@ -135,6 +135,7 @@ impl Top {
 fn is_in_scope(lens: Lens, id: RowId, cells: &Cells) -> bool {
     match lens.selection.scope {
         Scope::OwnedBy(owner) => Extent::of(cells) == Some(Extent::OwnedBy(owner)),
+        Scope::Shared(_) => lens.selection.names(id),
         _ => point_of(Some(cells)).is_some_and(|point| lens.covers(id, point)),
     }
 }
@@ -156,6 +157,7 @@ impl Cursor {
         let limit = selection.limit.as_ref().expect("the selection has a limit");
         let (extent, mirrors): (_, Vec<_>) = match selection.scope {
             Scope::OwnedBy(owner) => (Extent::OwnedBy(owner), cut.iter().collect()),
+            Scope::Shared(_) => (Extent::Unplaced, cut.get(grid.shared_shard()).into_iter().collect()),
             _ => (Extent::Positioned, lens.zones(grid).filter_map(|zone| cut.get(zone)).collect()),
         };
         let indexes = || mirrors.iter().flat_map(|at| limit.ranges.iter().map(move |range| (*at, range)));

@@ -6,7 +6,7 @@ use super::follow::{Anchor, Whereabouts, point_of};
 use super::survey::index_of;
 use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Kind};
-use crate::plan::Plan;
+use crate::plan::{Plan, Scope};
 use smallvec::SmallVec;
 use zonedb_model::feed::Since;
 use zonedb_model::{Grid, Position, Rect, RowId, ShardId, Sieve};
@@ -76,6 +76,7 @@ pub struct Reads<'q> {
     grid: Grid,
     /// An owner's rows may be in any shard of the frontier.
     everywhere: Sieve,
+    shared: Sieve,
     lenses: SmallVec<[Lens<'q>; 4]>,
     /// Each anchor, once for each shard that it is in, sorted by shard.
     anchored: SmallVec<[(ShardId, RowId); 4]>,
@@ -83,10 +84,11 @@ pub struct Reads<'q> {
 
 impl<'q> Reads<'q> {
     pub fn new(plans: impl Iterator<Item = &'q Plan>, anchors: &[Anchor], grid: &Grid) -> Self {
-        let (mut everywhere, mut lenses) = (Sieve::default(), SmallVec::new());
+        let (mut everywhere, mut shared, mut lenses) = (Sieve::default(), Sieve::default(), SmallVec::new());
         for selection in plans.flat_map(|plan| &plan.selections) {
             match Lens::new(selection, anchors, None, grid) {
                 Some(lens) => lenses.push(lens),
+                None if matches!(selection.scope, Scope::Shared(_)) => shared = shared | selection.sieve(),
                 None => everywhere = everywhere | selection.sieve(),
             }
         }
@@ -96,10 +98,13 @@ impl<'q> Reads<'q> {
         }
         anchored.dedup();
         anchored.sort_unstable();
-        Self { grid: *grid, everywhere, lenses, anchored }
+        Self { grid: *grid, everywhere, shared, lenses, anchored }
     }
 
     pub fn sieve(&self, shard: ShardId) -> Sieve {
+        if shard == self.grid.shared_shard() {
+            return self.shared;
+        }
         let lenses = self.lenses.iter().filter(|lens| lens.overlaps(shard, &self.grid));
         let anchored = &self.anchored[self.anchored.partition_point(|(other, _)| *other < shard)..];
         let rows =

@@ -88,6 +88,8 @@ impl Map {
             Edit::Placement(Group::Shard(shard), placement) => {
                 if let Some(slot) = self.placements.get_mut(usize::from(shard.0)) {
                     *slot = placement;
+                } else if shard == self.world.grid.shared_shard() {
+                    self.placements.push(placement);
                 }
             }
             Edit::Region(zone, shares) if shares.is_empty() => _ = self.regions.remove(&zone),

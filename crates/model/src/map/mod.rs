@@ -20,7 +20,7 @@ pub struct Map {
     pub nodes: BTreeMap<NodeId, Member>,
     pub gateways: BTreeMap<GatewayId, GatewayEntry>,
     pub directory: Placement,
-    /// By shard.
+    /// By shard: the zones, and then the shared shard if there is one.
     pub placements: Vec<Placement>,
     /// The gateways that serve the clients who stand in each zone. Any gateway may serve a zone not listed.
     pub regions: BTreeMap<ShardId, Vec<Share>>,
@@ -44,7 +44,7 @@ impl Map {
 
     /// The directory, and then every shard.
     pub fn groups(&self) -> impl Iterator<Item = (Group, &Placement)> {
-        let shards = self.world.grid.shards().map(Group::Shard).zip(&self.placements);
+        let shards = self.shards().map(Group::Shard).zip(&self.placements);
         std::iter::once((Group::Directory, &self.directory)).chain(shards)
     }
 

@@ -22,6 +22,8 @@ pub enum Extension {
     VisibleAcross(TableId, i32),
     /// The game declares a request, so a call may be answered `Failed`.
     Requests,
+    /// The shared tables, in ascending order.
+    Shared(Vec<TableId>),
 }
 
 impl Extension {
@@ -29,7 +31,7 @@ impl Extension {
     /// version 2 of the client protocol. `None` keeps the declaration on the servers, so clients of version 1 still work.
     pub fn client_feature(&self) -> Option<&'static str> {
         match self {
-            Self::Access(_) | Self::Tick(_) | Self::VisibleAcross(..) => None,
+            Self::Access(_) | Self::Shared(_) | Self::Tick(_) | Self::VisibleAcross(..) => None,
             Self::Requests => Some("requests with replies"),
         }
     }

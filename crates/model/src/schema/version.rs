@@ -1,7 +1,8 @@
 //! Which version of the client protocol a game needs.
 
 use super::{Extension, Schema, Table};
-use crate::TableId;
+use crate::query::{Operand, Scope};
+use crate::{TableId, Value};
 use std::borrow::Cow;
 
 impl Schema {
@@ -29,13 +30,27 @@ impl Schema {
         declared.or(self.access().has_admit_hook.then_some("an `onAdmit` hook"))
     }
 
-    /// This schema without the extensions that only servers read.
+    /// This schema without the extensions that only servers read, and without `Scope::All`.
     pub fn for_clients(&self) -> Cow<'_, Self> {
         let is_sent = |extension: &Extension| extension.client_feature().is_some();
         let mut schema = Cow::Borrowed(self);
         if !self.extensions.iter().all(is_sent) {
             schema.to_mut().extensions.retain(is_sent);
         }
+        if !self.shared_tables().is_empty() {
+            let selects = schema.to_mut().queries.iter_mut().flat_map(|query| &mut query.selects);
+            selects.for_each(|select| hide_all(&mut select.scope));
+        }
         schema
+    }
+}
+
+/// Clients only skip over scopes, so one that they all know can stand in for `Scope::All`. A game therefore needs no
+/// newer clients for its shared tables.
+fn hide_all(scope: &mut Scope) {
+    match scope {
+        Scope::All => *scope = Scope::Keys(Operand::Constant(Value::Null)),
+        Scope::Ordered { scope, .. } => hide_all(scope),
+        _ => {}
     }
 }

@@ -10,6 +10,7 @@ use super::round_robin::{QUANTUM, Queue, RoundRobin};
 use std::collections::VecDeque;
 use std::time::Duration;
 use zonedb_model::request::{Ask, Request};
+use zonedb_model::shared::edit_bytes;
 use zonedb_model::{Key, Peer, RowId, SessionId, ShardId};
 
 /// How long one turn may spend on requests.
@@ -161,6 +162,7 @@ impl Queue for CallerQueue {
 fn size(request: &Request) -> usize {
     size_of::<Request>()
         + match &request.ask {
+            Ask::Upload(upload) => upload.edits.iter().map(|(_, cells)| edit_bytes(cells.as_ref())).sum(),
             Ask::Call(call) => call.name.len() + call.args.view().bytes().len(),
             Ask::Load(load) => {
                 load.rows.iter().map(|row| size_of_val(row) + row.cells.view().bytes().len()).sum()

@@ -149,6 +149,7 @@ impl Node {
                 Ok(logic) => {
                     let scheduler = Scheduler::new(logic, self.commons.now);
                     self.commons.game = Some(Loaded { version, game, scheduler });
+                    self.commons.index_shared_again();
                 }
                 Err(error) => {
                     tracing::error!(version, error, "cannot load the game, so keeping the last one")
@@ -303,6 +304,7 @@ impl Node {
             id: node.me(),
             map_version: node.atlas.version(),
             game_version: node.game.as_ref().map_or(0, |game| game.version),
+            shared_version: node.shared.version(),
             disk: node.writes.condition(node.now),
             is_damaged: self.is_damaged,
             is_joining: self.map().is_some() && self.join_order().is_some(),
@@ -396,6 +398,7 @@ impl Node {
         let response = match order {
             _ if !is_own_join && !matches!(from, Peer::Operator(_)) => return,
             Order::Status => Response::Report(self.report()),
+            Order::ReadShared(wanted) => Response::Shared(self.commons.shared_page(wanted)),
             Order::Introduce => Response::Introduced {
                 node: self.commons.me(),
                 member: self.member(),

@@ -27,7 +27,8 @@ use zonedb_model::operator::{Disk, Role, Stall};
 use zonedb_model::request::{Ask, Decline, Request};
 use zonedb_model::usage::Cost;
 use zonedb_model::{
-    FastMap, FastSet, GatewayId, Message, Moment, Peer, ShardId, Sieve, Timestamp, codec, prefetch, rare,
+    FastMap, FastSet, GatewayId, Message, Moment, Peer, Position, ShardId, Sieve, Timestamp, codec, prefetch,
+    rare,
 };
 use zonedb_shard::Rows;
 
@@ -257,6 +258,7 @@ impl Node {
         self.route_loopback();
         self.follow_map();
         let backfill_at = self.backfill();
+        let extract_at = self.follow_shared_tables();
         self.replicas.advance(&mut self.commons);
         if self.commons.metrics.entries > entries {
             self.commons.seal_at = now + self.round;
@@ -264,7 +266,7 @@ impl Node {
 
         self.commons.game.iter_mut().for_each(|game| game.scheduler.end_poll());
         self.flush();
-        let alarms = [self.replicas.next_alarm(), backfill_at].into_iter().flatten();
+        let alarms = [self.replicas.next_alarm(), backfill_at, extract_at].into_iter().flatten();
         let due = alarms.fold(self.tick_at.min(watch_at), Moment::min);
         if self.commons.loopback.is_empty() && !self.needs_poll() { due.max(now) } else { now }
     }
@@ -272,6 +274,17 @@ impl Node {
     /// Whether scripts have run for so long that the node must be polled before it is given another request.
     pub fn needs_poll(&self) -> bool {
         self.commons.game.as_ref().is_some_and(|game| game.scheduler.is_slice_used())
+    }
+
+    /// Makes new versions of the shared tables if this node writes them, and wakes the zones that wait for one. Returns
+    /// when to go on.
+    fn follow_shared_tables(&mut self) -> Option<Moment> {
+        let (shard, node) = (self.map()?.shared_shard()?, &mut self.commons);
+        let has_more = self.replicas.get(shard.into()).is_some_and(|replica| replica.extract_shared(node));
+        if std::mem::take(&mut node.shared.has_advanced) {
+            self.replicas.rouse_all(node.now);
+        }
+        has_more.then_some(node.now)
     }
 
     /// Spends this poll's slice on the feeds that are not level. Returns when to go on.
@@ -318,6 +331,7 @@ impl Node {
             self.announce_address();
             self.keep_in_touch();
             self.search();
+            self.commons.tend_shared();
         }
         let is_map_confirmed = self.has_confirmed_map();
         if let Some(map) = self.commons.atlas.map() {
@@ -339,7 +353,7 @@ impl Node {
             || node.is_listed_elsewhere()
         {
             Health::Unwell
-        } else if node.now < node.busy_until {
+        } else if node.now < node.busy_until || node.lacks_shared_tables() {
             Health::Busy
         } else {
             Health::Well
@@ -383,6 +397,11 @@ impl Node {
         Some(self.replicas.get(shard.into())?.shard()?.picture(sieve))
     }
 
+    /// The version of its copy of the shared tables, if it has one.
+    pub fn shared_version(&self) -> Option<Position> {
+        self.commons.shared.version()
+    }
+
     /// It is on a map that the directory has confirmed, and every replica has caught up and knows a writer.
     pub fn is_ready(&self) -> bool {
         self.has_confirmed_map() && self.has_caught_up()
@@ -392,6 +411,7 @@ impl Node {
         self.map().is_some_and(|map| map.nodes.contains_key(&self.commons.me()))
             && self.identity.is_held()
             && self.stopping_since.is_none()
+            && !self.commons.lacks_shared_tables()
             && self.replicas.iter().all(|replica| matches!(replica.role(), Role::Writer | Role::Follower))
     }
 

@@ -5,12 +5,12 @@ use crate::accounts::REQUEST_OVERHEAD;
 use crate::disk::GroupId;
 use crate::members::Seat;
 use crate::parcel::Detail;
-use crate::replica::Replica;
+use crate::replica::{Replica, Versions};
 use crate::wire::{Header, Item, Note};
 use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest};
 use zonedb_model::request::{Ask, Decline, Reply, Request};
 use zonedb_model::usage::Cost;
-use zonedb_model::{Message, NodeId, Peer, ReplicaId, ShardId, codec, rare};
+use zonedb_model::{Message, NodeId, Peer, Position, ReplicaId, ShardId, codec, rare};
 use zonedb_shard::Envelope;
 
 impl Node {
@@ -50,6 +50,9 @@ impl Node {
                 self.commons.gateways.on_kicks_taken(gateway, &kicks)
             }
             (Message::Order { ticket, order }, _) => self.on_order(from, ticket, order),
+            (Message::Shared(message), Peer::Node(from)) if self.map().is_some() => {
+                self.commons.on_shared_message(from, message)
+            }
             (Message::Fencing(message), _) => self.on_fencing(from, message),
             _ => {}
         }
@@ -71,7 +74,8 @@ impl Node {
     /// Returns what the request cost, which has been charged to its zone and its caller.
     pub(super) fn on_request(&mut self, from: Peer, request: &Request) -> Cost {
         let Some(group) = Self::group_of(request.shard) else { return Cost::default() };
-        if matches!(request.ask, Ask::Load(_) | Ask::DeadLetters { .. }) && !matches!(from, Peer::Operator(_))
+        if matches!(request.ask, Ask::Load(_) | Ask::Upload(_) | Ask::DeadLetters { .. })
+            && !matches!(from, Peer::Operator(_))
         {
             return Cost::default();
         }
@@ -165,8 +169,17 @@ impl Node {
             Item::Note { group, from, to, note, .. } if from != to && from.0 != raft::INVALID_ID => {
                 self.on_note(group, Seat { replica: from, node: sender }, to, note);
             }
-            Item::Envelopes { from, to, game_version, envelopes } if exist(from, to) => {
-                self.on_envelopes(sender, from, to, game_version, &envelopes)
+            Item::Envelopes { from, to, game_version, shared_version, envelopes } if exist(from, to) => {
+                if shared_version > Position(0) {
+                    self.commons.learn_of_shared(sender, shared_version);
+                }
+                self.on_envelopes(
+                    sender,
+                    from,
+                    to,
+                    Versions { game: game_version, shared: shared_version },
+                    &envelopes,
+                )
             }
             Item::Ack(ack) if exist(ack.from, ack.to) => {
                 self.commons.writers.insert(ack.from.into(), sender);
@@ -216,7 +229,7 @@ impl Node {
         sender: NodeId,
         from: ShardId,
         to: ShardId,
-        game_version: u64,
+        versions: Versions,
         envelopes: &[Envelope],
     ) {
         if envelopes.iter().any(|envelope| (envelope.from, envelope.to) != (from, to)) {
@@ -224,7 +237,7 @@ impl Node {
         }
         self.commons.writers.insert(from.into(), sender);
         let replica: Option<&mut Replica> = self.replicas.touch(to.into());
-        let taken = replica.map(|replica| replica.on_envelopes(&mut self.commons, game_version, envelopes));
+        let taken = replica.map(|replica| replica.on_envelopes(&mut self.commons, versions, envelopes));
         let writer = match taken {
             Some(Err(Decline::NotWriter(writer))) => writer,
             None => self.hint(to.into()),

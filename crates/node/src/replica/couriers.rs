@@ -57,7 +57,13 @@ impl Replica {
             courier.resend_at = courier.resend_at.max(node.now + courier.transfer_time());
             node.post(
                 courier.via,
-                Item::Envelopes { from: shard.id(), to, game_version: shard.game_version(), envelopes },
+                Item::Envelopes {
+                    from: shard.id(),
+                    to,
+                    game_version: shard.game_version(),
+                    shared_version: shard.shared_version(),
+                    envelopes,
+                },
             );
         } else if courier.window.is_empty() {
             writer.couriers.remove(&to);

@@ -1,4 +1,4 @@
-//! Takes the envelopes of other shards, and keeps those whose scripts have to wait for their turn.
+//! Takes the envelopes of other shards, and keeps those that have to wait: for their scripts' turn, or for the shared tables.
 //!
 //! What is kept here is only a copy: the sender holds every envelope until it is acknowledged. Dropping them would be
 //! safe, but each would then wait for the sender to time out. A sender's window bounds how many there are.
@@ -8,14 +8,29 @@ use crate::commons::Commons;
 use crate::scheduler::Work;
 use rand::Rng;
 use std::collections::VecDeque;
+use zonedb_model::planted::Bug;
 use zonedb_model::request::Decline;
-use zonedb_model::{Moment, rare};
+use zonedb_model::{Moment, Position, rare};
 use zonedb_shard::{Envelope, Reception};
+
+/// The latest game and the latest shared tables that the sender of some envelopes had met.
+#[derive(Clone, Copy)]
+pub struct Versions {
+    pub game: u64,
+    pub shared: Position,
+}
+
+impl Versions {
+    /// Whether the envelopes must wait for the node's copy of the shared tables.
+    fn outrun(self, node: &Commons) -> bool {
+        self.shared > node.shared.version().unwrap_or_default()
+            && !Bug::ArriveAheadOfSharedTables.is_planted()
+    }
+}
 
 /// The envelopes from one shard that wait, in order. There is at least one.
 pub struct Deferred {
-    /// The latest game that their sender had met.
-    game_version: u64,
+    versions: Versions,
     envelopes: VecDeque<Envelope>,
 }
 
@@ -24,21 +39,22 @@ impl Replica {
     pub fn on_envelopes(
         &mut self,
         node: &mut Commons,
-        game_version: u64,
+        versions: Versions,
         envelopes: &[Envelope],
     ) -> Result<(), Decline> {
         self.admit(node)?;
         let Some(from) = envelopes.first().map(|envelope| envelope.from) else { return Ok(()) };
         let Some(deferred) = self.deferred().iter_mut().find(|deferred| deferred.envelopes[0].from == from)
         else {
-            if let Some(taken) = self.take_envelopes(node, game_version, envelopes) {
+            if let Some(taken) = self.take_envelopes(node, versions, envelopes) {
                 rare!("node: envelopes were deferred");
                 let envelopes = envelopes[taken..].iter().cloned().collect();
-                self.deferred().push(Deferred { game_version, envelopes });
+                self.deferred().push(Deferred { versions, envelopes });
             }
             return Ok(());
         };
-        deferred.game_version = deferred.game_version.max(game_version);
+        let Versions { game, shared } = deferred.versions;
+        deferred.versions = Versions { game: game.max(versions.game), shared: shared.max(versions.shared) };
         for envelope in envelopes {
             if deferred.envelopes.back().is_some_and(|last| envelope.seq.0 == last.seq.0 + 1) {
                 deferred.envelopes.push_back(envelope.clone());
@@ -68,28 +84,33 @@ impl Replica {
         // The first sender may use up the slice, so each must sometimes be the first.
         let first = node.random.random_range(0..all.len());
         all.rotate_left(first);
-        all.retain_mut(|Deferred { game_version, envelopes }| {
-            let taken = self.take_envelopes(node, *game_version, envelopes.make_contiguous());
+        all.retain_mut(|Deferred { versions, envelopes }| {
+            let taken = self.take_envelopes(node, *versions, envelopes.make_contiguous());
             taken.map(|taken| envelopes.drain(..taken)).is_some()
         });
         *self.deferred() = all;
         let retry_at = node.game.as_ref()?.scheduler.retry_at(self.machine.shard().id(), node.now);
-        self.has_deferred_envelopes().then_some(retry_at)
+        // A later copy of the shared tables will advance this replica.
+        self.deferred().iter().any(|deferred| !deferred.versions.outrun(node)).then_some(retry_at)
     }
 
     /// If an envelope has to wait, returns how many came before it.
     fn take_envelopes(
         &mut self,
         node: &mut Commons,
-        game_version: u64,
+        versions: Versions,
         envelopes: &[Envelope],
     ) -> Option<usize> {
+        if versions.outrun(node) {
+            rare!("node: envelopes waited for the shared tables");
+            return Some(0);
+        }
         let shard = self.machine.shard();
         let game = node.game.as_mut().expect("it was admitted");
-        let mut context = game.context(node.wall, shard.id(), Work::Background);
+        let mut context = game.context(node.wall, node.shared.copy.as_ref(), shard.id(), Work::Background);
         let (mut repeated, mut waiting, uncommitted) = (None, None, shard.uncommitted_bytes());
         for (index, envelope) in envelopes.iter().enumerate() {
-            match shard.receive(&mut context, envelope, game_version) {
+            match shard.receive(&mut context, envelope, versions.game) {
                 Reception::Taken => {}
                 Reception::Repeat => repeated = Some(envelope.from),
                 Reception::Gap => break,

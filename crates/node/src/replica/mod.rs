@@ -18,11 +18,14 @@ mod planning;
 mod progress;
 mod reshape;
 mod restart;
+mod shared;
 mod snapshots;
 mod storage;
 mod writer;
 
 pub use backup::Origin;
+pub use inbound::Versions;
+pub use shared::Extraction;
 
 use crate::commons::Commons;
 use crate::disk::GroupId;

@@ -111,6 +111,9 @@ impl Replica {
         if node.game.as_ref().is_none_or(|game| game.version < shard.game_version()) {
             return Some(StallCause::NoGame);
         }
+        if self.awaits_shared_tables(node) {
+            return Some(StallCause::NoSharedTables);
+        }
         match self.admit(node).and(self.check_log_size(node)) {
             Err(Decline::Overloaded) => Some(StallCause::Overloaded),
             Err(_) => Some(StallCause::ChangingWriter),

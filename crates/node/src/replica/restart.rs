@@ -262,9 +262,13 @@ impl Replica {
         })
     }
 
-    /// The directory takes a world's first game only once every shard has had a writer. The directory itself may always
+    /// The directory takes a world's first game only once every shard has had a writer. The same goes for the shared shard and
+    /// the first game with a shared table. The directory itself may always
     /// begin again, because its state is the map, of which every node has a copy.
     fn may_be_new(&self, node: &Commons) -> bool {
+        if self.group.shard() == Some(node.map().world.grid.shared_shard()) {
+            return node.map().game.schema.shared_tables().is_empty();
+        }
         self.group.shard().is_none() || node.map().game_version == 0 || node.map().version == 1
     }
 

@@ -43,6 +43,7 @@ impl Replica {
         let shard = self.machine.shard();
         shard.lead(node.config.limits.shard, node.random.random());
         shard.set_stopped(node.search.stopped.clone());
+        node.shared.want(shard.shared_version());
         node.began_writing.push(shard.id());
         self.writer = Some(Writer {
             held: VecDeque::new(),
@@ -84,7 +85,21 @@ impl Replica {
         let limits = &node.config.limits;
         let full = matches!(&self.machine, Machine::Shard(shard) if shard.uncommitted_bytes() > limits.uncommitted_bytes)
             || node.writes.is_full(limits.unsynced_bytes);
-        if full || node.game.is_none() { Err(Decline::Overloaded) } else { Ok(()) }
+        if full || node.game.is_none() {
+            return Err(Decline::Overloaded);
+        }
+        if self.awaits_shared_tables(node) {
+            rare!("node: a writer waited for the shared tables");
+            return Err(Decline::Early);
+        }
+        Ok(())
+    }
+
+    /// Whether the node's copy of the shared tables is too old for this zone, or is missing.
+    #[inline]
+    pub(super) fn awaits_shared_tables(&self, node: &Commons) -> bool {
+        let both = self.shard().zip(node.game.as_ref());
+        both.is_some_and(|(shard, loaded)| shard.outruns(node.shared.copy.as_ref(), &loaded.game.schema))
     }
 
     /// Whether its retained log leaves room for requests. Timers and envelopes are let in regardless.
@@ -139,7 +154,10 @@ impl Replica {
             return Err(Decline::Overloaded);
         }
         let shard = self.machine.shard();
-        let held = shard.request(&mut game.context(node.wall, request.shard, Work::Request(usage)), request);
+        let held = shard.request(
+            &mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, Work::Request(usage)),
+            request,
+        );
         let reply = Reply { ticket: request.ticket, result: held.result };
         if let (Ask::Await { site, .. }, Err(Decline::NotConcluded)) = (&request.ask, &reply.result) {
             writer.awaiting.add(site.position, from, request.ticket);
@@ -157,6 +175,7 @@ impl Replica {
         let sealed = self.writer.as_ref()?.sealed;
         if let Some(game) = &node.game {
             self.machine.shard().follow_game(game.version, &game.game.schema);
+            self.machine.shard().follow_shared(node.shared.copy.as_ref());
         }
         let timers = self.run_background(node);
         self.report_ticks(node);
@@ -223,7 +242,8 @@ impl Replica {
             // Whatever is in the way, its end will advance this replica.
             self.admit(node).ok()?;
             let gateways = node.gateways.view(node.now, node.wall, node.atlas.map()?);
-            let mut context = node.game.as_mut()?.context(node.wall, id, Work::Background);
+            let mut context =
+                node.game.as_mut()?.context(node.wall, node.shared.copy.as_ref(), id, Work::Background);
             let uncommitted = self.machine.shard().uncommitted_bytes();
             let has_ticked = self.machine.shard().tick(&mut context, &gateways);
             drop(gateways);

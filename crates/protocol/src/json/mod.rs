@@ -7,6 +7,7 @@ mod fields;
 mod incoming;
 mod long_frame;
 mod outgoing;
+mod shared;
 mod show;
 mod typed;
 
@@ -14,6 +15,7 @@ pub use fields::{arguments, new_row, schema_to_json};
 pub use incoming::call_arguments;
 pub use long_frame::LongFrame;
 pub use outgoing::{answer_to_json, frontier_to_json};
+pub use shared::shared_contents;
 pub use show::{ShownOp, row_to_json, table_name, value_to_json};
 pub use typed::field_value_to_json;
 

@@ -15,6 +15,7 @@ mod ordered;
 mod placeholders;
 mod requests;
 mod secrets;
+mod shared;
 mod signatures;
 mod stopping;
 mod stored;

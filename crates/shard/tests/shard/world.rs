@@ -126,6 +126,7 @@ impl World {
             game_version: self.game_version,
             schema: &self.schema,
             logic: &mut *self.logic,
+            shared: None,
         };
         input(&mut self.zones[usize::from(shard.0)].writer, &mut context);
     }
@@ -136,6 +137,7 @@ impl World {
             game_version: self.game_version,
             schema: &self.schema,
             logic: &mut *self.logic,
+            shared: None,
         };
         self.zones[usize::from(request.shard.0)].writer.request(&mut context, request)
     }

@@ -8,6 +8,7 @@ use crate::clients::Client;
 use crate::dice::{Dice, millis};
 use crate::game::Edition::{self, Evolving, Extended, Guarded};
 use crate::scenario::Scenario;
+use crate::sharing;
 use crate::sim::{Phase, Sim};
 use zonedb_checker::{Event as Recorded, Transcript};
 use zonedb_client::Core;
@@ -34,7 +35,7 @@ macro_rules! deeds {
             }
 
             pub fn is_in(self, edition: Edition) -> bool {
-                let edition = if edition == Edition::Ticking { Extended } else { edition };
+                let edition = if matches!(edition, Edition::Ticking | Edition::Sharing) { Extended } else { edition };
                 match self {
                     $(Self::$deed => matches!(edition, $editions),)*
                 }
@@ -187,8 +188,9 @@ impl Bot {
             }
             let named = evolving::call(deed, core, scenario, dice);
             let (name, args, expected) = named.unwrap_or_else(|| {
-                let call =
-                    self.call(deed, core, around, dice).or_else(|| self.call(Deed::Move, core, around, dice));
+                let call = sharing::call(scenario, dice).filter(|_| deed != Deed::Respawn);
+                let call = call.or_else(|| self.call(deed, core, around, dice));
+                let call = call.or_else(|| self.call(Deed::Move, core, around, dice));
                 let (name, args) = call.expect("it can always move");
                 let expected = args.last().filter(|_| name == "borrow").cloned();
                 (name.into(), Cells::numbered(args), expected)
@@ -221,6 +223,7 @@ impl Bot {
         }
         let (name, args) = match dice.roll(0..10) {
             _ if scenario.edition == Edition::Driftmere => query(scenario, dice),
+            _ if scenario.edition == Edition::Sharing && dice.chance(0.4) => sharing::query(dice),
             0 if scenario.bulk.is_some() => ("treasury", Cells::numbered([Value::Int(dice.roll(1..=2))])),
             3 | 4 if scenario.edition == Guarded => ("oversee", Cells::numbered([player(scenario, dice)])),
             1 => ("treasury", Cells::numbered([vault(core, around, dice)])),

@@ -6,7 +6,7 @@ use anyhow::{Error, Result};
 use include_dir::{Dir, include_dir};
 use std::fmt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use zonedb_operator::Operator;
 use zonedb_script::{DRIFTMERE, Sources};
 
@@ -21,13 +21,16 @@ pub struct Source {
     /// `None` for Driftmere.
     path: Option<PathBuf>,
     sources: Sources,
+    /// When the file of shared tables was modified, as of the last attempt to load it.
+    shared_at: Option<SystemTime>,
+    was_share_refused: bool,
 }
 
 impl Source {
     pub fn choose(given: Option<PathBuf>) -> Result<Self> {
         let path = given.or_else(|| Path::new("index.ts").exists().then(|| "index.ts".into()));
         let sources = path.as_deref().map_or_else(|| Ok(Sources::single(DRIFTMERE)), Sources::read)?;
-        Ok(Self { path, sources })
+        Ok(Self { path, sources, shared_at: None, was_share_refused: false })
     }
 
     pub fn is_driftmere(&self) -> bool {
@@ -59,18 +62,38 @@ impl Source {
                 );
             }
         }
+        self.share(operator).await;
         Ok(())
+    }
+
+    /// Loads the game's file of shared tables, if it has one and that has changed.
+    async fn share(&mut self, operator: &Operator) {
+        let Some(game) = &self.path else { return };
+        let file = project::folder_of(game).join(project::SHARED_TABLES);
+        let modified = std::fs::metadata(&file).and_then(|metadata| metadata.modified()).ok();
+        if std::mem::replace(&mut self.shared_at, modified) == modified {
+            return;
+        }
+        let Ok(text) = std::fs::read_to_string(&file) else { return };
+        let result = crate::operate::share::share(operator, &file, &text, false).await;
+        self.was_share_refused = result.is_err();
+        match result {
+            Ok(report) => println!("{report}"),
+            Err(error) => eprintln!("\nThe shared tables were not loaded: {error:#}\nSave to try again."),
+        }
     }
 
     pub async fn follow(mut self, operator: &Operator) -> Result<()> {
         let Some(path) = self.path.clone() else { return std::future::pending().await };
         loop {
             tokio::time::sleep(READ_EVERY).await;
+            self.share(operator).await;
             // An editor may take a file away for a moment as it saves it.
             let Some(sources) = Sources::read(&path).ok().filter(|read| *read != self.sources) else {
                 continue;
             };
-            self.sources = sources;
+            // A file of shared tables that was refused may fit the new game.
+            (self.sources, self.shared_at) = (sources, self.shared_at.filter(|_| !self.was_share_refused));
             match self.publish(operator).await {
                 Ok(Some(version)) => println!("Published version {version} of {self}."),
                 Ok(None) => println!("{self} is as it was published."),

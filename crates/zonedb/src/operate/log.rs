@@ -59,7 +59,7 @@ async fn print(args: Args) -> Result<()> {
     let status = operator.status().await?;
     let mut shards: Vec<_> = args.shards.iter().copied().map(ShardId).collect();
     if shards.is_empty() {
-        shards.extend(status.map.world.grid.shards());
+        shards.extend(status.map.shards());
     }
     let from = if args.picture { TailFrom::Picture } else { TailFrom::After(Position(args.after)) };
     let mut ends = BTreeMap::new();

@@ -8,6 +8,7 @@ pub mod load;
 pub mod log;
 mod log_json;
 pub mod publish;
+pub mod share;
 pub mod status;
 mod status_backup;
 pub mod stop_waiting;

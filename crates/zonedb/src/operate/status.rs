@@ -51,6 +51,8 @@ pub struct Summary {
     map_version: u64,
     game_version: u64,
     directory: Quorum,
+    /// If the game has shared tables.
+    shared: Option<SharedShard>,
     nodes: Vec<Node>,
     gateways: Vec<Gateway>,
     zones: Vec<Zone>,
@@ -113,6 +115,15 @@ struct Zone {
 }
 
 #[derive(Serialize)]
+struct SharedShard {
+    shard: ShardId,
+    /// The latest that any node has.
+    version: Option<Position>,
+    #[serde(flatten)]
+    quorum: Quorum,
+}
+
+#[derive(Serialize)]
 struct Quorum {
     writer: Option<NodeId>,
     followers: Vec<NodeId>,
@@ -148,6 +159,11 @@ impl Summary {
             map_version: map.version,
             game_version: map.game_version,
             directory: quorum(status, Group::Directory),
+            shared: map.shared_shard().map(|shard| SharedShard {
+                shard,
+                version: status.reports.values().filter_map(|report| report.shared_version).max(),
+                quorum: quorum(status, shard.into()),
+            }),
             nodes,
             gateways: map.gateways.keys().map(|id| gateway(status, *id)).collect(),
             zones,
@@ -166,6 +182,9 @@ impl Summary {
         let mut parts = vec![format!(
             "{columns}x{rows} zones, {replicas} replicas each, game version {game_version}. {directory}"
         )];
+        parts.extend(self.shared.iter().map(|SharedShard { shard, version, .. }| {
+            format!("The shared tables are in shard {shard}, at version {}.", or_dash(*version))
+        }));
         let node = |it: &Node| {
             cells(&[&it.machine, &it.id, &it.address, &it.state, &it.replicas, &it.writers, &it.load])
         };
@@ -226,7 +245,8 @@ impl Summary {
 
     fn groups(&self) -> impl Iterator<Item = (Group, &Quorum)> {
         let shards = self.zones.iter().map(|zone| (Group::Shard(zone.shard), &zone.quorum));
-        std::iter::once((Group::Directory, &self.directory)).chain(shards)
+        let shared = self.shared.iter().map(|it| (Group::Shard(it.shard), &it.quorum));
+        std::iter::once((Group::Directory, &self.directory)).chain(shards).chain(shared)
     }
 
     fn troubles(&self) -> Vec<String> {

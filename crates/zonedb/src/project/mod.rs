@@ -14,6 +14,8 @@ pub const PAGE: &str = "page";
 pub const BUILT_PAGE: &str = "dist";
 /// The folder of code that both a game and its page import.
 pub const SHARED: &str = "shared";
+/// The file in a game's folder from which `zonedb dev` and `zonedb test` fill its shared tables.
+pub const SHARED_TABLES: &str = "shared-tables.json";
 
 /// The size of a world for development and tests.
 #[derive(clap::Args)]

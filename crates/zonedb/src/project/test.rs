@@ -1,9 +1,10 @@
 //! `zonedb test`: runs the `*.test.ts` files in a game's folder.
 
-use super::{GridArgs, folder_of};
-use anyhow::{Error, Result, ensure};
+use super::{GridArgs, SHARED_TABLES, folder_of};
+use anyhow::{Error, Result, anyhow, ensure};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use zonedb_protocol::json;
 use zonedb_script::Sources;
 use zonedb_testbed::{Outcome, Setup, TestFile};
 
@@ -30,13 +31,18 @@ pub fn run(args: Args) -> Result<()> {
     // What the servers say of themselves is of no use to a game's tests.
     let _quiet = tracing::subscriber::set_default(tracing::subscriber::NoSubscriber::new());
     let game = zonedb_script::compile(&Sources::read(&args.game)?, None).map_err(Error::msg)?;
+    let folder = Path::new(".").join(folder_of(&args.game));
+    let shared_tables = std::fs::read_to_string(folder.join(SHARED_TABLES)).ok();
+    if let Some(text) = &shared_tables {
+        json::shared_contents(&game.schema, text).map_err(|why| anyhow!("{SHARED_TABLES}: {why}"))?;
+    }
     let setup = Setup {
+        shared_tables: shared_tables.map(Into::into),
         game: Arc::new(game),
         grid: args.grid.over(GridArgs::DEFAULT),
         sign_in: crate::gateway::admit_unsigned,
     };
     let (mut passed, mut failed) = (0, 0);
-    let folder = Path::new(".").join(folder_of(&args.game));
     for path in test_files(&folder)? {
         let title = path.strip_prefix(&folder)?.display().to_string();
         let file = TestFile::new(&Sources::read(&path)?, setup.clone()).map_err(Error::msg)?;

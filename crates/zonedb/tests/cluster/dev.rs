@@ -189,3 +189,26 @@ export const poked = handler({}, () => { throw "ticklish"; }).returned(() => {})
     let output = zonedb().args(["dev", "--zones", "2x2"]).current_dir(folder.path()).output().unwrap();
     assert!(String::from_utf8(output.stderr).unwrap().contains("its grid cannot change"));
 }
+
+#[tokio::test]
+async fn a_running_world_gets_a_shared_table_and_its_file_is_loaded_on_every_save() {
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    let save = |name: &str, text: &str| {
+        fs::write(folder.path().join("draft"), text).unwrap();
+        fs::rename(folder.path().join("draft"), folder.path().join(name)).unwrap();
+    };
+    save("index.ts", GAME);
+    let mut dev = Dev::start(folder.path(), &["--port", &port.address.port().to_string()]).await;
+    let rule = "import { shared } from 'zonedb'; export const rule = shared({ id: t.key(), step: t.u32() });";
+    save("shared-tables.json", r#"{ "rule": [{ "id": 1, "step": 7 }] }"#);
+    save("index.ts", &(GAME.replace("+ 1;", "+ ctx.get(rule, 1)!.step;") + rule));
+    dev.wait_for("1 rows written, and 0 deleted").await;
+    let client = Client::builder([&dev.url]).connect().await.unwrap();
+    let count = async || client.call("count", json!({})).await.unwrap().value.as_number().unwrap();
+    assert_eq!(count().await, 7.0);
+
+    save("shared-tables.json", r#"{ "rule": [{ "id": 1, "step": 100 }, { "id": 2, "step": 0 }] }"#);
+    dev.wait_for("2 rows written").await;
+    assert_eq!(count().await, 107.0);
+    dev.interrupt().await;
+}

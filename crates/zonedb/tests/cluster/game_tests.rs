@@ -177,3 +177,59 @@ test("ten seconds", (world) => world.advance(10_000));"#;
         "{output}"
     );
 }
+
+#[test]
+fn replies_borders_and_events_work_in_tests() {
+    let more = r#"import { event, request } from "zonedb";
+export const wolf = table({ id: t.key(), at: t.position() }).visibleAcross(20);
+export const howl = event({ at: t.position(), wolves: t.u8() });
+export const listen = call(player, { at: t.point() }, (ctx, { at }) => ctx.emit(howl, { at, wolves: ctx.nearby(wolf, at, 20).length }));
+export const howls = query({}, (q) => q.from(howl).inside({ x: 0, y: 0 }, { x: 999, y: 999 }));
+export const count = request({}, (ctx) => ctx.get(player, ctx.key)?.gold ?? ctx.reject("nobody"))
+  .replied((ctx, _, gold) => gold);
+export const peek = call(player, { at: t.key() }, (ctx, { at }) => ctx.ask(player, at, count));
+"#;
+    let tests = r#"test("over the border", { zones: [2, 1], zoneSize: 100 }, async (world) => {
+  const [ada] = [await join(world, 1, 95), await join(world, 2, 150)];
+  assert.equal((await ada.call("peek", { at: 2 })).value, 10);
+  await assert.rejects(ada.call("peek", { at: 3 }), "nobody");
+
+  world.load("wolf", [{ at: { x: 105, y: 5 } }, { at: { x: 190, y: 5 } }]);
+  const [view, heard] = [ada.subscribe("howls"), [] as number[]];
+  view.on("event", (_, { wolves }) => heard.push(wolves));
+  await view.ready;
+  await world.advance(500);
+  await ada.call("listen", { at: { x: 101, y: 5 } });
+  await world.until(() => heard.length > 0);
+  assert.equal([world.zoneOf("player", 1), heard], [0, [1]]);
+});"#;
+    let (has_passed, output) = run_with(more, tests, &[]);
+    assert!(has_passed, "{output}");
+}
+
+#[test]
+fn shared_tables_work_in_tests() {
+    let more = r#"import { onZoneStart, shared } from "zonedb";
+export const den = shared({ id: t.key(), at: t.point(), kind: t.string().indexed() });
+export const wolf = table({ id: t.key(), at: t.position() });
+export const populate = onZoneStart((ctx) => {
+  for (const { at } of ctx.find(den, "kind", "wolf")) if (at.x >= ctx.zone.min.x && at.x < ctx.zone.max.x) ctx.insert(wolf, { at });
+});
+export const dig = call(player, {}, (ctx) => ctx.delete(den, 1));
+export const meddle = call(den, {}, (ctx) => ctx.send(player, 1, receive, { gold: 1 })).requires("gm");
+"#;
+    let tests = r#"test("a start hook waits for the first version", { zones: [2, 1], zoneSize: 100 }, async (world) => {
+  await world.advance(1000);
+  const dens = [[5, "wolf"], [105, "wolf"], [106, "fox"]] as const;
+  world.share({ den: dens.map(([x, kind], index) => ({ id: index + 1, at: { x, y: 5 }, kind })) });
+  await world.until(() => world.rows("wolf").length === 2);
+  world.restart();
+  await assert.rejects((await join(world, 1, 5)).call("dig"));
+  await assert.rejects((await world.connect(2, { roles: ["gm"] })).call("meddle"));
+  const thrown = world.takeExceptions().join();
+  assert(thrown.includes("a zone can only read") && thrown.includes("cannot send"), thrown);
+  assert.equal(world.rows("den").length, 3);
+});"#;
+    let (has_passed, output) = run_with(more, tests, &[]);
+    assert!(has_passed, "{output}");
+}

@@ -41,6 +41,7 @@ mod resuming;
 mod rotating;
 mod runaway_scripts;
 mod rust_bindings;
+mod shared_tables;
 mod starting;
 mod status_check;
 mod syncs;

@@ -136,6 +136,10 @@ pub struct Timeline {
     pub conclusions: Vec<Conclusion>,
     /// The ordered messages that ran or were sent back: the sender, the receiver, and where that happened.
     pub ordered_taken: Vec<(RowId, RowId, LetterId, Position)>,
+    /// Each transaction that logged a version of the shared tables, and that version.
+    pub shared_versions: Vec<(Position, Position)>,
+    /// The transactions that wrote rows for an operator.
+    pub loads: Vec<Position>,
     /// For each transaction. Times are raised so that they never go back.
     stamps_and_times: Vec<(Stamp, Timestamp)>,
     by_row: Vec<(RowId, u32)>,

@@ -18,6 +18,8 @@ impl Timeline {
         let mut replay = Replay { timeline, resident: FastMap::default(), runs: Vec::new() };
         replay.begin(log);
         for (position, txn, story) in transactions(log) {
+            let version = story.reads.get(grid.shared_shard());
+            replay.timeline.shared_versions.extend(version.map(|version| (position, version)));
             replay.take(position, txn, story);
         }
         let Replay { mut timeline, runs, .. } = replay;
@@ -84,6 +86,7 @@ impl Replay {
             (Cause::Message { letter, .. }, Some(receipt)) => {
                 timeline.letters_taken.push((letter.id, receipt.from, position));
             }
+            (Cause::Load, _) if !txn.changes.is_empty() => timeline.loads.push(position),
             (Cause::Connect(row), _) => timeline.hooks.push(Hook { row, position, connects: true }),
             (Cause::Disconnect(row), _) => timeline.hooks.push(Hook { row, position, connects: false }),
             _ => {}

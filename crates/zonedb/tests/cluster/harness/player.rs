@@ -49,7 +49,7 @@ pub struct State {
     pub tamper: Option<Tampering>,
     /// It goes offline when it has had this many frames.
     pub leaves_after_frames: Option<usize>,
-    transcript: Transcript,
+    pub transcript: Transcript,
     started: Instant,
     line: Option<Line>,
     /// Open, and never read again.

@@ -92,9 +92,10 @@ impl Stage {
     pub async fn with(shape: Shape) -> Self {
         let (relays, grid) = (Relays::default(), shape.grid);
         let cluster = Cluster::start(Shape { relays: Some(relays.clone()), ..shape }).await;
-        let logs = grid.shards().map(|shard| ShardLog { shard, ..ShardLog::default() }).collect();
+        let map = cluster.operator.latest_map().await.unwrap();
+        let logs = map.shards().map(|shard| ShardLog { shard, ..ShardLog::default() }).collect();
         let logs = Arc::new(Mutex::new(logs));
-        let tail = cluster.operator.tail(grid.shards().map(|shard| (shard, TailFrom::After(Position(0)))));
+        let tail = cluster.operator.tail(map.shards().map(|shard| (shard, TailFrom::After(Position(0)))));
         tokio::spawn(record_logs(tail, logs.clone()));
         let (started, epoch) = (Instant::now(), Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap());
         let schema = cluster.game().schema.clone();
@@ -241,8 +242,9 @@ impl Stage {
         let clients = self.players.iter().map(Player::transcript).collect();
         let mut reached: Vec<_> =
             self.players.iter().flat_map(|player| player.state().seen.iter().collect::<Vec<_>>()).collect();
-        let mut pictures = vec![None; self.shape.grid.zone_count()];
-        let mut tail = self.operator.tail(self.shape.grid.shards().map(|shard| (shard, TailFrom::Picture)));
+        let mut pictures = vec![None; self.setting.shard_count()];
+        let shards = (0..pictures.len() as u16).map(ShardId);
+        let mut tail = self.operator.tail(shards.map(|shard| (shard, TailFrom::Picture)));
         while pictures.iter().any(Option::is_none) {
             let tailed = tokio::time::timeout(PATIENCE, tail.next()).await.expect("a picture comes");
             if let Tailed::Picture { shard, rows, outline } = tailed.unwrap() {

@@ -1,0 +1,112 @@
+//! Reading the shared tables, and making them equal to the contents of a file.
+
+use crate::{Error, Operator, PATIENCE, Result, Status};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_model::map::Holds;
+use zonedb_model::operator::{Order, Response};
+use zonedb_model::request::{Ask, Outcome};
+use zonedb_model::shared::{Contents, PageRequest, Upload};
+use zonedb_model::{Cells, NodeId, Peer, Position, RowId, Value};
+
+/// Each part is one transaction, during which its node runs no call.
+const PART_BYTES: usize = 128 << 10;
+const PAGE_WITHIN: Duration = Duration::from_secs(5);
+/// How often a change is worked out anew, because another got in first or the node that was being read has failed.
+const ATTEMPTS: usize = 8;
+
+/// What a change to the shared tables came to.
+pub struct Shared {
+    /// The version that has the change. Every node that answers has it too.
+    pub version: Position,
+    /// How many rows were created or changed.
+    pub written: usize,
+    pub deleted: usize,
+}
+
+impl Operator {
+    /// Makes each table of `contents` hold exactly its rows, in one version. Only the differences are sent, so this
+    /// may be done again safely.
+    pub async fn share(&self, contents: &Contents) -> Result<Shared> {
+        for _ in 0..ATTEMPTS {
+            let Some((base, rows)) = self.try_read_shared().await? else { continue };
+            let present = rows.iter().map(|(id, cells)| (*id, cells));
+            let edits = contents.edits_from(&self.latest_map().await?.game.schema, present);
+            let deleted = edits.iter().filter(|(_, cells)| cells.is_none()).count();
+            let written = edits.len() - deleted;
+            let parts = Upload::parts(zonedb_net::random(), base, edits, PART_BYTES);
+            if let Some(version) = self.upload(base, parts).await? {
+                self.wait_for_copies(version).await?;
+                return Ok(Shared { version, written, deleted });
+            }
+        }
+        Err(Error::Failed(format!("{}, {ATTEMPTS} times over: try again", Upload::CONFLICT)))
+    }
+
+    /// The rows of all the shared tables at one version, from the node that makes the versions. `None` if that node
+    /// stopped answering, or its copy was rebuilt.
+    async fn try_read_shared(&self) -> Result<Option<(Position, BTreeMap<RowId, Cells>)>> {
+        let source = |status: &Status| {
+            let writer = status.writer(status.map.shared_shard()?)?;
+            status.reports.get(&writer)?.shared_version.map(|_| writer)
+        };
+        let is_down = |status: &Status| {
+            source(status)
+                .is_none()
+                .then(|| "the shared shard has no writer: `zonedb status` says why".into())
+        };
+        let node = Peer::Node(source(&self.wait_until(PATIENCE, is_down).await?).expect("it is up"));
+        let (mut rows, mut wanted, mut horizon) = (BTreeMap::new(), PageRequest::default(), None);
+        loop {
+            let page = match self.hub.order(node, Order::ReadShared(wanted), PAGE_WITHIN).await {
+                Some(Response::Shared(Some(page)))
+                    if *horizon.get_or_insert(page.horizon) == page.horizon =>
+                {
+                    page
+                }
+                _ => return Ok(None),
+            };
+            for (_, (id, cells)) in page.edits {
+                _ = match cells {
+                    Some(cells) => rows.insert(id, cells),
+                    None => rows.remove(&id),
+                };
+            }
+            wanted.after = page.next;
+            if wanted.after.is_none() {
+                return Ok(Some((page.version.position, rows)));
+            }
+        }
+    }
+
+    /// Returns the version that has the parts, or `None` if `base` was not the latest.
+    async fn upload(&self, base: Position, parts: Vec<Upload>) -> Result<Option<Position>> {
+        let map = self.map().await?;
+        let shard = map.world.grid.shared_shard();
+        let (mut writer, mut version) = (map.placement(shard).writer, base);
+        for part in parts {
+            match self.ask_writer(shard, Ask::Upload(part), &mut writer).await? {
+                Outcome::Committed(Value::Int(position)) => version = Position(position as u64),
+                Outcome::Rejected(why) if why == Upload::CONFLICT => return Ok(None),
+                Outcome::Rejected(why) => return Err(Error::Failed(format!("nothing was changed: {why}"))),
+                _ => {}
+            }
+        }
+        Ok(Some(version))
+    }
+
+    async fn wait_for_copies(&self, version: Position) -> Result<()> {
+        let behind = |status: &Status| {
+            let has_zones =
+                |node: &NodeId| status.map.nodes.get(node).is_some_and(|it| it.holds != Holds::Directory);
+            let (node, _) = status
+                .reports
+                .iter()
+                .find(|(node, it)| has_zones(node) && it.shared_version < Some(version))?;
+            Some(format!(
+                "the shared tables are at version {version}, but node {node} does not have that yet"
+            ))
+        };
+        self.wait_until(PATIENCE, behind).await.map(drop)
+    }
+}

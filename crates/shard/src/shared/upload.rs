@@ -1,0 +1,119 @@
+//! A change to the shared tables that an operator sends in parts, and that may be far larger than a transaction.
+//!
+//! The shard stages the parts where no query or copy sees them. Once it has the last, it applies them by itself, one
+//! transaction each, and runs no logic meanwhile. Only the last of those makes a version. So the change takes effect
+//! whole or not at all, whenever the operator or the writer dies.
+
+use crate::draft::Effects;
+use crate::mail::Errand;
+use crate::shard::Held;
+use crate::state::{Note, State};
+use crate::transaction::Transaction;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use zonedb_model::log::Cause;
+use zonedb_model::request::{Answer, Decline, Outcome};
+use zonedb_model::schema::{self, Schema};
+use zonedb_model::shared::{RowEdit, Upload};
+use zonedb_model::{Cells, RowId, Value, rare};
+
+/// The latest upload that the shard has heard of.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UploadProgress {
+    job: u64,
+    /// How many of its parts have been taken.
+    parts: u32,
+}
+
+impl State {
+    /// Whether the rows are between two versions.
+    #[inline]
+    pub fn is_applying_upload(&self) -> bool {
+        matches!(self.books.errands.front().map(|errand| &**errand), Some(Errand::ApplyUpload { .. }))
+    }
+}
+
+impl Transaction<'_> {
+    /// Takes one part.
+    pub fn upload(mut self, schema: &Schema, upload: &Upload) -> Held {
+        let books = &self.state.books;
+        let taken = books.upload.filter(|progress| progress.job == upload.job).map_or(0, |it| it.parts);
+        let version = books.shared_version.position;
+        if self.state.is_applying_upload() {
+            return self.reply(Err(Decline::Early));
+        }
+        if upload.index < taken {
+            let (shard, position) = (self.state.id, self.state.position);
+            let outcome = Outcome::Committed(Value::Int(version.0 as i64));
+            return self.reply(Ok(Answer::Done { shard, position, outcome }));
+        }
+        if upload.index > taken || upload.base != version {
+            rare!("shard: an upload lost a race");
+            return self.answer(Cause::Upkeep, Outcome::Rejected(Upload::CONFLICT.into()));
+        }
+        if let Err(why) = self.check_upload(schema, upload) {
+            return self.answer(Cause::Upkeep, Outcome::Rejected(why));
+        }
+
+        if upload.index == 0 {
+            for index in self.state.books.staged.keys().copied().collect::<Vec<_>>() {
+                rare!("shard: an unfinished upload was discarded");
+                self.note(Note::Staged(index, None));
+            }
+        }
+        self.note(Note::Upload(Some(UploadProgress { job: upload.job, parts: taken + 1 })));
+        self.note(Note::Staged(upload.index, Some(upload.edits.as_slice().into())));
+        if !upload.is_last {
+            return self.answer(Cause::Upkeep, Outcome::Committed(Value::Null));
+        }
+        self.note(Note::ErrandAddedFirst(Arc::new(Errand::ApplyUpload { index: 0 })));
+        // The operator asks again, and is answered once every part has been applied.
+        Held { until: self.finish(Cause::Upkeep), result: Err(Decline::Early) }
+    }
+
+    fn check_upload(&self, schema: &Schema, upload: &Upload) -> Result<(), String> {
+        if !self.state.is_shared() || upload.index >= Upload::PARTS_MAX {
+            return Err(format!(
+                "only the shared shard takes uploads, of at most {} parts",
+                Upload::PARTS_MAX
+            ));
+        }
+        upload.edits.iter().try_for_each(|(id, cells): &RowEdit| {
+            let table = schema.table(id.table()).filter(|table| schema.is_shared(table.id));
+            let table = table.ok_or_else(|| format!("table number {} is not a shared table", id.table()))?;
+            let fault = |why| format!("{} {}: {why}", table.name, id.key());
+            if cells.is_some() && id.key().is_minted() && !self.state.rows.contains_key(id) {
+                return Err(fault("a chosen key must be below 2^52".into()));
+            }
+            cells.iter().try_for_each(|cells| schema::check(&table.columns, cells)).map_err(fault)
+        })
+    }
+
+    /// Runs an [`Errand::ApplyUpload`].
+    pub fn apply_upload(&mut self, schema: &Schema, index: u32) -> Cause {
+        let mut effects = Effects::default();
+        for (id, cells) in self.state.books.staged[&index].iter() {
+            effects.writes.insert(*id, cells.as_ref().map(|cells| self.replacing(schema, *id, cells)));
+            effects.timers.extend(cells.is_none().then(|| (*id, Vec::new())));
+        }
+        self.carry_out(effects.into(), schema);
+        self.note(Note::Staged(index, None));
+        if self.state.books.staged.is_empty() {
+            self.make_version();
+        } else {
+            rare!("shard: an upload is applied in steps");
+            self.note(Note::ErrandAddedFirst(Arc::new(Errand::ApplyUpload { index: index + 1 })));
+        }
+        Cause::Load
+    }
+
+    /// An update never takes a cell away, so a column that the new value leaves out is given its default.
+    fn replacing(&self, schema: &Schema, id: RowId, new: &Cells) -> Cells {
+        let Some(old) = self.state.rows.get(&id) else { return new.clone() };
+        let lacking = old.view().columns() & !new.view().columns();
+        let columns = schema.table(id.table()).into_iter().flat_map(|table| &table.columns);
+        let defaults =
+            columns.filter(|field| lacking.contains(field.id)).map(|field| (field.id, field.read(new)));
+        new.view().patch(Cells::new(defaults).view())
+    }
+}

@@ -1,0 +1,57 @@
+# Shared tables
+
+Every zone must read a catalogue of 50 MB or more without waiting, and designers must change it with no publish.
+
+## Where the rows live
+
+| Option | Why not |
+|---|---|
+| In the game's bundle, as JSON | Every change is a publish, and the bundle travels with the map to every process |
+| In the directory | The directory's state is small and goes to every gateway. Clients could not subscribe to it with the usual frames |
+| In one zone | Its stop would stall the streams that touch that zone, and its needs would tie other zones' streams to it |
+| In every zone's log | 50 MB for each zone and replica, and no single order of versions |
+| **In a shard of their own** | Chosen. It has the log, checkpoints, feeds, call records and mirrors of any shard |
+
+The shared shard exchanges no envelopes, so it needs no zone and no zone needs it. Any of its positions is consistent with any frontier. That is why a stream can keep its
+position there and go on while the shard is stopped. The price is that a call on a shared table cannot send messages. A zone reads the table in a tick instead.
+
+## How a zone reads them
+
+Each node keeps one copy in memory for all its zones. It is a persistent map, so a new version is built beside the old one and swapped in between two transactions.
+Nodes fetch changes from each other, not from the shard's feed. A restarted node therefore gets a copy while the shard is stopped, and a thousand nodes do not all read
+from three replicas. The sender keeps nothing for its readers: rows are paged in the order of their last changes.
+
+A zone's state records the latest version that it has used. A writer does not run on an older copy (D2), and an envelope waits until the receiver's copy has
+the sender's version (D3). The alternative was to log "adopt version N" in each zone and read only that version. Nodes would then keep old versions for idle zones, and each change would write to every zone.
+
+## A large change
+
+One transaction of 50 MB would be over the limit, and would hold its node for a second. So `zonedb share` sends the differences in parts of 128 KiB, which the shard stages. It
+applies them once it has the last, and only the final step makes a version. The change names the version that it was worked out from, and is worked out again if a call got in first.
+
+## Measurements
+
+The cluster test `fifty_megabytes_are_shared_under_calls_and_outlast_a_restart_of_everything` prints these. It has three nodes, nine zones, and 52,000 rows of 1 KB.
+It ran in a development build, on a host that was busy with other work.
+
+| | |
+|---|---|
+| `zonedb share` of all the rows, the first time | 9 s |
+| The same, with every row changed | 5 s |
+| One player's calls meanwhile: median, p99 and longest | 9 ms, 33 ms and 460 ms |
+| A node's resident memory afterwards, with a replica of the shared shard and its retained log | 480 MiB |
+| From a restart of every node to the first call that reads the table | 0.9 s |
+
+## What the simulator found
+
+`zonedb-sim --focus shared` found that the directory placed the shared shard on the first three nodes to report, which made it move several zones to restore the balance.
+It now waits until it has heard from every node, or for 5.5 s. The simulator finds three planted bugs, one for each of D1 to D3. It did not find a fourth, a stream that waits
+for the shared shard, in 2,000 seeds: its gateways nearly always have that mirror before the outage. A test on real processes covers that case.
+
+## Not covered
+
+- The copy is not on disk. After a restart of every node, no zone runs until the shared shard has a writer.
+- A subscriber sees a large change in steps, although zones see it whole.
+- A gateway that serves one query of a shared table mirrors that whole table, once for each of its threads.
+- A publish that adds an index to a shared table builds it in one go on each node.
+- `zonedb share` gives up after losing eight races with calls on shared tables.
