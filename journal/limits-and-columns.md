@@ -24,7 +24,7 @@ a mirror which no such query reads has no index, at the price of one `RefCell`. 
 **We guessed wrong about the changes beyond the cutoff.** The counted figure above is for one change. With 500 watchers on two real gateways and 5,000 new prices a second among 50,000 listings,
 both gateways were saturated at 3,700 changes a second, at 870 ns for each change and watcher. A query by owner followed every changed row through history, in case it was leaving the shard, and that is
 quadratic in a frame's changes. It now passes over a row whose changes are all unseen and all in the owner's shard. The same run then kept up, at 290 ns
-(a debug build at optimisation level 1, on a shared host). A frame of 4,000 such changes counts as 0.5 ms, where it was 7.3 ms.
+(a debug build at optimisation level 1, on a shared host), and a release build takes 210 ns. A frame of 4,000 such changes counts as 0.5 ms, where it was 7.3 ms.
 
 The scan always starts from the first row. Starting from the old cutoff would save up to K lookups, but needs a count of the client's rows that stays right while owned rows
 chase their owner between shards. We did not think 2.5 µs worth that.
