@@ -19,7 +19,7 @@ export const mine = query({ grade: Grade }, (q, { grade }) => q.from(hero).where
 "#;
 
 pub fn scenes() -> Vec<Scene> {
-    vec![structs_and_enums(), many_tables(), events()]
+    vec![structs_and_enums(), many_tables(), events(), shared_tables()]
 }
 
 fn cells(schema: &Schema, table: usize, row: &Json) -> Cells {
@@ -116,5 +116,23 @@ fn events() -> Scene {
     scene.frame(frame(&[(0, 3)], [section(1, false, &[first, second, step, third])]));
     // An event that comes twice is a violation, and is not heard again.
     scene.frame(frame(&[(0, 4)], [section(1, false, &[again])]));
+    scene
+}
+
+/// Their shard has the number after the last zone's, and a select of all their rows is sent as one of no keys.
+fn shared_tables() -> Scene {
+    let game = r#"import { query, shared, t } from "zonedb";
+        export const ware = shared({ id: t.key(), price: t.u8() });
+        export const shop = query({}, (q) => q.from(ware).all());"#;
+    let mut scene = Scene::of_game("shared tables", game);
+    let [old, new] = [2, 3].map(|price| cells(&scene.schema, 0, &json!({ "price": price })));
+    let id = RowId::new(TableId(0), Key(1));
+    scene.subscribe("shop", json!({}));
+    scene.frame(frame(&[(400, 1)], [section(1, true, &[Op::Enter { id, cells: old.view() }])]));
+    scene.frame(frame(
+        &[(400, 2)],
+        [section(1, false, &[Op::Update { at: at(400, 2), id, cells: new.view() }])],
+    ));
+    scene.step("closed").reconnect();
     scene
 }

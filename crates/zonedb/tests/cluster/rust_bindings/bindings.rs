@@ -55,6 +55,23 @@ impl Game {
         };
         self.0.subscribe_with("mine", typed::arguments(())?, listen).await.map(MineQuery)
     }
+
+    /// Returns once the result is whole.
+    pub async fn shop(&self) -> Result<ShopQuery, Error> {
+        self.0.subscribe("shop", typed::arguments(())?).await.map(ShopQuery)
+    }
+
+    /// The same, and `on_change` is told of each row of the snapshot, and of every change and event after it.
+    pub async fn shop_with(
+        &self,
+        mut on_change: impl FnMut(Result<ShopChange, typed::Outdated>) + Send + 'static,
+    ) -> Result<ShopQuery, Error> {
+        let listen = move |change: &zonedb_client::Change| match change.row().table() {
+            "ware" => on_change(typed::RowChange::of(change).map(ShopChange::Ware)),
+            _ => {}
+        };
+        self.0.subscribe_with("shop", typed::arguments(())?, listen).await.map(ShopQuery)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Copy, Eq, Hash, Serialize, Deserialize)]
@@ -134,6 +151,13 @@ pub struct ThingRow {
     pub order: Order,
 }
 
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(crate = "typed::serde")]
+pub struct WareRow {
+    pub id: typed::Key,
+    pub contents: Vec<Option_>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(crate = "typed::serde")]
 pub struct MoveArgs {
@@ -198,4 +222,18 @@ impl MineQuery {
 #[derive(Clone, Debug, PartialEq)]
 pub enum MineChange {
     Thing(typed::RowChange<ThingRow>),
+}
+
+/// A live result. Dropping it unsubscribes.
+pub struct ShopQuery(pub Subscription);
+
+impl ShopQuery {
+    pub fn ware(&self) -> typed::Table<'_, WareRow> {
+        typed::Table::new(&self.0, "ware")
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ShopChange {
+    Ware(typed::RowChange<WareRow>),
 }

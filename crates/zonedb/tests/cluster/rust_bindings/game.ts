@@ -1,6 +1,6 @@
 // A game with every type, and with names that Rust dislikes.
 
-import { call, event, query, t, table } from "zonedb";
+import { call, event, query, shared, t, table } from "zonedb";
 
 export const Grade = t.enum("poor", "unknown", "very-fine");
 export const Option = t.struct({ item: t.key(), grade: Grade.default("poor"), wear: t.float().optional() });
@@ -40,3 +40,6 @@ export const make = call(walker, awkward, (ctx, args) =>
   ctx.insert(thing, { at: { owner: ctx.caller }, ...args }),
 );
 export const mine = query({}, (q) => q.from(thing).ownedBy(walker, q.caller).orderBy("hitPoints", "desc"));
+
+export const ware = shared({ id: t.key(), contents: t.list(Option) });
+export const shop = query({}, (q) => q.from(ware).all());

@@ -121,3 +121,15 @@ async fn every_type_is_sent_and_read_and_old_bindings_outlast_a_publish() {
     let error = eventually("the hidden column to be missed", async || mine.thing().rows().err()).await;
     assert!(error.to_string().contains("generate them again"), "{error}");
 }
+
+#[tokio::test]
+async fn a_shared_table_of_structs_is_filled_from_a_file_and_read_whole() {
+    let (cluster, game) = start().await;
+    let file = json!({ "ware": [{ "id": 4, "contents": [{ "item": 7 }] }] });
+    std::fs::write(cluster.folder().join("wares.json"), file.to_string()).unwrap();
+    let output = cluster.cli(&["share", "wares.json"]).await;
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let shop = game.shop().await.unwrap();
+    let ware = eventually("the ware", async || shop.ware().get(Key(4)).unwrap()).await;
+    assert_eq!(ware.contents, [Option_ { item: Key(7), grade: Grade::Poor, wear: None }]);
+}
