@@ -25,8 +25,8 @@ export async function until<T>(what: string, check: () => T | Promise<T>): Promi
   throw new Error(`gave up waiting until ${what}`);
 }
 
-export function jwt(secret: string, sub: string): string {
-  const parts = [{ alg: "HS256" }, { sub, exp: Math.floor(Date.now() / 1000) + 3600 }];
+export function jwt(secret: string, sub: string, claims?: object): string {
+  const parts = [{ alg: "HS256" }, { ...claims, sub, exp: Math.floor(Date.now() / 1000) + 3600 }];
   const signed = parts.map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
   return `${signed}.${createHmac("sha256", secret).update(signed).digest("base64url")}`;
 }

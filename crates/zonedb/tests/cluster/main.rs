@@ -49,3 +49,4 @@ mod threads;
 mod ticks;
 mod trade;
 mod types;
+mod wolfmarch;

@@ -6,9 +6,11 @@ use serde_json::Value as Json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 use tokio::task::JoinHandle;
+use zonedb_checker::Event;
 use zonedb_model::schema::{Game, Schema};
-use zonedb_model::{CellsRef, ColumnSet, Grid, Key, RowId};
+use zonedb_model::{Cells, CellsRef, ColumnSet, Grid, Key, RowId};
 use zonedb_protocol::{Answer, SubscriptionId, json};
 
 /// How many turns every bot must take before a test goes on to its next fault.
@@ -23,9 +25,24 @@ pub struct Bot {
 
 impl Bot {
     pub async fn call(&self, name: &'static str, args: Json) -> Answer {
-        let params = &self.schema.call_named(name).expect("the game has this call").params;
-        let number = self.player.send((name, json::arguments(&self.schema, params, &args).unwrap()));
-        self.player.answer(number).await
+        self.player.answer(self.player.send((name, self.pack(name, &args)))).await
+    }
+
+    fn pack(&self, call: &str, args: &Json) -> Cells {
+        let params = &self.schema.call_named(call).expect("the game has this call").params;
+        json::arguments(&self.schema, params, args).unwrap()
+    }
+
+    /// Commits a call that kicks a player and keeps it out for the rest of the test, and tells the checker so.
+    pub async fn ban(&self, name: &'static str, args: Json, player: Key) {
+        let commits = async || {
+            let (number, sent) =
+                self.player.act(|core, now| (core.call(now, name, self.pack(name, &args)).unwrap(), now));
+            let ban = Duration::from_secs(3600);
+            self.player.state().transcript.push(sent, &Event::Kicks { number, player, ban });
+            matches!(self.player.answer(number).await, Answer::Committed { .. }).then_some(())
+        };
+        eventually("a ban to commit", commits).await;
     }
 
     /// Makes a call again for as long as it is refused, which means that it did nothing.

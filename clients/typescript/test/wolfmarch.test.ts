@@ -1,0 +1,101 @@
+// The example MMO in real Chromium, played through its page.
+
+import assert from "node:assert/strict";
+import { cpSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { Dev, jwt, screenshot } from "./dev.js";
+
+const GAME = "../../games/wolfmarch";
+
+async function submit(tab: Page, form: string, text: string): Promise<void> {
+  await tab.fill(`#${form} input`, text);
+  await tab.click(`#${form} button`);
+}
+
+const line = (tab: Page, list: string, text: string) => tab.locator(`#${list} li`, { hasText: text }).first();
+const press = (tab: Page, list: string, text: string, button: string) =>
+  line(tab, list, text).getByRole("button", { name: button }).click();
+const shows = (tab: Page, id: string, text: string) =>
+  tab.locator(`#${id}`).getByText(text, { exact: true }).waitFor();
+
+/** In a tab: where on the screen the nearest living wolf is, or else some place away from the town. */
+async function aimAtWolf(): Promise<{ x: number; y: number }> {
+  const { view, me } = await import("/session.js" as string);
+  const { at } = me();
+  const wolves = [...view.rows("wolf").values()].filter(({ hp }) => hp > 0);
+  const ways = wolves.map((wolf) => ({ x: wolf.at.x - at.x, y: wolf.at.y - at.y }));
+  const [way = { x: 1, y: 1 }] = ways.sort((a, b) => Math.hypot(a.x, a.y) - Math.hypot(b.x, b.y));
+  const scale = Math.min(12, 300 / Math.hypot(way.x, way.y));
+  return { x: innerWidth / 2 + way.x * scale, y: innerHeight / 2 + way.y * scale };
+}
+
+test("two players name themselves, trade, use the market, share a guild and fight, until one is banned", async (t) => {
+  const dev = new Dev(t);
+  cpSync(GAME, dev.folder, { recursive: true, filter: (path) => !path.includes("zonedb-data") });
+  await dev.start();
+  const bindings = [GAME, dev.folder].map((folder) => readFileSync(join(folder, "page/bindings.ts"), "utf8"));
+  assert.equal(bindings[0], bindings[1], "run `zonedb generate games/wolfmarch`");
+  const secret = readFileSync(join(dev.folder, "zonedb-data/config.toml"), "utf8").match(
+    /^jwt-secret = "(.*?)"/m,
+  )![1];
+  const origin = new URL(dev.links.open).origin;
+  const ada = await dev.tab(`${origin}/#jwt=${jwt(secret, "ada", { roles: ["gm"] })}`);
+  const bob = await dev.tab(origin);
+  for (const tab of [ada, bob]) await shows(tab, "gold", "100");
+
+  await submit(ada, "rename", "Ada");
+  await line(bob, "neighbours", "Ada").waitFor();
+  await submit(bob, "rename", "ADA");
+  await shows(bob, "notice", "that name is taken");
+  await submit(bob, "rename", "Bob");
+
+  await press(ada, "neighbours", "Bob", "Trade");
+  await press(ada, "bag", "Lantern", "Offer to Bob");
+  await press(bob, "offers", "Ada offers Lantern for 10 gold", "Accept");
+  await shows(ada, "gold", "110");
+  await shows(bob, "gold", "90");
+
+  for (const [tab, price] of [
+    [ada, "30"],
+    [bob, "20"],
+  ] as const) {
+    await tab.fill("#price", price);
+    await press(tab, "bag", "Knife", "Sell");
+  }
+  await line(ada, "market", "30 gold").waitFor();
+  await line(ada, "market", "20 gold").waitFor();
+  assert.deepEqual(await ada.locator("#market span").allTextContents(), [
+    "20 gold, from Bob",
+    "30 gold, from Ada",
+  ]);
+  await press(ada, "market", "from Bob", "Buy");
+  await line(ada, "bag", "Knife (8 damage)").waitFor();
+  await shows(bob, "gold", "110");
+
+  await submit(ada, "found", "Night Watch");
+  await press(ada, "neighbours", "Bob", "Invite");
+  await press(bob, "members", "Night Watch invites you", "Join");
+  await submit(bob, "say", "Wolves to the east!");
+  await line(ada, "chat", "Bob: Wolves to the east!").waitFor();
+
+  for (const started = Date.now(); (await ada.textContent("#kills")) === "0"; await ada.waitForTimeout(400)) {
+    assert.ok(Date.now() - started < 120_000, "gave up waiting until a wolf is slain");
+    const { x, y } = await ada.evaluate(aimAtWolf);
+    await ada.mouse.click(x, y);
+  }
+  await screenshot(ada, "wolfmarch");
+
+  await press(ada, "members", "Bob", "Expel");
+  await line(bob, "chat", "Wolves").waitFor({ state: "detached" });
+  await ada.evaluate(async () => {
+    const { db } = await import("/session.js" as string);
+    await db.call("walk", { to: { x: 128, y: 128 } });
+  });
+  await press(ada, "neighbours", "Bob", "Ban");
+  await shows(bob, "notice", "banned: a game master has sent you away");
+  assert.deepEqual(dev.pageErrors, []);
+  await bob.reload();
+  await shows(bob, "notice", "banned: a game master has sent you away");
+});

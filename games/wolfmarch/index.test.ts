@@ -1,0 +1,174 @@
+// Run these with `zonedb test games/wolfmarch`.
+
+import { assert, test, type World } from "zonedb/test";
+import type { Game, Tables } from "./page/bindings.js";
+import { distance, type Point, STARTING_GOLD } from "./shared/rules.js";
+
+/** Four zones, which meet in the town. */
+const MARCH = { zones: [2, 2] as [number, number], zoneSize: 50 };
+const TOWN = { x: 50, y: 50 };
+const [KNIFE, LANTERN] = [1, 2];
+
+async function enter(world: World, name: string, claims?: object) {
+  const db = await world.connect<Game>(name, claims);
+  const bag = db.subscribe("bag");
+  await db.call("rename", { name });
+  const row = () => world.row<Tables["player"]>("player", db.me)!;
+  const items = (kind: number) => [...bag.rows("item").values()].filter((item) => item.kind === kind);
+  const walk = async (to: Point) => {
+    await db.call("walk", { to });
+    await world.until(() => distance(row().at, to) < 0.01, 30_000);
+  };
+  await world.until(() => items(KNIFE).length);
+  return { db, row, items, walk };
+}
+
+/** Two players in the town, on either side of a border. */
+async function neighbours(world: World) {
+  const [ada, bob] = [await enter(world, "Ada"), await enter(world, "Bob")];
+  await Promise.all([ada.walk({ x: 46, y: 46 }), bob.walk({ x: 54, y: 54 })]);
+  return [ada, bob];
+}
+
+test("a name has one holder in the world, until that player takes another", MARCH, async (world) => {
+  const [ada, bob] = await neighbours(world);
+  const outcomes = await Promise.allSettled([ada, bob].map(({ db }) => db.call("rename", { name: "Wren" })));
+  assert.equal(outcomes.map(({ status }) => status).sort(), ["fulfilled", "rejected"]);
+  const [winner, loser] = ada.row().name === "Wren" ? [ada, bob] : [bob, ada];
+  const error = await assert.rejects(loser.db.call("rename", { name: "WREN" }), "that name is taken");
+  assert.equal(error.answer.outcome, "failed");
+  await winner.db.call("rename", { name: "Lark" });
+  await world.advance(100);
+  await loser.db.call("rename", { name: "Wren" });
+});
+
+test("a wolf smells a player over a border, and crosses it to bite", MARCH, async (world) => {
+  const ada = await enter(world, "Ada");
+  const view = ada.db.subscribe("view");
+  let bites = 0;
+  view.on("event", (_, blow) => (bites += Number(blow.onPlayer)));
+  await ada.walk({ x: 52, y: 37 });
+  world.load("wolf", [{ at: { x: 42, y: 37 }, den: { x: 42, y: 37 } }]);
+  const wolf = () => world.rows<Tables["wolf"]>("wolf").find(({ den }) => den.x === 42);
+  await world.until(() => wolf() && wolf()!.at.x > 50 && wolf()!.readyAt > 0 && bites > 0);
+  assert(ada.row().hp < 100);
+
+  await ada.walk(TOWN);
+  await world.until(() => distance(wolf()!.at, wolf()!.den) < 0.01);
+});
+
+test("a wolf robs whom it bites, and its killer gets the gold and some loot", MARCH, async (world) => {
+  const ada = await enter(world, "Ada");
+  const wolves = () => world.rows<Tables["wolf"]>("wolf");
+  const allGold = () => wolves().reduce((sum, { gold }) => sum + gold, ada.row().gold);
+  await ada.db.call("walk", { to: wolves().find(({ den }) => distance(den, TOWN) > 20)!.den });
+  const robber = await world.until(() => wolves().find(({ gold }) => gold));
+  await world.until(() => distance(ada.row().at, TOWN) === 0, 30_000);
+  await world.advance(10_000);
+  assert.equal([ada.row().hp, ada.row().gold, allGold()], [100, STARTING_GOLD - 17, STARTING_GOLD]);
+
+  await assert.rejects(ada.db.call("attack", { wolf: robber.id }), "out of reach");
+  const gm = await enter(world, "Gail", { roles: ["gm"] });
+  await gm.db.call("rebalance", { kind: KNIFE, damage: 200 });
+  await world.advance(1000);
+  await ada.db.call("walk", { to: robber.den });
+  await world.until(() => distance(world.row("wolf", robber.id).at, ada.row().at) < 2, 30_000);
+  assert.equal((await ada.db.call("attack", { wolf: robber.id })).value, true);
+  await ada.walk(TOWN);
+  assert.equal([world.row("wolf", robber.id).gold, allGold()], [0, STARTING_GOLD]);
+  assert.equal([ada.row().kills, world.rows("item").length], [1, 5]);
+});
+
+test("a trade over a border changes both sides, even through a restart", MARCH, async (world) => {
+  const [ada, bob] = await neighbours(world);
+  const offers = bob.db.subscribe("offers");
+  const goods = (gold: number, { id, kind }: { id: number; kind: number }) => ({
+    gold,
+    items: [{ id, kind }],
+  });
+  await ada.db.call("propose", {
+    to: bob.db.me,
+    gives: goods(0, ada.items(KNIFE)[0]),
+    wants: goods(25, bob.items(LANTERN)[0]),
+  });
+  const accepted = bob.db.call("accept", {
+    offer: await world.until(() => [...offers.rows("offer").keys()][0]),
+  });
+  await world.until(() => bob.row().gold < STARTING_GOLD);
+  world.restart();
+  await accepted;
+  await world.until(() => ada.items(LANTERN).length === 2 && bob.items(KNIFE).length === 2);
+  assert.equal([ada.row().gold, bob.row().gold], [125, 75]);
+});
+
+test("a trade changes neither side if the proposer has sold the item", MARCH, async (world) => {
+  const [ada, bob] = await neighbours(world);
+  const [offers, { id, kind }] = [bob.db.subscribe("offers"), ada.items(KNIFE)[0]];
+  const wants = { gold: 25, items: [{ id: bob.items(LANTERN)[0].id, kind: LANTERN }] };
+  await ada.db.call("propose", { to: bob.db.me, gives: { gold: 0, items: [{ id, kind }] }, wants });
+  await ada.db.call("sell", { item: id, price: 1 });
+  const offer = await world.until(() => [...offers.rows("offer").keys()][0]);
+  await assert.rejects(bob.db.call("accept", { offer }), "that item is not in the bag");
+  assert.equal([ada.row().gold, bob.row().gold], [100, 100]);
+  assert.equal(world.row("item", wants.items[0].id).inEscrow, false);
+});
+
+test("the market shows the cheapest first, and sells each listing once", MARCH, async (world) => {
+  const [ada, bob] = await neighbours(world);
+  const cyd = await enter(world, "Cyd");
+  const stall = ada.db.subscribe("cheapest", { kind: KNIFE, count: 2 });
+  const shows = (...prices: number[]) =>
+    world.until(() => String(stall.sorted("listing").map(({ price }) => price)) === String(prices));
+  for (const [{ db, items }, price] of [
+    [ada, 30],
+    [bob, 20],
+    [cyd, 10],
+  ] as const)
+    await db.call("sell", { item: items(KNIFE)[0].id, price });
+  await shows(10, 20);
+
+  const listing = stall.sorted("listing")[0].id;
+  await Promise.allSettled([ada, bob].map(({ db }) => db.call("buy", { listing, price: 10 })));
+  await shows(20, 30);
+  await world.until(() => cyd.row().gold === 110 && ada.items(KNIFE).length + bob.items(KNIFE).length === 1);
+  assert.equal(ada.row().gold + bob.row().gold, 190);
+  await assert.rejects(
+    cyd.db.call("withdraw", { listing: stall.sorted("listing")[0].id }),
+    "not your listing",
+  );
+});
+
+test("only a guild's members read its chat, and only while they are members", MARCH, async (world) => {
+  const [ada, bob] = await neighbours(world);
+  const [hall, chat, heard] = [bob.db.subscribe("hall"), bob.db.subscribe("chat"), [] as string[]];
+  chat.on("insert", (_, { text }) => heard.push(text));
+  const guild = (await ada.db.call("found", { name: "Night Watch" })).value as number;
+  await assert.rejects(bob.db.call("found", { name: "night watch" }), "that name is taken");
+  await world.until(() => ada.row().guild === guild);
+  await ada.db.call("say", { text: "welcome" });
+  await assert.rejects(bob.db.call("invite", { guild, who: bob.db.me }), "only the leader");
+  await world.advance(500);
+  assert.equal(heard, []);
+
+  await ada.db.call("invite", { guild, who: bob.db.me });
+  await bob.db.call("enrol", { invitation: await world.until(() => [...hall.rows("invitation").keys()][0]) });
+  await world.until(() => heard.length && hall.rows("player").get(ada.db.me)?.name === "Ada");
+
+  await ada.db.call("expel", { guild, who: bob.db.me });
+  await world.until(() => bob.row().guild === null);
+  await ada.db.call("say", { text: "he is gone" });
+  await world.advance(500);
+  assert.equal([heard, chat.rows("line").size, hall.rows("player").size], [["welcome"], 0, 0]);
+});
+
+test("only a game master bans, and the player stays out until pardoned", MARCH, async (world) => {
+  const [ada, gm] = [await enter(world, "Ada"), await enter(world, "Gail", { roles: ["gm"] })];
+  await assert.rejects(ada.db.call("ban", { who: gm.db.me, reason: "a coup" }), "gm");
+  let stopped = "";
+  ada.db.on("stopped", ({ message }) => (stopped = message));
+  await gm.db.call("ban", { who: ada.db.me, reason: "a coup" });
+  await world.until(() => stopped === "banned: a coup", 1000);
+  await assert.rejects(world.connect("Ada"), "banned: a coup");
+  await gm.db.call("pardon", { who: ada.db.me });
+  await world.connect("Ada");
+});
