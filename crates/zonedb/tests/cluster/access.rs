@@ -14,6 +14,9 @@ use zonedb_script::Sources;
 
 const MORE_CALLS: &str = r#"
 export const boot = call(player, { who: t.key() }, (ctx) => ctx.kick("idle")).addressedTo("who");
+export const shove = call(player, { who: t.key(), to: t.point() }, (ctx, { to }) => {
+  ctx.update(player, ctx.key, { at: to });
+}).addressedTo("who");
 export const boot_in_vain = call(player, {}, (ctx) => {
   ctx.kick("in vain");
   ctx.reject("no");
@@ -223,18 +226,24 @@ async fn a_publish_that_adds_the_hook_applies_it_to_those_who_are_connected() {
     other.call("whoami", json!({})).await.unwrap();
 }
 
+/// A gateway may run `onAdmit` again at any time, which would also end the connection. Those requests are lost here,
+/// so that only the kick can.
 #[tokio::test]
 async fn a_kick_that_no_gateway_has_heard_of_outlives_its_writer_and_a_move_of_its_row() {
     let relays = Relays::default();
-    let mut cluster = Cluster::start(Shape { relays: Some(relays.clone()), ..shape() }).await;
-    let player = Watched::connect(cluster.client_builder(Key(7))).await;
+    let mut cluster = Cluster::start(Shape { relays: Some(relays.clone()), edges: 0, ..shape() }).await;
+    let (mut player, _) = Wire::greet(&cluster.gateways[0], hello(cluster.jwt(Key(7)))).await.unwrap();
+    let master = client(&cluster, 1, json!({ "roles": ["gm"] })).await;
+    relays.hold(Hold::ConnectNotices);
     relays.hold(Hold::Kicks);
-    ban(&cluster, 7).await;
-    player.client.call("walk", json!({ "to": { "x": 150, "y": 10 } })).await.unwrap();
-    let landed = player.client.call("whoami", json!({})).await.unwrap();
-    assert_eq!(landed.shard, ShardId(1));
-    let writer = cluster.writer(landed.shard).await;
+    master.call("ban", json!({ "who": 7, "reason": "spam" })).await.unwrap();
+    let shove = || master.call("shove", json!({ "who": 7, "to": { "x": 150, "y": 10 } }));
+    assert_eq!((shove().await.unwrap().shard, shove().await.unwrap().shard), (ShardId(0), ShardId(1)));
+    let writer = cluster.writer(ShardId(1)).await;
     cluster.nodes[writer].kill();
-    relays.release();
-    player.assert_forbidden("banned: spam").await;
+    relays.release_only(Hold::Kicks);
+    assert_eq!(player.goodbye().await, ErrorCode::Forbidden);
+    let kicks =
+        async || cluster.gateways[0].metric("gateway_kicks_total").await.filter(|kicks| *kicks == 1.0);
+    eventually("the kick to be counted", kicks).await;
 }

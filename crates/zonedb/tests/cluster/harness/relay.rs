@@ -55,6 +55,10 @@ impl Relays {
         self.holds.lock().unwrap().push(hold);
     }
 
+    pub fn release_only(&self, hold: Hold) {
+        self.holds.lock().unwrap().retain(|other| *other != hold);
+    }
+
     pub fn release(&self) {
         self.holds.lock().unwrap().clear();
     }
