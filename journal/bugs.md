@@ -246,3 +246,5 @@
 | An edge closed a player that waited behind others at a starved gateway, although another gateway could have had the player's shard confirm it (L4) | The simulator, seed 21882 | `a_player_whose_new_gateway_does_not_welcome_it_is_tried_on_another_before_it_is_closed` |
 | A gateway that took over a dead one's clients rationed their calls as if they were a flood, and refused 25,000 in seven seconds | `power_cuts.toml` | `the_clients_of_a_failed_gateway_bring_their_share_of_calls_with_them` |
 | A connection whose lease was about to expire still started calls, and was then handed over with them under way (C8) | The simulator, seeds 26140, 37989, 51188 and 79147 | Only the simulator's check of C8 |
+| A backup agent whose buffer was under 32 MiB copied only one buffer of logs for each survey, since it waited for the next survey to store them. It never caught up with a backlog | The simulator, seed 83 of `--focus backup` at the time | `a_backlog_of_a_hundred_buffers_is_copied_as_fast_as_the_store_takes_it` |
+| `zonedb backup verify` took objects that expired while it ran for damage | Reading it against the retention | `what_expires_during_a_verification_is_not_taken_for_damage` |

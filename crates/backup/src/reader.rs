@@ -65,7 +65,7 @@ impl<'a> Backup<'a> {
         let Some(cluster) = cluster else { return Ok(None) };
         let newest = newest.filter(|(its, _)| *its == cluster).map(|(_, number)| number);
         let mut backup = Self { store, cluster, first: 0, last: listed.max(newest) };
-        backup.first = backup.read(format::OLDEST)?.unwrap_or(0);
+        backup.first = backup.first_unexpired()?;
         Ok(Some(backup))
     }
 
@@ -123,6 +123,11 @@ impl<'a> Backup<'a> {
             if cluster == self.cluster { Ok(value) } else { Err(Defect::Foreign(cluster)) }
         };
         Ok(fetch(self.store, name)?.and_then(own))
+    }
+
+    /// The first segment that has not expired by now.
+    pub(crate) fn first_unexpired(&self) -> Result<u64> {
+        Ok(self.read(format::OLDEST)?.unwrap_or(0))
     }
 
     /// The catalog of the last intact segment from `low` to `high`, with that segment's number.

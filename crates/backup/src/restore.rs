@@ -47,6 +47,8 @@ impl Restored {
     /// Turns the first map of an empty world into the first map of this one.
     pub fn complete_map(&self, map: &mut Map) {
         (map.game_version, map.game) = (self.game_version, self.game.clone().into());
+        // The shared shard, if there is one, begins beside the first zone.
+        map.placements.resize(self.shards.len(), map.placements[0].clone());
         // At version 1 the founders of a shard would begin it empty if none of them had its state.
         map.version = 2;
     }
@@ -124,7 +126,10 @@ impl Backup<'_> {
                         Some(Failure::Flaw(why, _)) => vec![format!("{why}, so an older snapshot was used")],
                         _ => Vec::new(),
                     };
-                    let shards = replay.shards;
+                    let mut shards = replay.shards;
+                    if !game.schema.shared_tables().is_empty() && shards.len() == world.grid.zone_count() {
+                        shards.push(Shard::new(world.grid.shared_shard(), world.grid));
+                    }
                     return Ok(Restored { world, time: point.time, game_version, game, shards, warnings });
                 }
                 Err(flaw @ Failure::Flaw(_, Culprit::Base(_))) => _ = failure.get_or_insert(flaw),

@@ -37,7 +37,12 @@ impl Backup<'_> {
         self.last.into_iter().try_for_each(|last| note(self.segment(last).map(drop)))?;
         let mut next = self.catalog()?.and_then(|catalog| catalog.newest);
         while let Some(last) = next {
-            note(self.verify_base(&last).map(|(found, count)| {
+            let attempt = self.verify_base(&last);
+            // An agent deletes what expires meanwhile. That is older than all which has been verified so far.
+            if attempt.is_err() && last.first_segment < self.first_unexpired()? {
+                break;
+            }
+            note(attempt.map(|(found, count)| {
                 moments.extend(found.into_iter().rev());
                 rows.get_or_insert(count);
             }))?;

@@ -4,6 +4,8 @@
 
 use bytes::Bytes;
 use std::path::Path;
+use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
+use std::time::Duration;
 use zonedb_backup::{Backup, Error, MemoryStore, Restored, Store, Target};
 use zonedb_model::{Position, Timestamp};
 use zonedb_shard::Shard;
@@ -128,5 +130,47 @@ fn each_restore_mints_keys_that_no_earlier_one_can_have() {
         assert!(backup.reserve_keys(number, restored.time).is_err());
         assert!(restored.shards.iter().all(|shard| shard.minted() >= last + (1 << 28)));
         last = restored.shards[0].minted();
+    }
+}
+
+/// A store in which old points expire just before a given read.
+struct Expiring {
+    store: MemoryStore,
+    reads_left: AtomicIsize,
+}
+
+impl Store for Expiring {
+    fn get(&self, name: &str) -> Result<Option<Bytes>, Error> {
+        if self.reads_left.fetch_sub(1, Relaxed) == 0 {
+            assert!(Backup::open(&self.store)?.prune(Duration::from_millis(1))? > 0);
+        }
+        self.store.get(name)
+    }
+
+    fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        self.store.put(name, bytes)
+    }
+
+    fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Error> {
+        self.store.create(name, bytes)
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>, Error> {
+        self.store.list(folder)
+    }
+
+    fn delete(&self, names: Vec<String>) -> Result<(), Error> {
+        self.store.delete(names)
+    }
+}
+
+#[test]
+fn what_expires_during_a_verification_is_not_taken_for_damage() {
+    for reads in 0.. {
+        let store = Expiring { store: golden(), reads_left: reads.into() };
+        Backup::open(&store).unwrap().verify().unwrap_or_else(|why| panic!("after {reads} reads: {why}"));
+        if store.reads_left.into_inner() >= 0 {
+            return assert!(reads > 20);
+        }
     }
 }

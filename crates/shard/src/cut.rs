@@ -4,7 +4,7 @@
 //! acknowledged, and logs no dependency for that, so both ends of each queue are compared here.
 
 use crate::{Envelope, Shard};
-use zonedb_model::{Position, Row, Seq, ShardId, Stamp};
+use zonedb_model::{FastMap, Position, Row, Seq, ShardId, Stamp};
 
 /// How far another shard must have come, in any world that contains this shard's present state.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -25,7 +25,9 @@ impl Shard {
         let sent = state.inbox.iter().map(|(from, ack)| (*from, Dependency::Sent(ack.seq)));
         let outbox = state.books.outbox.iter();
         let received = outbox.map(|(to, queue)| (*to, Dependency::Received(queue.last_removed())));
-        reached.chain(sent).chain(received).collect()
+        let shared = Some(self.shared_version()).filter(|version| *version > Position(0));
+        let shared = shared.map(|version| (state.grid.shared_shard(), Dependency::Reached(version)));
+        reached.chain(shared).chain(sent).chain(received).collect()
     }
 
     /// Whether this shard meets a dependency that `dependent` has on it. Once it does, it always will.
@@ -46,7 +48,13 @@ impl Shard {
                 queue.after(shards.get(usize::from(to.0)).map_or(Seq(0), |to| to.state().received(state.id)))
             });
             let moving = under_way.flat_map(Envelope::transits).map(|transit| transit.row);
-            state.rows.iter().map(|(&id, cells)| Row { id, cells: cells.clone() }).chain(moving)
+            // The shared shard may be half way through a change, which it would finish before anyone saw its rows.
+            let parts = state.books.staged.values().filter(|_| state.is_applying_upload());
+            let edits: FastMap<_, _> = parts.flat_map(|part| part.iter().cloned()).collect();
+            let edited: Vec<_> =
+                edits.iter().filter_map(|(&id, cells)| Some(Row { id, cells: cells.clone()? })).collect();
+            let kept = state.rows.iter().filter(move |(id, _)| !edits.contains_key(id));
+            kept.map(|(&id, cells)| Row { id, cells: cells.clone() }).chain(edited).chain(moving)
         })
     }
 

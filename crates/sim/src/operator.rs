@@ -49,7 +49,7 @@ impl Operator {
     /// One that founds a restored world, and waits until each of its shards takes a write.
     pub fn restoring(map: Map) -> Self {
         let write = |shard| Task::Ask(shard, Ask::Load(Load { id: map.world.history.0, rows: Vec::new() }));
-        let steps = vec![map.world.grid.shards().map(write).collect()];
+        let steps = vec![map.shards().map(write).collect()];
         Self { tasks: BTreeMap::new(), tickets: 0, first_map: Box::new(map), steps, parts: VecDeque::new() }
     }
 

@@ -78,6 +78,10 @@ impl Sim {
             if last.and_then(Result::ok).is_some_and(|story| story.time > time + self.scenario.clock_error) {
                 return Err(format!("the cut has {id}@{cut}, which came later"));
             }
+            let shared = restored.shards.get(restored.world.grid.zone_count());
+            if shard.shared_version() > shared.map(|shared| shared.shared_version()).unwrap_or_default() {
+                return Err(format!("shard {id} has used later shared tables than the cut's"));
+            }
             if shard.game_version() > restored.game_version {
                 return Err(format!("shard {id} has used a later game than the cut's"));
             }

@@ -112,6 +112,8 @@ impl Scenario {
             Some(Focus::Kicks) => Edition::Guarded,
             Some(Focus::Shared) => Edition::Sharing,
             Some(Focus::Moves) if dice.chance(0.3) => Edition::Driftmere,
+            Some(Focus::Backup) if dice.chance(0.2) => Edition::Ticking,
+            Some(Focus::Backup) if dice.chance(0.3) => Edition::Sharing,
             Some(Focus::Backup) | None if dice.chance(0.7) => Edition::Driftmere,
             _ => Edition::Extended,
         };

@@ -6,6 +6,8 @@
 mod bases;
 mod logs;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod upload;
 
 pub use upload::Upload;
@@ -219,7 +221,9 @@ impl Agent {
         self.conclude_survey();
         self.seal_points();
         let is_survey_due = self.survey.is_none() && now >= self.next_survey;
-        if self.log_bytes >= SEGMENT_BYTES || is_survey_due && !self.logs.is_empty() {
+        // Otherwise a small buffer would fill with logs that are not yet on their way to the store.
+        let is_full = self.log_bytes >= SEGMENT_BYTES.min(self.settings.buffer_bytes / 4);
+        if is_full || is_survey_due && !self.logs.is_empty() {
             self.seal(None);
         }
         if is_survey_due {

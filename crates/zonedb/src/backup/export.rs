@@ -5,10 +5,11 @@
 use super::driver::Driver;
 use super::{When, blocking, store};
 use crate::access::Access;
+use crate::project::SHARED_TABLES;
 use anyhow::{Context, Result, bail, ensure};
-use serde_json::json;
+use serde_json::{Map, Value as Json, json};
 use std::fs::{self, File};
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -25,6 +26,7 @@ const FORMAT: &str = "\
 It writes FOLDER/TABLE.jsonl for each table, with a line for each row in the order of the keys. `zonedb load` takes
 such a file back, with the same keys. DuckDB reads it too:
   SELECT sum(row.gold) FROM 'FOLDER/player.jsonl'
+Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
 All the tables are of one moment. Timers, and messages that were under way at that moment, are not exported.";
 
 #[derive(clap::Args)]
@@ -97,27 +99,45 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
         rows.get_mut(usize::from(row.id.table().0)).context("a row is of no table in the game")?.push(row);
     }
     fs::create_dir_all(folder).with_context(|| format!("cannot make the folder {}", folder.display()))?;
-    let mut count = 0;
+    let (mut count, mut shared) = (0, Map::new());
     for table in stored().filter(|table| names.is_empty() || names.contains(&table.name)) {
         let (rows, path) = (&mut rows[usize::from(table.id.0)], folder.join(format!("{}.jsonl", table.name)));
         rows.sort_unstable_by_key(|row| row.id);
         write_table(schema, table, rows, &path)
             .with_context(|| format!("cannot write {}", path.display()))?;
         count += rows.len();
+        if schema.is_shared(table.id) {
+            shared.insert(table.name.clone(), rows.iter().map(|row| whole_row(schema, table, row)).collect());
+        }
+    }
+    if !shared.is_empty() {
+        let path = folder.join(SHARED_TABLES);
+        let written = write_file(&path, |out| Ok(serde_json::to_writer_pretty(out, &shared)?));
+        written.with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(count)
 }
 
-/// The file appears only once it is whole.
-fn write_table(schema: &Schema, table: &Table, rows: &[Row], path: &Path) -> std::io::Result<()> {
-    let (unfinished, name) = (path.with_extension("unfinished"), json!(table.name).to_string());
+/// The row with its key and every column, also those that have their defaults.
+fn whole_row(schema: &Schema, table: &Table, row: &Row) -> Json {
     let columns = table.columns.iter().fold(ColumnSet::NONE, |all, column| all | ColumnSet::of(column.id));
+    Json::Object(row_to_json(schema, row.id, row.cells.view(), columns))
+}
+
+fn write_table(schema: &Schema, table: &Table, rows: &[Row], path: &Path) -> io::Result<()> {
+    let name = json!(table.name).to_string();
+    write_file(path, |out| {
+        rows.iter().try_for_each(|row| {
+            writeln!(out, r#"{{"table":{name},"row":{}}}"#, whole_row(schema, table, row))
+        })
+    })
+}
+
+/// The file appears only once it is whole.
+fn write_file(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) -> io::Result<()> {
+    let unfinished = path.with_extension("unfinished");
     let mut out = BufWriter::new(File::create(&unfinished)?);
-    for row in rows {
-        write!(out, r#"{{"table":{name},"row":"#)?;
-        serde_json::to_writer(&mut out, &row_to_json(schema, row.id, row.cells.view(), columns))?;
-        writeln!(out, "}}")?;
-    }
+    write(&mut out)?;
     out.into_inner()?.sync_all()?;
     fs::rename(unfinished, path)
 }

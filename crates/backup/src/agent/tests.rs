@@ -1,0 +1,123 @@
+//! The agent against three scripted nodes that hold one shard.
+
+use super::*;
+use crate::{Backup, MemoryStore};
+use zonedb_model::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey};
+use zonedb_model::map::{Holds, Member, Placement, World};
+use zonedb_model::{Grid, HistoryId, ReplicaId, Stamp};
+
+const WRITER: NodeId = NodeId(1);
+const PAGE_BYTES: usize = 1000;
+
+struct Rig {
+    agent: Agent,
+    store: MemoryStore,
+    now: Moment,
+    /// How many transactions the shard has, each of which fills a page, and how many of them it has trimmed.
+    committed: u64,
+    trimmed: u64,
+}
+
+fn tip(position: u64) -> Tip {
+    Tip::new(Position(position), Stamp(position))
+}
+
+impl Rig {
+    /// It returns once there is a restore point.
+    fn new(settings: Settings) -> Self {
+        let grid = Grid { columns: 1, rows: 1, zone_mm: 1000 };
+        let world = World { history: HistoryId(1), grid, replicas: 3, retention: Duration::from_secs(60) };
+        let placement =
+            Placement { replicas: Vec::new(), leaving: Vec::new(), newest: ReplicaId(3), writer: WRITER };
+        let store = MemoryStore::default();
+        let resumption = Backup::resume(&store, &world).unwrap();
+        let map = Map {
+            version: 1,
+            world,
+            nodes: (1..=3).map(|id| (NodeId(id), Member::new("", "", Holds::Both))).collect(),
+            gateways: BTreeMap::new(),
+            directory: placement.clone(),
+            placements: vec![placement],
+            regions: BTreeMap::new(),
+            game_version: 0,
+            game: Arc::default(),
+        };
+        let agent = Agent::new(settings, map, resumption, Moment(0), 0);
+        let mut rig = Self { agent, store, now: Moment(0), committed: 0, trimmed: 0 };
+        assert!(rig.catches_up_within(Duration::from_secs(5)));
+        rig
+    }
+
+    fn answer(&self, node: NodeId, message: Message) -> Message {
+        let Message::Order { ticket, order: Order::Backup(order) } = message else {
+            return Message::Map(MapUpdate::Whole(self.agent.map().clone().into()));
+        };
+        let response = match order {
+            BackupOrder::Survey(_) => {
+                let quorums = Vec::from_iter((node == WRITER).then(|| [1, 2, 3].map(NodeId).to_vec()));
+                let replica = ReplicaSurvey {
+                    shard: ShardId(0),
+                    term: 1,
+                    committed: Position(self.committed),
+                    quorums,
+                };
+                BackupResponse::Survey(Survey {
+                    map_version: 1,
+                    replicas: vec![replica],
+                    ..Survey::default()
+                })
+            }
+            BackupOrder::ReadLogs(tips) => {
+                let page = match tips[0].1.position.0 {
+                    at if at < self.trimmed => LogPage::Lost,
+                    at => LogPage::Batches { batches: vec![0; PAGE_BYTES].into(), tip: tip(at + 1) },
+                };
+                BackupResponse::Logs(vec![(ShardId(0), page)])
+            }
+            _ => {
+                let piece = Piece::of(&Bytes::new(), 0, 0);
+                BackupResponse::Snapshot(SnapshotPage::Piece { id: 1, tip: tip(self.committed), piece })
+            }
+        };
+        Message::Response { ticket, response: Response::Backup(response) }
+    }
+
+    /// Whether the present becomes restorable. Every answer and every upload takes a millisecond.
+    fn catches_up_within(&mut self, limit: Duration) -> bool {
+        let began = self.now;
+        while self.now - began < limit {
+            self.now = self.now + Duration::from_millis(1);
+            self.agent.poll(self.now, Timestamp(self.now.0));
+            for effect in self.agent.effects().collect::<Vec<_>>() {
+                match effect {
+                    Effect::Send(node, message) => {
+                        let answer = self.answer(node, message);
+                        self.agent.on_message(self.now, Peer::Node(node), answer);
+                    }
+                    Effect::Upload(upload) => {
+                        upload.store(&self.store).unwrap();
+                        self.agent.on_uploaded(upload);
+                    }
+                }
+            }
+            if self.agent.status().newest > Some(Timestamp(began.0)) {
+                return true;
+            }
+        }
+        false
+    }
+}
+
+#[test]
+fn a_backlog_of_a_hundred_buffers_is_copied_as_fast_as_the_store_takes_it() {
+    let mut rig = Rig::new(Settings { buffer_bytes: 10 * PAGE_BYTES, ..Settings::default() });
+    rig.committed = 1000;
+    assert!(rig.catches_up_within(Duration::from_secs(10)));
+}
+
+#[test]
+fn frequent_surveys_do_not_keep_it_from_finding_that_every_replica_has_trimmed_its_log() {
+    let mut rig = Rig::new(Settings { interval: RETRY_AFTER, ..Settings::default() });
+    (rig.committed, rig.trimmed) = (10, 5);
+    assert!(rig.catches_up_within(Duration::from_secs(1)));
+}

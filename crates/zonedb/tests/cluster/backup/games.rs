@@ -1,0 +1,105 @@
+//! What a game's own features do in a restored world.
+
+use super::{Store, backed_up_past, now, stdout};
+use crate::harness::{Cluster, Shape, eventually, take_turn};
+use serde_json::{Value as Json, json};
+use zonedb_backup::show_time;
+use zonedb_model::Key;
+use zonedb_script::Sources;
+
+const GAME: &str = r#"
+import { call, everyZone, handler, onConnect, onDisconnect, onZoneStart, t, table } from "zonedb";
+export const player = table({ id: t.key(), online: t.bool(), rung: t.u32().default(0) });
+export const well = table({ id: t.key(), at: t.position(), drops: t.u32() });
+export const dig = onZoneStart((ctx) => ctx.insert(well, { at: ctx.zone.centre, drops: 0 }));
+export const drip = everyZone(100, (ctx) => {
+  for (const one of ctx.all(well)) ctx.update(well, one.id, { drops: one.drops + 1 });
+});
+export const hello = onConnect(player, (ctx) => ctx.insert(player, { id: ctx.key, online: true }));
+export const bye = onDisconnect(player, (ctx) => ctx.update(player, ctx.key, { online: false }));
+export const ring = handler({}, (ctx) => ctx.update(player, ctx.key, { rung: ctx.get(player, ctx.key).rung + 1 }));
+export const wind = call(player, {}, (ctx) => ctx.setTimer(player, ctx.caller, ring, 5000));
+"#;
+
+async fn rows(cluster: &Cluster, table: &str) -> Vec<Json> {
+    stdout(cluster.cli(&["export", "tables", "--tables", table]).await);
+    let text = std::fs::read_to_string(cluster.folder().join(format!("tables/{table}.jsonl"))).unwrap();
+    text.lines().map(|line| serde_json::from_str::<Json>(line).unwrap()["row"].take()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ticks_and_timers_go_on_no_zone_starts_again_and_those_who_were_online_go_offline() {
+    let _turn = take_turn().await;
+    let game = Some(zonedb_script::compile(&Sources::single(GAME), None).unwrap());
+    let (old, store) =
+        (Cluster::start_out_of_turn(Shape { game, ..Shape::default() }).await, Store::in_folder());
+    let mut agent = store.agent(&old);
+    agent.start();
+    let player = old.client(Key(1)).await;
+    player.call("wind", json!({})).await.unwrap();
+    backed_up_past(&old, backed_up_past(&old, now()).await).await;
+    agent.kill();
+    drop(old);
+
+    let (mut new, _) = store.restore(Shape { nodes: 4, ..Shape::default() }, &[]).await;
+    new.add_gateway().start();
+    let before = rows(&new, "well").await;
+    let is_over = async || {
+        (rows(&new, "player").await == [json!({ "id": 1, "online": false, "rung": 1 })]).then_some(())
+    };
+    eventually("the timer and onDisconnect", is_over).await;
+    let after = rows(&new, "well").await;
+    assert_eq!((before.len(), after.len()), (4, 4));
+    assert!(
+        before.iter().zip(&after).all(|(before, after)| before["drops"].as_u64() < after["drops"].as_u64())
+    );
+}
+
+const PRICES: &str = r#"
+import { shared } from "zonedb";
+export const price = shared({ id: t.key(), gold: t.u32() });
+export const quote = call(player, {}, (ctx) => ctx.get(price, 1).gold);
+"#;
+
+async fn share_price(cluster: &Cluster, gold: u32) {
+    let prices = json!({ "price": [{ "id": 1, "gold": gold }] });
+    std::fs::write(cluster.folder().join("shared-tables.json"), prices.to_string()).unwrap();
+    stdout(cluster.cli(&["share"]).await);
+}
+
+async fn quotes(cluster: &Cluster, key: u64, gold: f64) {
+    let player = cluster.client(Key(key)).await;
+    let quote = async || player.call("quote", json!({})).await.ok()?.value.as_number();
+    eventually("the price", async || quote().await.filter(|quoted| *quoted == gold)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shared_tables_that_were_added_during_the_backup_are_restored_and_exported() {
+    let _turn = take_turn().await;
+    let game = Some(zonedb_script::compile(&Sources::single(GAME), None).unwrap());
+    let (old, store) =
+        (Cluster::start_out_of_turn(Shape { game, ..Shape::default() }).await, Store::in_folder());
+    let mut agent = store.agent(&old);
+    agent.start();
+    backed_up_past(&old, now()).await;
+    std::fs::write(old.folder().join("index.ts"), [GAME, PRICES].concat()).unwrap();
+    stdout(old.cli(&["publish"]).await);
+    share_price(&old, 5).await;
+    quotes(&old, 1, 5.0).await;
+    let cheap = show_time(backed_up_past(&old, backed_up_past(&old, now()).await).await);
+    share_price(&old, 900).await;
+    backed_up_past(&old, backed_up_past(&old, now()).await).await;
+    agent.kill();
+    assert!(stdout(old.cli(&["commands"]).await).contains("  share  "));
+    drop(old);
+    store.verify().await;
+
+    let (mut new, _) = store.restore(Shape { nodes: 5, ..Shape::default() }, &[]).await;
+    new.add_gateway().start();
+    new.wait_ready().await;
+    quotes(&new, 2, 900.0).await;
+    let past = new.folder().join("past");
+    stdout(store.cli(None, &["export", past.to_str().unwrap(), "--at", &cheap]).await);
+    stdout(new.cli(&["share", "past/shared-tables.json"]).await);
+    quotes(&new, 3, 5.0).await;
+}
