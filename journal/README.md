@@ -41,6 +41,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
   The record does not show whether that was the cause ([independent-audit.md](independent-audit.md#four-checks-that-had-become-too-loose)).
 - The independent audit has not passed in one full run through edges: its runs so far were on a busy host, and some waits were too long. It does not reach load balancers, public keys, `stop-waiting` or clocks that are far ahead: see [its README](../audit/README.md).
   It meets a row that is full of leases only by chance.
+- An exchange of requests has no timeout, and a client is told *unknown* after 30 s. If a game's `.replied()` fails, the two sides can disagree until an operator acts on the dead letter ([requests-and-replies.md](requests-and-replies.md#not-covered)).
 - The C# client has not been run in Unity, Godot or .NET, and Mono's TLS makes garbage for it ([csharp-client.md](csharp-client.md#not-covered)).
 
 ### Speed

@@ -3,6 +3,7 @@
 use crate::harness::relay::Hold;
 use crate::harness::stage::{A, B, Stage, at, inventory, key, request, teleport};
 use crate::harness::{Cluster, GOLD, Player, Shape, eventually};
+use crate::http_calls::{headers, post};
 use zonedb_client::{Error, json};
 use zonedb_model::log::Change;
 use zonedb_model::{ColumnId, Key, Value};
@@ -121,4 +122,24 @@ async fn two_thousand_messages_keep_their_order_while_both_rows_move_and_a_node_
     }
     let counts = stage.finish().await;
     assert!(committed > 0 && counts.ordered_messages >= committed, "{counts}");
+}
+
+#[tokio::test]
+async fn a_service_gets_the_same_outcome_of_an_exchange_each_time_that_it_asks() {
+    let game = zonedb_script::compile(&Sources::single(&format!("{DRIFTMERE}\n{CALLS}")), None).unwrap();
+    let cluster = Cluster::start(Shape { game: Some(game), ..Shape::default() }).await;
+    cluster.load_players([(Key(900), cluster.centre(A)), (Key(2), cluster.centre(B))]).await;
+    for (amount, status, member, expected) in
+        [(5, 200, "value", json!(GOLD + 5)), (500, 424, "reason", json!("that is too generous"))]
+    {
+        let (headers, args) =
+            (headers(json!(["service"]), &amount.to_string()), json!({ "to": 2, "amount": amount }));
+        for _ in 0..2 {
+            let attempt = async || {
+                post(cluster.gateways[0].address, "pay", &headers, args.clone()).await.filter(|it| it.0 < 500)
+            };
+            let response = eventually("an outcome", attempt).await;
+            assert_eq!((response.0, &response.1[member]), (status, &expected));
+        }
+    }
 }

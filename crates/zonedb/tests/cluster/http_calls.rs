@@ -16,7 +16,7 @@ fn millis() -> u128 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis()
 }
 
-fn headers(roles: Json, key: &str) -> Headers {
+pub fn headers(roles: Json, key: &str) -> Headers {
     let credential = format!("Bearer {}", jwt(900, json!({ "roles": roles })));
     vec![
         ("Authorization", credential),
@@ -26,7 +26,7 @@ fn headers(roles: Json, key: &str) -> Headers {
 }
 
 /// The status and the body, or `None` without a response.
-async fn post(gateway: SocketAddr, name: &str, headers: &Headers, args: Json) -> Option<(u16, Json)> {
+pub async fn post(gateway: SocketAddr, name: &str, headers: &Headers, args: Json) -> Option<(u16, Json)> {
     let request = ureq::post(format!("http://{gateway}/zonedb/call/{name}"));
     let mut request = request.config().http_status_as_error(false).proxy(None).build();
     for (name, value) in headers {
