@@ -38,7 +38,7 @@ It ran in a development build, on a host that was busy with other work.
 |---|---|
 | `zonedb share` of all the rows, the first time | 9 s |
 | The same, with every row changed | 5 s |
-| One player's calls meanwhile: median, p99 and longest | 9 ms, 33 ms and 460 ms |
+| One player's calls meanwhile: median, p99 and longest | 9 ms, 33 ms and 460 ms. The longest was 115 to 925 ms in other runs, and has not been traced |
 | A node's resident memory afterwards, with a replica of the shared shard and its retained log | 480 MiB |
 | From a restart of every node to the first call that reads the table | 0.9 s |
 

@@ -3,6 +3,7 @@
 use crate::agenda::{Event, Host};
 use crate::dice::millis;
 use crate::disk::Harm;
+use crate::game::Edition;
 use crate::network::Weather;
 use crate::sim::Sim;
 use crate::twins::Replacement;
@@ -221,7 +222,9 @@ impl Sim {
             edges.clear();
         }
         let (host, node) = (dice.pick(&servers), dice.roll(0..self.nodes.len()));
-        let shard = ShardId(dice.roll(0..self.scenario.shards().len() as u16));
+        let shard = ShardId(dice.roll(0..self.scenario.grid.zone_count() as u16));
+        let is_shared = self.scenario.edition == Edition::Sharing && dice.chance(0.5);
+        let shard = if is_shared { self.scenario.grid.shared_shard() } else { shard };
         let machine = self.scenario.machines[node];
         let others: Vec<_> = servers.iter().chain(&edges).copied().filter(|&other| other != host).collect();
         match kind {

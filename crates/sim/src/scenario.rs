@@ -207,7 +207,11 @@ impl Scenario {
             Focus::Shared if self.replicas == 3 && dice.chance(0.25) => {
                 return Self { crowd_factor: 1, ..self.into_timed() };
             }
-            Focus::Shared => {}
+            // These make streams resume and reset on gateways that have no current mirror of the shared shard.
+            Focus::Shared => {
+                let more = [(Kind::HoldFeed, 3), (Kind::Crash, 5), (Kind::Client, 3), (Kind::Publish, 8)];
+                self.faults.extend(more.map(|(kind, share)| (kind, all_faults / share + 1)));
+            }
             Focus::Sessions => {
                 self.extra_sessions = dice.roll(15..=20);
                 self.deed_gap =

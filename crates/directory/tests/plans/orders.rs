@@ -3,10 +3,10 @@
 use crate::stage::{Stage, member};
 use std::sync::Arc;
 use zonedb_directory::Effect;
-use zonedb_model::Peer;
-use zonedb_model::map::{Atlas, Map, MapUpdate};
+use zonedb_model::map::{Atlas, Edit, Group, Map, MapUpdate};
 use zonedb_model::operator::{DirectoryOrder, Response};
-use zonedb_model::schema::Game;
+use zonedb_model::schema::{Extension, Game};
+use zonedb_model::{Peer, ShardId, TableId};
 
 fn publish(program: &'static str, replacing: u64) -> DirectoryOrder {
     DirectoryOrder::Publish { game: Arc::new(Game { program: program.into(), ..Game::default() }), replacing }
@@ -76,5 +76,31 @@ fn the_first_game_waits_until_every_shard_has_had_a_writer() {
     assert!(stage.responses.is_empty() && stage.map().game_version == 0);
     stage.silent.clear();
     stage.run(1);
+    assert_eq!(stage.responses, [(1, Response::Published { game_version: 1 })]);
+}
+
+#[test]
+fn the_shared_shard_is_not_placed_on_the_first_nodes_to_report() {
+    let mut stage = Stage::new(1, 1, 6);
+    let idle = Vec::from_iter(
+        stage
+            .map()
+            .nodes
+            .keys()
+            .copied()
+            .filter(|node| stage.map().placements[0].nodes().all(|it| it != *node)),
+    );
+    let mut game = Game { program: "first".into(), ..Game::default() };
+    game.schema.extensions.push(Extension::Shared(vec![TableId(0)]));
+    stage.planner.on_order(Peer::Operator(1), 1, DirectoryOrder::Publish { game: game.into(), replacing: 0 });
+    stage.silent.extend(&idle);
+    stage.run(1);
+    stage.silent.clear();
+    stage.run(8);
+    let added = stage.deltas.iter().flat_map(|delta| &delta.edits).find_map(|edit| match edit {
+        Edit::Placement(Group::Shard(ShardId(1)), placement) => Some(placement),
+        _ => None,
+    });
+    assert!(added.unwrap().nodes().all(|node| idle.contains(&node)), "{added:?}");
     assert_eq!(stage.responses, [(1, Response::Published { game_version: 1 })]);
 }

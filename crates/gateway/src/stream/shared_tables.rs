@@ -100,6 +100,11 @@ impl Stream {
         let with_snapshots = request.with_snapshots && !self.starting.is_empty();
         let mut result = self.advance_as_it_is(&Request { with_snapshots, ..*request }, workbench);
 
+        if !waiting.is_empty()
+            && matches!(&result, Ok(Some(Progress { frame: Some(frame), .. })) if frame.reset.is_some())
+        {
+            rare!("gateway: a reset leaves the shared tables for later");
+        }
         self.starting.extend(waiting);
         if let Some(position) = held {
             rare!("gateway: a stream goes on without the shared shard");

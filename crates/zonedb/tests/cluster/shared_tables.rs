@@ -5,13 +5,14 @@ use crate::game_tests::run_tests;
 use crate::harness::bots::{Bot, Bots, Plays, below};
 use crate::harness::stage::{GRID, Stage};
 use crate::harness::{Cluster, Shape, eventually, node_index, patiently};
+use crate::http_calls::{headers, post};
 use crate::ticks::code_of;
 use serde_json::json;
 use std::time::{Duration, Instant};
 use zonedb_checker::Event;
 use zonedb_model::schema::Game;
 use zonedb_model::{Grid, Key, Moment, Value};
-use zonedb_protocol::Answer;
+use zonedb_protocol::{Answer, Hello};
 use zonedb_script::Sources;
 
 const GUIDE: &str = include_str!("../../../../docs/guides/catalogue.md");
@@ -88,6 +89,11 @@ async fn a_file_and_a_designer_change_what_zones_and_clients_see() {
         (result.value == Value::List(vec![Value::Int(3)])).then_some(())
     };
     eventually("the zone to have the new price", has_new_price).await;
+
+    let headers = headers(json!(["service", "designer"]), "a tool's change");
+    let answer = post(cluster.gateways[0].address, "reprice", &headers, json!({ "id": 2, "price": 1 })).await;
+    assert_eq!(answer.unwrap().1["outcome"], "committed");
+    assert!(share(&cluster, block("json")).await.unwrap().contains("2 rows written"));
 }
 
 /// Walks about the zones, and must never see a price fall, since every file raises them.
@@ -172,6 +178,16 @@ async fn a_stopped_shared_shard_stalls_no_other_query_and_no_zone() {
         buys(&ada, bag).await;
     }
     assert_eq!(ada.rows(shop, "ware").len(), 2);
+
+    // A reset brings the other snapshots, and leaves the shop's for later.
+    ada.player.go_offline();
+    let spoil = |hello: &mut Hello| hello.token.as_mut().unwrap().seal = "spoilt".into();
+    ada.player.state().tamper = Some(Box::new(spoil));
+    ada.player.go_online(stage.gateway(1));
+    let has_only_bag =
+        async || (ada.rows(shop, "ware").is_empty() && !ada.rows(bag, "player").is_empty()).then_some(());
+    eventually("the reset", has_only_bag).await;
+    buys(&ada, bag).await;
 
     let bob = stage.bot(Key(3));
     let waiting = bob.player.act(|core, _| core.subscribe("shop", Default::default()));
