@@ -57,7 +57,7 @@ impl ServiceCalls {
         let call = request::Call {
             id: CallId { caller, session, number },
             row,
-            name,
+            name: name.into(),
             args,
             after: None,
             arrival: None,

@@ -174,7 +174,7 @@ impl<'a> CellsRef<'a> {
     }
 
     pub fn to_cells(self) -> Cells {
-        Cells(self.0.into())
+        Cells::of(self.0)
     }
 }
 
@@ -186,11 +186,28 @@ impl fmt::Debug for CellsRef<'_> {
 
 thread_local!(static SCRATCH: std::cell::RefCell<Vec<u8>> = const { std::cell::RefCell::new(Vec::new()) });
 
-/// Packed cells that are known to be well formed. A clone shares the bytes.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub struct Cells(Arc<[u8]>);
+/// Packed cells up to this size take no allocation. Most calls' arguments and most updates are this small.
+const INLINE_BYTES: usize = 22;
+
+/// Packed cells that are known to be well formed. A clone shares the bytes, unless they are few.
+#[derive(Clone)]
+pub struct Cells(Storage);
+
+#[derive(Clone)]
+enum Storage {
+    Inline { length: u8, bytes: [u8; INLINE_BYTES] },
+    Shared(Arc<[u8]>),
+}
 
 impl Cells {
+    #[inline]
+    fn of(packed: &[u8]) -> Self {
+        let mut bytes = [0; INLINE_BYTES];
+        let Some(used) = bytes.get_mut(..packed.len()) else { return Self(Storage::Shared(packed.into())) };
+        used.copy_from_slice(packed);
+        Self(Storage::Inline { length: packed.len() as u8, bytes })
+    }
+
     /// The columns may come in any order, but each only once.
     pub fn new(values: impl IntoIterator<Item = (ColumnId, Value)>) -> Self {
         let mut values: smallvec::SmallVec<[_; 8]> = values.into_iter().collect();
@@ -210,7 +227,10 @@ impl Cells {
 
     #[inline]
     pub fn view(&self) -> CellsRef<'_> {
-        CellsRef(&self.0)
+        CellsRef(match &self.0 {
+            Storage::Inline { length, bytes } => &bytes[..usize::from(*length)],
+            Storage::Shared(bytes) => bytes,
+        })
     }
 
     #[inline]
@@ -228,9 +248,10 @@ impl Cells {
         SCRATCH.with_borrow_mut(|bytes| {
             bytes.clear();
             self.view().pack_replaced(removed, patch, bytes);
-            match Arc::get_mut(&mut self.0) {
+            let own = if let Storage::Shared(shared) = &mut self.0 { Arc::get_mut(shared) } else { None };
+            match own {
                 Some(own) if own.len() == bytes.len() => own.copy_from_slice(bytes),
-                _ => self.0 = bytes[..].into(),
+                _ => *self = Self::of(bytes),
             }
         });
     }
@@ -239,8 +260,23 @@ impl Cells {
         SCRATCH.with_borrow_mut(|bytes| {
             bytes.clear();
             write(bytes);
-            Self(bytes[..].into())
+            Self::of(bytes)
         })
+    }
+}
+
+impl PartialEq for Cells {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.view() == other.view()
+    }
+}
+
+impl Eq for Cells {}
+
+impl std::hash::Hash for Cells {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.view().hash(state);
     }
 }
 
@@ -321,7 +357,7 @@ impl fmt::Debug for CellsBuf {
 
 impl Serialize for Cells {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
+        serializer.serialize_bytes(self.view().0)
     }
 }
 

@@ -12,6 +12,7 @@ use crate::{CallId, Cells, CellsRef, Frontier, Position, Row, RowId, Seq, ShardI
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
+use smol_str::SmolStr;
 
 /// Consecutive transactions: one Raft entry. It has three sections, so that each reader is sent and
 /// decodes only what it needs.
@@ -248,7 +249,7 @@ pub enum Cause {
     Call {
         id: CallId,
         row: RowId,
-        name: String,
+        name: SmolStr,
         args: Cells,
         outcome: Outcome,
     },

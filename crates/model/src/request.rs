@@ -12,6 +12,7 @@ use crate::{
     Timestamp, Value,
 };
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 use std::sync::Arc;
 
 /// One attempt. The network may lose or delay it, but like TCP it never delivers it twice.
@@ -67,7 +68,8 @@ pub enum Ask {
 pub struct Call {
     pub id: CallId,
     pub row: RowId,
-    pub name: String,
+    /// A short name takes no allocation.
+    pub name: SmolStr,
     pub args: Cells,
     /// The number of this session's previous call to `row`, if that is still unanswered. This one runs
     /// only once a call of that number or higher has.

@@ -110,6 +110,11 @@ impl<K: Copy + Ord + Hash> Ledger<K> {
         self.meters.get(&account).map(|meter| meter.usage(now)).unwrap_or_default()
     }
 
+    /// Fetches an account from memory. It has no effect but on speed.
+    pub fn prefetch(&self, account: K) {
+        self.meters.get(&account).inspect(|meter| crate::prefetch(*meter));
+    }
+
     /// The usage of all accounts together.
     pub fn total(&self, now: Moment) -> Usage {
         self.total.usage(now)

@@ -186,6 +186,10 @@ fn take_counted<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
 
 impl Serialize for Value {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if *self == Self::Null {
+            // Most calls return nothing, and a writer encodes each outcome three times.
+            return serializer.serialize_bytes(&[NULL]);
+        }
         let mut packed = Vec::new();
         self.pack(&mut packed);
         serializer.serialize_bytes(&packed)

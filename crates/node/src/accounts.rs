@@ -48,6 +48,11 @@ impl Accounts {
         }
     }
 
+    /// Fetches an identity's account from memory. It has no effect but on speed.
+    pub fn expect(&self, identity: Key) {
+        self.identities.prefetch(identity);
+    }
+
     pub fn usage(&self, identity: Key) -> Usage {
         self.identities.usage(self.now, identity)
     }

@@ -190,6 +190,11 @@ impl Calls {
         }
     }
 
+    /// Fetches from memory what recording this call will touch.
+    pub fn prefetch_outcomes(&self, id: CallId) {
+        self.session(id).inspect(|session| session.prefetch_outcomes());
+    }
+
     fn session(&self, id: CallId) -> Option<&Session> {
         self.sessions.get(id.caller, id.session)
     }

@@ -105,6 +105,11 @@ impl Session {
         earlier
     }
 
+    /// Fetches its outcomes from memory.
+    pub fn prefetch_outcomes(&self) {
+        zonedb_model::prefetch(&self.recent[..]);
+    }
+
     /// Undoes the last `record`.
     pub fn revert(&mut self, Earlier { highest, born, dropped }: Earlier) {
         (self.highest, self.born) = (highest, born);

@@ -214,6 +214,12 @@ impl Shard {
         self.state.books.calls.get(&row).inspect(|calls| prefetch::<Calls>(calls));
     }
 
+    /// Fetches the outcomes that a call's session holds. They are found through what `expect_call` has fetched.
+    #[inline]
+    pub fn expect_outcomes(&self, call: &zonedb_model::request::Call) {
+        self.state.books.calls.get(&call.row).inspect(|calls| calls.prefetch_outcomes(call.id));
+    }
+
     /// The same for the `txns` of batches that are about to be applied, as far as they are easily read.
     pub fn expect_txns<'a>(&self, batches: impl Iterator<Item = &'a [u8]>) {
         let updates = batches.flat_map(|mut txns| std::iter::from_fn(move || LoneUpdate::take(&mut txns)));

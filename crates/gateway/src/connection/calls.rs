@@ -75,7 +75,7 @@ impl Connection {
         let call = request::Call {
             id,
             row,
-            name,
+            name: name.into(),
             args,
             after: None,
             arrival,

@@ -60,7 +60,7 @@ fn an_overloaded_shard_is_sent_no_more_of_a_clients_calls_for_a_while() {
         let call = Call {
             id: CallId { caller: Key(slot as u64), session: SessionId(1), number },
             row: RowId::new(TableId(0), Key(1)),
-            name: String::new(),
+            name: "".into(),
             args: Cells::default(),
             after: None,
             arrival: None,

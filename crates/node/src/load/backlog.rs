@@ -7,7 +7,7 @@
 //! refused while its oldest has waited too long. That is how an overloaded node refuses its heaviest users first.
 
 use super::round_robin::{QUANTUM, Queue, RoundRobin};
-use std::collections::VecDeque;
+use slab::Slab;
 use std::time::Duration;
 use zonedb_model::request::{Ask, Request};
 use zonedb_model::shared::edit_bytes;
@@ -25,6 +25,8 @@ const CROWD: usize = 16;
 const BYTES_MAX: usize = 64 << 20;
 /// A caller may hold this part of the bytes that are still free, so heavy callers leave room for light ones.
 const ROOM_DIVISOR: usize = 8;
+/// An empty backlog gives its memory back if it has had room for more requests than this.
+const KEPT_PLACES_MAX: usize = 16 << 10;
 
 /// What to do with a request whose turn has come.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,8 +38,20 @@ pub enum Verdict {
 #[derive(Default)]
 pub struct Backlog {
     zones: RoundRobin<ShardId, ZoneQueue>,
+    /// Every caller's queue is a linked list in here. A new request takes the place of one that has just run, which is
+    /// still in the processor's cache. With a buffer for each caller, it never was.
+    waiting: Slab<Waiting>,
     slices: u64,
     bytes: usize,
+}
+
+struct Waiting {
+    /// The number of slices that had ended when it came.
+    since: u64,
+    from: Peer,
+    request: Request,
+    /// The caller's next request, and its `since`.
+    next: Option<(usize, u64)>,
 }
 
 #[derive(Default)]
@@ -66,8 +80,10 @@ impl Caller {
 
 #[derive(Default)]
 struct CallerQueue {
-    /// Each with the number of slices that had ended when it came.
-    requests: VecDeque<(u64, Peer, Request)>,
+    /// The oldest request's place in `Backlog::waiting` and its `since`, if there is any request.
+    first: Option<(usize, u64)>,
+    /// The newest request's place.
+    last: usize,
     bytes: usize,
     /// The session and number of the last call that was refused.
     refused: Option<(SessionId, u64)>,
@@ -85,14 +101,17 @@ impl Backlog {
         let zone = self.zones.queue(request.shard, |_| false);
         let caller = Caller::of(from, &request);
         let queue = zone.callers.queue(caller, |callers| callers >= CROWD && is_light(&request, callers));
-        let waited = queue.requests.front().map_or(0, |(since, ..)| self.slices - since);
+        let waited = queue.first.map_or(0, |(_, since)| self.slices - since);
         let is_full = queue.bytes * ROOM_DIVISOR >= BYTES_MAX.saturating_sub(self.bytes);
         if queue.judge(&request, is_full || waited >= REFUSE_AFTER_SLICES) == Verdict::Refuse {
             return Some(request);
         }
         let bytes = size(&request);
         (self.bytes, queue.bytes) = (self.bytes + bytes, queue.bytes + bytes);
-        queue.requests.push_back((self.slices, from, request));
+        let index = self.waiting.insert(Waiting { since: self.slices, from, request, next: None });
+        let link = if queue.first.is_some() { &mut self.waiting[queue.last].next } else { &mut queue.first };
+        *link = Some((index, self.slices));
+        queue.last = index;
         zone.requests += 1;
         None
     }
@@ -102,13 +121,16 @@ impl Backlog {
         self.zones.serve(|zone| {
             let mut took = Duration::ZERO;
             zone.callers.serve(|queue| {
-                let (since, from, request) = queue.requests.pop_front().expect("it has work");
-                let bytes = size(&request);
+                let (index, _) = queue.first.expect("it has work");
+                let Waiting { since, from, ref request, next } = self.waiting[index];
+                queue.first = next;
+                let bytes = size(request);
                 (self.bytes, queue.bytes) = (self.bytes - bytes, queue.bytes - bytes);
                 let is_expired =
                     matches!(request.ask, Ask::Call(_)) && self.slices - since >= EXPIRE_AFTER_SLICES;
-                let verdict = queue.judge(&request, is_expired);
-                took = handle(from, &request, verdict);
+                let verdict = queue.judge(request, is_expired);
+                took = handle(from, request, verdict);
+                self.waiting.remove(index);
                 // One call a turn keeps a round short in a zone that has thousands of callers.
                 if verdict == Verdict::Run { took.max(QUANTUM) } else { took }
             });
@@ -119,12 +141,15 @@ impl Backlog {
 
     pub fn end_slice(&mut self) {
         self.slices += 1;
+        if self.waiting.is_empty() && self.waiting.capacity() > KEPT_PLACES_MAX {
+            self.waiting = Slab::new();
+        }
     }
 
     /// Roughly the requests that will be served next, in order.
-    pub fn upcoming(&self) -> impl Iterator<Item = &Request> {
+    pub fn upcoming(&self) -> impl Iterator<Item = &Request> + Clone {
         let queues = self.zones.iter().flat_map(|zone| zone.callers.iter());
-        queues.filter_map(|queue| queue.requests.front()).map(|(.., request)| request)
+        queues.filter_map(|queue| Some(&self.waiting[queue.first?.0].request))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -154,7 +179,7 @@ impl Queue for ZoneQueue {
 
 impl Queue for CallerQueue {
     fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+        self.first.is_none()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Deficit round robin: queues take turns, and each is served for about the same time in a round.
 
+use slab::Slab;
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 use std::hash::Hash;
 use std::time::Duration;
 use zonedb_model::FastMap;
@@ -16,37 +16,39 @@ pub trait Queue: Default {
 
 /// One queue for each key that has work waiting, or that has yet to make up for a long turn.
 pub struct RoundRobin<K, Q> {
-    /// Each queue, with the time that it has used beyond the turns that it has had.
-    queues: FastMap<K, (Q, Duration)>,
-    turns: VecDeque<K>,
+    /// Each queue with its key, and the time that it has used beyond the turns that it has had.
+    queues: Slab<(K, Q, Duration)>,
+    /// These two hold indexes into `queues`, so that giving a turn takes no lookup by key.
+    by_key: FastMap<K, usize>,
+    turns: VecDeque<usize>,
 }
 
 impl<K, Q> Default for RoundRobin<K, Q> {
     fn default() -> Self {
-        Self { queues: FastMap::default(), turns: VecDeque::new() }
+        Self { queues: Slab::new(), by_key: FastMap::default(), turns: VecDeque::new() }
     }
 }
 
 impl<K: Copy + Eq + Hash, Q: Queue> RoundRobin<K, Q> {
     /// The queue for `key`. A new one waits for all the others, unless `goes_first` says otherwise of their number.
     pub fn queue(&mut self, key: K, goes_first: impl FnOnce(usize) -> bool) -> &mut Q {
-        let new = || {
+        let index = *self.by_key.entry(key).or_insert_with(|| {
+            let index = self.queues.insert((key, Q::default(), Duration::ZERO));
             if goes_first(self.turns.len()) {
-                self.turns.push_front(key)
+                self.turns.push_front(index)
             } else {
-                self.turns.push_back(key)
+                self.turns.push_back(index)
             }
-            Default::default()
-        };
-        &mut self.queues.entry(key).or_insert_with(new).0
+            index
+        });
+        &mut self.queues[index].1
     }
 
     /// Calls `work` on the next queue that has work, and charges that queue the time that it returns.
     pub fn serve(&mut self, mut work: impl FnMut(&mut Q) -> Duration) {
         let mut has_served = false;
-        while !has_served && let Some(&key) = self.turns.front() {
-            let Entry::Occupied(mut entry) = self.queues.entry(key) else { unreachable!("it has a turn") };
-            let (queue, used) = entry.get_mut();
+        while !has_served && let Some(&index) = self.turns.front() {
+            let (key, queue, used) = &mut self.queues[index];
             if *used < QUANTUM && !queue.is_empty() {
                 *used += work(queue);
                 has_served = true;
@@ -55,16 +57,17 @@ impl<K: Copy + Eq + Hash, Q: Queue> RoundRobin<K, Q> {
                 *used = used.saturating_sub(QUANTUM);
                 self.turns.pop_front();
                 if queue.is_empty() && used.is_zero() {
-                    entry.remove();
+                    self.by_key.remove(key);
+                    self.queues.remove(index);
                 } else {
-                    self.turns.push_back(key);
+                    self.turns.push_back(index);
                 }
             }
         }
     }
 
     /// The queues in the order of their turns.
-    pub fn iter(&self) -> impl Iterator<Item = &Q> {
-        self.turns.iter().map(|key| &self.queues[key].0)
+    pub fn iter(&self) -> impl Iterator<Item = &Q> + Clone {
+        self.turns.iter().map(|index| &self.queues[*index].1)
     }
 }

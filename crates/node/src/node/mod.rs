@@ -149,15 +149,19 @@ impl Node {
     }
 
     /// Says which requests are about to come, so that their rows are fetched from memory together.
-    pub fn expect<'a>(&self, requests: impl Iterator<Item = &'a Request>) {
-        for request in requests {
-            if let (Ask::Call(call), Some(replica)) = (&request.ask, self.replicas.get(request.shard.into()))
-            {
-                prefetch(call.name.as_bytes());
-                prefetch(call.args.view().bytes());
-                replica.expect(call.row);
-            }
+    pub fn expect<'a>(&self, requests: impl Iterator<Item = &'a Request> + Clone) {
+        // Each pass reads what the one before has fetched, so that the misses of all the requests overlap.
+        requests.clone().for_each(prefetch);
+        let calls = requests.filter_map(|request| match &request.ask {
+            Ask::Call(call) => Some((self.replicas.get(request.shard.into())?.shard()?, call)),
+            _ => None,
+        });
+        for (shard, call) in calls.clone() {
+            prefetch(call.args.view().bytes());
+            shard.expect_call(call.row);
+            self.commons.accounts.expect(call.id.caller);
         }
+        calls.for_each(|(shard, call)| shard.expect_outcomes(call));
     }
 
     /// Names the peers that are not keeping up with what they are sent. Their pictures and backlogs wait.

@@ -129,12 +129,6 @@ impl Replica {
         self.writer.is_some() && self.machine.shard().on_rows_found(found)
     }
 
-    pub fn expect(&self, row: RowId) {
-        if let Machine::Shard(shard) = &self.machine {
-            shard.expect_call(row);
-        }
-    }
-
     /// Runs a request, and returns how many bytes it added to the log.
     pub fn on_request(&mut self, node: &mut Commons, from: Peer, request: &Request) -> Result<u64, Decline> {
         self.admit(node)?;

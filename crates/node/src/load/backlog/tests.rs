@@ -11,7 +11,7 @@ fn call(zone: u16, caller: u64, number: u64, after: Option<u64>, args: Cells) ->
     let call = Call {
         id: CallId { caller: Key(caller), session: SessionId(1), number },
         row: RowId::default(),
-        name: String::new(),
+        name: "".into(),
         args,
         after,
         arrival: None,
