@@ -388,7 +388,13 @@ impl EdgeLinks {
     }
 
     fn check(&mut self) {
-        self.links.values_mut().for_each(|link| link.channel.check());
+        for Link { channel, .. } in self.links.values_mut() {
+            channel.check();
+            let routes = channel.sender.backed_up();
+            if !routes.is_empty() && !channel.is_silent() {
+                channel.sender.send_control(&Down::BackedUp(routes));
+            }
+        }
         let silent = self.links.iter().filter(|(_, link)| link.channel.silent_checks >= EDGE_SILENT_CHECKS);
         for edge in silent.map(|(edge, _)| *edge).collect::<Vec<_>>() {
             rare!("gateway: an edge has gone silent");

@@ -68,6 +68,9 @@ pub const STEADY_AFTER_CHECKS: u32 = 4;
 pub const BACKED_UP_CHECKS: u64 = 3;
 /// That applies only to a client with at least this many records waiting.
 pub const BACKED_UP_RECORDS: usize = 8;
+/// A gateway names the clients whose answers have waited in the same way, and the edge refuses their calls for this long.
+/// A refusal at the gateway would only join the same queue.
+pub const BACKED_UP_LASTS: Duration = CHECK_EVERY.saturating_mul(2);
 /// A gateway that has turned a client away is asked to take it at most once in this time. It is the time for which
 /// a gateway must have been healthy to count as usable (L4).
 pub const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);

@@ -22,6 +22,7 @@ use crate::context::Context;
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 use zonedb_model::leg::CallSite;
 use zonedb_model::log::Receipt;
@@ -40,6 +41,11 @@ const RESEND_AFTER: Duration = Duration::from_millis(500);
 /// After a node has refused a call for overload, the gateway refuses that client's next calls to the row for this
 /// long. A node that had to read and refuse a whole flood would have little time left to run any of it.
 const BACKOFF: Duration = Duration::from_millis(50);
+/// After that, the line may be only half as long as it was, until the node has refused none of it for this long.
+/// A refusal costs a writer a quarter as much as a commit, and a line that overflows again is refused as a whole.
+const WINDOW_LASTS: Duration = Duration::from_secs(1);
+/// The bounds of that length, in calls.
+const WINDOW_CALLS: RangeInclusive<usize> = 2..=32;
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
 /// After this many pauses for an envelope, ask its source again: the departure may have been undone.
 const PAUSES_FOR_AN_ENVELOPE: u32 = 10;
@@ -55,8 +61,8 @@ pub struct Router {
     dispatches: FastMap<u64, Dispatch>,
     /// The last dispatch of each line.
     tails: FastMap<(ClientId, RowId), u64>,
-    /// The lines whose new calls are refused, and until when.
-    backoffs: FastMap<(ClientId, RowId), Moment>,
+    /// The lines of which a node has lately refused a call for overload.
+    backoffs: FastMap<(ClientId, RowId), Backoff>,
     /// The clients whose calls have lately had to wait for another attempt, each with when that attempt is due.
     declined: FastMap<ClientId, Moment>,
     routes: FastMap<RowId, Route>,
@@ -90,6 +96,15 @@ pub enum Refusal {
     Overloaded,
     Unavailable,
     Limit(Limit),
+}
+
+/// How a line is held back after a node has refused one of its calls for overload.
+#[derive(Clone, Copy)]
+struct Backoff {
+    /// Until then all new calls are refused.
+    pause_ends: Moment,
+    /// For `WINDOW_LASTS` after that, a new call is refused while this many are unanswered.
+    window: usize,
 }
 
 /// Where a row was last heard to be.
@@ -190,9 +205,7 @@ impl Router {
     }
 
     pub fn start(&mut self, cx: &mut Context, client: ClientId, row: RowId, ask: Ask) {
-        if matches!(ask, Ask::Call(_))
-            && self.backoffs.get(&(client, row)).is_some_and(|until| cx.now < *until)
-        {
+        if matches!(ask, Ask::Call(_)) && self.is_held_back(cx.now, (client, row)) {
             rare!("gateway: a call was refused because its shard had just refused the one before");
             let result = Err(Refusal::Overloaded);
             return self.finished.push_back(Finished { client, ask, began: cx.now, result });
@@ -222,6 +235,18 @@ impl Router {
         };
         self.dispatches.insert(serial, dispatch);
         self.resume(cx, serial, 1);
+    }
+
+    fn is_held_back(&self, now: Moment, line: (ClientId, RowId)) -> bool {
+        self.backoffs.get(&line).is_some_and(|&Backoff { pause_ends, window }| {
+            now < pause_ends || now < pause_ends + WINDOW_LASTS && self.length(line, window) == window
+        })
+    }
+
+    /// How many calls a line has, or `most` if it has more.
+    fn length(&self, line: (ClientId, RowId), most: usize) -> usize {
+        let last = self.tails.get(&line).copied();
+        std::iter::successors(last, |serial| self.dispatches[serial].previous).take(most).count()
     }
 
     fn retry(&mut self, cx: &mut Context, serial: u64) {
@@ -360,7 +385,13 @@ impl Router {
         let dispatch = &self.dispatches[&serial];
         let (line, is_open) = ((dispatch.client, dispatch.row), !dispatch.open.is_empty());
         if matches!(dispatch.ask, Ask::Call(_)) {
-            self.backoffs.insert(line, cx.now + if is_open { RESEND_AFTER } else { BACKOFF });
+            // The calls that were sent behind a refused one are refused too, and that is no further news.
+            let during_pause =
+                self.backoffs.get(&line).filter(|it| cx.now < it.pause_ends).map(|it| it.window);
+            let halved = || (self.length(line, 2 * WINDOW_CALLS.end()) / 2).max(*WINDOW_CALLS.start());
+            let (window, pause) =
+                (during_pause.unwrap_or_else(halved), if is_open { RESEND_AFTER } else { BACKOFF });
+            self.backoffs.insert(line, Backoff { pause_ends: cx.now + pause, window });
             // From the back, so that ending one does not send the next.
             while let last = self.tails[&line]
                 && last != serial
@@ -458,7 +489,7 @@ impl Router {
     /// Resends what seems lost, and ends what has taken too long. Call every few tens of milliseconds.
     pub fn upkeep(&mut self, cx: &mut Context) {
         let now = cx.now;
-        self.backoffs.retain(|_, until| now < *until);
+        self.backoffs.retain(|_, it| now < it.pause_ends + WINDOW_LASTS);
         self.declined.retain(|_, due| now - *due < RESEND_AFTER);
         let is_lost = |cx: &Context, dispatch: &Dispatch| {
             dispatch.flying.is_some_and(|(shard, node, sent)| {

@@ -30,6 +30,8 @@ const GATEWAYS: usize = 8;
 const PLAYERS: usize = 3000;
 /// After a refusal, a gateway refuses that player's calls itself for this long.
 const BACKOFF: Duration = Duration::from_millis(50);
+/// For this long after that, it lets the player have only half as many calls unanswered as it had.
+const WINDOW_LASTS: Duration = Duration::from_secs(1);
 /// How often each gateway sends the calls that are due.
 const SEND_EVERY: Duration = Duration::from_millis(2);
 
@@ -70,6 +72,7 @@ struct Player {
     /// The number of each unanswered call, and when it was sent.
     unanswered: VecDeque<(u64, Instant)>,
     paused_until: Instant,
+    window: usize,
 }
 
 /// What has happened in one phase.
@@ -90,7 +93,8 @@ struct Gateway {
 impl Gateway {
     fn call(&mut self, index: usize, name: &str, args: Cells) {
         let (player, now) = (&mut self.players[index], Instant::now());
-        if now < player.paused_until {
+        let is_full = now < player.paused_until + WINDOW_LASTS && player.unanswered.len() >= player.window;
+        if now < player.paused_until || is_full {
             return;
         }
         player.last_call += 1;
@@ -140,8 +144,11 @@ impl Gateway {
                     Ok(_) => tally.commit_times.push(now - sent),
                     Err(Decline::NotWriter(Some(node))) => self.writer = Peer::Node(node),
                     Err(_) => {
-                        (tally.refused_by_node, player.paused_until) =
-                            (tally.refused_by_node + 1, now + BACKOFF)
+                        if now >= player.paused_until {
+                            player.window = player.unanswered.len().div_ceil(2).clamp(2, 32);
+                        }
+                        player.paused_until = now + BACKOFF;
+                        tally.refused_by_node += 1;
                     }
                 }
             }
@@ -200,8 +207,13 @@ async fn main() -> Result<()> {
     let keys: Vec<_> = (1..).map(Key).filter(|key| map.world.grid.home(*key) == ZONE).take(PLAYERS).collect();
     let (tally, mut gateways) = (RefCell::new(Tally::default()), Vec::new());
     for (own, id) in keys.chunks(PLAYERS / GATEWAYS).zip(1..) {
-        let player =
-            |&key| Player { key, last_call: 0, unanswered: VecDeque::new(), paused_until: Instant::now() };
+        let player = |&key| Player {
+            key,
+            last_call: 0,
+            unanswered: VecDeque::new(),
+            paused_until: Instant::now(),
+            window: usize::MAX,
+        };
         let mut gateway = Gateway {
             net: connect(folder.path(), id).await?.0,
             writer: Peer::Node(map.placement(ZONE).writer),

@@ -5,8 +5,8 @@ mod table;
 
 use crate::gateways::Gateways;
 use crate::limits::{
-    BUFFERED_BYTES_MAX, CHECK_EVERY, CLIENTS_A_SCAN, CUT_OFF_AFTER, CUT_OFF_CHECKS, DISCOVER_CHECKS,
-    HEARTBEATS_END_AFTER, Limits, SHUTDOWN_GRACE, SHUTDOWN_SPREAD, UNITS_A_TURN,
+    BACKED_UP_LASTS, BUFFERED_BYTES_MAX, CHECK_EVERY, CLIENTS_A_SCAN, CUT_OFF_AFTER, CUT_OFF_CHECKS,
+    DISCOVER_CHECKS, HEARTBEATS_END_AFTER, Limits, SHUTDOWN_GRACE, SHUTDOWN_SPREAD, UNITS_A_TURN,
 };
 use crate::link::{Down, Received, Route, Turns, units};
 use crate::session::{Output, Session};
@@ -307,6 +307,14 @@ impl Edge {
             Down::Authentic(route) => {
                 if self.sessions.is_attached(from, route) {
                     self.sessions.get(route.slot).into_iter().for_each(Session::trust_token);
+                }
+            }
+            Down::BackedUp(routes) => {
+                for route in routes {
+                    if self.sessions.is_attached(from, route) {
+                        let session = self.sessions.get(route.slot).expect("it is attached");
+                        session.refuses_calls_until = self.now + BACKED_UP_LASTS;
+                    }
                 }
             }
             Down::Schema(version, schema) => {

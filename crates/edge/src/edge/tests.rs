@@ -300,3 +300,22 @@ fn a_player_whose_new_gateway_does_not_welcome_it_is_tried_on_another_before_it_
     rig.run(Duration::from_secs(5));
     assert_eq!(rig.closed, None);
 }
+
+#[test]
+fn only_a_client_whose_answers_pile_up_at_its_gateway_is_refused_and_only_while_they_do() {
+    // The edge takes a window of records in each millisecond, and the gateway has this many for it.
+    for (records, is_refused) in [(2_000, false), (400_000, true)] {
+        let mut rig = Rig::new(1);
+        rig.welcome();
+        (0..records).for_each(|_| rig.links[0].tell(rig.hellos[0].1, ServerMessage::Stalled(Vec::new())));
+        let mut refuses = |number, after| {
+            rig.run(after);
+            let (name, args, born) = Default::default();
+            let call = zonedb_protocol::Call { number, name, args, settled_below: 1, born };
+            rig.edge.on_client(rig.now, CLIENT, ClientMessage::Call(call));
+            rig.run(Duration::from_millis(1));
+            rig.answers.pop().is_some()
+        };
+        assert_eq!((refuses(1, 5 * CHECK_EVERY), refuses(2, Duration::from_secs(5))), (is_refused, false));
+    }
+}

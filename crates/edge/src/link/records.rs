@@ -90,6 +90,8 @@ pub enum Down {
     /// Whether it may keep a new client waiting for its `Welcome`. It does not until it says so.
     MayDelay(bool),
     Gateways(GatewayList),
+    /// These clients' answers are piling up for want of room in the window. It is repeated at each check while that lasts.
+    BackedUp(Vec<Route>),
     /// Stands for a `Message` with a frame. It has a tag of its own in a packet.
     #[serde(skip)]
     Encoded(Route, EncodedFrame),

@@ -115,6 +115,11 @@ impl Sender {
             && oldest().is_some_and(|(since, _)| self.checks - since >= BACKED_UP_CHECKS)
     }
 
+    /// Every route for which `is_backed_up` is true.
+    pub fn backed_up(&self) -> Vec<Route> {
+        self.queues.keys().copied().filter(|route| self.is_backed_up(*route)).collect()
+    }
+
     /// Call it every `CHECK_EVERY`.
     pub fn check(&mut self) {
         self.checks += 1;

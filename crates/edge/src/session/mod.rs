@@ -49,6 +49,8 @@ pub struct Session {
     pub attached_at: Moment,
     /// Its socket is full.
     pub is_blocked: bool,
+    /// Its gateway has lately said that its answers are piling up.
+    pub refuses_calls_until: Moment,
     /// When it was asked to leave, because the edge is stopping.
     pub asked_to_leave: Option<Moment>,
     /// In a game with hooks: when the gateway that last welcomed it may begin to count it as away.
@@ -108,6 +110,7 @@ impl Session {
             returns: 0,
             attached_at: Moment(0),
             is_blocked: false,
+            refuses_calls_until: Moment(0),
             asked_to_leave: None,
             may_be_served_until: None,
             client,
@@ -270,6 +273,9 @@ impl Session {
         } else if self.is_backed_up(out) {
             rare!("edge: a call is refused because its gateway has not taken the client's earlier ones");
             Error::new(ErrorCode::Overloaded, "the gateway is not keeping up with this connection's calls")
+        } else if out.now < self.refuses_calls_until {
+            rare!("edge: a call is refused because the answers to the client's earlier ones are piling up");
+            Error::new(ErrorCode::Overloaded, "this edge is not keeping up with this connection's answers")
         } else {
             let before = self.calls.bytes();
             self.calls.add(call);

@@ -87,6 +87,11 @@ fn an_overloaded_shard_is_sent_no_more_of_a_clients_calls_for_a_while() {
     assert!(call(&mut cx, &mut router, 1, 1).is_some(), "another client's call to the row is sent");
     cx.now = cx.now + BACKOFF;
     assert!(call(&mut cx, &mut router, 0, 102).is_some());
+
+    // Its line is then kept short for a while, or the node would soon have to refuse a long one again.
+    assert_eq!((103..200).filter_map(|number| call(&mut cx, &mut router, 0, number)).count(), 31);
+    cx.now = cx.now + WINDOW_LASTS;
+    assert!((200..300).all(|number| call(&mut cx, &mut router, 0, number).is_some()));
 }
 
 #[test]
