@@ -5,9 +5,13 @@
 //!
 //! A caller who asks for more than that share builds up a queue, and is the only one to do so. Its new requests are
 //! refused while its oldest has waited too long. That is how an overloaded node refuses its heaviest users first.
+//!
+//! Keeping a queue for each caller costs a tenth as much as running its calls. So while half a slice runs all that
+//! has come, the requests stay in one list in the order of their arrival.
 
 use super::round_robin::{QUANTUM, Queue, RoundRobin};
 use slab::Slab;
+use std::collections::VecDeque;
 use std::time::Duration;
 use zonedb_model::request::{Ask, Request};
 use zonedb_model::shared::edit_bytes;
@@ -22,6 +26,10 @@ const REFUSE_AFTER_SLICES: u64 = 12;
 const EXPIRE_AFTER_SLICES: u64 = 40;
 /// Where this many callers wait, a light one goes before them.
 const CROWD: usize = 16;
+/// The most requests that wait in the order of their arrival. Half a slice runs about this many small calls.
+const UNSORTED_MAX: usize = 512;
+/// The same, by their size.
+const UNSORTED_BYTES_MAX: usize = 1 << 20;
 const BYTES_MAX: usize = 64 << 20;
 /// A caller may hold this part of the bytes that are still free, so heavy callers leave room for light ones.
 const ROOM_DIVISOR: usize = 8;
@@ -37,6 +45,10 @@ pub enum Verdict {
 
 #[derive(Default)]
 pub struct Backlog {
+    /// It is empty unless all the queues are.
+    unsorted: VecDeque<(Peer, Request)>,
+    /// What its requests have taken in this slice.
+    unsorted_time: Duration,
     zones: RoundRobin<ShardId, ZoneQueue>,
     /// Every caller's queue is a linked list in here. A new request takes the place of one that has just run, which is
     /// still in the processor's cache. With a buffer for each caller, it never was.
@@ -98,6 +110,37 @@ impl Backlog {
         request: Request,
         is_light: impl FnOnce(&Request, usize) -> bool,
     ) -> Option<Request> {
+        let bytes = size(&request);
+        if self.waiting.is_empty()
+            && self.unsorted.len() < UNSORTED_MAX
+            && self.bytes + bytes <= UNSORTED_BYTES_MAX
+        {
+            self.bytes += bytes;
+            self.unsorted.push_back((from, request));
+            return None;
+        }
+        self.sort();
+        self.enqueue(from, request, is_light)
+    }
+
+    /// Moves the unsorted requests to their callers' queues.
+    fn sort(&mut self) {
+        while let Some((from, request)) = self.unsorted.pop_front() {
+            self.bytes -= size(&request);
+            let zone = self.zones.queue(request.shard, |_| false);
+            zone.requests += 1;
+            let queue = zone.callers.queue(Caller::of(from, &request), |_| false);
+            self.bytes +=
+                queue.append(&mut self.waiting, Waiting { since: self.slices, from, request, next: None });
+        }
+    }
+
+    fn enqueue(
+        &mut self,
+        from: Peer,
+        request: Request,
+        is_light: impl FnOnce(&Request, usize) -> bool,
+    ) -> Option<Request> {
         let zone = self.zones.queue(request.shard, |_| false);
         let caller = Caller::of(from, &request);
         let queue = zone.callers.queue(caller, |callers| callers >= CROWD && is_light(&request, callers));
@@ -106,18 +149,24 @@ impl Backlog {
         if queue.judge(&request, is_full || waited >= REFUSE_AFTER_SLICES) == Verdict::Refuse {
             return Some(request);
         }
-        let bytes = size(&request);
-        (self.bytes, queue.bytes) = (self.bytes + bytes, queue.bytes + bytes);
-        let index = self.waiting.insert(Waiting { since: self.slices, from, request, next: None });
-        let link = if queue.first.is_some() { &mut self.waiting[queue.last].next } else { &mut queue.first };
-        *link = Some((index, self.slices));
-        queue.last = index;
+        self.bytes +=
+            queue.append(&mut self.waiting, Waiting { since: self.slices, from, request, next: None });
         zone.requests += 1;
         None
     }
 
     /// Passes the next request to `handle`, and charges its zone and its caller the time that `handle` returns.
     pub fn serve(&mut self, mut handle: impl FnMut(Peer, &Request, Verdict) -> Duration) {
+        if let Some((from, request)) = self.unsorted.front() {
+            self.bytes -= size(request);
+            self.unsorted_time += handle(*from, request, Verdict::Run);
+            self.unsorted.pop_front();
+            // The other half is for light callers, if heavy ones have come before them.
+            if self.unsorted_time >= SLICE / 2 {
+                self.sort();
+            }
+            return;
+        }
         self.zones.serve(|zone| {
             let mut took = Duration::ZERO;
             zone.callers.serve(|queue| {
@@ -140,7 +189,8 @@ impl Backlog {
     }
 
     pub fn end_slice(&mut self) {
-        self.slices += 1;
+        self.sort();
+        (self.slices, self.unsorted_time) = (self.slices + 1, Duration::ZERO);
         if self.waiting.is_empty() && self.waiting.capacity() > KEPT_PLACES_MAX {
             self.waiting = Slab::new();
         }
@@ -149,7 +199,8 @@ impl Backlog {
     /// Roughly the requests that will be served next, in order.
     pub fn upcoming(&self) -> impl Iterator<Item = &Request> + Clone {
         let queues = self.zones.iter().flat_map(|zone| zone.callers.iter());
-        queues.filter_map(|queue| Some(&self.waiting[queue.first?.0].request))
+        let sorted = queues.filter_map(|queue| Some(&self.waiting[queue.first?.0].request));
+        self.unsorted.iter().map(|(_, request)| request).chain(sorted)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -158,6 +209,16 @@ impl Backlog {
 }
 
 impl CallerQueue {
+    /// Returns the request's size.
+    fn append(&mut self, all: &mut Slab<Waiting>, waiting: Waiting) -> usize {
+        let (bytes, since) = (size(&waiting.request), waiting.since);
+        let index = all.insert(waiting);
+        let link = if self.first.is_some() { &mut all[self.last].next } else { &mut self.first };
+        *link = Some((index, since));
+        (self.last, self.bytes) = (index, self.bytes + bytes);
+        bytes
+    }
+
     /// A call that must follow a refused one is refused too. The shard would only decline it as early, after its wait,
     /// and the session's later calls would pile up behind it at the gateway.
     fn judge(&mut self, request: &Request, is_overloaded: bool) -> Verdict {
