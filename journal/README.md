@@ -43,8 +43,10 @@ on a machine that was busy with other work, and say so. The ones to quote are in
   It meets a row that is full of leases only by chance.
 - An exchange of requests has no timeout, and a client is told *unknown* after 30 s. If a game's `.replied()` fails, the two sides can disagree until an operator acts on the dead letter ([requests-and-replies.md](requests-and-replies.md#not-covered)).
 - The C# client has not been run in Unity, Godot or .NET, and Mono's TLS makes garbage for it ([csharp-client.md](csharp-client.md#not-covered)).
+- One zone without a writer makes a gap in the backup of the whole world, and a backup is not encrypted ([backup.md](backup.md#not-covered)).
 
 ### Speed
+- No run of `world.toml --backup` has met its bounds on latency. All were on a busy host, at a small scale ([backup.md](backup.md#measurements)).
 - A zone of 10,000 NPCs at 10 Hz has met its bounds in ten of twelve runs, all on a busy host. With repeating timers in place of `everyRow` it misses 10 Hz ([ticks.md](ticks.md#ten-thousand-npcs)).
 - A gateway makes a fifth to a third fewer frames than at `1f32755`, so `world.toml` misses its bound. `internet.toml` and `storm.toml --tls` miss theirs too ([edge-measurements.md](edge-measurements.md)).
 - The test `a_json_script_is_redirected_by_a_gateway_unless_redirects_are_off` has failed once, with too few redirects. The cause is not known.

@@ -50,11 +50,37 @@ The key's home creates the row and raises its counter. An owned row then follows
 
 The directory keeps the record of commands beside its map, and not in it, because the map is sent whole to every gateway.
 
+## Measurements
+
+All are from a release build on a shared host, whose load average was 25 to 85 on 32 cores.
+
+**Restoring.** `scripts/time-restore.sh` loads rows with a payload of 32 bytes into 2,000 zones, and restores them from a local folder onto six nodes.
+20 million rows took **13.6 s** with three replicas and 5.6 s with one, against a bound of 300 s. The backup was 972 MiB, and the command peaked at 2.3 GB.
+A restore from a remote store, or with a long log to replay, has not been timed.
+
+**The cost while playing.** These are runs of `zonedb-bench workloads/world.toml --no-pin`, alternately without and with `--backup`. Each cell has three pairs, in order.
+
+| | Backup | Nodes' cores | View p99, ms (bound 100) |
+|---|---|---|---|
+| `--scale 0.15 --machines 5 --gateways 2` | Off | 0.89, 0.98, 0.99 | 691, 613, 423 |
+| | On | 1.25, 0.88, 0.86 | 485, 608, 420 |
+| `--scale 0.1 --machines 6 --gateways 3` | Off | 1.50, 0.93, 0.75 | 60, 164, 204 |
+| | On | 1.18, 0.98, 0.79 | 130, 210, 249 |
+
+Pairs of runs cannot resolve a tenth here, because a node that waits for a core makes larger batches and uses less CPU. So we also stopped and continued the agent every 2 s within one run at scale 0.15.
+In the intervals when it ran, it copied 4 s of log. In two such runs the nodes used 1.67 and 1.86 cores, of which the backup cost 0.004 ± 0.015 and 0.003 ± 0.019 (one standard error).
+That is **under 3% at two standard errors,** against a bound of 10%. It leaves out the snapshots, and about half of the surveys. The agent itself used 0.02 cores and 110 MiB, and was 2 to 3 s behind.
+
+**That `world.toml` keeps its bounds with a backup is not shown.** Only one of the twelve runs met them, and it had no backup. In the second set, each run with a backup was slower than its partner.
+The host's load differed between partners, and the first set shows no such effect, but only a quiet host can settle it.
+
 ## What the simulator found
 
 - With equal links to all nodes, only 2 of 100 seeds ever had to roll a shard forward, so the cut was hardly tested. With one link at a time slowed by up to 600 ms, 79 of 200 did.
 - Seed 125 of `--focus backup` never got another restore point. The agent tried replicas in turn, and went back to the first at each survey. At 20 surveys a second it never reached the third,
   so it never concluded that the log was trimmed everywhere. It now goes back only when it has caught up.
+- Seed 83 stalled an agent whose buffer was small, once the focus drew games with ticks and shared tables. It has a unit test.
+- Seeds 1 to 1,800 of the focus pass. Seeds without `--focus backup` take no backup.
 
 ## Not covered
 
