@@ -5,11 +5,27 @@ use crate::schema::Game;
 use crate::{Cells, ColumnId, Grid, Key, Point, Row, RowId, ShardId, TableId, Timestamp, Value};
 use std::time::Duration;
 
+/// What has become of a handler's name, which an earlier version of the game may have given to a timer.
+#[derive(Clone, Debug, PartialEq)]
+pub enum HandlerName {
+    /// New timers take this name too.
+    Current,
+    /// The game also exports the handler under this newer name.
+    Replaced(String),
+    /// The game has no such handler.
+    Gone,
+}
+
 /// A loaded game. One serves all the shards of a node, so it keeps nothing between runs.
 pub trait Logic {
     /// On `Err` the shard undoes whatever the run did, and the text is the rejection. A call's is sent to its caller, so it
     /// quotes no value that the game did not choose to show.
     fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String>;
+
+    /// Whether the game still uses this name for a handler.
+    fn handler_name(&self, _name: &str) -> HandlerName {
+        HandlerName::Current
+    }
 
     /// The processor time that the last run took, or zero if runs are not timed. This is how a core learns it.
     fn last_run_time(&self) -> Duration {

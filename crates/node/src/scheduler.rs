@@ -12,7 +12,7 @@
 //! Quick runs incur no debt, so one busy zone may still use a whole node.
 
 use std::time::Duration;
-use zonedb_model::logic::{Entry, Host, Logic};
+use zonedb_model::logic::{Entry, HandlerName, Host, Logic};
 use zonedb_model::usage::{Usage, WINDOW};
 use zonedb_model::{Cells, FastMap, FastSet, Moment, ShardId, Value, rare};
 
@@ -178,6 +178,10 @@ impl Logic for Scheduler {
         let is_throttled = |debt: &Debt| debt.owed > allowed && debt.function == function_of(entry);
         work == Work::Background && (self.is_slice_used() || self.yielding.contains(&shard))
             || self.debts.get(&shard).is_some_and(|debts| debts.iter().any(is_throttled))
+    }
+
+    fn handler_name(&self, name: &str) -> HandlerName {
+        self.logic.handler_name(name)
     }
 }
 

@@ -2,7 +2,7 @@
 // `zonedb.d.ts` explains it.
 
 // An object, so that it is frozen with everything else once the game has loaded.
-const declared = { count: 0 };
+const declared = { count: 0, expected: [] };
 
 function need(condition, message) {
   if (!condition) throw new TypeError(message);
@@ -125,6 +125,15 @@ class Declaration {
   }
 }
 
+/**
+ * Refuses the game unless it exports this declaration. It is for those that no other code names, so that nothing else
+ * would notice them missing. With `insteadOf`, the game is refused only if it exports that one.
+ */
+function expectExport(declaration, message, insteadOf) {
+  declared.expected.push({ declaration, insteadOf, error: new TypeError(message) });
+  return declaration;
+}
+
 function runnable(run) {
   need(typeof run === "function", "expected a function, such as (ctx, args) => { ... }");
   return run;
@@ -188,18 +197,24 @@ function rolesFor(spec, roles) {
   return namesOf(roles, '.requires("gm")');
 }
 
+const UNGUARDED =
+  ".requires() returns a guarded copy, and only the unguarded one is exported: write `export const name = call(...).requires(...)`";
+
 class Call extends Declaration {
   addressedTo(key) {
-    return new Call({ call: { ...this.spec.call, key } }, this.run);
+    const copy = new Call({ call: { ...this.spec.call, key } }, this.run);
+    return Object.assign(copy, { original: this });
   }
   requires(...roles) {
-    return new Call({ call: { ...this.spec.call, roles: rolesFor(this.spec.call, roles) } }, this.run);
+    const call = { ...this.spec.call, roles: rolesFor(this.spec.call, roles) };
+    return expectExport(new Call({ call }, this.run), UNGUARDED, this);
   }
 }
 
 class Query extends Declaration {
   requires(...roles) {
-    return new Query({ query: { ...this.spec.query, roles: rolesFor(this.spec.query, roles) } });
+    const query = { ...this.spec.query, roles: rolesFor(this.spec.query, roles) };
+    return expectExport(new Query({ query }), UNGUARDED.replace("call(", "query("), this);
   }
 }
 
@@ -231,12 +246,12 @@ class Request extends Declaration {
 export function keyOf(text) {
   need(typeof text === "string", "keyOf takes a string");
   let [high, low] = [0x811c9dc5, 0x9e3779b9];
-  const stir = (unit) => {
+  // A closure that assigned to these would count as state, and a game could not call this while it loads.
+  for (let index = 0; index < text.length + 4; index++) {
+    const unit = index < text.length ? text.charCodeAt(index) : text.length;
     high = Math.imul(high ^ unit, 0x01000193) + (low >>> 13);
     low = Math.imul(low ^ high, 0x2c1b3c6d) ^ (high >>> 15);
-  };
-  for (let index = 0; index < text.length; index++) stir(text.charCodeAt(index));
-  for (let round = 0; round < 4; round++) stir(text.length);
+  }
   return (high >>> 12) * 2 ** 32 + (low >>> 0);
 }
 
@@ -256,7 +271,10 @@ export const request = (params, run) =>
   amended(new Request({ request: fieldsOf(params) }, runnable(run)), { isRequest: true });
 export const onConnect = (on, run) => new Declaration({ connect: numberOf(on) }, runnable(run));
 export const onDisconnect = (on, run) => new Declaration({ disconnect: numberOf(on) }, runnable(run));
-export const onAdmit = (on, run) => new Declaration({ admit: numberOf(on) }, runnable(run));
+const unexported = (what) =>
+  `this ${what} would never run, because the game's entry file does not export it: write \`export const name = ...\``;
+export const onAdmit = (on, run) =>
+  expectExport(new Declaration({ admit: numberOf(on) }, runnable(run)), unexported("onAdmit hook"));
 export const claims = (...names) => new Declaration({ claims: namesOf(names, 'claims("name")') });
 
 function interval(ms) {
@@ -267,7 +285,11 @@ function interval(ms) {
   return ms;
 }
 
-const tick = (schedule, run) => new Declaration({ tick: schedule }, runnable(run));
+const tick = (schedule, run) =>
+  expectExport(
+    new Declaration({ tick: schedule }, runnable(run)),
+    unexported(schedule === "start" ? "start hook" : "tick"),
+  );
 export const onZoneStart = (run) => tick("start", run);
 export const everyZone = (ms, run) => tick({ zone: interval(ms) }, run);
 export const everyRow = (on, ms, run) => tick({ row: [numberOf(on), interval(ms)] }, run);
@@ -424,6 +446,10 @@ export function query(types, build) {
 export function __describe(exports) {
   const found = Object.entries(exports).filter(([, value]) => value instanceof Declaration);
   found.sort(([, a], [, b]) => a.number - b.number);
+  const exported = new Set(found.flatMap(([, value]) => [value, value.original]));
+  for (const { declaration, insteadOf, error } of declared.expected.splice(0)) {
+    if (!exported.has(declaration) && (!insteadOf || exported.has(insteadOf))) throw error;
+  }
   // A struct or an enum that is exported takes the export's name, wherever it is used.
   const typeNames = new Map();
   for (const [name, value] of Object.entries(exports)) {

@@ -270,6 +270,23 @@ impl<'a> Run<'a> {
         }
     }
 
+    fn is_in_shared_shard(&self) -> bool {
+        let (grid, shard) = self.host().zone();
+        shard == grid.shared_shard()
+    }
+
+    /// The table that is the first argument of a read. The shared shard would find none of a zone's rows.
+    fn table_to_read(&self, args: &Args) -> JsResult<&'a BoundTable> {
+        let bound = self.table(args)?;
+        if !bound.is_shared && self.is_in_shared_shard() {
+            let name = &bound.table.name;
+            return self.convert.fail(&format!(
+                "a run on a shared table is in no zone, so it cannot read `{name}`: pass what it needs as arguments"
+            ));
+        }
+        Ok(bound)
+    }
+
     /// The row that the first two arguments name.
     fn row(&self, args: &Args) -> JsResult<(&'a BoundTable, RowId)> {
         let table = self.table(args)?;
@@ -323,7 +340,8 @@ impl<'a> Run<'a> {
 }
 
 fn get(run: &Run, args: &Args) -> JsResult {
-    let (table, id) = run.row(args)?;
+    let table = run.table_to_read(args)?;
+    let id = RowId::new(table.table.id, run.convert.key(&args.at(1))?);
     let Some(cells) = run.host().get(id) else { return run.done(Ok(())) };
     run.pay_for(&cells)?;
     run.convert.row(&table.shape, id.key(), &cells)
@@ -370,23 +388,23 @@ fn delete(run: &Run, args: &Args) -> JsResult {
 }
 
 fn all(run: &Run, args: &Args) -> JsResult {
-    let table = run.table(args)?;
+    let table = run.table_to_read(args)?;
     let rows = run.host().all(table.table.id);
     run.rows(table, rows)
 }
 
 fn owned_by(run: &Run, args: &Args) -> JsResult {
-    let (table, id) = run.row(args)?;
+    let (table, key) = (run.table_to_read(args)?, run.convert.key(&args.at(1))?);
     let Some(owner) = table.table.owner() else {
         return run.convert.fail(&format!("a `{}` never has an owner", table.table.name));
     };
-    let rows = run.host().owned_by(id.table(), RowId::new(owner, id.key()));
+    let rows = run.host().owned_by(table.table.id, RowId::new(owner, key));
     run.rows(table, rows)
 }
 
 /// The table, centre and radius that are the arguments of the function `name`.
 fn circle<'a>(run: &Run<'a>, args: &Args, name: &str) -> JsResult<(&'a BoundTable, Point, i32)> {
-    let table = run.table(args)?;
+    let table = run.table_to_read(args)?;
     let radius = args.at(2).as_number().and_then(Point::millimetres).filter(|radius| *radius >= 0);
     let Some((centre, radius)) = run.convert.point(&args.at(1))?.zip(radius) else {
         let usage = "a table, a point with x, y and nothing else, and a radius in metres";
@@ -409,7 +427,7 @@ fn nearby(run: &Run, args: &Args) -> JsResult {
 
 /// The least value is the third argument, and the greatest is at `last`.
 fn between(run: &Run, args: &Args, last: usize) -> JsResult {
-    let table = run.table(args)?;
+    let table = run.table_to_read(args)?;
     let name = args.at(1).get::<rquickjs::String>()?;
     let name = excerpt(&name, MESSAGE_LIMIT_BYTES).unwrap_or_default();
     let Some(column) =
@@ -481,6 +499,9 @@ fn now(run: &Run, _: &Args) -> JsResult {
 }
 
 fn zone(run: &Run, _: &Args) -> JsResult {
+    if run.is_in_shared_shard() {
+        return run.convert.fail("a run on a shared table is in no zone: use ctx.world");
+    }
     let (grid, shard) = run.host().zone();
     let (zone, (column, row)) = (run.bounds(grid.area(shard))?, grid.zone(shard));
     zone.set("column", column)?;

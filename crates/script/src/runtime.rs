@@ -12,7 +12,7 @@ use rquickjs::Function;
 use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
-use zonedb_model::logic::{Entry, Host, Logic};
+use zonedb_model::logic::{Entry, HandlerName, Host, Logic};
 use zonedb_model::schema::{Field, Table};
 use zonedb_model::{Cells, ColumnId, FastMap, Value};
 
@@ -57,6 +57,7 @@ pub(crate) struct BoundTable {
     pub export: Js,
     pub table: Table,
     pub shape: Shape,
+    pub is_shared: bool,
 }
 
 pub(crate) struct Routine {
@@ -148,6 +149,15 @@ impl Logic for Runtime {
         }
         result
     }
+
+    fn handler_name(&self, name: &str) -> HandlerName {
+        let handlers = &self.bindings.handlers;
+        let Some(named) = handlers.iter().position(|handler| handler.params.title == name) else {
+            return HandlerName::Gone;
+        };
+        let newer = handlers[..named].iter().find(|handler| handler.export == handlers[named].export);
+        newer.map_or(HandlerName::Current, |newer| HandlerName::Replaced(newer.params.title.clone()))
+    }
 }
 
 impl Bindings {
@@ -172,7 +182,8 @@ impl Bindings {
             let mut shape = Shape::new(cx, &table.name, key, &table.columns)?;
             let exact = declared.exact_defaults.iter().filter(|exact| exact.table == table.id);
             shape.exact_defaults.extend(exact.map(|exact| (exact.column, exact.value.clone())));
-            Ok(BoundTable { export: engine.exports.get(&table.name)?, table: table.clone(), shape })
+            let (export, is_shared) = (engine.exports.get(&table.name)?, schema.is_shared(table.id));
+            Ok(BoundTable { export, table: table.clone(), shape, is_shared })
         };
         let hook = |name: &Option<String>| name.as_ref().map(|name| routine(name, &[])).transpose();
         let handlers = declared.handlers.iter().map(|(name, params)| routine(name, params));

@@ -11,8 +11,8 @@ use crate::transaction::Transaction;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use zonedb_model::log::Cause;
-use zonedb_model::logic::Entry;
+use zonedb_model::log::{Cause, TimerRequest};
+use zonedb_model::logic::{Entry, HandlerName};
 use zonedb_model::planted::Bug;
 use zonedb_model::{Cells, FastMap, RowId, Timestamp};
 
@@ -117,7 +117,8 @@ impl Transaction<'_> {
         let mut timers = self.writer.agenda.timers(self.state, row).to_vec();
         let timer = timers.remove(0);
         let (entry, scene) = (Entry::Handler(&timer.handler), Scene { row, ..Scene::default() });
-        if let Some(micros) = timer.repeat_micros {
+        let name = timer.repeat_micros.map(|_| context.logic.handler_name(&timer.handler));
+        if let (Some(micros), Some(HandlerName::Current)) = (timer.repeat_micros, &name) {
             // Times that have passed meanwhile are skipped, so a late timer does not fire in a burst.
             let (delay, interval) = (self.wall - timer.due, Duration::from_micros(micros));
             let due = self.wall + Duration::from_micros(micros - delay.as_micros() as u64 % micros);
@@ -134,6 +135,9 @@ impl Transaction<'_> {
             self.set_timers(row, self.writer.agenda.timers(self.state, row).to_vec());
             self.carry_out(plan, context.schema);
         } else {
+            if let Some(name) = name {
+                self.retire_repeating(row, &timer, name, &mut timers);
+            }
             self.set_timers(row, timers);
             if Bug::SkipOneTimerInTwenty.is_planted() && self.position().0.is_multiple_of(20) {
                 self.finish(Cause::Upkeep);
@@ -142,5 +146,17 @@ impl Transaction<'_> {
             self.run_unasked(context, entry, &timer.args, scene);
         }
         self.finish(Cause::Timer { row, handler: timer.handler });
+    }
+
+    /// Ends a repeating timer whose handler's name is out of date, and sets it again if there is a newer name.
+    /// Otherwise the old name could never be removed, and a timer that has lost its handler would fail for ever.
+    fn retire_repeating(&mut self, row: RowId, timer: &Timer, name: HandlerName, timers: &mut Vec<Timer>) {
+        self.timer_requests.push((row, TimerRequest::Cancel { handler: timer.handler.clone() }));
+        if let (HandlerName::Replaced(handler), Some(interval_micros)) = (name, timer.repeat_micros) {
+            let due = self.wall + Duration::from_micros(interval_micros);
+            timers.retain(|other| other.handler != handler);
+            insert_timer(timers, Timer { handler: handler.clone(), due, ..timer.clone() });
+            self.timer_requests.push((row, TimerRequest::Repeat { handler, interval_micros }));
+        }
     }
 }

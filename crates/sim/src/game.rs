@@ -4,7 +4,7 @@ use crate::revisions::{SEQUENCES, compile_sequence};
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock, OnceLock};
-use zonedb_model::logic::{Entry, Host, Logic};
+use zonedb_model::logic::{Entry, HandlerName, Host, Logic};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Game;
 use zonedb_model::{Cells, Value};
@@ -96,6 +96,10 @@ struct Shared(Rc<RefCell<Box<dyn Logic>>>);
 impl Logic for Shared {
     fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
         self.0.borrow_mut().run(entry, args, host)
+    }
+
+    fn handler_name(&self, name: &str) -> HandlerName {
+        self.0.borrow().handler_name(name)
     }
 }
 

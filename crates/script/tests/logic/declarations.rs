@@ -107,3 +107,22 @@ fn a_handler_that_would_fail_or_misread_what_is_under_way_is_found() {
         assert_says(broken(with(params)).pop().map_or(Ok(()), |(_, why)| Err(why)), &[why]);
     }
 }
+
+#[test]
+fn a_tick_or_a_guard_that_is_not_exported_is_refused() {
+    let compile =
+        |text| compile(&format!("import {{ everyZone, onAdmit, onZoneStart }} from 'zonedb'; {text}"), None);
+    for (text, words) in [
+        ("everyZone(100, () => {});", "tick would never run"),
+        ("export const all = [onZoneStart(() => {})];", "start hook would never run"),
+        ("const gate = onAdmit(hero, (ctx) => ctx.reject('banned'));", "onAdmit hook would never run"),
+        ("export const ban = call(hero, {}, () => {}); ban.requires('gm');", "unguarded"),
+        ("export const spy = query({}, (q) => q.from(hero).keys(1)); spy.requires('gm');", "unguarded"),
+    ] {
+        assert_says(compile(text), &["index.ts:2", words]);
+    }
+    let both = "export const open = call(hero, { id: t.key() }, () => {});
+        export const guarded = open.requires('gm').addressedTo('id');
+        const unused = call(hero, {}, () => {}).requires('gm');";
+    compile(both).unwrap();
+}

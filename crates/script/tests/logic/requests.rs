@@ -69,3 +69,9 @@ fn a_texts_key_never_changes_and_similar_texts_do_not_collide() {
     let keys: FastSet<_> = names.collect();
     assert!(keys.len() == 300_000 && keys.iter().all(|key| *key < Key::FIRST_MINTED));
 }
+
+#[test]
+fn a_texts_key_can_be_a_constant() {
+    let game = "import { keyOf } from 'zonedb'; const ADA = keyOf('Ada'); export const f = call(hero, {}, () => ADA);";
+    assert_eq!(World::new(game).call("f", []), Ok(Value::Int(3053635619496983)));
+}

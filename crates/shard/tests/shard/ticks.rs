@@ -208,10 +208,33 @@ fn an_error_that_many_runs_repeat_is_logged_once_and_does_not_hide_a_rare_one() 
         "60000, (ctx, { id, count }) => {",
         "100, (ctx, { id, count }) => { if (count) throw new Error('common');",
     ));
-    (0..3).for_each(|_| pass(&mut world, 100));
+    for _ in 0..3 {
+        pass(&mut world, 100);
+        // Runs that fail log nothing, so the world counts as settled before their pass is over.
+        (0..3).for_each(|_| world.tick(A));
+    }
     let wall = world.wall;
     let (counts, logged) = world.zone(A).writer.take_tick_news(wall);
     let errors: Vec<_> = logged.iter().filter_map(|it| it.error.as_ref()?.rsplit(": ").next()).collect();
-    assert!(counts.failed > 100);
-    assert_eq!(errors, ["not this one", "common"]);
+    assert_eq!((counts.failed, errors), (601, vec!["not this one", "common"]));
+}
+
+#[test]
+fn a_repeating_timer_follows_its_handlers_new_name_and_ends_with_its_handler() {
+    const BEAT: &str = "const beat = handler({}, (ctx) => add(ctx, ctx.key, 1));
+        export const begin = call(thing, {}, (ctx) => ctx.setInterval(thing, ctx.key, beat, 1000));";
+    let mut world = world(&format!("{BEAT} export {{ beat }};"));
+    let key = world.join(A, A);
+    world.call(key, "begin", &[]).unwrap();
+    let mut game = None;
+    for (exports, count) in [("beat", 3), ("beat, beat as pulse", 6), ("beat as pulse", 9), ("", 9)] {
+        let sources = zonedb_script::Sources::single(&format!("{HEAD}{BEAT} export {{ {exports} }};"));
+        game = Some(zonedb_script::compile(&sources, game.as_ref()).unwrap());
+        world.logic = zonedb_script::load(game.as_ref().unwrap()).unwrap();
+        world.wait(3);
+        assert_eq!(counts(&world, A), [count], "with the exports {exports}");
+    }
+    assert_eq!(troubles(&mut world), [""; 0]);
+    let wall = world.wall;
+    assert_eq!(world.zone(A).writer.next_deadline(wall), None);
 }

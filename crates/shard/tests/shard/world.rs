@@ -83,7 +83,7 @@ pub struct World {
     /// The openings of leases that were declined, and have not been answered since.
     declined: Vec<Presence>,
     schema: Schema,
-    logic: Box<dyn Logic>,
+    pub logic: Box<dyn Logic>,
     limits: Limits,
     calls: u64,
 }

@@ -5,7 +5,7 @@
 
 use crate::clock::thread_time;
 use std::time::{Duration, Instant};
-use zonedb_model::logic::{Entry, Host, Logic};
+use zonedb_model::logic::{Entry, HandlerName, Host, Logic};
 use zonedb_model::{Cells, Value};
 
 /// A run is charged at most this much more than it used. The processor's clock is read about once in this time.
@@ -41,5 +41,9 @@ impl Logic for Stopwatch {
 
     fn last_run_time(&self) -> Duration {
         self.last_run_time
+    }
+
+    fn handler_name(&self, name: &str) -> HandlerName {
+        self.logic.handler_name(name)
     }
 }

@@ -211,7 +211,7 @@ async fn a_client_cannot_hide_from_a_kick_behind_an_old_connection_number() {
 
 #[tokio::test]
 async fn a_publish_that_adds_the_hook_applies_it_to_those_who_are_connected() {
-    let open = compile(&source().replace("export const door", "const door"), None);
+    let open = compile(&source().replace("export const door =", "const door = () =>"), None);
     let cluster = Cluster::start(Shape { game: Some(open), ..shape() }).await;
     let (banned, other) =
         (Watched::connect(cluster.client_builder(Key(7))).await, cluster.client(Key(8)).await);

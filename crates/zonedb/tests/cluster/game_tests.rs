@@ -233,3 +233,20 @@ export const meddle = call(den, {}, (ctx) => ctx.send(player, 1, receive, { gold
     let (has_passed, output) = run_with(more, tests, &[]);
     assert!(has_passed, "{output}");
 }
+
+#[test]
+fn a_run_on_a_shared_table_is_told_that_it_cannot_read_a_zone() {
+    let game = r#"import { shared } from "zonedb";
+export const ware = shared({ id: t.key() });
+export const peek = call(ware, { how: t.u8() }, (ctx, { how }) =>
+  void [() => ctx.get(player, 1), () => ctx.all(player), () => ctx.ownedBy(item, 1), () => ctx.within(player, { x: 5, y: 5 }, 9), () => ctx.zone][how](),
+).requires("gm");"#;
+    let tests = r#"test("peek", async (world) => {
+  await join(world, 1, 5);
+  const gm = await world.connect(2, { roles: ["gm"] });
+  for (let how = 0; how < 5; how++) await assert.rejects(gm.call("peek", { how }), "is in no zone");
+  world.takeExceptions();
+});"#;
+    let (has_passed, output) = run_with(game, tests, &[]);
+    assert!(has_passed, "{output}");
+}

@@ -89,8 +89,8 @@ async fn logic_sees_its_neighbours_rows_through_failovers_and_never_waits_for_a_
     let guide = code_of(include_str!("../../../../docs/guides/tick.md"));
     // Without these two, the only sheep are the test's, and they stand still.
     let still = guide
-        .replace("export const wander", "const wander")
-        .replace("export const populate", "const populate");
+        .replace("export const wander =", "const wander = () =>")
+        .replace("export const populate =", "const populate = () =>");
     let game = zonedb_script::compile(&Sources::single(&(still + more)), None).unwrap();
     // The player stands in the last zone, at the corner that all four share. The first zone has nodes of its own.
     let arrange = |map: &mut Map| {
