@@ -252,3 +252,5 @@
 | A tick, a start hook or an `onAdmit` that was not exported never ran, and `ban.requires("gm")` as a statement left `ban` open to everybody. Nothing said so | Misusing the game API | `a_tick_or_a_guard_that_is_not_exported_is_refused` |
 | A call on a shared table found no rows in the zones' tables instead of failing, and its `ctx.zone` lay outside the world | Misusing the game API | `a_run_on_a_shared_table_is_told_that_it_cannot_read_a_zone` |
 | A game that used `keyOf` for a constant was refused, with an error about a variable that it did not have | Misusing the game API | `a_texts_key_can_be_a_constant` |
+| `zonedb test` passed checks that checked nothing: an `async` condition, a promise given to `assert`, an `assert.rejects` without `await`, a nested test, and any two dates, errors or iterators | Misusing `zonedb test` | `a_check_that_checks_nothing_fails_its_test` |
+| Sharing a file of empty tables made no version, so a start hook that read them kept telling the operator to run `zonedb share` | Misusing `zonedb share` | `a_start_hook_that_waits_for_shared_tables_runs_once_they_are_shared_empty` |

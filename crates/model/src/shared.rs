@@ -79,12 +79,15 @@ impl Upload {
     /// The rejection of a change that lost a race with another. It may be worked out and sent anew.
     pub const CONFLICT: &str = "the shared tables were changed by someone else meanwhile";
 
-    /// Cuts a change into parts of about `part_bytes`.
+    /// Cuts a change into parts of about `part_bytes`. A world's first change has a part even if it has no edits, because
+    /// start hooks may be waiting for a version.
     pub fn parts(job: u64, base: Position, edits: Vec<RowEdit>, part_bytes: usize) -> Vec<Self> {
         let (mut parts, mut room) = (Vec::<Self>::new(), 0usize);
+        let part = |index: usize| Self { job, base, index: index as u32, is_last: false, edits: Vec::new() };
+        parts.extend((edits.is_empty() && base == Position(0)).then(|| part(0)));
         for edit in edits {
             if room == 0 {
-                parts.push(Self { job, base, index: parts.len() as u32, is_last: false, edits: Vec::new() });
+                parts.push(part(parts.len()));
                 room = part_bytes;
             }
             room = room.saturating_sub(edit_bytes(edit.1.as_ref()));

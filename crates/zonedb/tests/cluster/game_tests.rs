@@ -250,3 +250,31 @@ export const peek = call(ware, { how: t.u8() }, (ctx, { how }) =>
     let (has_passed, output) = run_with(game, tests, &[]);
     assert!(has_passed, "{output}");
 }
+
+#[test]
+fn a_check_that_checks_nothing_fails_its_test() {
+    let tests = r#"test("async condition", (world) => world.until(async () => false));
+test("promise", () => assert(Promise.resolve(false)));
+test("promises", () => assert.equal(Promise.resolve(1), Promise.resolve(2)));
+test("no await", (world) => { assert.rejects(join(world, 1, 5)); });
+test("keys", () => assert.equal(new Map([[1, 0]]).keys(), new Map([[2, 0]]).keys()));
+test("dates", () => assert.equal(new Date(1), new Date(2)));
+test("errors", () => assert.equal(new Error("one"), new Error("other")));
+test("nested", () => test("inner", () => assert(false)));
+test("fine", () => assert.rejects(async () => assert.equal([new Date(1)], [new Date(1)]) ?? assert(false, "end"), "end"));"#;
+    let (_, output) = run(tests, &[]);
+    assert!(output.contains("8 failed, and 1 passed") && output.contains("gold.test.ts:6"), "{output}");
+}
+
+#[test]
+fn a_start_hook_that_waits_for_shared_tables_runs_once_they_are_shared_empty() {
+    let game = r#"import { onZoneStart, shared } from "zonedb";
+export const ware = shared({ id: t.key() });
+export const stock = onZoneStart((ctx) => void ctx.insert(player, { at: ctx.zone.centre, gold: ctx.all(ware).length }));"#;
+    let tests = r#"test("empty", { zones: [1, 1] }, async (world) => {
+  world.share({ ware: [] });
+  await world.until(() => world.rows("player").length === 1);
+});"#;
+    let (has_passed, output) = run_with(game, tests, &[]);
+    assert!(has_passed, "{output}");
+}
