@@ -254,3 +254,4 @@
 | A game that used `keyOf` for a constant was refused, with an error about a variable that it did not have | Misusing the game API | `a_texts_key_can_be_a_constant` |
 | `zonedb test` passed checks that checked nothing: an `async` condition, a promise given to `assert`, an `assert.rejects` without `await`, a nested test, and any two dates, errors or iterators | Misusing `zonedb test` | `a_check_that_checks_nothing_fails_its_test` |
 | Sharing a file of empty tables made no version, so a start hook that read them kept telling the operator to run `zonedb share` | Misusing `zonedb share` | `a_start_hook_that_waits_for_shared_tables_runs_once_they_are_shared_empty` |
+| A voter that had been swapped out and taken back as a learner counted as heard by a starting replica, which ignored all that it said. A stale voter and a wiped one then elected a writer, and committed entries were lost ([details](membership-model.md#what-it-found)) | The simulator, seeds 77477 and 93114 | `a_voter_that_has_become_a_learner_names_the_voters_that_followed_it` |

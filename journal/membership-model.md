@@ -27,7 +27,13 @@ leaders. We had made a nominee wait for the voters, and never asked whether the 
 
 That fix broke 5 of 6,000 simulator seeds, none for safety. A nominee that is always heard may have the longest log, which then became a floor that nobody
 who could stand would ever reach. So a learner's log was made to set no floor. **That was unsafe,** as the wide bounds showed after it had landed: with two
-moves at once, a wiped replica heard from a learner that it had been replaced, and went on with a floor below that very commit. Now only a learner's term is heeded.
+moves at once, a wiped replica heard from a learner that it had been replaced, and went on with a floor below that very commit. So we heeded only a learner's term.
+
+**That lost data too,** in 2 of 100,000 simulator seeds (77477 and 93114). The map took back a voter that had just been swapped out, so the same replica became a learner.
+A second voter had been down through all that, and the third then lost its disk. By the old membership those two had heard every voter, and they ignored the only one that
+knew better. They elected a writer without the entries that had been committed since. The model could not find this, because its map never changes its mind.
+Now a starting replica must also hear the voters of every membership that a learner knows to have committed. It still takes no floor from a learner.
+We left out a learner's last proposal, since a lost nomination would make a replacement wait for the dead voter that it replaces (reasoned).
 
 **A ballot for a forgotten canvass.** A candidate loses its disk while its canvass is on its way, and stands again in the same term with a shorter log.
 The voter judges the old canvass, and the candidate counts the ballot. To lose a call, the writer must also have lost it unsynced, and the canvass must

@@ -33,16 +33,21 @@ impl Hearing {
         self.heard.insert(witness);
         let sum = &mut self.sum;
         sum.term = sum.term.max(testimony.term);
-        // Nobody who may stand could reach a floor that only a learner has. And its news of a commit must not be
-        // taken without the floor that covers it.
-        if testimony.proposed.last().unwrap_or(&testimony.settled).learners.contains(&witness) {
-            return;
+        let Testimony { end, settled, mut proposed, .. } = testimony;
+        if proposed.last().unwrap_or(&settled).learners.contains(&witness) {
+            // Nobody who may stand could reach a floor that only a learner has. And its news of a commit must not be
+            // taken without the floor that covers it. But it may once have been a voter, and the only witness that
+            // knows who followed it. So the voters of each membership that it knows to have committed must be heard.
+            // A membership is proposed only once the one before has committed, so that is all but its last proposal.
+            proposed.pop();
+            proposed.push(settled);
+        } else {
+            sum.end = sum.end.max(end);
+            if settled.index > sum.settled.index {
+                sum.settled = settled;
+            }
         }
-        sum.end = sum.end.max(testimony.end);
-        if testimony.settled.index > sum.settled.index {
-            sum.settled = testimony.settled;
-        }
-        for members in testimony.proposed {
+        for members in proposed {
             if !sum.proposed.contains(&members) {
                 sum.proposed.push(members);
             }
@@ -126,5 +131,37 @@ mod tests {
         assert!(!hearing.is_enough(&outlook));
         hearing.add(seat(5), knowing(4, [1, 3, 5], &[4]));
         assert!(hearing.is_enough(&outlook) && hearing.sum().end.index == 4);
+    }
+
+    /// Replica 1 was swapped for 4 while 2 was down, and was then taken back as a learner. Replica 3 has been wiped
+    /// since. If 2 and 3 went on without hearing 4, they could elect 2 and lose all that was committed without it.
+    #[test]
+    fn a_voter_that_has_become_a_learner_names_the_voters_that_followed_it() {
+        let seat = |id| Seat { replica: ReplicaId(id), node: NodeId(id as u32) };
+        let members = |index, voters: [u64; 3], learners: &[u64]| {
+            let (voters, learners) = (voters.map(seat).into(), learners.iter().copied().map(seat).collect());
+            Members { index, voters, learners, ..Members::default() }
+        };
+        let knowing = |index, settled: &Members, proposed: &[&Members]| Testimony {
+            term: 1,
+            end: EntryId { term: 1, index },
+            settled: settled.clone(),
+            proposed: proposed.iter().copied().cloned().collect(),
+        };
+        let (old, swapped) = (members(10, [1, 2, 3], &[4]), members(16, [2, 3, 4], &[]));
+        let new = members(17, [2, 3, 4], &[1]);
+        let no = &|_| false;
+        // The learner's disk may not say how far the log had committed.
+        for learner in [knowing(17, &new, &[]), knowing(17, &old, &[&swapped, &new])] {
+            let mut hearing = Hearing::default();
+            hearing.add(seat(3), Testimony::default());
+            hearing.add(seat(2), knowing(10, &old, &[]));
+            hearing.add(seat(1), learner);
+            let outlook =
+                Outlook { me: seat(3), founders: None, is_retired: no, is_waived: no, is_beside: no };
+            assert!(!hearing.is_enough(&outlook));
+            hearing.add(seat(4), knowing(17, &new, &[]));
+            assert!(hearing.is_enough(&outlook) && hearing.sum().end.index == 17);
+        }
     }
 }
