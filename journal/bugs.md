@@ -255,3 +255,6 @@
 | `zonedb test` passed checks that checked nothing: an `async` condition, a promise given to `assert`, an `assert.rejects` without `await`, a nested test, and any two dates, errors or iterators | Misusing `zonedb test` | `a_check_that_checks_nothing_fails_its_test` |
 | Sharing a file of empty tables made no version, so a start hook that read them kept telling the operator to run `zonedb share` | Misusing `zonedb share` | `a_start_hook_that_waits_for_shared_tables_runs_once_they_are_shared_empty` |
 | A voter that had been swapped out and taken back as a learner counted as heard by a starting replica, which ignored all that it said. A stale voter and a wiped one then elected a writer, and committed entries were lost ([details](membership-model.md#what-it-found)) | The simulator, seeds 77477 and 93114 | `a_voter_that_has_become_a_learner_names_the_voters_that_followed_it` |
+| While a client got no frames, its edge repeated every subscription that it had made and dropped at each move. That used up the player's rate, and a wanted subscription failed. The edge now names only their ids | The simulator, seeds 19647 and 58830 | `a_move_does_not_repeat_the_subscriptions_that_ended_before_they_had_a_result` |
+| An edge moved a waiting player a few milliseconds before the gateway's refusals of its calls arrived. The calls then waited again at the next gateway (C8) | The simulator, seed 17279 | `a_player_is_not_moved_off_a_gateway_that_is_about_to_refuse_its_calls` |
+| A player whose `Welcome` was waiting for its shard was sent away, although a publish had meanwhile removed the hooks that were the reason to wait (L4) | The simulator, seed 22154 | `it_welcomes_a_waiting_player_once_the_game_has_lost_its_hooks` |

@@ -168,6 +168,8 @@ A gateway that is silent for 1.5 s costs each of its players two small transacti
 
 **A wrong guess.** Two seconds seemed ample for an edge to move a player. One seed in 1,500 left a player at a gateway that was holding its welcome back, while another gateway had become usable (L4). The edge now tries another gateway 400 ms before the hold ends.
 At first it tried only gateways that every node knows, which failed one seed in 100,000.
+In another seed that move came just before the gateway's refusals of the calls that had waited (C8). If a player has calls under way, the edge now gives the gateway 1.6 s to answer, provided that 200 ms of the hold then remain.
+A player that is moved off a gateway which does not answer in that time can still have calls whose outcome is unknown.
 
 **The checks were wrong in six seeds of 100,000.** The check of absences did not count the time before a player's first `Welcome` as time away (three seeds), and took refusals on a connection that was never welcomed for service (one).
 The check of L4 took a player's shard for reachable while the row was on its way to a shard that had stopped (two).

@@ -11,7 +11,7 @@ use zonedb_model::edge::{ChannelId, EdgeMessage, GatewayList, Packet};
 use zonedb_model::map::{GatewayEntry, Map};
 use zonedb_model::schema::Schema;
 use zonedb_model::{EdgeId, FastMap, GatewayId, Moment, prefetch, rare};
-use zonedb_protocol::{ClientMessage, ConnectionId, Error, ErrorCode, Hello, ServerMessage};
+use zonedb_protocol::{ClientMessage, ConnectionId, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 
 /// What a gateway learns from its edges. For each connection there is a `Hello`, then any others, then one `Gone`, and
 /// then one `Released`.
@@ -21,6 +21,8 @@ pub enum Input {
     Hello(ConnectionId, EdgeId, IpAddr, Box<Hello>),
     /// A client has sent a message.
     Message(ConnectionId, ClientMessage),
+    /// The client's next frame must list these subscriptions as ended. It dropped them at an earlier gateway.
+    Abandoned(ConnectionId, Vec<SubscriptionId>),
     /// Make no frames for this client.
     Blocked(ConnectionId),
     /// Frames for this client may go on.
@@ -279,6 +281,9 @@ impl EdgeLinks {
         let credit = self.limits.client_credit_bytes;
         self.clients.insert(id, Client { edge, route, sent_bytes: 0, credit, is_blocked: false });
         self.inputs.push_back(Input::Hello(id, edge, open.address, Box::new(open.hello)));
+        if !open.abandoned.is_empty() {
+            self.inputs.push_back(Input::Abandoned(id, open.abandoned));
+        }
         let ends = open.unsubscribed.into_iter().map(ClientMessage::Unsubscribe);
         self.inputs.extend(ends.map(|end| Input::Message(id, end)));
     }

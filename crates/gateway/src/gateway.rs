@@ -25,7 +25,7 @@ use zonedb_model::request::Ask;
 use zonedb_model::schema::Schema;
 use zonedb_model::usage::Cost;
 use zonedb_model::{FastMap, FastSet, Key, Message, Moment, NodeId, Peer, Timestamp, rare};
-use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, Hello, ServerMessage};
+use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(50);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -250,6 +250,16 @@ impl Gateway {
         }
     }
 
+    fn on_abandoned(&mut self, now: Moment, id: ConnectionId, ended: &[SubscriptionId]) {
+        self.cx.now = now;
+        if let Some(client) = self.clients.named(id).map(|connection| connection.client) {
+            self.with(client, |connection, _, _| {
+                connection.report_ended(ended);
+                Ok(())
+            });
+        }
+    }
+
     /// A call that came without a connection. Its answer is listed by `take_service_answers`, under `ticket`.
     pub fn on_service_call(&mut self, now: Moment, ticket: u32, call: ServiceCall) {
         self.cx.now = now;
@@ -290,6 +300,7 @@ impl Gateway {
         match input {
             Input::Hello(..) => unreachable!("the driver checks a client's credential"),
             Input::Message(id, message) => self.on_client(now, id, message),
+            Input::Abandoned(id, ended) => self.on_abandoned(now, id, &ended),
             Input::Blocked(id) => self.on_blocked(id),
             Input::Drained(id) => self.on_drained(now, id),
             Input::Gone(id) => {

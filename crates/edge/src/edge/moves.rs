@@ -5,8 +5,9 @@
 
 use super::Edge;
 use super::table::Slot;
-use crate::limits::{ASK_AGAIN_AFTER, LAST_CHANCE, RETURNS_MAX};
+use crate::limits::{ASK_AGAIN_AFTER, CHECK_EVERY, LAST_CHANCE, RETURNS_MAX};
 use crate::link::Up;
+use zonedb_model::map::WELCOME_WAIT_MAX;
 use zonedb_model::planted::Bug;
 use zonedb_model::{GatewayId, rare};
 use zonedb_protocol::{Error, ServerMessage};
@@ -80,7 +81,17 @@ impl Edge {
             if session.attachment.as_ref().is_some_and(|attachment| attachment.is_welcomed) {
                 continue;
             }
-            let is_due = session.may_be_served_until.is_some_and(|until| self.now + LAST_CHANCE >= until)
+            // A gateway that gives up refuses the calls that waited with the client, while a move leaves their outcome
+            // unknown (C8). So the edge lets the gateway give up first, if that leaves time for another.
+            let refused_by = session.attached_at + WELCOME_WAIT_MAX + 2 * CHECK_EVERY;
+            let awaits_refusals = |until| {
+                session.unanswered_bytes() > 0
+                    && self.now < refused_by
+                    && refused_by + LAST_CHANCE / 2 <= until
+            };
+            let is_due = session
+                .may_be_served_until
+                .is_some_and(|until| self.now + LAST_CHANCE >= until && !awaits_refusals(until))
                 && self.now - session.attached_at >= LAST_CHANCE / 2;
             match is_due.then(|| self.pick_last_chance(slot, id)).flatten() {
                 Some(other) => {

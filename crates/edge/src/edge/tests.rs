@@ -4,7 +4,7 @@ use super::*;
 use crate::{EdgeLinks, Input};
 use std::net::Ipv4Addr;
 use zonedb_model::{Frontier, Grid, HistoryId, Key, SessionId, TableId, Timestamp};
-use zonedb_protocol::{Answer, Frame, Welcome};
+use zonedb_protocol::{Answer, Frame, Subscription, SubscriptionId, Welcome};
 
 const CLIENT: ConnectionId = ConnectionId(1);
 
@@ -19,6 +19,9 @@ struct Rig {
     drained: Vec<ConnectionId>,
     /// Each connection that the edge has released, and whether its client had left.
     released: Vec<(ConnectionId, bool)>,
+    /// The subscriptions that gateways were asked to start, and those that they were told are abandoned.
+    subscribed: Vec<SubscriptionId>,
+    abandoned: Vec<SubscriptionId>,
     /// The game that the gateways welcome the client to.
     schema: Option<Arc<Schema>>,
     /// The answers that the client has been told.
@@ -41,6 +44,8 @@ impl Rig {
             hellos: Vec::new(),
             drained: Vec::new(),
             released: Vec::new(),
+            subscribed: Vec::new(),
+            abandoned: Vec::new(),
             schema: None,
             answers: Vec::new(),
             closed: None,
@@ -88,6 +93,8 @@ impl Rig {
                 while let Some(input) = links.next_input() {
                     match input {
                         Input::Hello(id, _, _, hello) => self.hellos.push((gateway, id, hello.redirected)),
+                        Input::Message(_, ClientMessage::Subscribe(it)) => self.subscribed.push(it.id),
+                        Input::Abandoned(_, ids) => self.abandoned.extend(ids),
                         Input::Drained(id) => self.drained.push(id),
                         Input::Released { id, has_left } => self.released.push((id, has_left)),
                         _ => {}
@@ -235,6 +242,40 @@ fn a_client_that_is_closed_without_a_welcome_still_gets_its_refusals() {
     rig.hand_over(Err(unavailable("it cannot welcome the client")));
     assert!(rig.closed.is_some());
     assert_eq!(rig.answers, [answer]);
+}
+
+#[test]
+fn a_move_does_not_repeat_the_subscriptions_that_ended_before_they_had_a_result() {
+    let mut rig = Rig::new(2);
+    rig.welcome();
+    let ids = [1, 2, 3].map(SubscriptionId);
+    for id in ids {
+        let (query, args) = Default::default();
+        rig.edge.on_client(rig.now, CLIENT, ClientMessage::Subscribe(Subscription { id, query, args }));
+    }
+    ids[..2].iter().for_each(|id| rig.edge.on_client(rig.now, CLIENT, ClientMessage::Unsubscribe(*id)));
+    rig.run(Duration::from_millis(5));
+    rig.subscribed.clear();
+    rig.hand_over(Err(unavailable("it is stopping")));
+    assert_eq!((&rig.abandoned[..], &rig.subscribed[..]), ids.split_at(2));
+}
+
+#[test]
+fn a_player_is_not_moved_off_a_gateway_that_is_about_to_refuse_its_calls() {
+    for phase in (0..50).step_by(10) {
+        let mut rig = Rig::with_hooks(2);
+        rig.links.iter_mut().for_each(|links| links.set_may_delay(true));
+        rig.run(Duration::from_millis(phase));
+        let (gateway, _) = rig.hand_over(Err(unavailable("it is stopping")));
+        let (name, args, born) = Default::default();
+        let call = zonedb_protocol::Call { number: 1, name, args, settled_below: 1, born };
+        rig.edge.on_client(rig.now, CLIENT, ClientMessage::Call(call));
+        rig.run(zonedb_model::map::WELCOME_WAIT_MAX + Duration::from_millis(80));
+        let answer = Answer::Refused(unavailable("the player's zone has stopped"));
+        rig.links[gateway].tell(rig.hellos[1].1, ServerMessage::Answer { number: 1, answer: answer.clone() });
+        rig.run(Duration::from_millis(5));
+        assert_eq!(rig.answers, [answer]);
+    }
 }
 
 #[test]

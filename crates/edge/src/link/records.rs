@@ -63,6 +63,8 @@ pub struct Open {
     pub hello: Hello,
     /// Subscriptions of the token that must end before any frame is made, because the client has dropped them.
     pub unsubscribed: Vec<SubscriptionId>,
+    /// Subscriptions that the client dropped before they had a result. It waits for a frame that lists them as ended.
+    pub abandoned: Vec<SubscriptionId>,
 }
 
 /// A record from a gateway to an edge.

@@ -211,8 +211,8 @@ impl Session {
         if self.moves > 1 {
             plant_bugs(&mut hello, self.moves);
         }
-        let open =
-            Open { address: self.client.address, hello, unsubscribed: self.stream.unwanted_in_token() };
+        let (unsubscribed, abandoned) = (self.stream.unwanted_in_token(), self.stream.abandoned());
+        let open = Open { address: self.client.address, hello, unsubscribed, abandoned };
         out.sender.as_mut().expect("it is attached").send_in_turn(route, &Up::Open(route, Box::new(open)));
         self.stream.open_requests().for_each(|request| self.send(request, out));
         self.send_calls(out);

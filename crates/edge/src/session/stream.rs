@@ -215,14 +215,18 @@ impl Stream {
         unwanted.map(|(id, _)| *id).collect()
     }
 
-    /// The requests that the token does not cover. One that was ended before it began is repeated whole, since the
-    /// client still waits for a frame that lists it as ended.
+    /// The subscriptions that were ended before they had a result. They pile up for as long as no frame comes, so
+    /// repeating them in a move would use up the player's rate of subscriptions.
+    pub fn abandoned(&self) -> Vec<SubscriptionId> {
+        let abandoned =
+            self.subscriptions.iter().filter(|(_, it)| !it.has_result && it.intent != Intent::Wanted);
+        abandoned.map(|(id, _)| *id).collect()
+    }
+
+    /// The subscriptions that are wanted, and that the token does not cover.
     pub fn open_requests(&self) -> impl Iterator<Item = ClientMessage> {
-        self.subscriptions.values().filter(|entry| !entry.has_result).flat_map(|entry| {
-            let end =
-                (entry.intent != Intent::Wanted).then_some(ClientMessage::Unsubscribe(entry.subscription.id));
-            std::iter::once(ClientMessage::Subscribe(entry.subscription.clone())).chain(end)
-        })
+        let open = self.subscriptions.values().filter(|it| !it.has_result && it.intent == Intent::Wanted);
+        open.map(|entry| ClientMessage::Subscribe(entry.subscription.clone()))
     }
 }
 

@@ -10,13 +10,10 @@ use super::{Connection, Farewell};
 use crate::context::{Context, Services};
 use crate::work::Step;
 use std::time::Duration;
-use zonedb_model::map::GATEWAY_HOLD;
+use zonedb_model::map::{GATEWAY_HOLD, WELCOME_WAIT_MAX};
 use zonedb_model::{Moment, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, ServerMessage, Token, Welcome};
 
-/// The longest that a client waits for its shard to confirm it. A change of writer takes less, and a call that waits
-/// with it must be refused within two seconds (C8).
-const WAIT_MAX: Duration = Duration::from_millis(1500);
 /// How often a connection is confirmed, while the gateway depends on that.
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 /// An expiring connection has this long for its calls to be refused. Its edge would have to report them as unknown (C8).
@@ -45,6 +42,11 @@ impl Greeting {
     }
 }
 
+/// Whether a `Welcome` must wait for the player's shard. A publish may change that while a client waits.
+fn needs_confirmation(cx: &Context) -> bool {
+    !cx.is_known_to_nodes() && cx.map().game.schema.presence.is_some()
+}
+
 impl Connection {
     /// Answers the client's `Hello`, now or in a later call of `welcome_if_due`.
     pub fn greet(
@@ -56,7 +58,7 @@ impl Connection {
     ) -> Result<(), Farewell> {
         services.feeds.work.add(Step::Opening, 1);
         let greeting = Greeting { credential, token, early: Vec::new(), early_bytes: 0 };
-        if self.access.is_admitted() && (cx.is_known_to_nodes() || cx.map().game.schema.presence.is_none()) {
+        if self.access.is_admitted() && !needs_confirmation(cx) {
             self.welcome(cx, services, greeting)?;
         } else {
             rare!("gateway: a welcome waits for the player's shard");
@@ -73,10 +75,10 @@ impl Connection {
 
     /// Welcomes a waiting client if that has become safe. On `Err` the connection is to be closed.
     pub fn welcome_if_due(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
-        let is_safe = || self.access.is_admitted() && (self.arrival.is_none() || cx.is_known_to_nodes());
+        let is_safe = || self.access.is_admitted() && (self.arrival.is_none() || !needs_confirmation(cx));
         if let Some(greeting) = self.greeting.take_if(|_| is_safe()) {
             self.welcome(cx, services, *greeting)?;
-        } else if self.greeting.is_some() && cx.now - self.connected.0 > WAIT_MAX {
+        } else if self.greeting.is_some() && cx.now - self.connected.0 > WELCOME_WAIT_MAX {
             let why = match self.access.is_admitted() {
                 true => "this gateway is not yet known to every node, and cannot reach this player's zone",
                 false => "this gateway cannot reach this player's zone, where the game's `onAdmit` must run",

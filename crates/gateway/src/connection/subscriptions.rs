@@ -61,6 +61,12 @@ impl Connection {
         Ok(plan)
     }
 
+    /// Has the next frame list subscriptions as ended that this gateway never had.
+    pub fn report_ended(&mut self, ids: &[SubscriptionId]) {
+        self.stream.report_ended(ids);
+        self.is_urgent = true;
+    }
+
     /// The connection is closing. If its edge brings the client back, it will repeat what is still starting.
     pub fn note_interrupted(&self, cx: &Context) {
         if self.stream.is_starting() {

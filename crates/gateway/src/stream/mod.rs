@@ -211,9 +211,14 @@ impl Stream {
     /// The next frame says that it has ended.
     pub fn unsubscribe(&mut self, id: SubscriptionId) {
         if self.remove(id).is_some() {
-            self.ended.push(id);
-            self.owes_frame = true;
+            self.report_ended(&[id]);
         }
+    }
+
+    /// The next frame says that these have ended. The stream must not have them.
+    pub fn report_ended(&mut self, ids: &[SubscriptionId]) {
+        self.ended.extend(ids);
+        self.owes_frame = true;
     }
 
     /// Drops a subscription without telling the client, and returns it.

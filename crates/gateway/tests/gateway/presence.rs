@@ -165,6 +165,29 @@ fn it_welcomes_a_player_once_the_shard_has_confirmed_it_and_then_runs_the_calls_
     assert_eq!(goodbye(&told), None);
 }
 
+#[test]
+fn it_welcomes_a_waiting_player_once_the_game_has_lost_its_hooks() {
+    let mut rig = Rig::new(Schema { presence: Some(TableId(0)), ..Schema::default() }, |_| {});
+    rig.connect(1, None);
+    assert_eq!(rig.pass(Duration::from_millis(500), |_| Err(Decline::Overloaded)), []);
+    rig.publish(Schema::default());
+    let told = rig.pass(Duration::from_secs(4), |_| Err(Decline::Overloaded));
+    assert!(matches!(told[0], ServerMessage::Welcome(_)) && goodbye(&told).is_none(), "{told:?}");
+}
+
+#[test]
+fn subscriptions_that_were_abandoned_at_another_gateway_are_listed_as_ended_after_the_welcome() {
+    let mut rig = Rig::new(Schema { presence: Some(TableId(0)), ..Schema::default() }, |_| {});
+    let (id, ended) = (rig.connect(1, None), vec![zonedb_protocol::SubscriptionId(7)]);
+    rig.gateway.on_edge_input(rig.now, Input::Abandoned(id, ended.clone()));
+    let told = rig.pass(Duration::from_millis(500), |_| Ok(done()));
+    assert!(matches!(told[0], ServerMessage::Welcome(_)), "{told:?}");
+    assert!(
+        told.iter().any(|it| matches!(it, ServerMessage::Frame(frame) if frame.ended == ended)),
+        "{told:?}"
+    );
+}
+
 /// A gateway that every node has known, with one player whom the shard has confirmed.
 fn with_one_player() -> Rig {
     let mut rig = Rig::new(Schema { presence: Some(TableId(0)), ..Schema::default() }, |_| {});

@@ -239,6 +239,9 @@ pub const GATEWAY_HOLD: Duration = Duration::from_secs(3);
 /// In a game with hooks, an edge serves a player for at most this long after sending the last packet that the player's
 /// gateway has confirmed.
 pub const EDGE_HOLD: Duration = Duration::from_secs(2);
+/// The longest that a gateway keeps a client waiting for its shard to confirm it. A change of writer takes less, and a
+/// call that waits with the client must be refused within two seconds (C8).
+pub const WELCOME_WAIT_MAX: Duration = Duration::from_millis(1500);
 /// A gateway that still hears some node may serve every player for this long after the directory last heard it. It cannot
 /// tell a stopped directory from a partition, so the directory waits longer for a gateway while any node is silent.
 pub const PARTITION_HOLD: Duration = Duration::from_secs(10);
