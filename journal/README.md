@@ -6,7 +6,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 | | |
 |---|---|
 | **Shards** | [Transactions](shard-transactions.md), [moves](moves.md), [keys and homes](keys-and-homes.md), [call records](call-records.md), [seeing players off](seeing-players-off.md), [the game's runtime](game-runtime.md), [parameters across publishes](signatures.md), [queries' placeholders](query-placeholders.md), [errors for callers](errors-for-callers.md), [resuming a load](resuming-loads.md), [large transactions](large-transactions.md), [stopping scripts](stopping-scripts.md), [ticks](ticks.md), [seeing over borders](seeing-over-borders.md), [requests with replies](requests-and-replies.md), [shared tables](shared-tables.md), [imports](imports.md) |
-| **Nodes** | [Every start is suspect](restart-rule.md), [two processes with one id](fencing.md), [changing members](changing-members.md), [their model](membership-model.md), [liveness](liveness.md), [failover](failover.md), [sharing a node](node-fairness.md), [batching](node-batching.md), [who serves feeds](feeds-from-followers.md), [too many pictures](backfills.md), [old values](old-values.md), [one log and one sync](log-and-sync.md), [lost and foreign files](stored-files.md), [the log in memory](log-in-memory.md), [links](links.md), [starting 2,000 zones](starting-2000-zones.md) |
+| **Nodes** | [Every start is suspect](restart-rule.md), [two processes with one id](fencing.md), [changing members](changing-members.md), [their model](membership-model.md), [liveness](liveness.md), [failover](failover.md), [sharing a node](node-fairness.md), [a hot zone's writer](hot-writer.md), [batching](node-batching.md), [who serves feeds](feeds-from-followers.md), [too many pictures](backfills.md), [old values](old-values.md), [one log and one sync](log-and-sync.md), [lost and foreign files](stored-files.md), [the log in memory](log-in-memory.md), [links](links.md), [starting 2,000 zones](starting-2000-zones.md) |
 | **The directory** | [Placement](placement.md), [regions](regions.md), [a thousand processes](many-processes.md) |
 | **Gateways** | [One way to make a frame](frames.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [floods through an edge](floods.md), [waiting for memory](gateway-cache.md), [far zones](far-zones.md), [limits and aiming columns](limits-and-columns.md), [several threads](gateway-threads.md), [sockets](client-sockets.md), [from accept to WebSocket](listener.md), [the cost of TLS](tls-cost.md), [budgets](client-budgets.md), [sharing a gateway among players](gateway-isolation.md) |
 | **Edges** | [One connection for a player](edges.md), [their benchmarks](edge-measurements.md), [on separate machines](scale-with-edges.md) |
@@ -50,7 +50,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - A zone of 10,000 NPCs at 10 Hz has met its bounds in ten of twelve runs, all on a busy host. With repeating timers in place of `everyRow` it misses 10 Hz ([ticks.md](ticks.md#ten-thousand-npcs)).
 - A gateway makes a fifth to a third fewer frames than at `1f32755`, so `world.toml` misses its bound. `internet.toml` and `storm.toml --tls` miss theirs too ([edge-measurements.md](edge-measurements.md)).
 - The test `a_json_script_is_redirected_by_a_gateway_unless_redirects_are_off` has failed once, with too few redirects. The cause is not known.
-- `hot_zone.toml` keeps every promise, but has met its bounds on no host so far. On a starved host, floods cost more than they did before edges ([floods.md](floods.md#still-missed)).
+- `hot_zone.toml` keeps every promise, but has met its bounds on no host so far. On a busy host its writer takes 7.0 to 7.7 µs a commit, where the bounds allow 5.7 ([hot-writer.md](hot-writer.md#still-missed)).
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md#what-is-missed).
 - `world.toml` has 15 to 48 ms of slack on a quiet host, and misses on a busy one, as does `overload.toml` once its flood is over. The newest commit has had only a busy one.
 - `ten_minutes.toml` has never exited 0. Its stall and its growing disk [are mended](ten-minutes.md), but no run since has had a quiet host for ten minutes.

@@ -258,3 +258,4 @@
 | While a client got no frames, its edge repeated every subscription that it had made and dropped at each move. That used up the player's rate, and a wanted subscription failed. The edge now names only their ids | The simulator, seeds 19647 and 58830 | `a_move_does_not_repeat_the_subscriptions_that_ended_before_they_had_a_result` |
 | An edge moved a waiting player a few milliseconds before the gateway's refusals of its calls arrived. The calls then waited again at the next gateway (C8) | The simulator, seed 17279 | `a_player_is_not_moved_off_a_gateway_that_is_about_to_refuse_its_calls` |
 | A player whose `Welcome` was waiting for its shard was sent away, although a publish had meanwhile removed the hooks that were the reason to wait (L4) | The simulator, seed 22154 | `it_welcomes_a_waiting_player_once_the_game_has_lost_its_hooks` |
+| A flood's answers waited at a gateway for 17 s while its edge was short of CPU, and for 12 s after the flood had ended | `hot_zone.toml` with one edge | `only_a_client_whose_answers_pile_up_at_its_gateway_is_refused_and_only_while_they_do` |

@@ -89,6 +89,8 @@ Runs of one binary differ by a factor of nine, so the likeliest cause is the sha
 
 ## Still missed
 
+The second and the last of these items have since been worked on: see [hot-writer.md](hot-writer.md).
+
 - No bound of `hot_zone.toml` on commits or latency has been shown to hold at full size, and `overload.toml`, `borders.toml` and `one_zone.toml` have not been run at full size. They need a quiet host.
 - On a starved host the newer code commits up to 23% less than `1f32755`, and its slowest answers take 1.4 to 2.8 times as long. The writer takes 5 to 35% more time for each commit, and its profile is flat.
 - While a gateway's rounds are late, it rations all callers. In the last full run it and the nodes refused 12% of the neighbours' calls, where `1f32755` refused 58% at a higher load.

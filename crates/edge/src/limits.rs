@@ -71,6 +71,9 @@ pub const BACKED_UP_RECORDS: usize = 8;
 /// A gateway names the clients whose answers have waited in the same way, and the edge refuses their calls for this long.
 /// A refusal at the gateway would only join the same queue.
 pub const BACKED_UP_LASTS: Duration = CHECK_EVERY.saturating_mul(2);
+/// Those refusals wait for the client's next message, but for no more than this many checks, and no more than this many.
+pub const HELD_REFUSALS_CHECKS: u32 = 6;
+pub const HELD_REFUSALS_MAX: usize = 64;
 /// A gateway that has turned a client away is asked to take it at most once in this time. It is the time for which
 /// a gateway must have been healthy to count as usable (L4).
 pub const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);

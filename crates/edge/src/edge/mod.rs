@@ -6,7 +6,8 @@ mod table;
 use crate::gateways::Gateways;
 use crate::limits::{
     BACKED_UP_LASTS, BUFFERED_BYTES_MAX, CHECK_EVERY, CLIENTS_A_SCAN, CUT_OFF_AFTER, CUT_OFF_CHECKS,
-    DISCOVER_CHECKS, HEARTBEATS_END_AFTER, Limits, SHUTDOWN_GRACE, SHUTDOWN_SPREAD, UNITS_A_TURN,
+    DISCOVER_CHECKS, HEARTBEATS_END_AFTER, HELD_REFUSALS_CHECKS, Limits, SHUTDOWN_GRACE, SHUTDOWN_SPREAD,
+    UNITS_A_TURN,
 };
 use crate::link::{Down, Received, Route, Turns, units};
 use crate::session::{Output, Session};
@@ -103,6 +104,8 @@ pub struct Edge {
     to_credit: Vec<Slot>,
     /// In a game with hooks: the moves of welcomed clients that their new gateway may not have answered yet.
     awaiting_welcome: Vec<(Slot, GatewayId, Route)>,
+    /// The sessions that have begun to hold refusals back since those were last released.
+    holding_refusals: Vec<Slot>,
     unanswered_bytes: usize,
     last_check: Moment,
     /// The time at work since the last check, and a moving average of its share.
@@ -134,6 +137,7 @@ impl Edge {
             detached: Vec::new(),
             to_credit: Vec::new(),
             awaiting_welcome: Vec::new(),
+            holding_refusals: Vec::new(),
             unanswered_bytes: 0,
             last_check: now,
             worked: Duration::ZERO,
@@ -372,7 +376,13 @@ impl Edge {
             unanswered_bytes: &mut self.unanswered_bytes,
             sender: gateway.map(|gateway| &mut gateway.channel.sender),
         };
+        let had_refusals = session.held_refusals() > 0;
         let result = work(session, &mut out);
+        if had_refusals && self.effects.len() > told {
+            session.release_held_refusals(&mut self.effects);
+        } else if !had_refusals && session.held_refusals() > 0 {
+            self.holding_refusals.push(slot);
+        }
         self.to_credit.extend(session.needs_credit().then_some(slot));
         if self.effects.len() > told {
             self.sessions.set_told(slot, self.now);
@@ -405,6 +415,14 @@ impl Edge {
         self.shed_memory();
         self.move_unwelcomed();
         self.checks = self.checks.wrapping_add(1);
+        if self.checks.is_multiple_of(HELD_REFUSALS_CHECKS) {
+            for slot in std::mem::take(&mut self.holding_refusals) {
+                self.sessions
+                    .get(slot)
+                    .into_iter()
+                    .for_each(|it| it.release_held_refusals(&mut self.effects));
+            }
+        }
         let has_gateway = self.gateways.usable().next().is_some();
         if !has_gateway || self.checks.is_multiple_of(DISCOVER_CHECKS) {
             let discover = |seed| Effect::Send(Peer::Seed(seed), EdgeMessage::Discover(self.config.id));

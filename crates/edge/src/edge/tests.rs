@@ -354,7 +354,11 @@ fn only_a_client_whose_answers_pile_up_at_its_gateway_is_refused_and_only_while_
             let (name, args, born) = Default::default();
             let call = zonedb_protocol::Call { number, name, args, settled_below: 1, born };
             rig.edge.on_client(rig.now, CLIENT, ClientMessage::Call(call));
-            rig.run(Duration::from_millis(1));
+            assert!(
+                !rig.edge.effects().any(|it| matches!(it, Effect::Tell(_, ServerMessage::Answer { .. }))),
+                "it waits for company"
+            );
+            rig.run(Duration::from_millis(2));
             rig.answers.pop().is_some()
         };
         assert_eq!((refuses(1, 5 * CHECK_EVERY), refuses(2, Duration::from_secs(5))), (is_refused, false));

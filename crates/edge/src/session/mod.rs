@@ -8,7 +8,8 @@ mod stream;
 
 use crate::edge::{Client, Effect};
 use crate::limits::{
-    ALL_UNANSWERED_BYTES_MAX, CLOCKS_DIFFER_BY, UNANSWERED_BYTES_ASSURED, UNANSWERED_CALLS_MAX,
+    ALL_UNANSWERED_BYTES_MAX, CLOCKS_DIFFER_BY, HELD_REFUSALS_MAX, UNANSWERED_BYTES_ASSURED,
+    UNANSWERED_CALLS_MAX,
 };
 use crate::link::{EncodedFrame, Open, Route, Sender, Up, frame_bytes};
 use calls::Calls;
@@ -51,6 +52,8 @@ pub struct Session {
     pub is_blocked: bool,
     /// Its gateway has lately said that its answers are piling up.
     pub refuses_calls_until: Moment,
+    /// The calls that were refused for that. A write to the socket for each would leave the edge no time for answers.
+    held_refusals: Vec<u64>,
     /// When it was asked to leave, because the edge is stopping.
     pub asked_to_leave: Option<Moment>,
     /// In a game with hooks: when the gateway that last welcomed it may begin to count it as away.
@@ -111,6 +114,7 @@ impl Session {
             attached_at: Moment(0),
             is_blocked: false,
             refuses_calls_until: Moment(0),
+            held_refusals: Vec::new(),
             asked_to_leave: None,
             may_be_served_until: None,
             client,
@@ -273,9 +277,13 @@ impl Session {
         } else if self.is_backed_up(out) {
             rare!("edge: a call is refused because its gateway has not taken the client's earlier ones");
             Error::new(ErrorCode::Overloaded, "the gateway is not keeping up with this connection's calls")
-        } else if out.now < self.refuses_calls_until {
+        } else if out.now < self.refuses_calls_until && self.is_welcomed() {
             rare!("edge: a call is refused because the answers to the client's earlier ones are piling up");
-            Error::new(ErrorCode::Overloaded, "this edge is not keeping up with this connection's answers")
+            self.held_refusals.push(call.number);
+            if self.held_refusals.len() >= HELD_REFUSALS_MAX {
+                self.release_held_refusals(out.effects);
+            }
+            return Ok(());
         } else {
             let before = self.calls.bytes();
             self.calls.add(call);
@@ -300,8 +308,23 @@ impl Session {
 
     /// The connection is about to be closed. Refusals that were waiting for a `Welcome` go out without one (C8).
     pub fn release_refusals(&mut self, effects: &mut Vec<Effect>) {
+        self.release_held_refusals(effects);
         let answers = self.early_replies.drain(..).filter(|it| matches!(it, ServerMessage::Answer { .. }));
         effects.extend(answers.map(|answer| Effect::Tell(self.id, answer)));
+    }
+
+    /// How many refusals are waiting to share a write with another message.
+    pub fn held_refusals(&self) -> usize {
+        self.held_refusals.len()
+    }
+
+    /// Tells the client those refusals.
+    pub fn release_held_refusals(&mut self, effects: &mut Vec<Effect>) {
+        for number in std::mem::take(&mut self.held_refusals) {
+            let why = "this edge is not keeping up with this connection's answers";
+            let answer = Answer::Refused(Error::new(ErrorCode::Overloaded, why));
+            effects.push(Effect::Tell(self.id, ServerMessage::Answer { number, answer }));
+        }
     }
 
     fn send(&self, message: ClientMessage, out: &mut Output) {
