@@ -31,6 +31,14 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - Nothing bounds what gifts from other zones can make a row own. It can always move and be deleted, but its zone serves no calls while it deletes the rows in steps ([large-transactions.md](large-transactions.md#owners-that-gifts-have-made-too-large)).
 - Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
   Calls that always overlap inherit such a birth from each other, and are refused until there is a gap between them.
+- A caller's share of the log counts its calls and exchanges, but not the handlers of its plain messages. From reading the code, a small call whose handler writes a large row could fill a zone's log.
+  To try it, change `large_replies_to_small_calls_cannot_fill_a_zones_log` to use `ctx.send`.
+- The outcomes of exchanges do not count towards a caller's 4 MiB of unsettled outcomes, and are kept for ten minutes if the row has moved or the session never settles them. Only the share of the log bounds them.
+  This too is from reading the code. To try it, ask for replies of 16 KB from a new session each time, and watch the checkpoint's size.
+- A client that resumes after its player has left a guild and joined it again gets the guild's events from the time in between, because a frame compares the aiming column only at its two ends.
+  To see it, call `goOffline()` on a query with `.ownedBy(guild, q.row(player, q.caller).guild)`, change the column and change it back with an event between the two, and call `goOnline()`.
+- `zonedb test` never ends if a test loops without waiting, as in `for (;;);`. The TypeScript client refuses a struct that leaves out an optional field with a name such as `valueOf`.
+  `t.list(t.int().optional())` drops the `.optional()` without a word, and a file for `zonedb share` that names a table twice keeps only the second list.
 - A disk that something other than the log fills waits for an operator ([log-and-sync.md](log-and-sync.md#a-full-disk)).
 - One run of a script can hold its node's thread for about 270 ms ([stopping-scripts.md](stopping-scripts.md#not-covered)).
 - A gateway shares its time among identities, but some work is still done in one go, such as copying one very large snapshot ([gateway-isolation.md](gateway-isolation.md#not-covered)).

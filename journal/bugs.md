@@ -259,3 +259,4 @@
 | An edge moved a waiting player a few milliseconds before the gateway's refusals of its calls arrived. The calls then waited again at the next gateway (C8) | The simulator, seed 17279 | `a_player_is_not_moved_off_a_gateway_that_is_about_to_refuse_its_calls` |
 | A player whose `Welcome` was waiting for its shard was sent away, although a publish had meanwhile removed the hooks that were the reason to wait (L4) | The simulator, seed 22154 | `it_welcomes_a_waiting_player_once_the_game_has_lost_its_hooks` |
 | A flood's answers waited at a gateway for 17 s while its edge was short of CPU, and for 12 s after the flood had ended | `hot_zone.toml` with one edge | `only_a_client_whose_answers_pile_up_at_its_gateway_is_refused_and_only_while_they_do` |
+| The steps of an exchange did not count towards its caller's share of the log. One guest who asked for replies of 16 KB could fill a zone's log, and the zone then refused everybody's calls | A hostile client against `zonedb dev` | `large_replies_to_small_calls_cannot_fill_a_zones_log` |

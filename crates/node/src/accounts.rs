@@ -1,8 +1,9 @@
 //! What each identity and each zone has lately cost this node, and the limits that follow from that.
 //!
-//! Every request is charged to its zone and its caller, and every timer, message and hook to its zone. The same charge
-//! decides whose turn it is in `load/backlog.rs`. The rules here refuse a heavy caller before a limit that all of a
-//! zone's callers share is reached, so that the others never meet it.
+//! Every request is charged to its zone and its caller, and every timer, message and hook to its zone. The bytes of an
+//! exchange are also charged to the player who began it. The same charge decides whose turn it is in `load/backlog.rs`.
+//! The rules here refuse a heavy caller before a limit that all of a zone's callers share is reached, so that the others
+//! never meet it.
 
 use crate::api::Limits;
 use std::time::Duration;
@@ -46,6 +47,11 @@ impl Accounts {
         if let Some(identity) = identity {
             self.identities.charge(self.now, identity, cost);
         }
+    }
+
+    /// Charges an identity for bytes that a zone has been charged for already.
+    pub fn charge_bytes(&mut self, identity: Key, bytes: usize) {
+        self.identities.charge(self.now, identity, Cost { time: Duration::ZERO, bytes: bytes as u64 });
     }
 
     /// Fetches an identity's account from memory. It has no effect but on speed.

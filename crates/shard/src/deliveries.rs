@@ -75,6 +75,11 @@ impl Transaction<'_> {
     }
 
     pub fn deliver(&mut self, context: &mut Context, letter: &Letter) -> Cause {
+        if let (Leg::Request(_) | Leg::Reply(..) | Leg::Conclusion(..), Some(call)) =
+            (&letter.leg, letter.origin)
+        {
+            self.payer = Some((call.caller, self.writer.tail.bytes()));
+        }
         let fate = match (&letter.leg, self.state.route(letter.addressee())) {
             (Leg::Conclusion(site, outcome), _) => self.take_conclusion(letter, *site, outcome),
             (_, Some(via)) => {

@@ -30,7 +30,7 @@ use zonedb_model::planted::Bug;
 use zonedb_model::request::{Answer, Decline, Request};
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{TickCounts, TickTrouble};
-use zonedb_model::{Grid, Position, RowId, Seq, ShardId, Timestamp, prefetch, rare};
+use zonedb_model::{Grid, Key, Position, RowId, Seq, ShardId, Timestamp, prefetch, rare};
 
 /// More rows than this would push each other out of the cache.
 const EXPECTED_MAX: usize = 256;
@@ -91,6 +91,8 @@ pub struct Writer {
     pub dead_letters: DeadLetterCounts,
     /// The exchanges that have ended since the node last asked, by their calls' positions.
     pub ended_exchanges: Vec<(Position, Held)>,
+    /// What each step of an exchange has added to the log since the node last asked, and the player who began it.
+    pub exchange_bytes: Vec<(Key, usize)>,
     pub random: SmallRng,
     pub lines: Vec<String>,
     /// A second of the wall clock, and how many failed calls have had details to log in it.
@@ -255,6 +257,7 @@ impl Shard {
             move_budgets: MoveBudgets::default(),
             dead_letters: DeadLetterCounts::of(&self.state),
             ended_exchanges: Vec::new(),
+            exchange_bytes: Vec::new(),
             random: SmallRng::seed_from_u64(seed),
             lines: Vec::new(),
             details_logged: (0, 0),
@@ -400,6 +403,12 @@ impl Shard {
     /// The ticks, repeating timers and start hooks that have lately failed or been late. A follower has none.
     pub fn tick_troubles(&self) -> Vec<TickTrouble> {
         self.writer.as_ref().map(|writer| writer.tick_health.troubles()).unwrap_or_default()
+    }
+
+    /// Writer: the bytes that players' exchanges have added to the log since this was last called. A small call can have
+    /// a large reply, so these count towards the player's share of the log too.
+    pub fn take_exchange_bytes(&mut self) -> Vec<(Key, usize)> {
+        std::mem::take(&mut self.writing().1.exchange_bytes)
     }
 
     /// The exchanges that have ended since this was last called. Each has its call's position, and the reply for the

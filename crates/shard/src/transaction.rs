@@ -17,7 +17,7 @@ use zonedb_model::borders::Search;
 use zonedb_model::log::{Cause, Letter, Need, Receipt, Sent, Story, TimerRequest, Txn};
 use zonedb_model::logic::{Entry, without_numbers};
 use zonedb_model::shared::Version;
-use zonedb_model::{Cells, Frontier, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value};
+use zonedb_model::{Cells, Frontier, Key, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value};
 
 pub struct Transaction<'a> {
     pub state: &'a mut State,
@@ -36,6 +36,8 @@ pub struct Transaction<'a> {
     searches: Vec<Search>,
     /// The version of the shared tables that it has used or made.
     pub shared_version: Option<Version>,
+    /// For a step of an exchange: the player who began that, and the size of the tail before this step.
+    pub payer: Option<(Key, usize)>,
 }
 
 impl<'a> Transaction<'a> {
@@ -53,6 +55,7 @@ impl<'a> Transaction<'a> {
             reads: Frontier::default(),
             searches: Vec::new(),
             shared_version: None,
+            payer: None,
         }
     }
 
@@ -205,7 +208,8 @@ impl<'a> Transaction<'a> {
     pub fn finish(mut self, cause: Cause) -> Position {
         self.prune_if_due();
         self.settle_shared();
-        let Self { state, writer, wall, txn, sent, timer_requests: timers, reads, searches, .. } = self;
+        let Self { state, writer, wall, txn, sent, timer_requests: timers, reads, searches, payer, .. } =
+            self;
         (state.position, state.stamp) = (state.position.next(), txn.stamp);
         if let Some(receipt) = txn.received {
             writer.tail.keep(state.take_receipt(receipt));
@@ -215,6 +219,9 @@ impl<'a> Transaction<'a> {
             borders.observe(state, &txn.changes);
         }
         writer.tail.append(state, &txn, &Story { time: wall, cause, sent, timers, reads, searches });
+        if let Some((caller, before)) = payer {
+            writer.exchange_bytes.push((caller, writer.tail.bytes().saturating_sub(before)));
+        }
         state.position
     }
 }

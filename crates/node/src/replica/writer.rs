@@ -178,6 +178,9 @@ impl Replica {
         let shard = self.machine.shard();
         node.effects.extend(shard.take_lines().into_iter().map(|line| Effect::Log(shard.id(), line)));
         node.search.want(shard.take_wanted_rows());
+        for (caller, bytes) in shard.take_exchange_bytes() {
+            node.accounts.charge_bytes(caller, bytes);
+        }
         if shard.position() == sealed {
             return timers;
         }

@@ -13,6 +13,10 @@ use zonedb_node::load::LoadControl;
 const PICKY: &str =
     r#"export const picky = call(player, { text: t.string() }, () => { throw new Error("no"); });"#;
 
+const ECHO: &str = r#"import { request } from "zonedb";
+export const echo = request({ length: t.u16() }, (ctx, { length }) => "x".repeat(length));
+export const shout = call(player, { length: t.u16() }, (ctx, args) => ctx.ask(player, ctx.key, echo, args));"#;
+
 /// What became of one group's calls. None is sent again.
 #[derive(Debug, Default)]
 struct Tally {
@@ -34,7 +38,12 @@ struct Contest {
 
 impl Contest {
     fn new(log_bytes: usize) -> Self {
-        let mut world = World::new(6, PICKY);
+        Self::with(PICKY, log_bytes)
+    }
+
+    /// `more` is added to the game.
+    fn with(more: &str, log_bytes: usize) -> Self {
+        let mut world = World::new(6, more);
         for node in 0..world.rig.hosts.len() {
             world.rig.hosts[node].config.limits.log_bytes = log_bytes;
             world.rig.hosts[node].load = Some(LoadControl::new(ms(1)));
@@ -132,6 +141,22 @@ fn one_caller_who_makes_a_function_slow_does_not_take_it_from_the_others() {
     assert!(contest.most_overtaken <= 3, "{} slow calls overtook an honest one", contest.most_overtaken);
     contest.finish();
     assert_eq!(contest.heaviest(), [contest.caller(ZONE, 1).into(), ZONE.into()]);
+}
+
+#[test]
+fn large_replies_to_small_calls_cannot_fill_a_zones_log() {
+    let mut contest = Contest::with(ECHO, 32 << 20);
+    // The replies alone would take as much as the log can hold, and each is logged several times.
+    for step in 0..2000 {
+        contest.send(ZONE, 1, "shout", Value::Int(16_000));
+        if step % 10 == 0 {
+            contest.send(ZONE, 0, "shout", Value::Int(1));
+        }
+        contest.run(10);
+    }
+    contest.finish();
+    assert!(contest.abusers.answered > 20, "{} calls ran", contest.abusers.answered);
+    assert!(contest.abusers.declines.iter().all(|decline| *decline == Decline::Limit(Limit::LogBytes)));
 }
 
 #[test]
