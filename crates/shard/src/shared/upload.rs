@@ -15,7 +15,7 @@ use zonedb_model::log::Cause;
 use zonedb_model::request::{Answer, Decline, Outcome};
 use zonedb_model::schema::{self, Schema};
 use zonedb_model::shared::{RowEdit, Upload};
-use zonedb_model::{Cells, RowId, Value, rare};
+use zonedb_model::{Cells, Key, RowId, Value, rare};
 
 /// The latest upload that the shard has heard of.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,8 +82,8 @@ impl Transaction<'_> {
             let table = schema.table(id.table()).filter(|table| schema.is_shared(table.id));
             let table = table.ok_or_else(|| format!("table number {} is not a shared table", id.table()))?;
             let fault = |why| format!("{} {}: {why}", table.name, id.key());
-            if cells.is_some() && id.key().is_minted() && !self.state.rows.contains_key(id) {
-                return Err(fault("a chosen key must be below 2^52".into()));
+            if cells.is_some() && id.key().0 >= Key::LOADED_LIMIT && !self.state.rows.contains_key(id) {
+                return Err(fault("the key is too large".into()));
             }
             cells.iter().try_for_each(|cells| schema::check(&table.columns, cells)).map_err(fault)
         })
@@ -95,6 +95,9 @@ impl Transaction<'_> {
         for (id, cells) in self.state.books.staged[&index].iter() {
             effects.writes.insert(*id, cells.as_ref().map(|cells| self.replacing(schema, *id, cells)));
             effects.timers.extend(cells.is_none().then(|| (*id, Vec::new())));
+            // An exported row may have a key that another world minted, and this one must not mint it again.
+            let needed = id.key().minted_count(self.state.id).map_or(0, |before| before + 1);
+            effects.minted = effects.minted.max(needed.saturating_sub(self.state.books.minted));
         }
         self.carry_out(effects.into(), schema);
         self.note(Note::Staged(index, None));

@@ -61,6 +61,34 @@ export const price = shared({ id: t.key(), gold: t.u32() });
 export const quote = call(player, {}, (ctx) => ctx.get(price, 1).gold);
 "#;
 
+#[tokio::test(flavor = "multi_thread")]
+async fn shared_rows_whose_keys_were_minted_are_taken_back_and_those_keys_are_not_minted_again() {
+    const ADD: &str = r#"
+export const add = call(price, { id: t.key(), gold: t.u32() }, (ctx, { gold }) => ctx.insert(price, { gold }))
+  .addressedTo("id")
+  .requires("designer");
+"#;
+    let _turn = take_turn().await;
+    let start = async || {
+        let game = zonedb_script::compile(&Sources::single(&[GAME, PRICES, ADD].concat()), None).unwrap();
+        Cluster::start_out_of_turn(Shape { game: Some(game), ..Shape::default() }).await
+    };
+    let add = async |cluster: &Cluster, gold: u32| {
+        let designer = crate::access::client(cluster, 1, json!({ "roles": ["designer"] })).await;
+        designer.call("add", json!({ "id": 1, "gold": gold })).await.unwrap();
+    };
+    let old = start().await;
+    add(&old, 10).await;
+    add(&old, 20).await;
+    let exported = rows(&old, "price").await;
+
+    let new = start().await;
+    stdout(new.cli(&["share", old.folder().join("tables/shared-tables.json").to_str().unwrap()]).await);
+    add(&new, 30).await;
+    let prices = rows(&new, "price").await;
+    assert_eq!((&prices[..2], &prices[2]["gold"]), (&exported[..], &json!(30)));
+}
+
 async fn share_price(cluster: &Cluster, gold: u32) {
     let prices = json!({ "price": [{ "id": 1, "gold": gold }] });
     std::fs::write(cluster.folder().join("shared-tables.json"), prices.to_string()).unwrap();
