@@ -89,7 +89,9 @@
   globalThis.__zonedb_probe = (selectsFor, builder, params, operands) => {
     const row = (on, key) => {
       const columns = Object.entries(builder.row(on, key));
-      return Object.fromEntries(columns.map(([name, column]) => [name, placeholder(column, `\`${name}\``)]));
+      const guarded = columns.map(([name, column]) => [name, placeholder(column, `\`${name}\``)]);
+      // It stands for a row that may not exist, so a test of it is a misuse too.
+      return Object.defineProperty(Object.fromEntries(guarded), LABEL, { value: "q.row()" });
     };
     const q = { ...builder, row, caller: placeholder(builder.caller, "the caller") };
     const args = Object.fromEntries(

@@ -253,7 +253,7 @@ declare module "zonedb" {
   export function onDisconnect(table: AnyTable, run: (ctx: Context) => void): unknown;
   /**
    * Runs on the caller's row of `table` for every connection and every resume, before anything else. It may only
-   * read. `ctx.reject` refuses the connection, and so does an exception.
+   * read. `ctx.reject` refuses the connection, and so does an exception. It must not return true or false.
    */
   export function onAdmit(table: AnyTable, run: (ctx: Context) => void): unknown;
   /** The claims of players' JWTs that `ctx.claim` may read. Export it under any name. */

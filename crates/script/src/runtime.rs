@@ -117,6 +117,10 @@ impl Logic for Runtime {
                 Some(third) => function.call((ctx.clone(), args, convert.to_js(third.clone())?))?,
                 None => function.call((ctx.clone(), args))?,
             };
+            if matches!(entry, Entry::Admit) && returned.is_bool() {
+                return convert
+                    .fail("`onAdmit` cannot return true or false: refuse a player with ctx.reject(reason)");
+            }
             let has_result = matches!(entry, Entry::Call(_) | Entry::Request(_) | Entry::Replied(..));
             if has_result { convert.outcome(&returned) } else { Ok(Value::Null) }
         };

@@ -55,3 +55,15 @@ fn the_admit_hook_may_only_read_and_shows_the_client_no_hidden_value() {
     );
     assert!(!admit("ctx.get(hero, 'hidden')").contains("hidden"));
 }
+
+#[test]
+fn an_admit_hook_that_returns_a_verdict_lets_nobody_in() {
+    let admit = |verdict: &str| {
+        let mut world = World::new(&format!("{IMPORTS}export const door = onAdmit(hero, () => {verdict});"));
+        world.logic.run(Entry::Admit, &Cells::default(), &mut world.zone)
+    };
+    for verdict in ["false", "true"] {
+        assert_says(admit(verdict), &["`onAdmit`", "ctx.reject"]);
+    }
+    admit("undefined").unwrap();
+}

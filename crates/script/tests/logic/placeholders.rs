@@ -71,3 +71,10 @@ fn the_check_leaves_a_game_all_its_steps_for_loading() {
         export const mine = query({}, (q) => q.from(hero).keys(q.caller));";
     compile(text, None).unwrap();
 }
+
+#[test]
+fn a_query_cannot_ask_whether_a_row_exists() {
+    for test in ["q.row(hero, q.caller)", "!q.row(hero, 1)", "q.row(hero, 1) !== undefined"] {
+        assert_says(query(&format!("if ({test}) return all.keys(2)")), &["index.ts:4: ", "q.row()"]);
+    }
+}
