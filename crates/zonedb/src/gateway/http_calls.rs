@@ -21,6 +21,9 @@ use zonedb_protocol::{Answer, CLIENT_MESSAGE_LIMIT_BYTES, Error, ErrorCode, json
 const SERVICE_ROLE: &str = "service";
 /// Requests that wait for the hub. The listener allows fewer than this at once.
 const QUEUE_MAX: usize = 1024;
+/// A time before 2001 is in seconds, or was never set. Such a call would work in a new world, and be answered
+/// *unknown* once its row had forgotten any session.
+const EARLIEST_MILLIS: u64 = 1_000_000_000_000;
 
 /// A request that has been checked, on its way to a thread.
 pub struct Request {
@@ -74,6 +77,7 @@ fn read(
     let key =
         key.ok_or_else(|| bad("send an `Idempotency-Key`, which is the same in every attempt at this call"))?;
     let millis = header("idempotency-time").map_or_else(|| millis_of_uuid_v7(key), |time| time.parse().ok());
+    let millis = millis.filter(|millis| *millis >= EARLIEST_MILLIS);
     let born = millis.and_then(|millis| millis.checked_mul(1000)).map(Timestamp).ok_or_else(|| {
         bad("use a UUID of version 7 as the `Idempotency-Key`, or send an `Idempotency-Time`: \
              when the call was first attempted, in milliseconds since 1970")

@@ -61,14 +61,16 @@ async fn a_request_gets_its_outcome_or_is_told_what_is_wrong_with_it() {
     let (status, rejected) = ask("grant", service("b"), &json!({ "who": 8, "gold": 5 })).await;
     assert_eq!((status, &rejected["reason"]), (422, &json!("no such player")));
 
-    let ahead = [&service("c")[..2], &[("Idempotency-Time", (millis() + 3_600_000).to_string())]].concat();
+    let dated = |time: u128| [&service("c")[..2], &[("Idempotency-Time", time.to_string())]].concat();
     for (name, headers, args, status, says) in [
         ("grant", service("c")[1..].to_vec(), &gift, 401, "Authorization"),
         ("whoami", headers(json!(["gm"]), "c"), &json!({}), 401, "the role `service`"),
         ("pardon", service("c"), &json!({ "who": 7 }), 401, "the role `gm`"),
         ("grant", service("c")[..1].to_vec(), &gift, 400, "Idempotency-Key"),
         ("grant", service("c")[..2].to_vec(), &gift, 400, "Idempotency-Time"),
-        ("grant", ahead, &gift, 400, "ahead"),
+        ("grant", dated(millis() + 3_600_000), &gift, 400, "ahead"),
+        ("grant", dated(millis() / 1000), &gift, 400, "milliseconds"),
+        ("grant", dated(0), &gift, 400, "milliseconds"),
         ("grant", service("c"), &json!({ "who": 7 }), 400, "gold"),
         ("steal", service("c"), &gift, 404, "steal"),
     ] {
