@@ -49,6 +49,7 @@ pub const LOG: &str = "log";
 pub const BASES: &str = "bases";
 pub const COMMANDS: &str = "commands";
 pub const RESTORES: &str = "restores";
+pub const GAMES: &str = "games";
 /// Object stores list this many names at a time.
 const SEGMENTS_A_GROUP: u64 = 1000;
 
@@ -162,7 +163,7 @@ pub struct GameRef {
 
 impl GameRef {
     pub fn name(&self) -> String {
-        format!("games/{:06}-{:08x}", self.version, self.checksum)
+        format!("{GAMES}/{:06}-{:08x}", self.version, self.checksum)
     }
 }
 

@@ -69,6 +69,20 @@ impl<'a> Backup<'a> {
         Ok(Some(backup))
     }
 
+    /// Fails if the store holds no backup, and does hold other things. A mistyped location may be public, and
+    /// [`Backup::prune`] may delete whatever is named like a part of a backup.
+    pub fn check_location(store: &dyn Store) -> Result<()> {
+        use format::{BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, RESTORES};
+        let expected = [BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, RESTORES, "lost+found"];
+        let is_foreign = |name: &String| !name.starts_with('.') && !expected.contains(&name.as_str());
+        match store.list("")?.into_iter().find(is_foreign) {
+            Some(name) if Backup::find(store)?.is_none() => Err(Error::Unusable(format!(
+                "that place holds no backup, and it holds `{name}`: give an empty folder or prefix"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// Begins a backup of `world` in an empty store, or finds where to continue the one that is there.
     pub fn resume(store: &dyn Store, world: &World) -> Result<Resumption> {
         let cluster = world.history;
@@ -163,7 +177,7 @@ impl<'a> Backup<'a> {
     /// Every publish and other command that an agent has seen, oldest first. They never expire.
     pub fn commands(&self) -> Result<Vec<Command>> {
         let mut commands = Vec::new();
-        for name in self.store.list(format::COMMANDS)? {
+        for name in self.store.list(format::COMMANDS)?.into_iter().filter(|name| number_in(name).is_some()) {
             let found = self.read::<Vec<Command>>(&name)?;
             commands
                 .extend(found.map_err(|defect| Error::Unusable(format!("the backup's `{name}` {defect}")))?);

@@ -18,7 +18,7 @@ pub trait Store: Send + Sync {
     /// Creates an object. Returns false, and changes nothing, if it exists.
     fn create(&self, name: &str, bytes: Bytes) -> Result<bool>;
 
-    /// The full names of the objects and folders that are directly in `folder`, in order.
+    /// The full names of the objects and folders that are directly in `folder`, in order. The root is `""`.
     fn list(&self, folder: &str) -> Result<Vec<String>>;
 
     /// Deletes those of the objects that exist.
@@ -73,7 +73,8 @@ impl Store for MemoryStore {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let (objects, prefix) = (self.objects(), format!("{folder}/"));
+        let objects = self.objects();
+        let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
         let children = objects.keys().filter_map(|name| name.strip_prefix(&prefix)?.split('/').next());
         Ok(children.collect::<BTreeSet<_>>().into_iter().map(|child| format!("{prefix}{child}")).collect())
     }

@@ -174,3 +174,12 @@ fn what_expires_during_a_verification_is_not_taken_for_damage() {
         }
     }
 }
+
+#[test]
+fn stray_files_are_not_taken_for_damage() {
+    let store = golden();
+    for folder in ["bases", "commands", "games", "log", "log/000000000", "restores"] {
+        store.put(&format!("{folder}/.DS_Store"), Bytes::new()).unwrap();
+    }
+    Backup::open(&store).unwrap().verify().unwrap();
+}

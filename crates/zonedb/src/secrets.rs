@@ -35,6 +35,15 @@ pub struct Secrets {
     pub jwt_public_key: Vec<String>,
 }
 
+/// Which of a file's secrets a process uses. Several kinds of process may share one file.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Uses {
+    /// Every secret that the file lists.
+    All,
+    /// Only `secret` and `admin-token`.
+    ClusterSecrets,
+}
+
 fn one_or_more<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
     #[derive(Deserialize)]
     #[serde(untagged, expecting = "a secret is a string or a list of strings")]
@@ -79,10 +88,14 @@ impl Secrets {
         ]
     }
 
-    /// A file that is half written must not leave a server without a secret.
-    fn check_follows(&self, earlier: &Self) -> Result<()> {
+    /// A file that is half written must not leave a server without a secret that it uses.
+    fn check_follows(&self, earlier: &Self, uses: Uses) -> Result<()> {
         for ((name, now), (_, before)) in self.kinds().into_iter().zip(earlier.kinds()) {
-            ensure!(!now.is_empty() || before.is_empty(), "`{name}` is gone, which takes a restart");
+            let is_used = uses == Uses::All || ["secret", "admin-token"].contains(&name);
+            ensure!(
+                !(is_used && now.is_empty()) || before.is_empty(),
+                "`{name}` is gone, which takes a restart"
+            );
         }
         Ok(())
     }
@@ -117,10 +130,10 @@ impl Loaded {
         self.current.read().expect("no holder of this lock panics").clone()
     }
 
-    fn reload(&self, accept: &mut impl FnMut(&Secrets) -> Result<()>) -> Result<()> {
+    fn reload(&self, uses: Uses, accept: &mut impl FnMut(&Secrets) -> Result<()>) -> Result<()> {
         let (secrets, earlier) = (Secrets::read(&self.path)?, self.current());
         if secrets != *earlier {
-            secrets.check_follows(&earlier)?;
+            secrets.check_follows(&earlier, uses)?;
             accept(&secrets)?;
             let version = secrets.version;
             *self.current.write().expect("no holder of this lock panics") = secrets.into();
@@ -140,13 +153,14 @@ impl SecretsFile {
     pub fn follow(
         &self,
         monitor: Monitor,
+        uses: Uses,
         mut accept: impl FnMut(&Secrets) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let Some(file) = self.secrets_file.clone() else { return Ok(()) };
         let follow = move || {
             let mut logged = None;
             loop {
-                let failure = file.reload(&mut accept).err().map(|error| format!("{error:#}"));
+                let failure = file.reload(uses, &mut accept).err().map(|error| format!("{error:#}"));
                 if let Some(why) = failure.as_ref().filter(|_| failure != logged) {
                     tracing::warn!("keeping the old secrets: {why}");
                 }

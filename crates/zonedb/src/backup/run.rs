@@ -4,6 +4,7 @@ use super::driver::Driver;
 use super::{LOCATIONS, blocking, store};
 use crate::access::Access;
 use crate::monitor::Monitor;
+use crate::secrets::Uses;
 use crate::signals::Stop;
 use anyhow::{Context, Result, ensure};
 use std::net::SocketAddr;
@@ -50,7 +51,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let (store, mut stop, monitor) = (store::open(&args.to, true)?, Stop::watch()?, Monitor::default());
-    args.access.secrets_file.follow(monitor.clone(), |_| Ok(()))?;
+    args.access.secrets_file.follow(monitor.clone(), Uses::ClusterSecrets, |_| Ok(()))?;
     let _switches = crate::switches::Switches::new(args.testing);
     if let Some(address) = args.metrics {
         let listener = tokio::net::TcpListener::bind(address).await;
@@ -91,8 +92,8 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
             retention / 2
         );
         let (opened, world) = (store.clone(), map.world.clone());
-        let resumed =
-            while_waiting(monitor, "opening the store", blocking(move || Backup::resume(&*opened, &world)));
+        let resume = move || Backup::check_location(&*opened).and_then(|()| Backup::resume(&*opened, &world));
+        let resumed = while_waiting(monitor, "opening the store", blocking(resume));
         let ended = match resumed.await {
             Ok(from) => {
                 tracing::info!(cluster = %map.world.history, "backing up to {}", args.to);

@@ -11,7 +11,7 @@ pub mod network;
 use crate::access::derive_key;
 use crate::clock::Clock;
 use crate::monitor::Monitor;
-use crate::secrets::{Secrets, SecretsFile};
+use crate::secrets::{Secrets, SecretsFile, Uses};
 use crate::signals::Stop;
 use crate::sockets::{self, Inlet, Listener, Sockets};
 use crate::switches::Switches;
@@ -66,7 +66,7 @@ pub async fn run(args: Args) -> Result<()> {
         tracing::info!(address = %listener.local_addr()?, "serving metrics");
         tokio::spawn(axum::serve(listener, monitor.routes()).into_future());
     }
-    args.secrets_file.follow(monitor.clone(), check_secrets)?;
+    args.secrets_file.follow(monitor.clone(), Uses::All, check_secrets)?;
     let tickets = derive_key(&keys()[0], "TLS tickets");
     let (listener, inlets) =
         Listener::start(args.sockets, threads, tickets.as_ref(), |url| args.page.routes(url))?;

@@ -18,6 +18,7 @@ use crate::clock::Clock;
 use crate::edge::clients::Clients;
 use crate::edge::network::{EdgeSecret, Network};
 use crate::monitor::Monitor;
+use crate::secrets::Uses;
 use crate::signals::Stop;
 use crate::sockets::{self, Inlet, Listener, Sockets};
 use crate::switches::Switches;
@@ -101,7 +102,7 @@ pub async fn run(args: Args) -> Result<()> {
     let secret = &args.sign_in.signing_secrets(&file, access.secrets(&file))?[0];
     let sign_in = SignIn::new(args.sign_in, &file, access.secrets(&file))?;
     let (authenticator, edge_address) = (sign_in.authenticator(), edge_listener.local_addr()?);
-    args.access.secrets_file.follow(monitor.clone(), move |file| {
+    args.access.secrets_file.follow(monitor.clone(), Uses::All, move |file| {
         edge_secret.check(edge_address, file, &access.secrets(file))?;
         authenticator.replace_keys(file, access.secrets(file))
     })?;

@@ -10,6 +10,7 @@ mod welcome;
 use crate::access::Access;
 use crate::disk::{Folder, Scrubber};
 use crate::monitor::Monitor;
+use crate::secrets::Uses;
 use crate::signals::Stop;
 use crate::switches::Switches;
 use anyhow::{Context, Result, ensure};
@@ -102,7 +103,7 @@ pub async fn run(args: Args) -> Result<()> {
     let listener = listen(socket, "--listen")?;
 
     let monitor = Monitor::default();
-    args.access.secrets_file.follow(monitor.clone(), |_| Ok(()))?;
+    args.access.secrets_file.follow(monitor.clone(), Uses::ClusterSecrets, |_| Ok(()))?;
     if let Some(http) = args.http {
         let listener = listen(bind(http, "--http")?, "--http")?;
         tokio::spawn(axum::serve(listener, monitor.routes()).into_future());

@@ -234,3 +234,15 @@ async fn a_faulty_file_changes_nothing_and_is_reported_without_its_secrets() {
     }
     rotation.cluster.client(Key(1)).await.call("join", json!({})).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_mistake_that_only_gateways_refuse_can_be_taken_out_of_a_shared_file_again() {
+    let mut rotation = Rotation::start().await;
+    rotation.change(&[("jwt-public-key", &["this is not a public key"])]);
+    rotation.servers().for_each(|server| rotation.write_file(server));
+    rotation.cluster.gateways[0].wait_for_log("public key in PEM").await;
+    rotation.wait_for(&rotation.cluster.nodes[0]).await;
+
+    rotation.secrets.clear();
+    rotation.switch_over(&[("admin-token", &[NEW_ADMIN_TOKEN, ADMIN_TOKEN])]).await;
+}

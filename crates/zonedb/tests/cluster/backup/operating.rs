@@ -168,3 +168,18 @@ async fn a_restore_is_refused_before_it_changes_anything() {
     assert!(!stranger.wait().await.success());
     assert!(stranger.log().contains("holds a backup of another cluster"), "{}", stranger.log());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_is_not_begun_among_other_files() {
+    let (cluster, store) = (Cluster::start(Shape::default()).await, Store::in_folder());
+    let (folder, mut agent) = (Path::new(&store.location), store.agent(&cluster));
+    std::fs::create_dir_all(folder.join("lost+found")).unwrap();
+    std::fs::write(folder.join("index.html"), "").unwrap();
+    agent.start();
+    assert!(!agent.wait().await.success());
+    assert!(agent.log().contains("`index.html`"), "{}", agent.log());
+
+    std::fs::remove_file(folder.join("index.html")).unwrap();
+    agent.start();
+    backed_up_past(&cluster, now()).await;
+}
