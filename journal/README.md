@@ -50,6 +50,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - The independent audit has not passed in one full run through edges: its runs so far were on a busy host, and some waits were too long. It does not reach load balancers, public keys, `stop-waiting` or clocks that are far ahead: see [its README](../audit/README.md).
   It meets a row that is full of leases only by chance.
 - An exchange of requests has no timeout, and a client is told *unknown* after 30 s. If a game's `.replied()` fails, the two sides can disagree until an operator acts on the dead letter ([requests-and-replies.md](requests-and-replies.md#not-covered)).
+- `zonedb load` puts an owner and the keyless rows after it into one transaction. With 50,000 such rows it fails, and wrongly advises running the command again.
 - The C# client has not been run in Unity, Godot or .NET, and Mono's TLS makes garbage for it ([csharp-client.md](csharp-client.md#not-covered)).
 - One zone without a writer makes a gap in the backup of the whole world, and a backup is not encrypted ([backup.md](backup.md#not-covered)).
 
@@ -84,5 +85,8 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 ### Security
 - One JWT cannot be revoked before it expires, except by the game's `onAdmit` hook. Only a game that has that hook can ban a player ([kicks-and-bans.md](kicks-and-bans.md#not-covered)). Limits are for each gateway, not for the cluster.
+- A query that a column aims compares the column only at a frame's two ends, so R7 does not hide the time between an expulsion and a readmission. To see it with [the guild](../docs/guides/guild.md), call `save()` as a member,
+  close the client, expel the player, emit an event that the guild owns, admit the player again, and then `restore()` and `goOnline()` within the retention. The event arrives.
+- A gateway refuses an `edge-secret` that equals `secret`, but takes one that equals `admin-token` or `jwt-secret`, which gives every edge those powers.
 - Whoever has the cluster's secret can claim to be any node.
 - A new signing secret reaches resume tokens only when a gateway restarts, and then resets streams. After its leak, a forged guest cannot be told from a real one ([rotating-secrets.md](rotating-secrets.md#not-covered)).

@@ -260,3 +260,10 @@
 | A player whose `Welcome` was waiting for its shard was sent away, although a publish had meanwhile removed the hooks that were the reason to wait (L4) | The simulator, seed 22154 | `it_welcomes_a_waiting_player_once_the_game_has_lost_its_hooks` |
 | A flood's answers waited at a gateway for 17 s while its edge was short of CPU, and for 12 s after the flood had ended | `hot_zone.toml` with one edge | `only_a_client_whose_answers_pile_up_at_its_gateway_is_refused_and_only_while_they_do` |
 | The steps of an exchange did not count towards its caller's share of the log. One guest who asked for replies of 16 KB could fill a zone's log, and the zone then refused everybody's calls | A hostile client against `zonedb dev` | `large_replies_to_small_calls_cannot_fill_a_zones_log` |
+| `zonedb share` refused the file that `zonedb export` wrote if a call had minted the key of a shared row, so such a table could be neither copied to another world nor rolled back | Exporting a world and loading it into another | `shared_rows_whose_keys_were_minted_are_taken_back_and_those_keys_are_not_minted_again` |
+| An `onAdmit` hook that returned `false` admitted the player | Misusing the hook | `an_admit_hook_that_returns_a_verdict_lets_nobody_in` |
+| A query that tested `q.row(...)` to learn whether a row exists was published, and showed everybody the branch for an existing row | Misusing queries | `a_query_cannot_ask_whether_a_row_exists` |
+| A call over HTTP took an `Idempotency-Time` in seconds, or of 0. The first works in a new world and is answered *unknown* once its row has forgotten a session. The second can run twice, since 0 also means that nothing was forgotten | Misusing calls over HTTP, and reading the code for the consequences | `a_request_gets_its_outcome_or_is_told_what_is_wrong_with_it` |
+| `zonedb backup run` began a backup in a folder full of other files, such as a game's, although the documents said that it must be empty | Misusing the command | `a_backup_is_not_begun_among_other_files` |
+| A stray file in a backup's `commands` folder made `zonedb backup verify` report damage | Misusing the command | `stray_files_are_not_taken_for_damage` |
+| Nodes that shared a secrets file with gateways took up a faulty JWT key that the gateways refused. Once it was removed, they refused every later edition of the file until they were restarted | Misusing `--secrets-file` | `a_mistake_that_only_gateways_refuse_can_be_taken_out_of_a_shared_file_again` |
