@@ -50,6 +50,7 @@ pub struct Mirror {
 }
 
 /// A row that a search found. Its cells are looked up only if someone asks.
+#[derive(Clone, Copy)]
 pub struct Found<'a> {
     pub id: RowId,
     pub point: Point,

@@ -9,8 +9,12 @@ use super::owned::Owner;
 use super::section::Section;
 use super::shared_tables;
 use super::top::Top;
+use crate::mirror::Found;
 use crate::plan::Selection;
-use zonedb_model::{Grid, Rect, RowId};
+use smallvec::SmallVec;
+use zonedb_model::{Grid, Rect, RowId, prefetch};
+
+const ENTERING_AT_ONCE: usize = 16;
 
 /// The cuts between which a query is aimed anew. `before` and `after` agree wherever both have a shard.
 #[derive(Clone, Copy)]
@@ -149,8 +153,29 @@ impl From<Top> for Scan {
     }
 }
 
+/// Rows that enter a result. They have long left the cache, so several are fetched at once before any is written.
+#[derive(Default)]
+struct Entering<'a>(SmallVec<[Found<'a>; ENTERING_AT_ONCE]>);
+
+impl<'a> Entering<'a> {
+    fn add(&mut self, found: &Found<'a>, selection: &Selection, section: &mut Section) {
+        self.0.push(*found);
+        if self.0.len() == ENTERING_AT_ONCE {
+            self.write(selection, section);
+        }
+    }
+
+    fn write(&mut self, selection: &Selection, section: &mut Section) {
+        let rows: SmallVec<[_; ENTERING_AT_ONCE]> =
+            self.0.drain(..).map(|row| (row.id, row.cells())).collect();
+        rows.iter().for_each(|(_, cells)| prefetch(cells.view().bytes()));
+        rows.into_iter().for_each(|(id, cells)| section.enter(selection, id, cells));
+    }
+}
+
 fn read_strip([old, new]: [Lens; 2], pass: Pass, strip: Rect, turn: Turn, section: &mut Section) {
     let (selection, Turn { before, after, grid, .. }) = (new.selection, turn);
+    let mut entering = Entering::default();
     match pass {
         Pass::Leaving => old.search(strip, before, grid, |found, _| {
             if !new.covers(found.id, found.point) {
@@ -159,7 +184,7 @@ fn read_strip([old, new]: [Lens; 2], pass: Pass, strip: Rect, turn: Turn, sectio
         }),
         Pass::Entering => new.search(strip, after, grid, |found, shard| {
             if !(old.covers(found.id, found.point) && before.frontier.contains(shard)) {
-                section.enter(selection, found.id, found.cells());
+                entering.add(found, selection, section);
             }
         }),
         Pass::Both => {
@@ -173,10 +198,11 @@ fn read_strip([old, new]: [Lens; 2], pass: Pass, strip: Rect, turn: Turn, sectio
             search(selection, strip, may_differ, after, grid, |found, _| {
                 match (old.covers(found.id, found.point), new.covers(found.id, found.point)) {
                     (true, false) => section.leave(found.id),
-                    (false, true) => section.enter(selection, found.id, found.cells()),
+                    (false, true) => entering.add(found, selection, section),
                     _ => {}
                 }
             });
         }
     }
+    entering.write(selection, section);
 }
