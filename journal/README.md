@@ -9,7 +9,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 | **Nodes** | [Every start is suspect](restart-rule.md), [two processes with one id](fencing.md), [changing members](changing-members.md), [their model](membership-model.md), [liveness](liveness.md), [failover](failover.md), [sharing a node](node-fairness.md), [a hot zone's writer](hot-writer.md), [batching](node-batching.md), [who serves feeds](feeds-from-followers.md), [too many pictures](backfills.md), [old values](old-values.md), [one log and one sync](log-and-sync.md), [lost and foreign files](stored-files.md), [the log in memory](log-in-memory.md), [links](links.md), [starting 2,000 zones](starting-2000-zones.md) |
 | **The directory** | [Placement](placement.md), [regions](regions.md), [a thousand processes](many-processes.md) |
 | **Gateways** | [One way to make a frame](frames.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [floods through an edge](floods.md), [waiting for memory](gateway-cache.md), [far zones](far-zones.md), [limits and aiming columns](limits-and-columns.md), [several threads](gateway-threads.md), [sockets](client-sockets.md), [from accept to WebSocket](listener.md), [the cost of TLS](tls-cost.md), [budgets](client-budgets.md), [sharing a gateway among players](gateway-isolation.md) |
-| **Edges** | [One connection for a player](edges.md), [their benchmarks](edge-measurements.md), [on separate machines](scale-with-edges.md) |
+| **Edges** | [One connection for a player](edges.md), [their benchmarks](edge-measurements.md), [why gateways got slower](gateway-regression.md), [on separate machines](scale-with-edges.md) |
 | **Clients** | [The wire format](wire-format.md), [a second version](protocol-versions.md), [structs and enums](structs-and-enums.md), [events](events.md), [two clients alike](typescript-client.md), [what the clients got wrong](client-defects.md), [leaving a dead or stopping server](client-failover.md), [a client for Unity](csharp-client.md), [React and the packages](react-and-packages.md) |
 | **Access** | [Kicks and bans](kicks-and-bans.md), [calls over HTTP](http-calls.md), [rotating secrets](rotating-secrets.md) |
 | **Backups** | [Backup and restore](backup.md) |
@@ -57,7 +57,8 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ### Speed
 - No run of `world.toml --backup` has met its bounds on latency. All were on a busy host, at a small scale ([backup.md](backup.md#measurements)).
 - A zone of 10,000 NPCs at 10 Hz has met its bounds in ten of twelve runs, all on a busy host. With repeating timers in place of `everyRow` it misses 10 Hz ([ticks.md](ticks.md#ten-thousand-npcs)).
-- A gateway makes a fifth to a third fewer frames than at `1f32755`, so `world.toml` misses its bound. `internet.toml` and `storm.toml --tls` miss theirs too ([edge-measurements.md](edge-measurements.md)).
+- A gateway is still slower than at `1f32755` ([gateway-regression.md](gateway-regression.md)). `internet.toml`, `storm.toml --tls`, `peak_faults.toml` and `login_wave.toml` miss their bounds.
+- On a starved host, `peak_faults.toml`, `storm.toml --tls` and `internet.toml` have each fallen so far behind that they broke L1. Nothing damps a cascade of failovers between overloaded gateways ([gateway-regression.md](gateway-regression.md#overload-that-did-not-end)).
 - The test `a_json_script_is_redirected_by_a_gateway_unless_redirects_are_off` has failed once, with too few redirects. The cause is not known.
 - `hot_zone.toml` keeps every promise, but has met its bounds on no host so far. On a busy host its writer takes 7.0 to 7.7 µs a commit, where the bounds allow 5.7 ([hot-writer.md](hot-writer.md#still-missed)).
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md#what-is-missed).
@@ -72,8 +73,8 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - A gateway is three-fifths kernel, and the rest is cache misses spread thin ([gateway-cache.md](gateway-cache.md)).
 
 ### Scale
-- With edges, the best runs on separate machines missed the bounds on latency: by a little at 30,000 players, and by 60% at 120,000. The whole world, bots on machines of their own, and real power cuts
-  have not been run with edges ([scale-with-edges.md](scale-with-edges.md)). The items below are from before edges.
+- With edges, the best runs on separate machines missed the bounds on latency: by a little at 30,000 players, and by 60% at 120,000. Real power cuts broke no promise, but the waits after the loss of a gateway and of an edge were twice their bounds.
+  The whole world has not been run with edges ([scale-with-edges.md](scale-with-edges.md)). The items below are from before edges.
 - The whole world has kept every promise in one run, on older code, and missed its seven bounds on latency. The largest world to meet them all has 120,000 players, for
   150 s and at 375 a core, which is 35% fewer than at 30,000 ([docs/scale.md](../docs/scale.md)). That too is one run, on older code.
 - A commit takes twice as long among 136 machines as among 22. A node's many links to gateways can do that alone, and pausing for longer did not cure it ([scale.md](scale.md#the-links)).

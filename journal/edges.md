@@ -80,7 +80,7 @@ The command was `zonedb-bench workloads/world.toml --scale 0.22 --machines 5 --g
 
 A profile put about 13% of the gateway's CPU in the edge path: two more tables to look a client up in, and encoding and decoding each frame once more. That costs a quarter of the frames,
 because feeds and calls take their share first. Prefetching a turn's sessions was added afterwards, and was not measured by itself.
-Passing frames to the thread's own edge without encoding them is the obvious next step, and has not been tried.
+[gateway-regression.md](gateway-regression.md) says what was done about it.
 
 ## Wrong guesses
 

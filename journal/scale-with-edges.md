@@ -54,3 +54,23 @@ Run 1 lost one of its two gateways, and the other could not carry all 30,000 pla
 4. Aim the tick at a lower load when there is room. In runs 2 to 4 edges used only 50 to 60% of their cores.
 
 By extrapolation from run 4, 400,000 players need about 265 busy server cores, and about 150 such machines at the same load on each machine's network.
+
+## Real power cuts, with the bots on machines of their own
+
+This is one run of `power_cuts.toml --scale 0.5 --tls`, with 30,000 players, on code from shortly before `7dd17ba`. [Its report](reports/power-cuts.txt) is complete. The layout was
+`"9 bots" "9 edges 3" "3 gateways 5 --shortest-tick=62 --answers-wait" "5 nodes 2"`, on 13 machines of four cores and 13 of eight. Bots were dealt to the edges at random, so the last hop was the real network.
+Each machine was first cut off, so that no peer got a reset. It then lost its power and its unsynced writes, and was started again 10 s later.
+
+**No promise was broken,** over 7.2 million transactions, and no stream was reset.
+
+| The machine that was lost | How long those who were hit waited | Bound |
+|---|---|---|
+| Two nodes | View p99.9 was 416 ms in the worst second, and 287 ms over 30 s | 500 ms |
+| A gateway of five threads | View p99.9 was 1,696 ms in the worst second, and 1,470 ms over 30 s. **A miss** | 800 ms |
+| An edge | Resumes took 1,119 ms at the median, and 3,964 ms at most. **A miss** | 2,000 ms |
+
+The calm view p99 was 130 ms. Machines of edges sent 60,000 packets a second, which is about all that they can, and some clients found their connections silent without any fault.
+The remaining gateways refused 25,000 calls, because they took the calls of their new clients for a flood. The ration now grows with the number of clients (`b61b48c`), and the run was not repeated.
+
+The layout of run 2 was also run again on this code, for 45 s and without faults. Its view p50 was 47 ms, and its p99 in the country was 100.0 ms. A call spent 10 ms between its gateway and the answer,
+and an acknowledgement took 22 ms in all. The kernel's own estimate of the round trip between machines had a median of 2.4 ms.

@@ -50,7 +50,7 @@ impl Config {
             edge_address: String::new(),
             seeds,
             seal_key,
-            longest_tick: Duration::from_millis(80),
+            longest_tick: Duration::from_millis(60),
             shortest_tick: Duration::from_millis(2),
             answers_wait: false,
             steers: true,

@@ -107,7 +107,8 @@ mod tests {
     use super::*;
 
     fn config() -> Config {
-        Config::new(zonedb_model::GatewayId(1), String::new(), 1, [0; 16])
+        let longest_tick = Duration::from_millis(80);
+        Config { longest_tick, ..Config::new(zonedb_model::GatewayId(1), String::new(), 1, [0; 16]) }
     }
 
     /// Twenty seconds of rounds that each take `work`, and last at least 50 ms.

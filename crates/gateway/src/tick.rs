@@ -81,7 +81,8 @@ mod tests {
     use zonedb_model::GatewayId;
 
     fn config() -> Config {
-        Config::new(GatewayId(1), String::new(), 1, [0; 16])
+        let longest_tick = Duration::from_millis(80);
+        Config { longest_tick, ..Config::new(GatewayId(1), String::new(), 1, [0; 16]) }
     }
 
     /// Runs ten seconds in which a round's frames take `own_ms` of the gateway and `edge_ms` of an edge, and other

@@ -7,8 +7,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 use zonedb_model::{Moment, rare};
 
-/// How long the core makes frames before calls and feeds are looked at again.
-const CORE_SHARE: Duration = Duration::from_micros(1200);
+/// How long the core makes frames before calls and feeds are looked at again. Writing them to a gateway's own
+/// clients takes longer still, and calls wait for that too.
+const CORE_SHARE: Duration = Duration::from_micros(600);
 /// When clients' messages take this long of a turn, frames get as long again, or every stream would fall seconds behind.
 const FLOOD: RangeInclusive<Duration> = Duration::from_millis(3)..=Duration::from_millis(20);
 

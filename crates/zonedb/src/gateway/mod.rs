@@ -52,7 +52,7 @@ pub struct Args {
     edge_advertise: Option<String>,
     #[command(flatten)]
     edge_secret: EdgeSecret,
-    /// The longest that a change waits for its frame while the gateway keeps up [default: 80].
+    /// The longest that a change waits for its frame while the gateway keeps up [default: 60, or --shortest-tick if that is more].
     #[arg(long, env = "ZONEDB_LONGEST_TICK", value_name = "MS")]
     longest_tick: Option<u64>,
     /// The least time between a client's frames. Raise it where the network runs out of packets before the gateway does of CPU.
@@ -118,8 +118,9 @@ pub async fn run(args: Args) -> Result<()> {
     config.edge_address = args
         .edge_advertise
         .map_or_else(|| advertised(edge_listener.local_addr()?, &url, args.edge_listen.is_some()), Ok)?;
-    config.longest_tick = args.longest_tick.map_or(config.longest_tick, Duration::from_millis);
     config.shortest_tick = args.shortest_tick.map_or(config.shortest_tick, Duration::from_millis);
+    let usual_longest = config.longest_tick.max(config.shortest_tick);
+    config.longest_tick = args.longest_tick.map_or(usual_longest, Duration::from_millis);
     anyhow::ensure!(config.shortest_tick <= config.longest_tick, "--shortest-tick is above --longest-tick");
     config.limits.zones = args.query_zones.unwrap_or(config.limits.zones);
     config.guest_limits.zones =
