@@ -247,6 +247,7 @@
 | A gateway that took over a dead one's clients rationed their calls as if they were a flood, and refused 25,000 in seven seconds | `power_cuts.toml` | `the_clients_of_a_failed_gateway_bring_their_share_of_calls_with_them` |
 | A connection whose lease was about to expire still started calls, and was then handed over with them under way (C8) | The simulator, seeds 26140, 37989, 51188 and 79147 | Only the simulator's check of C8 |
 | A backup agent whose buffer was under 32 MiB copied only one buffer of logs for each survey, since it waited for the next survey to store them. It never caught up with a backlog | The simulator, seed 83 of `--focus backup` at the time | `a_backlog_of_a_hundred_buffers_is_copied_as_fast_as_the_store_takes_it` |
+| The simulator took a shard to have lost its majority when one of the two stopped nodes had just left the group, and was still on the map (C8) | The simulator, seeds 1 and 1354 of `--focus shared` | A fault of the check. `shared_tables_pass` runs seed 1 |
 | `zonedb backup verify` took objects that expired while it ran for damage | Reading it against the retention | `what_expires_during_a_verification_is_not_taken_for_damage` |
 | A repeating timer kept its handler's old name after a rename. Once that name was removed, the timer failed at every interval for ever, and no code could cancel it | Publishing changes under load | `a_repeating_timer_follows_its_handlers_new_name_and_ends_with_its_handler` |
 | A tick, a start hook or an `onAdmit` that was not exported never ran, and `ban.requires("gm")` as a statement left `ban` open to everybody. Nothing said so | Misusing the game API | `a_tick_or_a_guard_that_is_not_exported_is_refused` |

@@ -45,8 +45,23 @@ It ran in a development build, on a host that was busy with other work.
 ## What the simulator found
 
 `zonedb-sim --focus shared` found that the directory placed the shared shard on the first three nodes to report, which made it move several zones to restore the balance.
-It now waits until it has heard from every node, or for 5.5 s. The simulator finds three planted bugs, one for each of D1 to D3. It did not find a fourth, a stream that waits
-for the shared shard, in 2,000 seeds: its gateways nearly always have that mirror before the outage. A test on real processes covers that case.
+It now waits until it has heard from every node, or for 5.5 s. The simulator finds three planted bugs, one for each of D1 to D3.
+
+It did not find a fourth, a stream that waits for the shared shard, in 2,000 seeds, because its gateways nearly always had that mirror before the outage. `--focus shared-outage` now
+stops the shared shard and restarts every gateway, so that streams resume without a mirror. It finds the bug in about one seed of a hundred. The likely reasons for that low rate are that the surviving
+replica soon provides a mirror, and that a client's reconnection restarts the checker's clock. Holding back the shard's batches as well did not raise the rate. The first version of that hold was
+wrong: in seeds 71, 86, 181 and 196 a replica had moved, so it silenced a shard that was running, and L3 rightly failed. The hold now applies only if the shard has lost its majority.
+
+## What a review of the checks changed
+
+- **C8.** Seeds 1 and 1354 of `--focus shared` reported acknowledgements from a shard without a majority, and for a time the scenario was changed so that no replica moved.
+  The workload is restored, and the check was at fault. It took the voters from the map, which still listed a replica that had left the group 370 ms earlier, so it counted two of four nodes
+  as a lost majority. `crates/sim/src/outages.rs` now follows the memberships that the surviving nodes write. It judges every group, also one that is changing its members.
+- **S6.** The checker let any cut leave out the snapshots of shared tables. It now requires that 1 s has passed since the client's hello, and a planted bug shows that it does.
+  That bound says nothing about a cut late in a connection.
+- **L3.** An outage of any shard excused a slow call that had sent a request. Now only the shards that its messages passed through, and those that have known its rows, excuse it.
+  A first attempt counted only the messages' path, and wrongly blamed a message that waited for a row in transit to a stopped shard.
+  The checker still does not judge how soon a first snapshot comes.
 
 ## Not covered
 

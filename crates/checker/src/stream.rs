@@ -62,6 +62,8 @@ pub struct Step<'s, 'h> {
     pub to: Option<&'s Cut<'h>>,
     /// One for each subscription that goes on after it.
     pub parts: Vec<Part<'s, 'h>>,
+    /// The subscriptions to shared tables whose snapshots this reset leaves for a later frame.
+    pub put_off: Vec<SubscriptionId>,
 }
 
 pub struct Part<'s, 'h> {
@@ -320,7 +322,9 @@ impl<'h> Stream<'h> {
         skimmed: Option<&[u32]>,
         look: &mut impl FnMut(Sight<'_, 'h>),
     ) {
+        let mut put_off = Vec::new();
         for watch in self.put_off_by(frame).cloned().collect::<Vec<_>>() {
+            put_off.push(watch.subscription.id);
             self.watches.remove(&watch.subscription.id);
             self.ask(self.connected_at, watch.subscription.clone());
             self.asked
@@ -345,7 +349,7 @@ impl<'h> Stream<'h> {
         };
         let parts = self.watches_after(frame).into_iter().map(part).collect();
         let unmet = self.history.unmet_needs(&end).copied().collect();
-        let step = Step { stream: self, now, frame, end, unmet, to: to.as_ref(), parts };
+        let step = Step { stream: self, now, frame, end, unmet, to: to.as_ref(), parts, put_off };
         look(Sight::Step(&step));
 
         let Step { end, parts, .. } = step;
@@ -387,6 +391,7 @@ impl<'h> Stream<'h> {
             watch.lenses().iter().any(|lens| lens.is_shared)
                 && !frame.frontier.contains(self.history.setting.grid.shared_shard())
                 && !frame.ended.contains(&watch.subscription.id)
+                && frame.sections.iter().all(|section| section.subscription != watch.subscription.id)
         };
         self.watches.values().map(|(watch, _)| watch).filter(|_| frame.reset.is_some()).filter(is_put_off)
     }

@@ -88,6 +88,10 @@ pub enum Bug {
     ArriveAheadOfSharedTables,
     /// Nodes take each step of an upload for a version of the shared tables.
     ShowHalfAnUpload,
+    /// A stream makes no frame while its gateway cannot read the shared shard.
+    WaitForSharedShard,
+    /// A reset leaves out the snapshots of shared tables without waiting for them.
+    ResetWithoutWaitingForSharedShard,
 }
 
 #[cfg(feature = "planted")]
@@ -96,7 +100,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 45] = [
+    pub const ALL: [Self; 47] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -142,6 +146,8 @@ impl Bug {
         Self::WriteWithOlderSharedTables,
         Self::ArriveAheadOfSharedTables,
         Self::ShowHalfAnUpload,
+        Self::WaitForSharedShard,
+        Self::ResetWithoutWaitingForSharedShard,
     ];
 
     #[cfg(not(feature = "planted"))]

@@ -29,7 +29,11 @@ fn memberships(effects: &[Effect]) -> Vec<(GroupId, Members)> {
 impl Sim {
     /// Call it before a node's effects are carried out, so that some of what it is sending can still be lost.
     pub fn watch_members(&mut self, node: usize, effects: &[Effect]) {
-        let Some((group, members)) = memberships(effects).pop() else { return };
+        let mut written = memberships(effects);
+        for (group, members) in &written {
+            self.outages.note_members(self.now, node, *group, members.clone());
+        }
+        let Some((group, members)) = written.pop() else { return };
         trace!(self, "Node({node}) writes for {group} {members:?}");
         if let Some(machine) = self.indispensable_machine(&members) {
             self.fail(format!("{group} could not do without machine {machine}: {members:?} (C3)"));

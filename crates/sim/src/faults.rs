@@ -202,15 +202,6 @@ impl Sim {
         if self.dice.chance(0.1) { self.dice.span(2_000, 15_000) } else { self.dice.span(20, 2_500) }
     }
 
-    pub fn draw_outage(&mut self) {
-        let count = self.scenario.founders;
-        let first = self.dice.roll(0..count);
-        let machines =
-            [first, (first + self.dice.roll(1..count)) % count].map(|node| self.scenario.machines[node]);
-        let (after, lasts) = (self.dice.span(200, 1_500), self.dice.span(4_000, 8_000));
-        self.schedule(after, What::Outage { machines }, lasts);
-    }
-
     pub fn schedule(&mut self, after: Duration, what: What, lasts: Duration) {
         self.agenda.add(self.now + after, Event::Strike(Box::new(Fault { what, lasts })));
     }

@@ -34,6 +34,7 @@ mod gateways;
 mod network;
 mod nodes;
 mod operator;
+mod outages;
 mod parting;
 mod report;
 mod rest;

@@ -107,7 +107,7 @@ fn judge(sim: &mut Sim) -> Report {
     let schema = scenario.edition.game(1).schema.clone();
     let setting = Setting {
         clock_error: scenario.clock_error,
-        outages: std::mem::take(&mut sim.outages),
+        outages: std::mem::take(&mut sim.outages.record),
         patience: scenario.is_timed.then_some(PATIENCE),
         due: sim.failure.is_none().then_some(sim.now),
         ..Setting::new(scenario.grid, schema, rules, scenario.retention, EPOCH)

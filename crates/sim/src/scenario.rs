@@ -38,6 +38,8 @@ pub enum Focus {
     Kicks,
     /// The game has a shared table, which calls and an operator change all the time.
     Shared,
+    /// The shared shard stops in a timed run, and streams resume on gateways that have never read it.
+    SharedOutage,
 }
 
 #[derive(Clone, Debug)]
@@ -79,6 +81,8 @@ pub struct Scenario {
 
     /// The servers' only fault is one outage, so the checker can judge how long things took (C8, L2, L3).
     pub is_timed: bool,
+    /// That outage is aimed at the shared shard, and the gateways restart while their clients are away.
+    pub stops_shared_shard: bool,
     /// For this long from the start, faults strike the founding too.
     pub stormy_founding: Duration,
     pub stormy_for: Duration,
@@ -110,7 +114,7 @@ impl Scenario {
             Some(Focus::Publishes) => Edition::Evolving(dice.roll(0..SEQUENCES)),
             Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Kicks) => Edition::Guarded,
-            Some(Focus::Shared) => Edition::Sharing,
+            Some(Focus::Shared | Focus::SharedOutage) => Edition::Sharing,
             Some(Focus::Moves) if dice.chance(0.3) => Edition::Driftmere,
             Some(Focus::Backup) if dice.chance(0.2) => Edition::Ticking,
             Some(Focus::Backup) if dice.chance(0.3) => Edition::Sharing,
@@ -144,6 +148,7 @@ impl Scenario {
             replicas,
             stormy_founding: millis(if dice.chance(0.15) { 2_000 } else { 0 }),
             is_timed: false,
+            stops_shared_shard: false,
             has_keeper: replicas == 3
                 && machines[..founders].starts_with(&[0, 1, 2, 3, 4])
                 && dice.chance(0.3),
@@ -203,14 +208,17 @@ impl Scenario {
             Focus::Ticks => {}
             Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),
             Focus::Kicks => self.deeds.push((Deed::Expel, 1)),
-            // The storm begins late enough for hot zones to be moved, and an outage is reckoned from fixed placements.
-            Focus::Shared if self.replicas == 3 && dice.chance(0.25) => {
-                return Self { crowd_factor: 1, ..self.into_timed() };
-            }
+            Focus::Shared if self.replicas == 3 && dice.chance(0.25) => return self.into_timed(),
             // These make streams resume and reset on gateways that have no current mirror of the shared shard.
             Focus::Shared => {
                 let more = [(Kind::HoldFeed, 3), (Kind::Crash, 5), (Kind::Client, 3), (Kind::Publish, 8)];
                 self.faults.extend(more.map(|(kind, share)| (kind, all_faults / share + 1)));
+            }
+            // With six machines, most zones keep their majorities.
+            Focus::SharedOutage => {
+                (self.machines, self.founders, self.replicas) = ((0..6).collect(), 6, 3);
+                (self.stops_shared_shard, self.stormy_for) = (true, millis(12_000));
+                return self.into_timed();
             }
             Focus::Sessions => {
                 self.extra_sessions = dice.roll(15..=20);

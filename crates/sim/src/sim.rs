@@ -10,6 +10,7 @@ use crate::edges::LinkNews;
 use crate::network::Network;
 use crate::nodes::SimNode;
 use crate::operator::Operator;
+use crate::outages::Outages;
 use crate::parting::Parting;
 use crate::report::Options;
 use crate::restore::{RESTORER, Staging};
@@ -21,7 +22,7 @@ use rustc_hash::FxHasher;
 use std::hash::Hash;
 use std::mem::discriminant;
 use std::time::Duration;
-use zonedb_checker::{Outage, Transcript};
+use zonedb_checker::Transcript;
 use zonedb_model::{Message, Moment, Timestamp};
 
 /// The true wall clock at `Moment(0)`.
@@ -76,8 +77,7 @@ pub struct Sim {
     pub staging: Staging,
     /// The machine whose disks have lost something that has not yet been made good.
     pub harmed: Option<usize>,
-    /// The times in which groups were certainly without a majority, if the run is to judge C8 and L3.
-    pub outages: Vec<Outage>,
+    pub outages: Outages,
     pub parting: Option<Parting>,
     pub absences: Absences,
     /// The version of the newest game that any gateway has had, even one that has since stopped.
@@ -162,7 +162,7 @@ impl Sim {
             operator: Operator::new(&scenario, &mut dice),
             auditor: Auditor::new(&scenario),
             harmed: None,
-            outages: Vec::new(),
+            outages: Outages::default(),
             parting: None,
             absences: Absences::default(),
             newest_game: 1,

@@ -3,13 +3,12 @@
 use crate::agenda::Host;
 use crate::disk::Harm;
 use crate::faults::{Fault, Mishap, What};
-use crate::network::{Link, node_id, node_index};
+use crate::network::{Link, node_id};
 use crate::operator::Task;
 use crate::sim::{NEVER, Phase, Sim, trace};
 use crate::sockets::Upward;
 use std::collections::BTreeSet;
-use zonedb_checker::{Event as Recorded, Outage};
-use zonedb_model::map::{Group, Map, Placement};
+use zonedb_checker::Event as Recorded;
 use zonedb_model::operator::{DirectoryOrder, Order};
 use zonedb_model::request::Ask;
 use zonedb_model::{Moment, NodeId};
@@ -118,24 +117,6 @@ impl Sim {
                 }
             }
             Host::Operator => {}
-        }
-    }
-
-    fn put_out(&mut self, machines: [usize; 2], until: Moment) {
-        let nodes = machines.map(|machine| self.scenario.nodes_on(machine)).concat();
-        let is_out = |placement: &Placement| {
-            placement.nodes().filter(|id| nodes.contains(&node_index(*id))).count() > 1
-        };
-        let out =
-            self.newest_map().into_iter().flat_map(Map::groups).filter(|(_, placement)| is_out(placement));
-        let shards = out.map(|(group, _)| if let Group::Shard(shard) = group { Some(shard) } else { None });
-        self.outages = shards.map(|shard| Outage { shard, from: self.now, until }).collect();
-        for index in nodes {
-            match self.dice.roll(0..3) {
-                0 => self.pause(Host::Node(index), until),
-                1 => self.nodes[index].disk.full_until = until,
-                _ => self.stop_node(index, until),
-            }
         }
     }
 

@@ -88,6 +88,12 @@ fn shared_tables_pass() {
 }
 
 #[test]
+fn streams_resume_while_the_shared_shard_is_stopped() {
+    let summary = all_pass_with(Some(Focus::SharedOutage), &Vec::from_iter(1..=40));
+    assert!(summary.rare["gateway: a stream goes on without the shared shard"].0 > 0, "{summary}");
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     all_pass(&failed_seeds());
 }
@@ -310,6 +316,16 @@ fn it_finds_a_zone_whose_shared_tables_go_back() {
 #[test]
 fn it_finds_a_row_that_arrives_ahead_of_the_shared_tables() {
     is_found_with(Some(Focus::Shared), Bug::ArriveAheadOfSharedTables, &["arrived at version"]);
+}
+
+#[test]
+fn it_finds_a_stream_that_waits_for_the_shared_shard() {
+    is_found_with(Some(Focus::SharedOutage), Bug::WaitForSharedShard, &["a change took"]);
+}
+
+#[test]
+fn it_finds_a_cut_that_does_not_wait_for_the_shared_shard() {
+    is_found_with(Some(Focus::SharedOutage), Bug::ResetWithoutWaitingForSharedShard, &["a cut did not wait"]);
 }
 
 #[test]

@@ -122,14 +122,19 @@ pub fn call_was_prompt(history: &History, call: &CallStory, turn: Option<Moment>
     let (Some(&from), Some(until), false) = (call.attempts.last(), answered, call.hindered) else { return };
     let from = turn.filter(|turn| *turn <= until).map_or(from, |turn| turn.max(from));
     // Finding a row may mean asking its home, or a shard where it once was.
-    // An exchange may touch any shard.
+    let may_know = |shard, row| {
+        let has_held =
+            history.timeline(shard).is_none_or(|timeline| timeline.versions_of(row).next().is_some());
+        has_held || setting.home(row) == shard
+    };
+    // Each message of an exchange must find its row too, and waits while that row is in transit.
+    let hops = call.runs.iter().filter(|run| run.has_asked).flat_map(|run| {
+        history.timelines().filter_map(|timeline| timeline.exchange_hops.get(&run.call)).flatten()
+    });
+    let hops: Vec<_> = hops.collect();
     let touches = |shard| {
-        call.has_asked()
-            || call.row.is_none_or(|row| {
-                let has_held =
-                    history.timeline(shard).is_none_or(|timeline| timeline.versions_of(row).next().is_some());
-                has_held || setting.home(row) == shard
-            })
+        call.row.is_none_or(|row| may_know(shard, row))
+            || hops.iter().any(|&&(via, row)| via == shard || may_know(shard, row))
     };
     if let Some(promise) = broken_by(setting, &Wait { from, until, touches: &touches }) {
         verdict.add(call.breaks(promise, &format!("waited {:?} for an answer", until - from)));

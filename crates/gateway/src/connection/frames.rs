@@ -7,6 +7,7 @@ use crate::stream::{Lack, Progress, Request, Sealer};
 use crate::work::{Step, Work};
 use std::collections::BTreeMap;
 use std::time::Duration;
+use zonedb_model::planted::Bug;
 use zonedb_model::request::Ask;
 use zonedb_model::{Moment, Position, ShardId, Sieve, rare};
 use zonedb_protocol::{Error, ErrorCode, Frame, HEARTBEAT_EVERY, Reset, ServerMessage};
@@ -173,6 +174,7 @@ impl Connection {
             (waiting_for, has_lacked) = (self.mend(cx, services, lack), true);
         }
         let reset_waits = self.stream.awaits_snapshots()
+            && !Bug::ResetWithoutWaitingForSharedShard.is_planted()
             && self.pace.shared_lacked.is_some_and(|since| cx.now - since < RESET_WAITS_FOR_SHARED);
         // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs.
         for with_snapshots in [true, false] {

@@ -13,6 +13,7 @@ use crate::mirror::Clue;
 use crate::plan::{Scope, Selection};
 use crate::work::Step;
 use zonedb_model::feed::Since;
+use zonedb_model::planted::Bug;
 use zonedb_model::{Cells, RowId, Sieve, TableId, rare};
 use zonedb_protocol::SubscriptionId;
 
@@ -38,7 +39,10 @@ impl Stream {
         request: &Request,
         workbench: &mut Workbench,
     ) -> Result<Option<Progress>, Lack> {
-        if self.shared_lack(request.feeds).is_some() {
+        if let Some(lack) = self.shared_lack(request.feeds) {
+            if Bug::WaitForSharedShard.is_planted() {
+                return Err(lack);
+            }
             return self.advance_without_shared(request, workbench);
         }
         self.hold_shared(false, &[]);

@@ -134,6 +134,8 @@ pub struct Timeline {
     pub plots: Plots,
     pub hooks: Vec<Hook>,
     pub conclusions: Vec<Conclusion>,
+    /// For each call that has asked, the messages of its exchange that this shard sent: the next shard, and the addressee.
+    pub exchange_hops: FastMap<CallId, Vec<(ShardId, RowId)>>,
     /// The ordered messages that ran or were sent back: the sender, the receiver, and where that happened.
     pub ordered_taken: Vec<(RowId, RowId, LetterId, Position)>,
     /// Each transaction that logged a version of the shared tables, and that version.

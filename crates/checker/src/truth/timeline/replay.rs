@@ -5,7 +5,7 @@ use super::{
 };
 use crate::ShardLog;
 use zonedb_model::leg::Leg;
-use zonedb_model::log::{Cause, Change, Fate, Receipt, Story, Transit, Txn};
+use zonedb_model::log::{Cause, Change, Fate, Receipt, Sent, Story, Transit, Txn};
 use zonedb_model::request::Outcome;
 use zonedb_model::{Cells, ColumnSet, FastMap, Grid, Place, Position, Row, RowId, Seq, ShardId};
 
@@ -30,7 +30,12 @@ impl Timeline {
     }
 
     fn note_exchanges(&mut self, position: Position, story: &Story) {
-        for letter in story.sent.iter().map(|sent| &sent.letter) {
+        for Sent { letter, via } in &story.sent {
+            if let (Leg::Request(_) | Leg::Reply(..) | Leg::Conclusion(..), Some(call)) =
+                (&letter.leg, letter.origin)
+            {
+                self.exchange_hops.entry(call).or_default().push((*via, letter.addressee()));
+            }
             if let (Leg::Conclusion(_, outcome), Some(call)) = (&letter.leg, letter.origin) {
                 self.conclusions.push(Conclusion { call, at: self.at(position), outcome: digest(outcome) });
             }
