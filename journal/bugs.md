@@ -268,3 +268,6 @@
 | `zonedb backup run` began a backup in a folder full of other files, such as a game's, although the documents said that it must be empty | Misusing the command | `a_backup_is_not_begun_among_other_files` |
 | A stray file in a backup's `commands` folder made `zonedb backup verify` report damage | Misusing the command | `stray_files_are_not_taken_for_damage` |
 | Nodes that shared a secrets file with gateways took up a faulty JWT key that the gateways refused. Once it was removed, they refused every later edition of the file until they were restarted | Misusing `--secrets-file` | `a_mistake_that_only_gateways_refuse_can_be_taken_out_of_a_shared_file_again` |
+| A voter that came back with a disk from its time as a learner, or from before the first commit, took two retired voters for witnesses and went on with no floor | A review of the restart rule | `a_disk_from_when_a_voter_was_a_learner_does_not_vouch_for_itself`, `a_disk_from_before_the_first_commit_does_not_vouch_for_itself` |
+| Voters that had all been wiped stopped waiting once a learner had answered, so the loss was not reported | The same review | `a_learners_copy_does_not_end_the_wait_of_voters_that_have_all_been_wiped` |
+| A client that was waiting for `onAdmit` when a publish removed the hook still waited for its zone, and was sent away if that had stopped | A review of the fix for seed 22154 | `it_welcomes_a_waiting_player_once_the_game_has_lost_its_admit_hook` |

@@ -25,7 +25,15 @@ waits for every voter. If a majority does not, nobody can yet have promoted it. 
 A nominee that restarts would now wait for the dead voter, so the writer withdraws the nomination of one that stops following, and it asks until it
 hears that. That is safe once committed: a majority then holds an entry that any candidate with the old promotion lacks.
 
-**The voters wait for the nominee too,** since it alone may know that it was promoted. Of a learner's word only the term is heeded.
+**The voters wait for the nominee too,** since it alone may know that it was promoted. A learner's log sets no floor.
+
+**A learner's word can lengthen a wait, but never end one.** Release 0.1 took only the term from a learner, and could lose committed calls for it.
+The map can take back a voter that has just been swapped out. That replica is then a learner, and may be the only witness that knows who replaced it. A stale
+voter and a wiped one counted it as heard, ignored what it said, and elected a writer (seeds 77477 and 93114). So a starting replica now also hears the voters of every
+membership that a learner knows to have committed. Our first version of that opened another hole, which a review found. A voter that came back with a disk from its time as a learner
+went by that old membership alone, excused the two voters that had since retired, and went on without hearing anybody. Now some witness other than a learner must have a log. The check
+for retired voters had looked only at a voter's committed membership, so it also missed a disk from before the group's first commit. It now looks at the oldest membership that may be in force.
+These cases have direct tests in `hearing.rs`. The model does not reach them, because its map never changes its mind.
 
 **News of a committed membership makes it hear everyone again.** What they said before that commit need not cover it ([membership-model.md](membership-model.md)).
 

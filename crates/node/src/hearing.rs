@@ -73,6 +73,11 @@ impl Hearing {
         &self.sum
     }
 
+    /// Whether no witness has anything, other than learners. Their word can lengthen a wait, but never end one.
+    pub fn has_found_nothing(&self) -> bool {
+        self.sum.settled.index == 0 && self.sum.end.index == 0
+    }
+
     /// Those of every membership that may be in force. A nominee is one, since nobody else need know of its promotion.
     pub fn voters(&self) -> impl Iterator<Item = Seat> {
         self.memberships().flat_map(|members| members.voters.iter().chain(&members.nominee)).copied()
@@ -83,11 +88,14 @@ impl Hearing {
         let Outlook { me, founders, is_retired, is_waived, is_beside } = *outlook;
         // A replica that has left will never answer. Only a proposal that was lost or superseded can still name it.
         let excused = |seat: Seat| self.has_heard(seat) || is_waived(seat) || is_retired(seat);
-        if self.memberships().next().is_none() {
-            founders.is_some_and(|founders| founders.seats().all(excused))
-        } else if Bug::TrustRestartedDisk.is_planted() {
+        if self.has_found_nothing() && !founders.is_some_and(|founders| founders.seats().all(excused)) {
+            return false;
+        }
+        // That is the settled one, if any voter has named one.
+        let Some(oldest) = self.memberships().min_by_key(|members| members.index) else { return true };
+        if Bug::TrustRestartedDisk.is_planted() {
             true
-        } else if self.sum.settled.voters.iter().copied().any(is_retired) {
+        } else if oldest.voters.iter().copied().any(is_retired) {
             // The map knows of a later membership than anyone has named.
             false
         } else if self.voters().any(|seat| seat == me) {
@@ -163,5 +171,57 @@ mod tests {
             hearing.add(seat(4), knowing(17, &new, &[]));
             assert!(hearing.is_enough(&outlook) && hearing.sum().end.index == 17);
         }
+    }
+
+    fn seat(id: u64) -> Seat {
+        Seat { replica: ReplicaId(id), node: NodeId(id as u32) }
+    }
+
+    /// The testimony of a replica whose log ends with this membership, which it knows to have committed.
+    fn knowing(index: u64, voters: [u64; 3], learners: &[u64]) -> Testimony {
+        let (voters, learners) = (voters.map(seat).into(), learners.iter().copied().map(seat).collect());
+        let settled = Members { index, voters, learners, ..Members::default() };
+        Testimony { term: 1, end: EntryId { term: 1, index }, settled, proposed: Vec::new() }
+    }
+
+    fn is_enough_for(hearing: &Hearing, me: u64, retired: &[u64]) -> bool {
+        let (is_retired, no) = (&|seat: Seat| retired.contains(&seat.replica.0), &|_| false);
+        hearing.is_enough(&Outlook { me: seat(me), founders: None, is_retired, is_waived: no, is_beside: no })
+    }
+
+    /// Replica 4 comes back with a disk from when it was a learner. Since then 4 and 5 have replaced 1 and 2.
+    /// If it took those two for a majority, it would have no floor, and could vote for a candidate that lacks commits.
+    #[test]
+    fn a_disk_from_when_a_voter_was_a_learner_does_not_vouch_for_itself() {
+        let mut hearing = Hearing::default();
+        hearing.add(seat(4), knowing(10, [1, 2, 3], &[4]));
+        assert!(!is_enough_for(&hearing, 4, &[1, 2]));
+        hearing.add(seat(5), knowing(20, [3, 4, 5], &[]));
+        assert!(!is_enough_for(&hearing, 4, &[1, 2]));
+        hearing.add(seat(3), knowing(20, [3, 4, 5], &[]));
+        assert!(is_enough_for(&hearing, 4, &[1, 2]));
+    }
+
+    /// The same, with a disk from between the founding and the first commit.
+    #[test]
+    fn a_disk_from_before_the_first_commit_does_not_vouch_for_itself() {
+        let founded = knowing(1, [1, 2, 3], &[]);
+        let mut hearing = Hearing::default();
+        hearing.add(
+            seat(3),
+            Testimony { settled: Members::default(), proposed: vec![founded.settled], ..founded },
+        );
+        assert!(!is_enough_for(&hearing, 3, &[1, 2]));
+        [4, 5].into_iter().for_each(|id| hearing.add(seat(id), knowing(20, [3, 4, 5], &[])));
+        assert!(is_enough_for(&hearing, 3, &[1, 2]));
+    }
+
+    /// The voters must go on waiting, so that the operator is told of the loss.
+    #[test]
+    fn a_learners_copy_does_not_end_the_wait_of_voters_that_have_all_been_wiped() {
+        let mut hearing = Hearing::default();
+        (1..=3).for_each(|id| hearing.add(seat(id), Testimony::default()));
+        hearing.add(seat(4), knowing(10, [1, 2, 3], &[4]));
+        assert!(!is_enough_for(&hearing, 1, &[]));
     }
 }

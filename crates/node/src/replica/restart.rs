@@ -276,7 +276,7 @@ impl Replica {
     pub(super) fn has_lost_all_copies(&self, node: &Commons) -> bool {
         self.standing.inquiry.as_ref().is_some_and(|Inquiry { hearing, .. }| {
             let mut placed = node.placement(self.group).replicas.iter().map(Seat::from);
-            hearing.voters().next().is_none()
+            hearing.has_found_nothing()
                 && !self.may_be_new(node)
                 && placed.all(|seat| hearing.has_heard(seat))
         })
