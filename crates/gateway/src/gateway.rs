@@ -178,7 +178,7 @@ impl Gateway {
         }
         for client in self.clients.iter().map(|connection| connection.client).collect::<Vec<_>>() {
             self.with(client, |connection, cx, services| {
-                connection.update_readable_claims(cx);
+                connection.update_access(cx);
                 if let Some(schema) = schema.as_ref().filter(|_| connection.is_welcomed()) {
                     connection.on_new_game(cx, schema);
                 }

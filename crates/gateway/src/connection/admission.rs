@@ -41,9 +41,14 @@ impl Access {
 }
 
 impl Connection {
-    /// A new game may read other claims.
-    pub fn update_readable_claims(&mut self, cx: &Context) {
-        self.access.readable = cx.schema.access().readable(&self.access.claims);
+    /// A new game may read other claims, or have no `onAdmit` hook to wait for.
+    pub fn update_access(&mut self, cx: &Context) {
+        let rules = cx.schema.access();
+        self.access.readable = rules.readable(&self.access.claims);
+        // Only the shard's answer can tell whether a kick that has already come concerns this connection.
+        if !rules.has_admit_hook && self.access.early_kick.is_none() {
+            self.access.admitted.get_or_insert(Stamp(0));
+        }
     }
 
     /// Takes the verdict of `onAdmit`. On `Err` the connection is to be closed.

@@ -4,8 +4,9 @@ use crate::rig::{Rig, goodbye};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_edge::Input;
+use zonedb_model::access::Rules;
 use zonedb_model::request::{Answer, Ask, Decline, Outcome, PresenceAck};
-use zonedb_model::schema::{CallDef, Schema};
+use zonedb_model::schema::{CallDef, Extension, Schema};
 use zonedb_model::{
     Cells, GatewayId, Key, Message, NodeId, Peer, Position, ShardId, TableId, Timestamp, Value,
 };
@@ -173,6 +174,22 @@ fn it_welcomes_a_waiting_player_once_the_game_has_lost_its_hooks() {
     rig.publish(Schema::default());
     let told = rig.pass(Duration::from_secs(4), |_| Err(Decline::Overloaded));
     assert!(matches!(told[0], ServerMessage::Welcome(_)) && goodbye(&told).is_none(), "{told:?}");
+}
+
+#[test]
+fn it_welcomes_a_waiting_player_once_the_game_has_lost_its_admit_hook() {
+    for remaining_hooks in [None, Some(TableId(0))] {
+        let extensions = vec![Extension::Access(Rules { has_admit_hook: true, ..Rules::NONE.clone() })];
+        let mut rig =
+            Rig::new(Schema { presence: Some(TableId(0)), extensions, ..Schema::default() }, |_| {});
+        list(&mut rig);
+        answer_report(&mut rig);
+        rig.connect(1, None);
+        assert_eq!(rig.pass(Duration::from_millis(500), |_| Err(Decline::Overloaded)), []);
+        rig.publish(Schema { presence: remaining_hooks, ..Schema::default() });
+        let told = rig.pass(Duration::from_secs(2), |_| Err(Decline::Overloaded));
+        assert!(matches!(told[0], ServerMessage::Welcome(_)) && goodbye(&told).is_none(), "{told:?}");
+    }
 }
 
 #[test]
