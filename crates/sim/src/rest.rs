@@ -102,18 +102,25 @@ impl Sim {
         match unrest.and_then(|()| self.missing_picture()).and_then(|()| self.timers_had_time()) {
             Ok(()) => {
                 self.healing_took = self.healing_took.max(waited);
-                let checked = self.check_arrivals().and_then(|()| self.check_absences());
-                if let Err(why) = checked.and_then(|()| self.check_appraisals()) {
+                if let Err(why) = self.check_safety() {
                     self.fail(why);
                 } else if !self.begin_parting() {
                     self.phase = Phase::Over;
                 }
             }
             Err(why) if waited > HEALING_LIMIT => {
-                self.fail(format!("{HEALING_LIMIT:?} after the last fault, {why} (L1)"))
+                let besides = self.check_safety().err().map(|what| format!("\n{what}")).unwrap_or_default();
+                self.fail(format!("{HEALING_LIMIT:?} after the last fault, {why} (L1){besides}"))
             }
             Err(why) => trace!(self, "not at rest: {why}"),
         }
+    }
+
+    /// The simulator's own checks of the logs, which need no rest. The checker judges every run, however it ends.
+    fn check_safety(&self) -> Result<(), String> {
+        self.check_arrivals()?;
+        self.check_absences()?;
+        self.check_appraisals()
     }
 
     /// The checker holds a timer to be lost a grace period after it was due. That period must not begin during a fault.
