@@ -52,6 +52,12 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - An exchange of requests has no timeout, and a client is told *unknown* after 30 s. If a game's `.replied()` fails, the two sides can disagree until an operator acts on the dead letter ([requests-and-replies.md](requests-and-replies.md#not-covered)).
 - `zonedb load` puts an owner and the keyless rows after it into one transaction. With 50,000 such rows it fails, and wrongly advises running the command again.
 - The C# client has not been run in Unity, Godot or .NET, and Mono's TLS makes garbage for it ([csharp-client.md](csharp-client.md#not-covered)).
+- `zonedb generate --lang csharp` writes code that does not compile if a type has the name of a generated member: an enum with fields called `Kind` or `Untyped`, a struct called `Create` or `Untyped`,
+  or an enum without fields called `ToValue`, or `ReadA` beside a type `A`. To see it, use `export const Kind = t.enum({ idle: {}, walk: { n: t.u8() } })` as a call's parameter, and compile the bindings.
+  `--namespace My-Game` is not refused, and does not compile either.
+- Some bindings compile with a warning: in C#, those of a game with no calls or no queries (CS0414), and in Rust, those of an enum with a variant called exactly `Unknown` (an unreachable pattern).
+- After `db.restore()` with nothing saved, `useQuery` says `"ready"` with no rows until the client is online again. Arguments that follow a slider can make it fail and recover by turns, since it does not debounce them.
+- The documents in the tarball and the Debian package link to files that only the repository has. In the tarball, 66 of 190 relative links lead nowhere, such as those to the units in `docs/operations.md`.
 - One zone without a writer makes a gap in the backup of the whole world, and a backup is not encrypted ([backup.md](backup.md#not-covered)).
 
 ### Speed

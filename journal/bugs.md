@@ -271,3 +271,7 @@
 | A voter that came back with a disk from its time as a learner, or from before the first commit, took two retired voters for witnesses and went on with no floor | A review of the restart rule | `a_disk_from_when_a_voter_was_a_learner_does_not_vouch_for_itself`, `a_disk_from_before_the_first_commit_does_not_vouch_for_itself` |
 | Voters that had all been wiped stopped waiting once a learner had answered, so the loss was not reported | The same review | `a_learners_copy_does_not_end_the_wait_of_voters_that_have_all_been_wiped` |
 | A client that was waiting for `onAdmit` when a publish removed the hook still waited for its zone, and was sent away if that had stopped | A review of the fix for seed 22154 | `it_welcomes_a_waiting_player_once_the_game_has_lost_its_admit_hook` |
+| `useQuery` kept a query's old subscription for 100 ms beside the new one, so 20 queries that changed their arguments together passed a guest's limit of 32, and some failed | Misusing the React hooks | `changing many arguments at once stays within a guest's limit`, in `react.test.ts` |
+| A `useQuery` that was refused for a passing reason stayed failed until it was unmounted. Dragging a slider for a second was enough to pass a guest's rate | Misusing the React hooks | `a query that was refused for a passing reason recovers`, in `react.test.ts` |
+| An `onEvent` that threw kept the event from the other components that shared its subscription | Misusing the React hooks | `a listener that throws takes no event from another`, in `react.test.ts` |
+| The Unity package had no licence | Unpacking a release | `packaging/test.sh` |

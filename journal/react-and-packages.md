@@ -14,6 +14,8 @@ The copy is made in a microtask. The client reports a whole frame synchronously,
 that one transaction changes, and fails if they ever disagree.
 
 Components share a subscription, and it outlives the last of them by 100 ms. A guest may hold 32 subscriptions and make 10 a second, and StrictMode mounts every component twice.
+That wait was at first unconditional, so a page that changed the arguments of 20 queries held 40 subscriptions for a moment, and those over the limit failed for good. A new subscription now starts in a microtask,
+when React has run all of a render's effects, and the unused ones end first. A query that is refused for a limit, or for a busy or absent server, is made again after a wait that doubles.
 
 The hooks take the client as an argument instead of reading a context. TypeScript then infers every name and row from it, with no generated code for React.
 

@@ -19,6 +19,9 @@ for name in typescript react; do
 done
 cp -r clients/csharp "$stage/csharp"
 rm -r "$stage"/csharp/{Tests~,test.sh,test.sh.meta}
+cp LICENSE "$stage/csharp"
+# Unity wants a .meta file, with a guid that never changes, beside each file of a package.
+sed 's/^guid: .*/guid: 51fcae5f4f1b40c4bdfd9ff11ece880b/' clients/csharp/README.md.meta >"$stage/csharp/LICENSE.meta"
 
 for package in "$stage"/*; do
   (cd "$package" && npm pack --ignore-scripts --silent --pack-destination "$out" >/dev/null)

@@ -29,6 +29,7 @@ cd "$work/out"
 sha256sum --check --quiet SHA256SUMS
 for package in *.tgz; do
   tar -tzf "$package" package/README.md >/dev/null || fail "$package has no README"
+  tar -tzf "$package" package/LICENSE >/dev/null || fail "$package has no licence"
 done
 tar -xzf zonedb-*-linux.tar.gz -C "$work"
 readelf --sections "$work"/zonedb-*-linux/zonedb >"$work/sections"

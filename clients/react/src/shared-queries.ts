@@ -3,10 +3,15 @@
 // The client changes its maps of rows in place, and React notices a change only by a new identity. So a table that
 // has changed is copied into a new array once a frame, and the other tables keep theirs.
 
-import type { Client, Subscription } from "zonedb-client";
+import type { Client, Refusal, Subscription } from "zonedb-client";
 
 /** A subscription outlives its last component by this long, since React often unmounts one only to mount it again. */
 const LINGER_MS = 100;
+
+/** A query that fails with one of these codes may succeed later, so it is made again. */
+const PASSING_CODES = ["limit", "overloaded", "unavailable"];
+/** The wait before that doubles with each failure in a row. */
+const RETRY_MS = { first: 200, longest: 30_000 };
 
 export interface QueryResult<Tables> {
   /** It is "loading" until the first whole result has come. */
@@ -47,17 +52,21 @@ export function resultOf(db: Client, key: string): AnyResult | undefined {
 /** Tells `watcher` of the query's results and events, until the returned function is called. */
 export function watch(db: Client, name: string, args: unknown, watcher: Watcher): () => void {
   const [queries, key] = [queriesByClient.get(db) ?? new Map<string, SharedQuery>(), keyOf(name, args)];
-  const query = queries.get(key) ?? new SharedQuery(db, name, args);
+  const query = queries.get(key) ?? new SharedQuery(db, name, args, () => queries.delete(key));
+  if (!queries.has(key)) {
+    // By then React has run all the effects of this render. The subscriptions that it left unused end first, so that
+    // they do not count towards the connection's limits together with those that replace them.
+    queueMicrotask(() => {
+      for (const other of queries.values()) if (!other.watchers.size) other.end();
+      if (query.watchers.size) query.start();
+    });
+  }
   queriesByClient.set(db, queries.set(key, query));
   clearTimeout(query.ending);
   query.watchers.add(watcher);
   return () => {
     query.watchers.delete(watcher);
-    if (query.watchers.size) return;
-    query.ending = setTimeout(() => {
-      queries.delete(key);
-      query.subscription?.unsubscribe();
-    }, LINGER_MS);
+    if (!query.watchers.size) query.ending = setTimeout(() => query.end(), LINGER_MS);
   };
 }
 
@@ -69,27 +78,28 @@ function tablesOf(db: Client, name: string): string[] {
 
 class SharedQuery {
   readonly watchers = new Set<Watcher>();
-  readonly subscription?: Subscription<any>;
   result?: AnyResult;
   ending?: ReturnType<typeof setTimeout>;
+  private subscription?: Subscription<any>;
+  private retry?: ReturnType<typeof setTimeout>;
+  private retryMs = RETRY_MS.first;
   private readonly changedTables = new Set<string>();
   private error?: Error;
   private isCopyDue = false;
+  private hasEnded = false;
 
   constructor(
     private readonly db: Client,
     private readonly name: string,
-    args: unknown,
-  ) {
-    const fail = (error: Error) => {
-      this.error = error;
-      this.copySoon();
-    };
+    private readonly args: unknown,
+    private readonly onEnd: () => void,
+  ) {}
+
+  start(): void {
     try {
-      this.subscription = db.subscribe(name, args);
+      this.subscription = this.db.subscribe(this.name, this.args);
     } catch (error) {
-      fail(error as Error);
-      return;
+      return this.fail(error as Error);
     }
     const noteChange = (table: string) => {
       this.changedTables.add(table);
@@ -97,11 +107,41 @@ class SharedQuery {
     };
     for (const change of ["insert", "update", "delete"] as const)
       this.subscription.on(change, (...[table]) => noteChange(table));
-    this.subscription.on("event", (name, event) =>
-      this.watchers.forEach((watcher) => watcher.onEvent(name, event)),
-    );
-    this.subscription.on("ready", () => this.copySoon());
-    this.subscription.on("failed", fail);
+    this.subscription.on("event", (name, event) => this.tell(name, event));
+    this.subscription.on("ready", () => {
+      [this.error, this.retryMs] = [undefined, RETRY_MS.first];
+      this.copySoon();
+    });
+    this.subscription.on("failed", (error) => this.fail(error));
+  }
+
+  end(): void {
+    this.hasEnded = true;
+    clearTimeout(this.ending);
+    clearTimeout(this.retry);
+    this.subscription?.unsubscribe();
+    this.onEnd();
+  }
+
+  private fail(error: Error): void {
+    this.error = error;
+    this.copySoon();
+    if (this.hasEnded || !PASSING_CODES.includes((error as Refusal).code)) return;
+    this.retry = setTimeout(() => (this.watchers.size ? this.start() : this.end()), this.retryMs);
+    this.retryMs = Math.min(2 * this.retryMs, RETRY_MS.longest);
+  }
+
+  /** A listener that throws is reported, and the others still hear the event. */
+  private tell(name: string, event: unknown): void {
+    for (const watcher of [...this.watchers]) {
+      try {
+        watcher.onEvent(name, event);
+      } catch (error) {
+        queueMicrotask(() => {
+          throw error;
+        });
+      }
+    }
   }
 
   /** The client reports a whole frame before any microtask runs. So all results are copied at one frontier, before React renders. */

@@ -75,6 +75,16 @@ test("the template runs under Vite as it is, and the hooks keep their promises",
     npm(dev, "exec", "tsc");
     await checkHooks(await dev.tab(`${url}hooks.html`));
     assert.deepEqual(dev.pageErrors, []);
+
+    await t.test("changing many arguments at once stays within a guest's limit", async () =>
+      checkManyChanges(await dev.tab(`${url}misuse.html`)),
+    );
+    await t.test("a query that was refused for a passing reason recovers", async () =>
+      checkRecovery(await dev.tab(`${url}misuse.html`)),
+    );
+    await t.test("a listener that throws takes no event from another", async () =>
+      checkListeners(dev, await dev.tab(`${url}misuse.html`)),
+    );
   } finally {
     if (vite.kill()) await once(vite, "exit");
   }
@@ -112,4 +122,44 @@ async function checkHooks(tab: Page): Promise<void> {
   await shows("top", { status: "ready", points: [9, 8, 7] });
   await shows("heard", [5, 9, 7, 8]);
   assert.deepEqual(await run("probe.mistakes"), []);
+}
+
+const range = (first: number, length: number) => Array.from({ length }, (_, index) => first + index);
+
+/** Has clients/react/test/page/misuse.tsx use one query for each count, and waits until none is loading. */
+async function show(tab: Page, counts: number[]): Promise<void> {
+  await tab.locator("li").first().waitFor();
+  await tab.evaluate(`probe.show(${JSON.stringify(counts)})`);
+  await until("no query is loading", async () => !(await tab.getByText("is loading").count()));
+}
+
+/** A guest may hold 32 subscriptions, so 20 must end before 20 others begin. */
+async function checkManyChanges(tab: Page): Promise<void> {
+  await show(tab, range(1, 20));
+  await show(tab, range(21, 20));
+  assert.equal(await tab.evaluate("probe.failures"), 0);
+}
+
+async function checkRecovery(tab: Page): Promise<void> {
+  await show(tab, range(1, 32));
+  await tab.getByText("32 is failed").waitFor();
+  await show(tab, [32]);
+  await tab.getByText("32 is ready").waitFor();
+
+  await tab.evaluate("probe.db.goOffline(); probe.show([33])");
+  await tab.evaluate("probe.db.close()");
+  await tab.getByText("33 is failed").waitFor();
+  await tab.evaluate("probe.db.goOnline()");
+  await tab.getByText("33 is ready").waitFor();
+}
+
+async function checkListeners(dev: Dev, tab: Page): Promise<void> {
+  await show(tab, [1]);
+  await tab.evaluate("probe.db.call('add', { points: 4 }).then(() => {})");
+  await until("the mistake is reported", () => dev.pageErrors.length);
+  assert.deepEqual(
+    dev.pageErrors.map((error) => error.message),
+    ["a listener's own mistake"],
+  );
+  assert.deepEqual(await tab.evaluate("probe.heard"), [4]);
 }
