@@ -23,8 +23,10 @@ on a machine that was busy with other work, and say so. The ones to quote are in
   and leaves out snapshots, founding and raft-rs itself ([membership-model.md](membership-model.md)).
 - Which of two processes with one id stops is decided by a 2 s probe, so a copy can replace a node that is only cut off. No call is lost by that.
   Two such copies at once count as two lost disks, and a shard with one replica has only the probe ([fencing.md](fencing.md#not-covered)).
-- **No commit has passed 100,000 seeds since edges were added.** At `a023dd3`, 47 failed. The next commit fixed 41 of them, and these still fail: 9791, 20064, 46851 and 76023 (C8, as above, though the
-  first and third were not traced), 59192 (L4: a client was closed when its gateway was cut off) and 9784 (an honest client's subscription failed for its player's rate).
+- Seeds 1 to 100,000 pass at `4bd1a4d`. Two seeds of other kinds fail there, and have not been traced: 1609 of `--focus kicks` (L4, 1 of 2,000), and 799 of `--focus shared-outage` (L3, 1 of 1,200).
+- The simulator has no check of its own that a committed Raft entry survives. It reported a loss of committed entries only as a node that never became ready, and the model of memberships does not cover a map that changes its mind ([restart-rule.md](restart-rule.md)).
+- A node's clock that jumps ahead can shorten the wait before `onDisconnect`.
+- In a game with `onAdmit`, L4 holds only while the player's row can be reached.
 - New faults change what the simulator's old seeds do, so a bug whose only test is its seed is weakly guarded.
   Few seeds reach a window that a row moves into. The simulator's disk has no files, so it does not purge.
 - Dead letters are kept until an operator clears them. A zone that has 64 MiB of them stops their senders, but each new caller can add more ([moves.md](moves.md#dead-letters-have-no-bound)).

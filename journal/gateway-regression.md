@@ -47,6 +47,9 @@ These runs of `world.toml --gateways 9`, cut to 24 s, were made one after anothe
 
 A tick of 80 ms also leaves no room for the call itself, which takes 14 ms under load and not the 6 ms that we had assumed. The default is now 60 ms. A gateway that cannot keep to that runs flat out.
 
+With both changes, three runs of the whole workload by turns with `1f32755` gave a p99 of 99, 110 and 103 ms, against 81, 85 and 84. The gateways made 397,000 to 439,000 frames a second, against 485,000 to 521,000.
+So the gateways still make about 15% fewer frames, where they made 25% fewer, and the p99 has hardly improved. The edge in each thread still takes about 7% of a gateway.
+
 ## Overload that did not end
 
 On a slow host, `login_wave.toml` fell to 24,000 frames a second and stayed there. Every gateway mirrored all 150 zones. A newcomer was sent on to its region's gateway only if it had
