@@ -74,7 +74,9 @@ async fn no_old_token_shows_a_former_member_anything_more() {
     let other_tab = stage.session(member.id().key());
     other_tab.go_online(stage.gateway(0));
     other_tab.commit(enter(Value::Null, [])).await;
-    writer.commit(post("secret", 1)).await;
+    for _ in 0..3 {
+        writer.commit(post("secret", 2_000)).await;
+    }
     for (gateway, token) in [(0, &as_a_member), (1, &as_a_member), (0, &before_joining)] {
         member.act(|core, _| core.restore(token.clone()));
         member.go_online(stage.gateway(gateway));
@@ -86,7 +88,7 @@ async fn no_old_token_shows_a_former_member_anything_more() {
 
     member.go_online(stage.gateway(1));
     member.commit(enter(ROOM, [])).await;
-    holds(&member, board, 6_002).await;
+    holds(&member, board, 12_001).await;
     stage.finish().await;
 }
 
