@@ -18,6 +18,8 @@ pub struct Gateways {
     /// The version of the newest list.
     map_version: u64,
     last_epoch: u64,
+    /// The last schema that the driver was told of.
+    schema: Option<Arc<Schema>>,
 }
 
 pub struct Gateway {
@@ -79,7 +81,7 @@ impl Gateway {
 
 impl Gateways {
     pub fn new(edge: EdgeId, limits: Limits) -> Self {
-        Self { edge, limits, all: BTreeMap::new(), map_version: 0, last_epoch: 0 }
+        Self { edge, limits, all: BTreeMap::new(), map_version: 0, last_epoch: 0, schema: None }
     }
 
     pub fn get(&mut self, id: GatewayId) -> Option<&mut Gateway> {
@@ -202,8 +204,23 @@ impl Gateways {
         }
     }
 
+    /// Tells the driver of the newest game among the usable gateways, or among all if none is, unless it knows.
+    /// The versions of the others may be of another cluster, which has been replaced.
+    pub fn announce_game(&mut self, effects: &mut Vec<Effect>) {
+        let is_told =
+            |gateway: &Gateway| self.schema.as_ref().is_some_and(|it| Arc::ptr_eq(it, &gateway.schema));
+        let known = self.all.values().filter(|gateway| gateway.game_version > 0);
+        let newest =
+            known.max_by_key(|gateway| (gateway.is_usable(), gateway.game_version, is_told(gateway)));
+        if let Some(gateway) = newest.filter(|gateway| !is_told(gateway)) {
+            self.schema = Some(gateway.schema.clone());
+            effects.push(Effect::Schema(gateway.schema.clone()));
+        }
+    }
+
     /// Sends a packet on each channel that has a reason for one.
     pub fn flush(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        self.announce_game(effects);
         for (id, gateway) in &mut self.all {
             if let Some(packet) = gateway.channel.take_packet() {
                 gateway.note_sent(now, packet.sequence);

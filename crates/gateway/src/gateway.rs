@@ -457,8 +457,10 @@ impl Gateway {
         services.router.upkeep(cx);
         services.router.search(cx);
         for (client, presence) in self.presences.take_due(now) {
-            if !presence.online || self.clients.get(client).is_some() {
-                services.router.start(cx, client, presence.row, Ask::Presence(presence));
+            let connection = self.clients.get(client);
+            if !presence.online || connection.is_some() {
+                let claims = connection.and_then(|connection| connection.all_claims());
+                services.router.start_with_claims(cx, client, presence.row, Ask::Presence(presence), claims);
             }
         }
         self.presences.renew(cx);

@@ -13,6 +13,7 @@
 //! A call that has asked is answered `Pending`. It then leaves its line, and a new dispatch waits for the outcome at the
 //! shard in which the call ran.
 
+mod new_game;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -23,7 +24,9 @@ use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
+use zonedb_model::access::Claims;
 use zonedb_model::leg::CallSite;
 use zonedb_model::log::Receipt;
 use zonedb_model::request::{Answer, ArchiveSearch, Ask, Decline, Limit, Outcome, Reply, Request};
@@ -129,6 +132,8 @@ struct Dispatch {
     client: ClientId,
     row: RowId,
     ask: Ask,
+    /// All that its caller's credential says. `ask` has only the part that one game reads.
+    claims: Option<Arc<Claims>>,
     began: Moment,
     /// Its neighbours in its line.
     previous: Option<u64>,
@@ -205,6 +210,18 @@ impl Router {
     }
 
     pub fn start(&mut self, cx: &mut Context, client: ClientId, row: RowId, ask: Ask) {
+        self.start_with_claims(cx, client, row, ask, None);
+    }
+
+    /// The same, for a call or an arrival by a player whose credential has these claims.
+    pub fn start_with_claims(
+        &mut self,
+        cx: &mut Context,
+        client: ClientId,
+        row: RowId,
+        ask: Ask,
+        claims: Option<Arc<Claims>>,
+    ) {
         if matches!(ask, Ask::Call(_)) && self.is_held_back(cx.now, (client, row)) {
             rare!("gateway: a call was refused because its shard had just refused the one before");
             let result = Err(Refusal::Overloaded);
@@ -222,6 +239,7 @@ impl Router {
             client,
             row,
             ask,
+            claims,
             began: cx.now,
             previous,
             next: None,
@@ -300,6 +318,7 @@ impl Router {
         if let Ask::Call(call) = &mut dispatch.ask {
             call.after = after;
         }
+        dispatch.follow_game(cx);
         dispatch.attempts += 1;
         dispatch.open.push(dispatch.attempts);
         dispatch.flying = Some((shard, node, cx.now));

@@ -64,10 +64,12 @@ impl ServiceCalls {
             settled_below,
             born,
             searched: None,
+            game_version: cx.map().game_version,
             claims: cx.schema.access().readable(&claims),
         };
         self.unanswered += 1;
-        services.router.start(cx, ClientId { slot: SLOT, serial: ticket }, row, Ask::Call(call));
+        let client = ClientId { slot: SLOT, serial: ticket };
+        services.router.start_with_claims(cx, client, row, Ask::Call(call), Some(claims.into()));
         Ok(())
     }
 

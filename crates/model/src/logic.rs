@@ -37,6 +37,11 @@ pub trait Logic {
     fn must_wait(&self, _entry: Entry) -> bool {
         false
     }
+
+    /// Whether the node's turn has no time left for this zone's scripts, whichever they are.
+    fn must_yield(&self) -> bool {
+        false
+    }
 }
 
 pub type LoadLogic = Box<dyn Fn(&Game) -> Result<Box<dyn Logic>, String>>;

@@ -54,6 +54,8 @@ pub enum Bug {
     EdgeDropsDeclinedClient,
     /// An edge tells a client nothing while its gateway does not.
     EdgeSendsNoHeartbeats,
+    /// A node runs calls and messages although their shard, their sender or their gateway has met a later game.
+    RunOlderGame,
     /// A tick never runs again in a zone once it has thrown there, until the zone has another writer.
     EndTickAtException,
     /// A new writer runs a tick in a period in which the last writer has run it.
@@ -129,6 +131,7 @@ impl Bug {
         Self::EdgeKeepsConnectionNumber,
         Self::EdgeDropsDeclinedClient,
         Self::EdgeSendsNoHeartbeats,
+        Self::RunOlderGame,
         Self::EndTickAtException,
         Self::RepeatTickAfterFailover,
         Self::StartZoneAgain,

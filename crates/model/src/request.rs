@@ -86,6 +86,8 @@ pub struct Call {
     pub searched: Option<Box<Searched>>,
     /// The caller's roles and the claims that the game reads, if it has any.
     pub claims: Option<Arc<Claims>>,
+    /// The gateway's game, against which it was checked, and for which `claims` were chosen.
+    pub game_version: u64,
 }
 
 /// Looks for a call in the records that a shard archived when the call's row left it.
@@ -116,7 +118,7 @@ pub struct Presence {
     pub connection: u64,
     pub gateway: GatewayId,
     pub online: bool,
-    /// A game that has hooks for `row`.
+    /// The gateway's game, for which `claims` were chosen.
     pub game_version: u64,
     /// The player's roles and the claims that the game reads, if it has any.
     pub claims: Option<Arc<Claims>>,
@@ -223,7 +225,8 @@ pub enum Decline {
     Elsewhere { shard: ShardId, awaiting: Option<Receipt> },
     /// The awaited envelope has not come.
     NotArrived,
-    /// What must come first has not: the call named in `after`, a call's `arrival`, or the game that has the hooks.
+    /// What must come first has not: the call named in `after`, a call's `arrival`, or a zone's start hook.
+    /// Or the node or the asker has yet to hear of a publish.
     /// Or the function that it would run has used more than its share of time, and has to wait.
     Early,
     /// A queue is full.

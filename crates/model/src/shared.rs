@@ -144,8 +144,9 @@ pub enum CopyMessage {
     Announce(Position),
     /// A node that has a later version than the asker's answers with a `Page`.
     Request { ticket: u64, wanted: PageRequest },
-    /// `life` differs with each start of the sender, whose copy may then be older than it was.
-    Page { ticket: u64, life: u64, page: Page },
+    /// `life` differs with each start of the sender, whose copy may then be older than it was. No row of
+    /// the copy was written by a game later than `game_version`.
+    Page { ticket: u64, life: u64, game_version: u64, page: Page },
 }
 
 /// Asks for the rows that have changed since a version, in the order of their last changes.

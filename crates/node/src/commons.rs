@@ -107,6 +107,11 @@ pub struct Commons {
 }
 
 impl Commons {
+    /// The version of the game that it has loaded, or 0.
+    pub fn game_version(&self) -> u64 {
+        self.game.as_ref().map_or(0, |game| game.version)
+    }
+
     pub fn new(config: Config, atlas: Atlas, now: Moment, wall: Timestamp) -> Self {
         Self {
             random: SmallRng::seed_from_u64(config.random_seed),

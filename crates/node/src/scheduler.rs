@@ -176,8 +176,13 @@ impl Logic for Scheduler {
             _ => DEBT_ALLOWED,
         };
         let is_throttled = |debt: &Debt| debt.owed > allowed && debt.function == function_of(entry);
-        work == Work::Background && (self.is_slice_used() || self.yielding.contains(&shard))
+        work == Work::Background && self.must_yield()
             || self.debts.get(&shard).is_some_and(|debts| debts.iter().any(is_throttled))
+    }
+
+    fn must_yield(&self) -> bool {
+        let (shard, work) = self.current;
+        self.is_slice_used() || work == Work::Background && self.yielding.contains(&shard)
     }
 
     fn handler_name(&self, name: &str) -> HandlerName {

@@ -154,13 +154,16 @@ impl Commons {
             CopyMessage::Announce(version) => self.learn_of_shared(from, version),
             CopyMessage::Request { ticket, wanted } => {
                 if let Some(page) = self.shared_page(wanted) {
+                    let (life, game_version) = (self.config.random_seed, self.game_version());
                     self.send(
                         Peer::Node(from),
-                        Message::Shared(CopyMessage::Page { ticket, life: self.config.random_seed, page }),
+                        Message::Shared(CopyMessage::Page { ticket, life, game_version, page }),
                     );
                 }
             }
-            CopyMessage::Page { ticket, life, page } => self.on_page(from, ticket, life, page),
+            // The node asks again, and by then it may have that game.
+            CopyMessage::Page { game_version, .. } if game_version > self.game_version() => {}
+            CopyMessage::Page { ticket, life, page, .. } => self.on_page(from, ticket, life, page),
         }
     }
 

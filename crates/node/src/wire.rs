@@ -105,7 +105,7 @@ pub enum Item {
     Envelopes {
         from: ShardId,
         to: ShardId,
-        /// None of their letters or timers was made by a later game.
+        /// None of their rows, letters or timers was made by a later game.
         game_version: u64,
         /// None of them was made by a transaction that had seen a later version of the shared tables.
         shared_version: Position,

@@ -132,6 +132,13 @@ impl Status {
             NodeReport { id, is_joining: true, .. } => {
                 Some(format!("the map does not have node {id}'s flags yet"))
             }
+            NodeReport { id, game_version, replicas, .. }
+                if *game_version < self.map.game_version
+                    && replicas.iter().any(|it| it.group != Group::Directory) =>
+            {
+                let version = self.map.game_version;
+                Some(format!("node {id} has not loaded version {version} of the game: its log says why"))
+            }
             _ => None,
         };
         let stall = |(group, _)| Some(format!("{group} {}", self.stall(group)?));

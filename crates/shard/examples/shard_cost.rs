@@ -44,6 +44,7 @@ fn request(number: u64, players: u64) -> Request {
         settled_below: number,
         born: Timestamp(1 << 50),
         searched: None,
+        game_version: 1,
         claims: None,
     };
     Request { ticket: number, shard: ShardId(0), awaiting: None, ask: Ask::Call(call) }

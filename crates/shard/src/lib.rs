@@ -45,6 +45,7 @@ mod tick_health;
 mod ticks;
 mod timers;
 mod transaction;
+mod versions;
 
 pub use borders::{BorderReception, BorderUpdate};
 pub use cut::Dependency;

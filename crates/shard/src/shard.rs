@@ -16,6 +16,7 @@ use crate::tick_health::TickHealth;
 use crate::ticks::{Ticks, run_start_hooks};
 use crate::timers::Agenda;
 use crate::transaction::Transaction;
+use crate::versions::needs_game;
 use crate::{Ack, Envelope, Image, Limits, Reception, chores, deliveries};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -137,7 +138,7 @@ impl Shard {
         self.state.books.dead_letters.len()
     }
 
-    /// Its letters and timers must meet this game or a later one, since an earlier may lack their handlers.
+    /// The latest game that it has met. No earlier one may act on its rows, letters or timers.
     pub fn game_version(&self) -> u64 {
         self.state.books.game_version
     }
@@ -292,14 +293,21 @@ impl Shard {
     }
 
     pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {
-        self.enter_game(context);
+        if needs_game(&request.ask) && (!self.enter_game(context) || context.is_out_of_step(&request.ask)) {
+            rare!("shard: a request waits for a game or a start hook");
+            return Held { until: Position(0), result: Err(Decline::Early) };
+        }
         let (state, writer) = self.writing();
         Transaction::new(state, writer, context.wall).serve(context, request)
     }
 
     /// `game_version` is that of the envelope's shard.
     pub fn receive(&mut self, context: &mut Context, envelope: &Envelope, game_version: u64) -> Reception {
-        self.enter_game(context);
+        if context.is_behind(game_version.max(self.game_version())) {
+            rare!("shard: an envelope waits for a later game");
+            return Reception::Later;
+        }
+        let has_started = self.enter_game(context);
         let (state, writer) = self.writing();
         if envelope.last_left(state.id) > writer.tail.committed() {
             // Its rows left this shard under a later writer. This one has been deposed, and may still hold them.
@@ -315,17 +323,11 @@ impl Shard {
             rare!("shard: envelope repeated");
             return Reception::Repeat;
         }
-        if envelope.letter().is_some() && game_version > context.game_version {
-            rare!("shard: letter from a later game");
-            return Reception::Gap;
-        }
-        let is_throttled = |letter: &Letter| context.logic.must_wait(Entry::Handler(&letter.handler));
+        let is_throttled =
+            |letter: &Letter| !has_started || context.logic.must_wait(Entry::Handler(&letter.handler));
         if state.is_deleting() || envelope.letter().is_some_and(is_throttled) {
             return Reception::Later;
         }
-        // A row need not wait, but the timers that it brings must.
-        self.meet_game(game_version);
-        let (state, writer) = self.writing();
         Transaction::new(state, writer, context.wall).open(context, envelope);
         Reception::Taken
     }
@@ -341,13 +343,14 @@ impl Shard {
     /// Runs a bounded number of due timers, ticks, local messages and lease expiries. Returns false if they must
     /// wait for a later game.
     pub fn tick(&mut self, context: &mut Context, gateways: &dyn Gateways) -> bool {
-        if self.game_version() > context.game_version {
+        if context.is_behind(self.game_version()) {
             rare!("shard: chores wait for a later game");
             return false;
         }
-        self.enter_game(context);
-        let (state, writer) = self.writing();
-        chores::tick(state, writer, context, gateways);
+        if self.enter_game(context) {
+            let (state, writer) = self.writing();
+            chores::tick(state, writer, context, gateways);
+        }
         true
     }
 
@@ -439,12 +442,13 @@ impl Shard {
     pub fn take_border_updates(&mut self, even_if_empty: bool) -> Vec<BorderUpdate> {
         let (state, writer) = self.writing();
         let Some(borders) = &mut writer.borders else { return Vec::new() };
-        borders.take_updates(state.id, writer.tail.committed(), even_if_empty)
+        borders.take_updates(state, writer.tail.committed(), even_if_empty)
     }
 
     /// Writer: brings its copies of a neighbour's rows up to date.
     pub fn receive_border_update(&mut self, update: BorderUpdate) -> BorderReception {
-        self.writing().1.borders.as_mut().map_or(BorderReception::Ignored, |borders| borders.receive(update))
+        let Writer { borders, followed_game, .. } = self.writing().1;
+        borders.as_mut().map_or(BorderReception::Ignored, |borders| borders.receive(update, *followed_game))
     }
 
     /// Writer: drops its copies of a neighbour's rows, which have grown too old.
@@ -471,14 +475,16 @@ impl Shard {
     }
 
     /// Comes before every input that may run the game's logic, so that a zone's start hooks are the first to run.
+    /// Returns false if that logic must wait: for a later game, or for a start hook to have its turn.
     #[inline]
-    fn enter_game(&mut self, context: &mut Context) {
+    fn enter_game(&mut self, context: &mut Context) -> bool {
+        if context.is_behind(self.game_version()) {
+            return false;
+        }
         self.meet_game(context.game_version);
         self.follow_game(context.game_version, context.schema);
         let (state, writer) = self.writing();
-        if writer.ticks.is_starting(context.wall) {
-            run_start_hooks(state, writer, context);
-        }
+        !writer.ticks.is_starting(context.wall) || run_start_hooks(state, writer, context)
     }
 
     /// The note commits with the next transaction, which is the first that can need it.

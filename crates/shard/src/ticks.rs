@@ -44,6 +44,8 @@ pub struct Ticks {
     starts: VecDeque<String>,
     /// When the first of those may next be tried.
     start_at: Timestamp,
+    /// That hook has failed under this writer, so the zone's other logic no longer waits for it.
+    has_failed: bool,
     /// That hook has read shared tables that have never been filled, and is tried again as soon as they are.
     awaits_shared: bool,
     ticks: Vec<Tick>,
@@ -76,7 +78,7 @@ impl Ticks {
     /// Makes the schedule for a game. The ticks that it has kept from the last one carry on.
     pub fn reschedule(&mut self, state: &State, schema: &Schema) {
         let mut before = std::mem::take(&mut self.ticks);
-        (self.starts, self.start_at) = Default::default();
+        (self.starts, self.start_at, self.has_failed) = Default::default();
         let is_zone = usize::from(state.id.0) < state.grid.zone_count();
         for declared in schema.ticks().filter(|_| is_zone) {
             let name = declared.name.clone();
@@ -112,7 +114,7 @@ impl Ticks {
     #[inline]
     pub fn follow_shared(&mut self, copy: Option<&SharedTables>) {
         if self.awaits_shared && copy.is_some_and(|copy| copy.version() != Version::default()) {
-            (self.awaits_shared, self.start_at) = Default::default();
+            (self.awaits_shared, self.start_at, self.has_failed) = Default::default();
         }
     }
 
@@ -190,16 +192,26 @@ impl Tick {
 }
 
 /// Runs the start hooks that are due, in order. One that fails is tried again later, and those after it wait for it.
-/// They are not throttled, since all other logic of the zone waits for them.
-pub fn run_start_hooks(state: &mut State, writer: &mut Writer, context: &mut Context) {
+/// Returns false if one has yet to have its first try, for which all other logic of the zone waits. That try therefore
+/// waits only for the node's next turn, whatever the hook owes from an earlier writer's.
+pub fn run_start_hooks(state: &mut State, writer: &mut Writer, context: &mut Context) -> bool {
     while writer.ticks.is_starting(context.wall) && !state.is_deleting() {
         let name = writer.ticks.starts[0].clone();
-        if Transaction::new(state, writer, context.wall).run_start_hook(context, name) {
-            writer.ticks.starts.pop_front();
-        } else {
+        if context.logic.must_yield()
+            || writer.ticks.has_failed && context.logic.must_wait(Entry::Tick(&name))
+        {
+            rare!("shard: a start hook waits for its turn");
+            return writer.ticks.has_failed;
+        }
+        writer.ticks.has_failed =
+            !Transaction::new(state, writer, context.wall).run_start_hook(context, name);
+        if writer.ticks.has_failed {
             writer.ticks.start_at = context.wall + START_RETRY;
+        } else {
+            writer.ticks.starts.pop_front();
         }
     }
+    true
 }
 
 /// Makes a bounded number of each tick's runs that are due. Returns how many in all.

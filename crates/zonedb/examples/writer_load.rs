@@ -109,6 +109,7 @@ impl Gateway {
             born: Timestamp(wall.as_micros() as u64),
             arrival: None,
             searched: None,
+            game_version: 1,
             claims: None,
         };
         player.unanswered.push_back((number, now));

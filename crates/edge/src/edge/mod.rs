@@ -66,7 +66,7 @@ pub enum Effect {
     Send(Peer, EdgeMessage),
     /// This gateway's process takes edges' links at this address.
     Locate(GatewayId, String),
-    /// This is the newest schema that the edge has heard of.
+    /// This is the newest schema among the gateways to which the edge could attach a client.
     Schema(Arc<Schema>),
 }
 
@@ -322,11 +322,8 @@ impl Edge {
                 }
             }
             Down::Schema(version, schema) => {
-                (gateway.game_version, gateway.schema) = (version, schema.clone());
-                if self.gateways.iter().all(|(_, other)| !other.is_usable() || other.game_version <= version)
-                {
-                    self.effects.push(Effect::Schema(schema));
-                }
+                (gateway.game_version, gateway.schema) = (version, schema);
+                self.gateways.announce_game(&mut self.effects);
             }
             Down::Ready(is_ready) => {
                 gateway.is_ready = is_ready;

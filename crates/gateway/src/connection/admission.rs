@@ -41,6 +41,11 @@ impl Access {
 }
 
 impl Connection {
+    /// All that its credential says, for a request that may be sent again under another game.
+    pub fn all_claims(&self) -> Option<Arc<Claims>> {
+        Some(self.access.claims.clone())
+    }
+
     /// A new game may read other claims, or have no `onAdmit` hook to wait for.
     pub fn update_access(&mut self, cx: &Context) {
         let rules = cx.schema.access();

@@ -82,9 +82,10 @@ impl Connection {
             settled_below,
             born,
             searched: None,
+            game_version: cx.map().game_version,
             claims,
         };
-        services.router.start(cx, self.client, row, Ask::Call(call));
+        services.router.start_with_claims(cx, self.client, row, Ask::Call(call), self.all_claims());
         Ok(())
     }
 

@@ -176,7 +176,7 @@ impl Connection {
         if self.arrival.replace(news.clone().into()).is_none_or(|earlier| earlier.row != news.row) {
             self.announced_at = cx.now;
         }
-        services.router.start(cx, self.client, news.row, Ask::Presence(news));
+        services.router.start_with_claims(cx, self.client, news.row, Ask::Presence(news), self.all_claims());
     }
 
     /// The player's row, while its shard has not confirmed that it knows of this connection.

@@ -67,6 +67,7 @@ fn an_overloaded_shard_is_sent_no_more_of_a_clients_calls_for_a_while() {
             settled_below: 0,
             born: Timestamp(0),
             searched: None,
+            game_version: 1,
             claims: None,
         };
         cx.effects.0.clear();

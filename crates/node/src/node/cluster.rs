@@ -33,6 +33,8 @@ pub struct Cluster {
     load: LoadLogic,
     /// The last game that it tried to load.
     game_tried: u64,
+    /// If that failed: when it first did, and when to try again. Loading has a time limit, so a busy machine can fail.
+    load_failure: Option<(Moment, Moment)>,
     saved_version: u64,
     saved_at: Moment,
     /// What the disk held, until there is a map to make sense of it and this process holds its id.
@@ -55,6 +57,7 @@ impl Cluster {
         Self {
             load,
             game_tried: 0,
+            load_failure: None,
             saved_version,
             saved_at,
             unclaimed,
@@ -144,7 +147,10 @@ impl Node {
         // A node that has been told to hold only the directory serves the shards that it has, until they have moved.
         let has_shards = || map.placements.iter().any(|it| it.nodes().any(|node| node == self.commons.me()));
         let is_needed = self.commons.config.holds != Holds::Directory || has_shards();
-        if is_needed && std::mem::replace(&mut self.cluster.game_tried, version) != version {
+        if !is_needed {
+            self.cluster.load_failure = None;
+        } else if std::mem::replace(&mut self.cluster.game_tried, version) != version {
+            let (now, failure) = (self.commons.now, self.cluster.load_failure.take());
             match (self.cluster.load)(&game) {
                 Ok(logic) => {
                     let scheduler = Scheduler::new(logic, self.commons.now);
@@ -152,7 +158,9 @@ impl Node {
                     self.commons.index_shared_again();
                 }
                 Err(error) => {
-                    tracing::error!(version, error, "cannot load the game, so keeping the last one")
+                    tracing::error!(version, error, "cannot load the game, so keeping the last one");
+                    let since = failure.map_or(now, |(since, _)| since);
+                    self.cluster.load_failure = Some((since, now + (now - since).max(REPORT_EVERY)));
                 }
             }
         }
@@ -227,6 +235,11 @@ impl Node {
         let now = self.commons.now;
         if self.map().is_some() && now - self.cluster.saved_at >= SAVE_WITHIN {
             self.save_map();
+        }
+        if self.cluster.load_failure.is_some_and(|(_, again)| now >= again) {
+            self.cluster.game_tried = 0;
+            self.load_game();
+            self.replicas.rouse_all(now);
         }
         if now - self.cluster.report_taken_at > DIRECTORY_SILENT_AFTER {
             self.doubt_map();
@@ -303,7 +316,7 @@ impl Node {
             heaviest: node.accounts.heaviest(),
             id: node.me(),
             map_version: node.atlas.version(),
-            game_version: node.game.as_ref().map_or(0, |game| game.version),
+            game_version: node.game_version(),
             shared_version: node.shared.version(),
             disk: node.writes.condition(node.now),
             is_damaged: self.is_damaged,

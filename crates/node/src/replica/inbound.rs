@@ -1,4 +1,5 @@
-//! Takes the envelopes of other shards, and keeps those that have to wait: for their scripts' turn, or for the shared tables.
+//! Takes the envelopes of other shards, and keeps those that have to wait: for their scripts' turn, for a later
+//! game or for the shared tables.
 //!
 //! What is kept here is only a copy: the sender holds every envelope until it is acknowledged. Dropping them would be
 //! safe, but each would then wait for the sender to time out. A sender's window bounds how many there are.
@@ -90,8 +91,11 @@ impl Replica {
         });
         *self.deferred() = all;
         let retry_at = node.game.as_ref()?.scheduler.retry_at(self.machine.shard().id(), node.now);
-        // A later copy of the shared tables will advance this replica.
-        self.deferred().iter().any(|deferred| !deferred.versions.outrun(node)).then_some(retry_at)
+        // A later game, or a later copy of the shared tables, will advance this replica.
+        let met = self.machine.shard().game_version();
+        let may_run =
+            |it: &Deferred| it.versions.game.max(met) <= node.game_version() && !it.versions.outrun(node);
+        self.deferred().iter().any(may_run).then_some(retry_at)
     }
 
     /// If an envelope has to wait, returns how many came before it.

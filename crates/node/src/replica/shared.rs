@@ -6,7 +6,7 @@ use crate::record::Payload;
 use zonedb_model::log::{Batch, Change};
 use zonedb_model::shared::Version;
 use zonedb_model::{Position, ShardId, rare};
-use zonedb_shard::{Rows, SharedTables};
+use zonedb_shard::{Rows, Shard, SharedTables};
 
 /// A few milliseconds of work.
 const ROWS_PER_POLL: usize = 1000;
@@ -24,7 +24,8 @@ impl Replica {
     /// For the shared shard's replica. Returns whether there is more to do at once.
     pub fn extract_shared(&self, node: &mut Commons) -> bool {
         let kept = node.shared.extraction.take();
-        let Some(shard) = self.shard().filter(|shard| shard.is_writer()) else { return false };
+        let is_readable = |shard: &&Shard| shard.is_writer() && shard.game_version() <= node.game_version();
+        let Some(shard) = self.shard().filter(is_readable) else { return false };
         let kept = kept.filter(|kept| kept.position >= self.log().base().position);
         let mut extraction = kept.unwrap_or_else(|| self.begin_extraction(node));
         let mut latest = extraction.read_rows();

@@ -85,8 +85,11 @@ impl Replica {
         let limits = &node.config.limits;
         let full = matches!(&self.machine, Machine::Shard(shard) if shard.uncommitted_bytes() > limits.uncommitted_bytes)
             || node.writes.is_full(limits.unsynced_bytes);
-        if full || node.game.is_none() {
+        if full {
             return Err(Decline::Overloaded);
+        }
+        if node.game.is_none() {
+            return Err(Decline::Early);
         }
         if self.awaits_shared_tables(node) {
             rare!("node: a writer waited for the shared tables");

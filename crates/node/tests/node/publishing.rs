@@ -91,6 +91,7 @@ impl Story {
             settled_below: 0,
             born: Timestamp(1_800_000_000_000_000 + self.rig.now.0),
             searched: None,
+            game_version: 1,
             claims: None,
         };
         self.rig.received.clear();

@@ -82,6 +82,7 @@ impl World {
             settled_below: 0,
             born: Timestamp(1_800_000_000_000_000 + self.rig.now.0),
             searched: None,
+            game_version: 1,
             claims: None,
         };
         Request { ticket: self.calls, shard, awaiting: None, ask: Ask::Call(call) }

@@ -142,21 +142,32 @@ impl Borders {
     /// The updates that have committed. With `even_if_empty`, each neighbour that has had its snapshot gets one.
     pub fn take_updates(
         &mut self,
-        from: ShardId,
+        state: &State,
         committed: Position,
         even_if_empty: bool,
     ) -> Vec<BorderUpdate> {
+        let (from, game_version) = (state.id, state.books.game_version);
         let update = |neighbour: &mut Neighbour| {
             let (after, rows) = neighbour.outbound.take(committed, even_if_empty)?;
             let reaches = self.reaches.clone();
-            Some(BorderUpdate { from, to: neighbour.id, reaches, after, position: committed, rows })
+            Some(BorderUpdate {
+                from,
+                to: neighbour.id,
+                game_version,
+                reaches,
+                after,
+                position: committed,
+                rows,
+            })
         };
         self.neighbours.iter_mut().filter_map(update).collect()
     }
 
-    pub fn receive(&mut self, update: BorderUpdate) -> BorderReception {
+    /// `game_version` is that of the game which will read the copies.
+    pub fn receive(&mut self, update: BorderUpdate, game_version: u64) -> BorderReception {
+        let is_readable = update.reaches == self.reaches && update.game_version <= game_version;
         let neighbour = self.neighbours.iter_mut().find(|it| it.id == update.from);
-        let Some(Neighbour { copies, .. }) = neighbour.filter(|_| update.reaches == self.reaches) else {
+        let Some(Neighbour { copies, .. }) = neighbour.filter(|_| is_readable) else {
             return BorderReception::Ignored;
         };
         // What is at a committed position never changes, so it does not matter which writer sent the last update.

@@ -17,6 +17,8 @@ pub struct BorderUpdate {
     pub from: ShardId,
     /// The shard that keeps the copies.
     pub to: ShardId,
+    /// None of the rows was written by a later game.
+    pub(super) game_version: u64,
     pub(super) reaches: Reaches,
     /// The position that the copies must be at, or `None` for a snapshot, which replaces them.
     pub(super) after: Option<Position>,

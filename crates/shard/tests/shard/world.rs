@@ -211,6 +211,7 @@ impl World {
             settled_below: 0,
             born: self.wall,
             searched: None,
+            game_version: 1,
             claims: None,
         }
     }

@@ -68,6 +68,7 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
         settled_below: 1,
         born: Timestamp(1 << 50),
         searched: None,
+        game_version: 1,
         claims: None,
     };
     let said = Cells::numbered([Value::Bytes(vec![1, 2, 3]), Value::Float(0.5)]);

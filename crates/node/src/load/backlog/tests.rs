@@ -18,6 +18,7 @@ fn call(zone: u16, caller: u64, number: u64, after: Option<u64>, args: Cells) ->
         settled_below: 0,
         born: Timestamp(0),
         searched: None,
+        game_version: 1,
         claims: None,
     };
     Request { ticket: number, shard: ShardId(zone), awaiting: None, ask: Ask::Call(call) }

@@ -130,6 +130,7 @@ impl Player {
             settled_below: self.id.number,
             born: Timestamp(1_800_000_000_000_000 + self.began.unwrap().0),
             searched: None,
+            game_version: 1,
             claims: None,
         };
         Request { ticket: self.ticket, shard: self.shard, awaiting: self.awaiting, ask: Ask::Call(call) }

@@ -1,0 +1,35 @@
+//! Requests that are still under way when the gateway hears of a publish.
+//!
+//! A node declines a request that was prepared for another game if that could matter, so each attempt is prepared for
+//! the gateway's present game.
+
+use super::Dispatch;
+use crate::context::Context;
+use zonedb_model::access::Claims;
+use zonedb_model::request::{Ask, Presence};
+
+impl Dispatch {
+    /// Comes before each attempt.
+    #[inline]
+    pub(super) fn follow_game(&mut self, cx: &Context) {
+        let claims = self.claims.as_deref().unwrap_or(Claims::NONE);
+        match &mut self.ask {
+            Ask::Call(call) if call.game_version != cx.map().game_version => {
+                (call.game_version, call.claims) =
+                    (cx.map().game_version, cx.schema.access().readable(claims));
+                call.arrival.iter_mut().for_each(|news| update_arrival(news, cx, claims));
+            }
+            Ask::Presence(news) if news.online && news.game_version != cx.map().game_version => {
+                update_arrival(news, cx, claims)
+            }
+            _ => {}
+        }
+    }
+}
+
+fn update_arrival(news: &mut Presence, cx: &Context, claims: &Claims) {
+    let rules = cx.schema.access();
+    (news.game_version, news.claims) = (cx.map().game_version, rules.readable(claims));
+    // If `onAdmit` has moved to another table, the connection has asked for its verdict there.
+    news.needs_admission &= !rules.has_admit_hook || cx.schema.presence == Some(news.row.table());
+}
