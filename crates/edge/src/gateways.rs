@@ -229,3 +229,30 @@ impl Gateways {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_newest_game_comes_back_with_its_gateway() {
+        let (mut gateways, mut effects) = (Gateways::new(EdgeId(1), Limits::default()), Vec::new());
+        let [stale, fresh] = [1, 2].map(|version| {
+            let id = GatewayId(version);
+            gateways.add(id, String::new().into(), &mut effects);
+            let gateway = gateways.get(id).unwrap();
+            (gateway.game_version, gateway.is_ready) = (version, true);
+            gateway.schema.clone()
+        });
+        let told = |gateways: &mut Gateways, schema: &Arc<Schema>| {
+            let mut effects = Vec::new();
+            gateways.flush(Moment(0), &mut effects);
+            effects.iter().any(|effect| matches!(effect, Effect::Schema(told) if Arc::ptr_eq(told, schema)))
+        };
+        gateways.get(GatewayId(2)).unwrap().is_flapping = true;
+        assert!(told(&mut gateways, &stale));
+        gateways.check(0);
+        assert!(told(&mut gateways, &fresh));
+        assert!(!told(&mut gateways, &fresh), "the driver is told once");
+    }
+}

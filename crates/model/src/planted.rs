@@ -56,6 +56,8 @@ pub enum Bug {
     EdgeSendsNoHeartbeats,
     /// A node runs calls and messages although their shard, their sender or their gateway has met a later game.
     RunOlderGame,
+    /// A node runs a call with the claims that its gateway chose for another game.
+    TakeClaimsOfAnyGame,
     /// A tick never runs again in a zone once it has thrown there, until the zone has another writer.
     EndTickAtException,
     /// A new writer runs a tick in a period in which the last writer has run it.
@@ -102,7 +104,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 47] = [
+    pub const ALL: [Self; 49] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -132,6 +134,7 @@ impl Bug {
         Self::EdgeDropsDeclinedClient,
         Self::EdgeSendsNoHeartbeats,
         Self::RunOlderGame,
+        Self::TakeClaimsOfAnyGame,
         Self::EndTickAtException,
         Self::RepeatTickAfterFailover,
         Self::StartZoneAgain,

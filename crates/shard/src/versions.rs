@@ -40,7 +40,9 @@ impl Context<'_> {
     /// A gateway sends only the claims that its own game reads.
     #[inline]
     fn may_lack_claims(&self, version: u64) -> bool {
-        version != self.game_version && !self.schema.access().claims.is_empty()
+        version != self.game_version
+            && !self.schema.access().claims.is_empty()
+            && !Bug::TakeClaimsOfAnyGame.is_planted()
     }
 
     /// Whether it asks for the verdict of `onAdmit` at a row on which that hook does not run in this game.

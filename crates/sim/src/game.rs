@@ -1,6 +1,6 @@
 //! The games that are played, compiled once for all seeds and loaded once for each thread.
 
-use crate::revisions::{SEQUENCES, compile_sequence};
+use crate::revisions::{GROWING, compile_sequence};
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -40,7 +40,7 @@ impl Edition {
     pub fn game(self, version: u64) -> &'static Arc<Game> {
         static PAIRS: LazyLock<[[Arc<Game>; 2]; 2]> =
             LazyLock::new(|| [DRIFTMERE, &(extended() + HOOKS)].map(|source| sources(source).map(compile)));
-        type Sequences = [OnceLock<Vec<Arc<Game>>>; SEQUENCES as usize];
+        type Sequences = [OnceLock<Vec<Arc<Game>>>; GROWING as usize + 1];
         static EVOLVING: LazyLock<[Sequences; COMPILER_BUGS.len() + 1]> = LazyLock::new(Default::default);
         static TICKING: LazyLock<[Arc<Game>; 2]> =
             LazyLock::new(|| sources(&(extended() + include_str!("ticking.ts"))).map(compile));

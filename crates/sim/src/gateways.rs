@@ -186,8 +186,11 @@ impl turn::Driver for Driver<'_> {
                     // A credential is the player's key and its roles, with spaces between them.
                     let mut words = hello.credential.split(' ');
                     let caller = Key(words.next().and_then(|key| key.parse().ok()).expect("it has a key"));
-                    let claims =
-                        Claims { roles: words.map(String::from).collect(), values: Vec::new() }.into();
+                    let claims = Claims {
+                        roles: words.map(String::from).collect(),
+                        values: crate::revisions::claims(),
+                    }
+                    .into();
                     let admitted = Admitted { caller, is_guest: false, credential: None, claims, edge };
                     let wall = self.sim.server(self.host).process.wall(self.sim.now);
                     self.core().on_connect(now, wall, id, admitted, *hello);

@@ -5,7 +5,7 @@ use crate::auditor::AUDITOR;
 use crate::disk::{Disk, Job};
 use crate::game;
 use crate::network::node_id;
-use crate::revisions::WRONG_ARGUMENTS;
+use crate::revisions::{LATER_ROW, MISSING_CLAIM, WRONG_ARGUMENTS};
 use crate::scenario::Scenario;
 use crate::sim::{Process, Sim, trace};
 use std::time::Duration;
@@ -129,7 +129,9 @@ impl Sim {
                 let from = node.core.as_ref().map_or(Peer::Node(node_id(index)), |core| core.peer());
                 self.send((Host::Node(index), from), to, message)
             }
-            Effect::Log(shard, line) if line.contains(WRONG_ARGUMENTS) => {
+            Effect::Log(shard, line)
+                if [WRONG_ARGUMENTS, LATER_ROW, MISSING_CLAIM].iter().any(|it| line.contains(it)) =>
+            {
                 self.fail(format!("in shard {shard}, {line}"))
             }
             Effect::Log(shard, line) => trace!(self, "shard {shard} logs: {line}"),

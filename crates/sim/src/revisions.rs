@@ -11,10 +11,20 @@ use zonedb_script::Sources;
 
 /// How many different sequences there are. Each costs every thread a runtime for each of its revisions.
 pub const SEQUENCES: u8 = 4;
+/// One more sequence, whose revisions also grow: see [`growth`].
+pub const GROWING: u8 = SEQUENCES;
 const REVISIONS: usize = 12;
 
 /// A handler logs this if a message's or timer's arguments reach it under other names.
 pub const WRONG_ARGUMENTS: &str = "a handler's arguments were swapped";
+/// A growing game logs these if it meets a row that a later revision wrote, or is not given a claim that it reads.
+pub const LATER_ROW: &str = "a game met a row of a later game";
+pub const MISSING_CLAIM: &str = "a claim was missing";
+
+/// What every player's credential says, beside its roles.
+pub fn claims() -> Vec<(String, String)> {
+    (0..REVISIONS).map(|revision| (format!("claim{revision}"), "true".into())).collect()
+}
 
 /// The table that the hooks run on, if there are any. Each hook that really runs inserts a row into `visit`.
 const HOOK_TABLES: [Option<&str>; 5] =
@@ -27,8 +37,12 @@ const ADDRESSES: [(&str, &str); 3] = [("player", ""), ("player", ".addressedTo(\
 pub fn compile_sequence(bases: &[String; 2], sequence: u8) -> Vec<Arc<Game>> {
     let mut dice = Dice::new(sequence.into());
     let (mut games, mut mark_names, mut address) = (Vec::<Arc<Game>>::new(), 0, 0);
-    for _ in 0..REVISIONS {
-        let source = [bases[dice.roll(0..2)].as_str(), &parameters(&mut dice), &hooks(&mut dice)].concat();
+    for revision in 0..REVISIONS {
+        let mut source =
+            [bases[dice.roll(0..2)].as_str(), &parameters(&mut dice), &hooks(&mut dice)].concat();
+        if sequence == GROWING {
+            source = source.replace(STEP, "grow(ctx);") + &growth(revision);
+        }
         if dice.chance(0.5) {
             address = (address + dice.roll(1..ADDRESSES.len())) % ADDRESSES.len();
         }
@@ -72,22 +86,62 @@ fn parameters(dice: &mut Dice) -> String {
 export const account = table({{ id: t.key() }});
 export const visit = table({{ id: t.key(), player: t.key() }});
 
-export const echo = call(player, {echo}, (ctx, args) =>
-  Object.entries(args).filter(([, value]) => value != null).map(([name, value]) => `${{name}}=${{value}}`).sort(),
-);
+export const echo = call(player, {echo}, (ctx, args) => {{
+  {STEP}
+  return Object.entries(args).filter(([, value]) => value != null).map(([name, value]) => `${{name}}=${{value}}`).sort();
+}});
 
 export const region = query({region}, (q, args) =>
   q.from(player, npc).where("hp", ">", args.hp_above){filter}.within(args.radius).of(player, q.caller),
 );
 
 export const relay = call(player, {{ to: t.key() }}, (ctx, {{ to }}) => {{
+  {STEP}
   ctx.send(player, to, compare, {{ low: 1, high: 2 }});
   ctx.setTimer(player, ctx.caller, compare, 300, {{ low: 1, high: 2 }});
 }});
 
 export const compare = handler({compare}, (ctx, {{ low, high }}) => {{
+  {STEP}
   if (low !== 1 || high !== 2) ctx.log("{WRONG_ARGUMENTS}");
 }}).returned(() => {{}});
+"#
+    )
+}
+
+/// Marks where a growing game takes a step.
+const STEP: &str = "/* step */";
+
+/// Each step reads the player's `growth` row, and brings it up to this revision.
+fn growth(revision: usize) -> String {
+    let each = |text: fn(usize) -> String| (0..=revision).map(text).collect::<String>();
+    let (variants, columns) =
+        (each(|n| format!("'stage{n}', ")), each(|n| format!("ring{n}: t.u8().default(0), ")));
+    let tables =
+        each(|n| format!("export const shoot{n} = table({{ id: t.key(), at: t.owner(player) }});\n"));
+    // Every third revision reads no claim, so that it also runs the calls of gateways which have another game.
+    let (claim, reads_claim) = (format!("'claim{revision}'"), revision % 3 != 2);
+    let declared = if reads_claim { format!("export const used = claims({claim});") } else { String::new() };
+    format!(
+        r#"
+import {{ claims }} from "zonedb";
+{tables}{declared}
+export const growth = table({{ id: t.key(), at: t.owner(player), stage: t.enum({variants}), {columns} }});
+
+function grow(ctx) {{
+  if ({reads_claim} && ctx.sender === null && ctx.caller !== null && !ctx.claim({claim})) ctx.log("{MISSING_CLAIM}");
+  if (!ctx.get(player, ctx.key)) return;
+  const [at, stage] = [{{ owner: ctx.key }}, "stage{revision}"];
+  let rows;
+  try {{
+    rows = ctx.ownedBy(growth, ctx.key);
+  }} catch {{
+    return ctx.log("{LATER_ROW}");
+  }}
+  if (rows[0]?.stage === stage) return;
+  ctx.update(growth, rows[0]?.id ?? ctx.insert(growth, {{ at, stage }}), {{ stage, ring{revision}: 1 }});
+  ctx.insert(shoot{revision}, {{ at }});
+}}
 "#
     )
 }

@@ -12,7 +12,7 @@ use crate::edge_faults::EdgeKind;
 use crate::edges::EdgeSetup;
 use crate::faults::Kind;
 use crate::game::Edition;
-use crate::revisions::SEQUENCES;
+use crate::revisions::{GROWING, SEQUENCES};
 use std::time::Duration;
 use zonedb_model::{Grid, Key, ShardId};
 use zonedb_node::Limits;
@@ -40,6 +40,8 @@ pub enum Focus {
     Shared,
     /// The shared shard stops in a timed run, and streams resume on gateways that have never read it.
     SharedOutage,
+    /// Each of the frequent publishes also adds a table, a column and a variant, and may read another claim.
+    Growth,
 }
 
 #[derive(Clone, Debug)]
@@ -112,6 +114,7 @@ impl Scenario {
         let (columns, rows) = if dice.chance(0.06) { (6, 3) } else { small };
         let edition = match focus {
             Some(Focus::Publishes) => Edition::Evolving(dice.roll(0..SEQUENCES)),
+            Some(Focus::Growth) => Edition::Evolving(GROWING),
             Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Kicks) => Edition::Guarded,
             Some(Focus::Shared | Focus::SharedOutage) => Edition::Sharing,
@@ -197,7 +200,7 @@ impl Scenario {
     fn into_focused(mut self, focus: Focus, dice: &mut Dice) -> Self {
         let all_faults: u32 = self.faults.iter().map(|(_, weight)| weight).sum();
         match focus {
-            Focus::Publishes => self.faults.push((Kind::Publish, all_faults / 2 + 1)),
+            Focus::Publishes | Focus::Growth => self.faults.push((Kind::Publish, all_faults / 2 + 1)),
             Focus::Large | Focus::Huge => {
                 self.bulk = Some(if focus == Focus::Huge { Bulk::huge() } else { Bulk::large(dice) });
                 self.faults.push((Kind::LargeCalls, all_faults / 2 + 1));

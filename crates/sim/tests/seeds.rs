@@ -94,6 +94,21 @@ fn streams_resume_while_the_shared_shard_is_stopped() {
 }
 
 #[test]
+fn games_that_grow_at_each_publish_pass() {
+    let summary = all_pass_with(Some(Focus::Growth), &Vec::from_iter(1..=100));
+    for path in
+        ["shard: an envelope waits for a later game", "shard: a request waits for a game or a start hook"]
+    {
+        assert!(summary.rare[path].0 > 0, "{summary}");
+    }
+}
+
+#[test]
+fn it_finds_claims_that_were_chosen_for_another_game() {
+    is_found_with(Some(Focus::Growth), Bug::TakeClaimsOfAnyGame, &["a claim was missing"]);
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     all_pass(&failed_seeds());
 }

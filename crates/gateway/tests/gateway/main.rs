@@ -4,6 +4,7 @@ mod isolation;
 mod large_results;
 mod limits;
 mod presence;
+mod publishing;
 mod refusals;
 mod rig;
 mod steering;

@@ -122,7 +122,7 @@ fn hooks_that_are_moved_and_then_removed_leave_no_lease_open() {
         Ok(done())
     });
     told[..2].sort_unstable();
-    assert_eq!(told, [(0, Some(1)), (1, Some(2)), (0, None), (1, None)]);
+    assert_eq!(told, [(0, Some(3)), (1, Some(3)), (0, None), (1, None)]);
 }
 
 /// The node could run `onDisconnect` for a player whom it cannot hear of, so that player must not be connected.

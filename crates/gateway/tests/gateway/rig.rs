@@ -31,6 +31,8 @@ pub struct Rig {
     pub are_redirected: bool,
     /// Whether players are guests.
     pub are_guests: bool,
+    /// What players' credentials say.
+    pub claims: std::sync::Arc<access::Claims>,
     /// What the next client to connect resumes with.
     pub token: Option<Token>,
     pub reports: Vec<GatewayReport>,
@@ -66,6 +68,7 @@ impl Rig {
             servers,
             are_redirected: false,
             are_guests: false,
+            claims: Default::default(),
             token: None,
             reports: Vec::new(),
             connection: 1,
@@ -110,7 +113,7 @@ impl Rig {
             caller: Key(player),
             is_guest: self.are_guests,
             credential: None,
-            claims: Default::default(),
+            claims: self.claims.clone(),
             edge: EDGE,
         };
         let hello = Hello {

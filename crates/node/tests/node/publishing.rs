@@ -3,7 +3,7 @@
 use crate::rig::{Rig, Shape, ms};
 use std::sync::Arc;
 use zonedb_model::map::Map;
-use zonedb_model::operator::{DirectoryOrder, Order, Role};
+use zonedb_model::operator::{DirectoryOrder, Order, Response, Role};
 use zonedb_model::request::{Answer, Ask, Call, Outcome, Reply, Request};
 use zonedb_model::*;
 use zonedb_script::{DRIFTMERE, Sources};
@@ -108,9 +108,9 @@ impl Story {
         let lines = |rig: &Rig| Vec::from_iter(rig.hosts.iter().flat_map(|host| host.lines.clone()));
         self.rig.run(ms(3000));
         assert_eq!(lines(&self.rig), [""; 0]);
-        self.call(laggard, shard, "move", self.middle(shard));
         self.rig.hosts[laggard].gets_no_maps = false;
         self.rig.run(ms(1000));
+        self.call(laggard, shard, "move", self.middle(shard));
         assert_eq!(lines(&self.rig), ["greeted"]);
         assert_eq!(self.rig.hosts[laggard].lines.len(), 1);
     }
@@ -121,16 +121,20 @@ fn a_letter_waits_for_the_game_that_sent_it() {
     let (mut story, laggard) = Story::new(|story| story.writer(story.shards[1]));
     let [from, to] = story.shards;
     story.call(story.writer(from), from, "write", Value::Int(story.player(to).0 as i64));
+    story.rig.run(ms(500));
+    story.call(laggard, to, "move", story.middle(to));
     story.finish(laggard, to);
 }
 
 #[test]
-fn a_timer_that_has_moved_waits_for_the_game_that_set_it_and_its_row_does_not() {
+fn a_moving_row_and_its_timer_wait_for_the_game_that_sent_them_and_the_zone_does_not() {
     let (mut story, laggard) = Story::new(|story| story.writer(story.shards[1]));
     let [from, to] = story.shards;
     let before = story.rig.auditor.end(to);
     story.call(story.writer(from), from, "plan", story.middle(to));
-    story.rig.until("the row arrives", ms(500), |rig| rig.auditor.end(to) > before);
+    story.rig.run(ms(500));
+    assert_eq!(story.rig.auditor.end(to), before);
+    story.call(laggard, to, "move", story.middle(to));
     story.finish(laggard, to);
 }
 
@@ -148,4 +152,21 @@ fn a_timer_waits_after_a_failover_to_a_node_with_an_older_game() {
         rig.replica(laggard, shard).unwrap().role == Role::Writer
     });
     story.finish(laggard, shard);
+}
+
+#[test]
+fn a_node_that_fails_to_load_a_game_tries_again() {
+    let mut rig = Rig::new(Shape::default());
+    let node = rig.hosts[0].node.as_ref().unwrap();
+    let map = node.map().unwrap().clone();
+    let game = zonedb_script::compile(&Sources::single(&format!("{DRIFTMERE}{NEWS}")), Some(&map.game));
+    let keeper = map.directory.writer.0 as usize;
+    let failing = (keeper + 1) % rig.hosts.len();
+    rig.hosts[failing].loads_to_fail.set(3);
+    rig.order(keeper, Order::Directory(DirectoryOrder::Publish { game: game.unwrap().into(), replacing: 1 }));
+    rig.until("every load has failed", ms(20_000), |rig| rig.hosts[failing].loads_to_fail.get() == 0);
+    rig.run(ms(10_000));
+    let Response::Report(report) = rig.order(failing, Order::Status) else { panic!("no report") };
+    assert_eq!(report.game_version, 2);
+    rig.finish();
 }

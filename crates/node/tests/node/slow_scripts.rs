@@ -241,3 +241,21 @@ fn endless_quick_messages_take_turns_with_timers_and_other_zones() {
     assert_eq!(world.rig.total(|metrics| metrics.elections_started), world.elections);
     assert!(world.rig.players.longest_wait < ms(500), "a call took {:?}", world.rig.players.longest_wait);
 }
+
+/// A node once ran the hook for all its zones in one turn, lost its elections, and the next writers did the same.
+#[test]
+fn start_hooks_that_run_out_of_time_take_turns_and_hold_no_zone_up_for_long() {
+    let mut world = World::new(48, "");
+    let map = world.rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+    let source = format!(
+        "import {{ onZoneStart }} from 'zonedb';\n{DRIFTMERE}{EXTRAS}
+        export const plant = onZoneStart((ctx) => spend(ctx, {{ ms: 100 }}));"
+    );
+    let game = Arc::new(zonedb_script::compile(&Sources::single(&source), Some(&map.game)).unwrap());
+    let publish = operator::DirectoryOrder::Publish { game, replacing: 1 };
+    world.rig.order(map.directory.writer.0 as usize, operator::Order::Directory(publish));
+    world.rig.until("each zone has tried three times", ms(60_000), |rig| World::logged(rig, "ran") >= 3 * 48);
+    assert!(world.rig.hosts.iter().all(|host| host.longest_turn <= ms(200)));
+    assert_eq!(world.rig.total(|metrics| metrics.elections_started), world.elections);
+    world.call(ZONE, "greet", &[world.key(ZONE)]);
+}

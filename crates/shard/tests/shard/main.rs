@@ -8,6 +8,7 @@ mod game;
 mod leases;
 mod moves;
 mod properties;
+mod publishing;
 mod sizes;
 mod ticks;
 mod transactions;

@@ -116,6 +116,12 @@ impl World {
         Self { schema: game.schema, logic, wall, ..Self::default() }
     }
 
+    /// From now on, every writer that is given an input has this game.
+    pub fn switch_to(&mut self, version: u64, game: &zonedb_model::schema::Game) {
+        (self.game_version, self.schema) = (version, game.schema.clone());
+        self.logic = zonedb_script::load(game).unwrap();
+    }
+
     pub fn zone(&mut self, shard: ShardId) -> &mut Zone {
         &mut self.zones[usize::from(shard.0)]
     }
@@ -211,7 +217,7 @@ impl World {
             settled_below: 0,
             born: self.wall,
             searched: None,
-            game_version: 1,
+            game_version: self.game_version,
             claims: None,
         }
     }

@@ -25,6 +25,8 @@ pub struct Host {
     pub gets_no_maps: bool,
     /// Nobody's word that it has been superseded reaches it.
     pub gets_no_fencing: bool,
+    /// So many of its next attempts to load a game fail.
+    pub loads_to_fail: Rc<Cell<u32>>,
     /// What its games have logged.
     pub lines: Vec<String>,
     pub inbox: Vec<(Peer, Message)>,
@@ -109,6 +111,7 @@ impl Host {
             mute: false,
             gets_no_maps: false,
             gets_no_fencing: false,
+            loads_to_fail: Rc::default(),
             lines: Vec::new(),
             inbox: Vec::new(),
             writes: VecDeque::new(),
@@ -125,8 +128,11 @@ impl Host {
     pub fn start(&mut self, now: Moment) {
         self.crash();
         self.config.random_seed += 1 << 32;
-        let total = self.script_time.clone();
+        let (total, loads_to_fail) = (self.script_time.clone(), self.loads_to_fail.clone());
         let load = Box::new(move |game: &_| {
+            if loads_to_fail.replace(loads_to_fail.get().saturating_sub(1)) > 0 {
+                return Err("loading took too long".into());
+            }
             let logic = zonedb_script::load(game)?;
             Ok(Box::new(Timed { logic, last: Duration::ZERO, total: total.clone() }) as _)
         });
