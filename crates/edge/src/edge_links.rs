@@ -346,9 +346,18 @@ impl EdgeLinks {
 
     /// Tells a client's edge that the positions in its token are true, although its stream will be reset.
     pub fn vouch_for_token(&mut self, id: ConnectionId) {
+        self.tell_edge(id, Down::Authentic);
+    }
+
+    /// Has a guest's edge ask it to connect again, since only a `Welcome` can give it a new credential.
+    pub fn renew_credential(&mut self, id: ConnectionId) {
+        self.tell_edge(id, Down::StaleCredential);
+    }
+
+    fn tell_edge(&mut self, id: ConnectionId, record: fn(Route) -> Down) {
         if let Some(&Client { edge, route, .. }) = self.clients.get(&id) {
             let link = self.links.get_mut(&edge).expect("a client has a link");
-            link.channel.sender.send(route, &Down::Authentic(route));
+            link.channel.sender.send(route, &record(route));
         }
     }
 

@@ -133,6 +133,9 @@ pub const SUBSCRIPTION_OVERHEAD_BYTES: usize = 1024;
 /// A client dates its calls by the clock of its first gateway. If a later gateway's clock differs by more than
 /// this, the client must reconnect to learn the time.
 pub const CLOCKS_DIFFER_BY: Duration = Duration::from_secs(20);
+/// A guest that needs a new credential is asked to connect again once its connection is this old. While gateways
+/// disagree on which secret signs, each connection may find the credential of the last one stale.
+pub const RENEW_CREDENTIAL_AFTER: Duration = Duration::from_secs(5);
 /// An edge that is stopping goes on serving a client for this long after it has asked the client to leave.
 pub const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
 /// An edge that is stopping asks its clients to leave over this time, so that their handshakes do not all come at once.

@@ -1,6 +1,7 @@
 //! Bytes: `postcard` for whole messages, and varints for the few formats that are packed by hand.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use std::cell::Cell;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed or truncated bytes")]
@@ -106,4 +107,32 @@ fn take_long_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
 #[inline]
 pub fn take_bytes<'a>(bytes: &mut &'a [u8], count: u64) -> Result<&'a [u8], Malformed> {
     bytes.split_off(..usize::try_from(count).map_err(|_| Malformed)?).ok_or(Malformed)
+}
+
+/// Values of recursive types nest at most this deep. A game's own limits are far lower.
+const NESTING_MAX: u32 = 512;
+
+/// Reads the field through which a type contains itself. Without a bound, a short input would overflow the stack.
+pub fn nested<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<T, D::Error> {
+    thread_local!(static DEPTH: Cell<u32> = const { Cell::new(0) });
+    let depth = DEPTH.get();
+    if depth == NESTING_MAX {
+        return Err(serde::de::Error::custom("it is nested too deeply"));
+    }
+    DEPTH.set(depth + 1);
+    let value = T::deserialize(deserializer);
+    DEPTH.set(depth);
+    value
+}
+
+#[test]
+fn a_type_scope_or_operand_that_nests_without_end_is_malformed() {
+    use crate::query::{Operand, Scope};
+    use crate::schema::Type;
+    let endless = |step: &[u8]| step.repeat(1_000_000);
+    let list = encode(&Type::List(Type::Bool.into()));
+    assert_eq!(decode(&list), Ok(Type::List(Type::Bool.into())));
+    assert_eq!(decode::<Type>(&endless(&list[..1])), Err(Malformed));
+    assert_eq!(decode::<Scope>(&endless(&[4])), Err(Malformed));
+    assert_eq!(decode::<Operand>(&endless(&[3, 0])), Err(Malformed));
 }

@@ -72,7 +72,15 @@ impl ShardId {
     pub const LIMIT: usize = 1 << 14;
 }
 
+/// The bit that is set in the id of a gateway's process, and clear in that of an edge's.
+const GATEWAY_BIT: u64 = 1 << 55;
+
 impl GatewayId {
+    /// The id of a new process.
+    pub fn from_random(random: u64) -> Self {
+        Self(random | GATEWAY_BIT).process()
+    }
+
     /// The id under which nodes know this thread's process, which is also the id of its first thread.
     pub fn process(self) -> Self {
         Self(self.0 << 8 >> 8)
@@ -90,6 +98,16 @@ impl GatewayId {
 }
 
 impl EdgeId {
+    /// The id of a new process that is only an edge.
+    pub fn from_random(random: u64) -> Self {
+        Self(random & !GATEWAY_BIT).process()
+    }
+
+    /// Whether this is the edge inside a gateway, which has that gateway's id.
+    pub fn is_in_gateway(self) -> bool {
+        self.0 & GATEWAY_BIT != 0
+    }
+
     /// The id under which gateways know this thread's process, which is also the id of its first thread.
     pub fn process(self) -> Self {
         self.thread(0)

@@ -56,7 +56,11 @@ pub enum Scope {
     /// Rows whose place is this owner.
     OwnedBy { table: TableId, key: Operand },
     /// The rows of another scope that pass the filters, in an order and perhaps only the first of them.
-    Ordered { scope: Box<Scope>, order: Order },
+    Ordered {
+        #[serde(deserialize_with = "crate::codec::nested")]
+        scope: Box<Scope>,
+        order: Order,
+    },
     /// Every row. Only shared tables have this scope, and clients are sent it as no keys: see `Schema::for_clients`.
     All,
 }
@@ -119,6 +123,7 @@ pub enum Operand {
     /// not exist. Only `Scope::Keys`, `Scope::OwnedBy` and another `Column` take their keys from one.
     Column {
         table: TableId,
+        #[serde(deserialize_with = "crate::codec::nested")]
         key: Box<Operand>,
         column: ColumnId,
     },

@@ -114,9 +114,9 @@ pub enum Type {
         owner: Option<TableId>,
     },
     /// Of anything but lists and places.
-    List(Box<Type>),
-    Struct(Box<Struct>),
-    Enum(Box<Enum>),
+    List(#[serde(deserialize_with = "crate::codec::nested")] Box<Type>),
+    Struct(#[serde(deserialize_with = "crate::codec::nested")] Box<Struct>),
+    Enum(#[serde(deserialize_with = "crate::codec::nested")] Box<Enum>),
 }
 
 impl Type {

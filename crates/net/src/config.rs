@@ -17,6 +17,25 @@ pub struct Config {
     /// Proved by operators, and by nodes to them.
     pub admin_token: Secret,
     pub encryption: Encryption,
+    pub edge_links: EdgeLinks,
+}
+
+/// What matters only on the network between edges and gateways.
+#[derive(Clone, Debug)]
+pub struct EdgeLinks {
+    /// Proved between gateways, where one forwards its clients to another. Edges do not know it, so one that has been
+    /// taken over cannot pass for a gateway.
+    pub gateway_secret: Secret,
+    /// Other machines can reach this process as clients. It then uses no gateway that has weak keys.
+    pub is_public: bool,
+    /// This is a gateway whose clients' credentials anybody could forge.
+    pub has_weak_keys: bool,
+}
+
+impl Default for EdgeLinks {
+    fn default() -> Self {
+        Self { gateway_secret: Secret::new(&random_secret()), is_public: false, has_weak_keys: false }
+    }
 }
 
 impl Config {
@@ -28,6 +47,7 @@ impl Config {
             cluster_secret: Secret::new(&random_secret()),
             admin_token: Secret::new(admin_token),
             encryption: Encryption::Remote,
+            edge_links: EdgeLinks::default(),
         }
     }
 }

@@ -3,8 +3,10 @@
 //! A frame is its payload's length and CRC-32, four little-endian bytes each, and then the payload:
 //! any number of `postcard` messages. An empty frame says only that the sender is listening.
 
-use zonedb_model::Message;
+use std::sync::LazyLock;
 use zonedb_model::codec::{self, Malformed};
+use zonedb_model::edge::EdgeMessage;
+use zonedb_model::{EdgeId, Message};
 
 /// A larger message is dropped by its sender. A node's log cannot store an entry this large either, so a link
 /// carries whatever a log holds. Any lower limit would leave an entry that can never be replicated.
@@ -12,6 +14,8 @@ pub const MESSAGE_BYTES_MAX: usize = 2 << 30;
 /// A frame takes no more messages once it is this long, so that its reader can begin.
 const FRAME_BYTES_FULL: usize = 64 << 10;
 const PAYLOAD_BYTES_MAX: usize = MESSAGE_BYTES_MAX + FRAME_BYTES_FULL;
+/// An edge's windows keep its packets far below this.
+const EDGE_PAYLOAD_BYTES_MAX: usize = crate::QUEUE_BYTES_MAX;
 const HEADER_BYTES: usize = 8;
 /// A buffer that has grown beyond this is given back once it is empty.
 const SPARE_BYTES_MAX: usize = 1 << 20;
@@ -74,17 +78,19 @@ impl Outbox {
 #[derive(Default)]
 pub(crate) struct Inbox {
     partial: Vec<u8>,
+    /// Edges face the internet, so what only other servers may say is not even decoded.
+    pub is_from_edge: bool,
 }
 
 impl Inbox {
     /// After an error the connection is of no more use.
     pub fn take(&mut self, bytes: &[u8], deliver: impl FnMut(Message)) -> Result<(), Malformed> {
         if self.partial.is_empty() {
-            let used = decode_frames(bytes, deliver)?;
+            let used = decode_frames(bytes, self.is_from_edge, deliver)?;
             self.partial.extend_from_slice(&bytes[used..]);
         } else {
             self.partial.extend_from_slice(bytes);
-            let used = decode_frames(&self.partial, deliver)?;
+            let used = decode_frames(&self.partial, self.is_from_edge, deliver)?;
             discard(&mut self.partial, used);
         }
         Ok(())
@@ -101,24 +107,35 @@ impl Inbox {
 }
 
 /// Returns the length of the whole frames at the front of `bytes`.
-fn decode_frames(bytes: &[u8], mut deliver: impl FnMut(Message)) -> Result<usize, Malformed> {
+fn decode_frames(
+    bytes: &[u8],
+    is_from_edge: bool,
+    mut deliver: impl FnMut(Message),
+) -> Result<usize, Malformed> {
     let mut rest = bytes;
     while let Some((header, body)) = rest.split_first_chunk::<HEADER_BYTES>() {
         let header = u64::from_le_bytes(*header);
         let (length, checksum) = (header as u32 as usize, (header >> 32) as u32);
-        if length > PAYLOAD_BYTES_MAX {
+        if length > if is_from_edge { EDGE_PAYLOAD_BYTES_MAX } else { PAYLOAD_BYTES_MAX } {
             return Err(Malformed);
         }
-        let Some((payload, after)) = body.split_at_checked(length) else { break };
+        let Some((mut payload, after)) = body.split_at_checked(length) else { break };
         if crc32fast::hash(payload) != checksum {
             return Err(Malformed);
         }
-        for message in codec::each(payload) {
-            deliver(message?);
+        while !payload.is_empty() {
+            deliver(if is_from_edge { take_from_edge(&mut payload) } else { codec::take(&mut payload) }?);
         }
         rest = after;
     }
     Ok(bytes.len() - rest.len())
+}
+
+/// Reads a message that an edge may send, and refuses any other by its first byte, which names its variant.
+fn take_from_edge(bytes: &mut &[u8]) -> Result<Message, Malformed> {
+    static EDGE_TAG: LazyLock<u8> =
+        LazyLock::new(|| codec::encode(&Message::Edge(EdgeMessage::Discover(EdgeId(0))))[0]);
+    if bytes.first() == Some(&EDGE_TAG) { codec::take(bytes) } else { Err(Malformed) }
 }
 
 fn discard(buffer: &mut Vec<u8>, count: usize) {
@@ -175,6 +192,14 @@ mod tests {
             let _ = Inbox::default().take(&wire, |message| got.push(message));
             prop_assert!(got.len() < sent.len() && sent.starts_with(&got));
         }
+    }
+
+    #[test]
+    fn from_an_edge_only_its_own_messages_are_decoded_and_only_in_small_frames() {
+        let from_edge = |wire: &[u8]| Inbox { is_from_edge: true, ..Inbox::default() }.take(wire, |_| {});
+        assert_eq!(from_edge(&written(&[Message::Edge(EdgeMessage::Discover(EdgeId(7)))], 0)), Ok(()));
+        assert_eq!(from_edge(&written(&[Message::Ping], 0)), Err(Malformed));
+        assert_eq!(from_edge(&(1u64 << 30).to_le_bytes()), Err(Malformed));
     }
 
     #[test]

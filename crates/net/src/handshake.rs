@@ -65,6 +65,11 @@ pub enum Refusal {
          this process has read from them may no longer be true: start it again"
     )]
     OtherBranch,
+    #[error(
+        "other machines can reach this edge, and anybody could forge that gateway's credentials: give the gateway a \
+         --secret or a --signing-secret of 16 characters or more, and no shorter --jwt-secret"
+    )]
+    WeakKeys,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -90,15 +95,15 @@ pub(crate) struct Greeted {
 /// The secrets that a peer has shown that it knows.
 #[derive(Default)]
 pub(crate) struct Proved {
-    are_admin_tokens: bool,
+    /// The kind of secret, or `None` while the peer has proved nothing.
+    kind: Option<Secret>,
     secrets: Vec<String>,
 }
 
 impl Proved {
     /// Whether none of them is among those in force any more.
-    pub fn is_revoked(&self, cluster_secrets: &[String], admin_tokens: &[String]) -> bool {
-        let in_force = if self.are_admin_tokens { admin_tokens } else { cluster_secrets };
-        !self.secrets.iter().any(|secret| in_force.contains(secret))
+    pub fn is_revoked(&self) -> bool {
+        self.kind.as_ref().is_some_and(|kind| !kind.current().iter().any(|it| self.secrets.contains(it)))
     }
 }
 
@@ -142,6 +147,7 @@ impl Transcript<'_> {
     fn secret(&self) -> (&Secret, Refusal) {
         match self.dialler.peer {
             Peer::Operator(_) => (&self.config.admin_token, Refusal::AdminToken),
+            Peer::Edge(id) if id.is_in_gateway() => (&self.config.edge_links.gateway_secret, Refusal::Secret),
             Peer::Edge(_) => (&self.config.cluster_secret, Refusal::EdgeSecret),
             _ => (&self.config.cluster_secret, Refusal::Secret),
         }
@@ -174,7 +180,7 @@ impl Transcript<'_> {
         } else if dialler.peer == node.peer {
             Err(Refusal::SameId)
         } else {
-            Ok(Proved { are_admin_tokens: wrong == Refusal::AdminToken, secrets })
+            Ok(Proved { kind: Some(held.clone()), secrets })
         }
     }
 }
@@ -230,8 +236,12 @@ impl Identity {
         }
         let transcript = Transcript { dialler: &dialler, node: &node, binding, config: &self.config };
         write_note(&mut stream, &transcript.prove(Side::Dialler, &transcript.secret().0.current())).await?;
-        let (proof, branch) = read_note::<Result<(Vec<u8>, Branch), Refusal>>(&mut stream).await??;
+        let answer: Result<(Vec<u8>, Branch, bool), Refusal> = read_note(&mut stream).await?;
+        let (proof, branch, has_weak_keys) = answer?;
         let proved = transcript.judge(Side::Node, &proof)?;
+        if has_weak_keys && self.config.edge_links.is_public {
+            return Err(Refusal::WeakKeys.into());
+        }
         Ok(Greeted { stream, peer: node.peer, history: node.history, branch, proved })
     }
 
@@ -256,8 +266,9 @@ impl Identity {
             true => transcript.judge(Side::Dialler, &proof),
             false => Err(Refusal::WrongPort),
         };
-        let answer =
-            verdict.as_ref().map(|proved| (transcript.prove(Side::Node, &proved.secrets), self.branch));
+        let answer = verdict.as_ref().map(|proved| {
+            (transcript.prove(Side::Node, &proved.secrets), self.branch, self.config.edge_links.has_weak_keys)
+        });
         write_note(&mut stream, &answer).await?;
         Ok(Greeted {
             stream,

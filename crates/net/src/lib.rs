@@ -28,7 +28,7 @@ mod net;
 mod tls;
 mod wakeups;
 
-pub use config::{Config, Encryption, SECRETS_MAX, Secret, random, random_secret};
+pub use config::{Config, EdgeLinks, Encryption, SECRETS_MAX, Secret, random, random_secret};
 pub use faults::Fault;
 pub use frame::MESSAGE_BYTES_MAX;
 pub use handshake::{Refusal, has_namesake_at};

@@ -101,7 +101,8 @@ impl Link {
         scratch: &mut [u8],
         mut deliver: impl FnMut(Message),
     ) -> io::Result<(usize, bool)> {
-        let Self { stream: Some(stream), inbox, waker, .. } = self else { return Ok((0, false)) };
+        let Self { stream: Some(stream), inbox, waker, peer, .. } = self else { return Ok((0, false)) };
+        inbox.is_from_edge = matches!(peer, Peer::Edge(_));
         let (mut total, mut spoken_to) = (0, false);
         let more = attempt(waker, |cx| {
             while total < READ_BYTES_MAX {

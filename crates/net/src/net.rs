@@ -449,13 +449,9 @@ impl Net {
 
     fn check_links(&mut self) {
         let mut ended = Vec::new();
-        let config = &self.identity.config;
-        let (secrets, admin_tokens) = (config.cluster_secret.current(), config.admin_token.current());
         for (&id, link) in &mut self.links {
             match link.check() {
-                _ if link.stream.is_some() && link.proved.is_revoked(&secrets, &admin_tokens) => {
-                    ended.push((id, "its secret has been removed"))
-                }
+                _ if link.proved.is_revoked() => ended.push((id, "its secret has been removed")),
                 Condition::Well => list(&mut self.to_write, id, link),
                 Condition::Silent => ended.push((id, "the peer has gone silent")),
                 Condition::Idle => ended.push((id, "it was idle")),

@@ -16,7 +16,14 @@ const OPERATOR: Peer = Peer::Operator(9);
 
 fn config(me: Peer) -> Config {
     let (cluster_secret, admin_token) = (Secret::new("secret"), Secret::new("token"));
-    Config { me, seeds: Vec::new(), cluster_secret, admin_token, encryption: Encryption::Remote }
+    Config {
+        me,
+        seeds: Vec::new(),
+        cluster_secret,
+        admin_token,
+        encryption: Encryption::Remote,
+        edge_links: Default::default(),
+    }
 }
 
 async fn bind() -> (TcpListener, String) {

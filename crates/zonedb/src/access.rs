@@ -47,6 +47,7 @@ impl Access {
             }),
             admin_token: Secret::rotating(admin_tokens),
             encryption: self.encrypt,
+            edge_links: Default::default(),
         }
     }
 
@@ -57,7 +58,12 @@ impl Access {
 
     /// The admin tokens that are in force now.
     pub fn admin_tokens(&self) -> Vec<String> {
-        or_flag(&self.secrets_file.current().admin_token, &self.admin_token)
+        self.admin_tokens_in(&self.secrets_file.current())
+    }
+
+    /// The admin tokens, given what the secrets file holds.
+    pub fn admin_tokens_in(&self, file: &Secrets) -> Vec<String> {
+        or_flag(&file.admin_token, &self.admin_token)
     }
 
     /// Tells the cluster's secrets from others. A fingerprint is too short to give its secret away.
@@ -71,10 +77,14 @@ impl Access {
 
     /// Only a server that nobody else can reach may go without secrets.
     pub fn check_for_listening(&self, address: SocketAddr) -> Result<()> {
+        if address.ip().is_loopback() { Ok(()) } else { self.check_for_public(&address.to_string()) }
+    }
+
+    /// Fails unless the secrets are fit for a server that other machines reach at `address`.
+    pub fn check_for_public(&self, address: &str) -> Result<()> {
         let are_strong = |secrets: Vec<String>| is_strong(secrets.first().map(String::as_str));
         ensure!(
-            address.ip().is_loopback()
-                || are_strong(self.secrets(&self.secrets_file.current())) && are_strong(self.admin_tokens()),
+            are_strong(self.secrets(&self.secrets_file.current())) && are_strong(self.admin_tokens()),
             "other machines can reach {address}, so it needs --secret and --admin-token (or ZONEDB_SECRET and \
              ZONEDB_ADMIN_TOKEN), each of {SECRET_BYTES_MIN} characters or more and the same on every server. \
              `openssl rand -hex 16` makes one"
@@ -91,4 +101,14 @@ pub fn is_strong(secret: Option<&str>) -> bool {
 /// A key that is the same wherever the secret is, and of no use for any other purpose.
 pub fn derive_key(secret: &str, purpose: &str) -> hmac::Tag {
     hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes()), purpose.as_bytes())
+}
+
+/// The secret of a server's TLS session tickets. It is empty, which means a random one, if `secret` could be guessed.
+pub fn ticket_secret(secret: &str) -> Vec<u8> {
+    if is_strong(Some(secret)) { derive_key(secret, "TLS tickets").as_ref().to_vec() } else { Vec::new() }
+}
+
+#[test]
+fn no_ticket_key_is_derived_from_a_secret_that_anybody_knows() {
+    assert!(ticket_secret("").is_empty() && !ticket_secret("a secret that is long enough").is_empty());
 }

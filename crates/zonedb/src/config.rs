@@ -2,7 +2,10 @@
 //!
 //! A key at the top applies to every verb that has a flag of that name, and a key in a table such
 //! as `[node]` to that verb alone. A key that no verb knows is an error, since it is likely a typo.
+//!
+//! clap does not count a default as given, so a flag that needs another must be checked after parsing.
 
+use crate::secrets::parse_toml;
 use anyhow::{Context, Result, bail};
 use clap::{Command, Parser};
 use std::ffi::OsString;
@@ -20,7 +23,7 @@ pub fn parse<Cli: Parser>(words: Vec<OsString>) -> Result<Cli> {
     let mut command = Cli::command();
     if let Some(path) = file(&command, &words) {
         let about = || format!("in the config file {}", path.display());
-        let table = std::fs::read_to_string(&path).with_context(about)?.parse().with_context(about)?;
+        let table = parse_toml(&path, &std::fs::read_to_string(&path).with_context(about)?)?;
         command = with_defaults(command, &table).with_context(about)?;
     }
     Ok(Cli::from_arg_matches(&command.get_matches_from(words)).unwrap_or_else(|error| error.exit()))

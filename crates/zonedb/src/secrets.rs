@@ -6,6 +6,7 @@
 use crate::access::{SECRET_BYTES_MIN, is_strong};
 use crate::monitor::Monitor;
 use anyhow::{Context, Result, anyhow, ensure};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
@@ -61,11 +62,7 @@ impl Secrets {
     fn read(path: &Path) -> Result<Self> {
         let text =
             std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        // The whole error would quote its line, and so print a secret.
-        let secrets: Self = toml::from_str(&text).map_err(|error| {
-            let line = error.span().map_or(0, |span| text[..span.start].matches('\n').count()) + 1;
-            anyhow!("{}:{line}: {}", path.display(), error.message())
-        })?;
+        let secrets: Self = parse_toml(path, &text)?;
         for (name, listed) in secrets.kinds() {
             ensure!(listed.len() <= SECRETS_MAX, "`{name}` may list {SECRETS_MAX} secrets at most");
             ensure!(
@@ -99,6 +96,14 @@ impl Secrets {
         }
         Ok(())
     }
+}
+
+/// Parses the text of a file that may hold secrets. The library's own error would quote a line, and so print one.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
+    toml::from_str(text).map_err(|error| {
+        let line = error.span().map_or(0, |span| text[..span.start].matches('\n').count()) + 1;
+        anyhow!("{}:{line}: {}", path.display(), error.message())
+    })
 }
 
 /// The secrets that the file lists of one kind or, if it lists none, the value of that kind's flag.

@@ -20,7 +20,7 @@ use zonedb_model::edge::EdgeMessage;
 use zonedb_model::map::GatewayEntry;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::{EdgeId, GatewayId, Moment, Peer, rare};
+use zonedb_model::{EdgeId, FastSet, GatewayId, Moment, Peer, rare};
 use zonedb_protocol::{ClientMessage, ConnectionId, Error, ErrorCode, HEARTBEAT_EVERY, Hello, ServerMessage};
 
 /// A client is looked at once in each check, and its edge may be a little late, so heartbeats go out early.
@@ -106,6 +106,8 @@ pub struct Edge {
     awaiting_welcome: Vec<(Slot, GatewayId, Route)>,
     /// The sessions that have begun to hold refusals back since those were last released.
     holding_refusals: Vec<Slot>,
+    /// The sessions whose credentials are stale. Some may have closed.
+    renewing: FastSet<Slot>,
     unanswered_bytes: usize,
     last_check: Moment,
     /// The time at work since the last check, and a moving average of its share.
@@ -138,6 +140,7 @@ impl Edge {
             to_credit: Vec::new(),
             awaiting_welcome: Vec::new(),
             holding_refusals: Vec::new(),
+            renewing: FastSet::default(),
             unanswered_bytes: 0,
             last_check: now,
             worked: Duration::ZERO,
@@ -313,6 +316,12 @@ impl Edge {
                     self.sessions.get(route.slot).into_iter().for_each(Session::trust_token);
                 }
             }
+            Down::StaleCredential(route) => {
+                if self.sessions.is_attached(from, route) {
+                    self.sessions.get(route.slot).into_iter().for_each(|it| it.is_credential_stale = true);
+                    self.renewing.insert(route.slot);
+                }
+            }
             Down::BackedUp(routes) => {
                 for route in routes {
                     if self.sessions.is_attached(from, route) {
@@ -350,6 +359,9 @@ impl Edge {
             (ServerMessage::Welcome(welcome), Some(schema)) => session.on_welcome(*welcome, schema, out),
             (message, _) => session.on_gateway(message, out),
         });
+        if is_welcome && self.sessions.get(route.slot).is_some_and(|it| it.is_credential_stale) {
+            self.renewing.insert(route.slot);
+        }
     }
 
     /// Works on one session, and then does what that calls for.
@@ -411,6 +423,7 @@ impl Edge {
         self.gateways.check((self.busy * 100.0) as u8);
         self.shed_memory();
         self.move_unwelcomed();
+        self.renew_credentials();
         self.checks = self.checks.wrapping_add(1);
         if self.checks.is_multiple_of(HELD_REFUSALS_CHECKS) {
             for slot in std::mem::take(&mut self.holding_refusals) {
@@ -442,6 +455,19 @@ impl Edge {
                     rare!("edge: cut off from every gateway");
                     self.close(slot, ServerMessage::Goodbye(unavailable("this edge can reach no gateway")));
                 }
+            }
+        }
+    }
+
+    fn renew_credentials(&mut self) {
+        for slot in std::mem::take(&mut self.renewing) {
+            let Some(session) = self.sessions.get(slot).filter(|it| it.is_credential_stale) else { continue };
+            self.renewing.insert(slot);
+            if session.is_due_to_renew(self.now) {
+                self.ask_to_leave(
+                    slot,
+                    "the signing secret has changed: connect again, for a new credential",
+                );
             }
         }
     }
@@ -485,15 +511,15 @@ impl Edge {
             let turn =
                 |since: Moment| since + SHUTDOWN_SPREAD.mul_f32(scans.min(16) as f32 / 16.0) * slot / all.end;
             if self.stopping_since.is_some_and(|since| turn(since) <= self.now) {
-                self.ask_to_leave(slot);
+                self.ask_to_leave(slot, "this server is stopping");
             }
         }
     }
 
     /// The client keeps its frames and answers while it connects elsewhere.
-    fn ask_to_leave(&mut self, slot: Slot) {
+    fn ask_to_leave(&mut self, slot: Slot, why: &str) {
         self.with(slot, |session, out| {
-            let error = unavailable("this server is stopping");
+            let error = unavailable(why);
             match session.asked_to_leave {
                 Some(at) if out.now - at < SHUTDOWN_GRACE => Ok(()),
                 None if session.is_welcomed() => {

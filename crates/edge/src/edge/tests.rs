@@ -116,10 +116,14 @@ impl Rig {
 
     /// Has the client's gateway welcome it.
     fn welcome(&mut self) {
+        self.welcome_with(None);
+    }
+
+    fn welcome_with(&mut self, credential: Option<String>) {
         let (gateway, id, _) = *self.hellos.last().unwrap();
         let welcome = Welcome {
             caller: Key(1),
-            credential: None,
+            credential,
             history: HistoryId(1),
             grid: Grid { columns: 1, rows: 1, zone_mm: 64_000 },
             time: Timestamp(0),
@@ -143,6 +147,20 @@ impl Rig {
     fn break_link(&mut self) {
         self.edge.on_link_down(self.now, GatewayId(0));
         self.run(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn a_guest_whose_next_gateway_renews_its_credential_is_asked_to_connect_again_but_not_at_once() {
+    for credential in [None, Some("renewed".to_owned())] {
+        let mut rig = Rig::new(2);
+        rig.welcome();
+        rig.hand_over(Err(unavailable("it is stopping")));
+        rig.welcome_with(credential.clone());
+        rig.run(Duration::from_secs(4));
+        assert_eq!(rig.closed, None);
+        rig.run(Duration::from_secs(5));
+        assert_eq!(rig.closed.is_some(), credential.is_some());
     }
 }
 

@@ -76,6 +76,8 @@ pub enum Down {
     Game(Route),
     /// The client's token does not fit its queries, but a gateway did seal it, so its positions are true.
     Authentic(Route),
+    /// The client is a guest whose credential is signed with a secret that is being retired.
+    StaleCredential(Route),
     /// Ends the route. The client should resume on the named gateway, or on any other if there is an error instead.
     HandOver {
         route: Route,

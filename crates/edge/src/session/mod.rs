@@ -8,8 +8,8 @@ mod stream;
 
 use crate::edge::{Client, Effect};
 use crate::limits::{
-    ALL_UNANSWERED_BYTES_MAX, CLOCKS_DIFFER_BY, HELD_REFUSALS_MAX, UNANSWERED_BYTES_ASSURED,
-    UNANSWERED_CALLS_MAX,
+    ALL_UNANSWERED_BYTES_MAX, CLOCKS_DIFFER_BY, HELD_REFUSALS_MAX, RENEW_CREDENTIAL_AFTER,
+    UNANSWERED_BYTES_ASSURED, UNANSWERED_CALLS_MAX,
 };
 use crate::link::{EncodedFrame, Open, Route, Sender, Up, frame_bytes};
 use calls::Calls;
@@ -54,8 +54,10 @@ pub struct Session {
     pub refuses_calls_until: Moment,
     /// The calls that were refused for that. A write to the socket for each would leave the edge no time for answers.
     held_refusals: Vec<u64>,
-    /// When it was asked to leave, because the edge is stopping.
+    /// When it was asked to leave, because the edge is stopping or its credential is stale.
     pub asked_to_leave: Option<Moment>,
+    /// It is a guest, and its gateway signs credentials with another secret than that of the one which it holds.
+    pub is_credential_stale: bool,
     /// In a game with hooks: when the gateway that last welcomed it may begin to count it as away.
     pub may_be_served_until: Option<Moment>,
     client: Client,
@@ -116,6 +118,7 @@ impl Session {
             refuses_calls_until: Moment(0),
             held_refusals: Vec::new(),
             asked_to_leave: None,
+            is_credential_stale: false,
             may_be_served_until: None,
             client,
             credential,
@@ -135,6 +138,11 @@ impl Session {
 
     pub fn is_welcomed(&self) -> bool {
         self.welcomed.is_some()
+    }
+
+    /// Whether it is time to ask the client to connect again, for the `Welcome` that brings a new credential.
+    pub fn is_due_to_renew(&self, now: Moment) -> bool {
+        self.welcomed.is_some_and(|(at, _)| now - at >= RENEW_CREDENTIAL_AFTER)
     }
 
     /// Its gateway has found that the positions in the client's token are true.
@@ -208,7 +216,7 @@ impl Session {
             connection: if self.connection == 0 { 0 } else { self.connection << MOVE_BITS | self.moves },
             redirected: was_sent,
             known: self.known,
-            floors: self.stream.floors().clone(),
+            floors: self.stream.floors(),
             answered: self.calls.answered().clone(),
             token: self.stream.token(),
         };
@@ -460,6 +468,7 @@ impl Session {
             rare!("edge: a client must reconnect to learn the time");
             return Err(Error::new(ErrorCode::Unavailable, "the gateways' clocks differ: connect again"));
         }
+        self.is_credential_stale |= welcome.credential.is_some();
         if before != known {
             rare!("edge: the game was published during a move");
             self.tell(ServerMessage::Game { version: known.game_version, schema }, out);

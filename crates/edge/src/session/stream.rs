@@ -18,7 +18,7 @@ pub struct Stream {
     /// Whether any entry is `Failed`.
     has_failures: bool,
     origin: Origin,
-    /// A gateway has vouched for the frontier that the client brought.
+    /// Since the last reset, a gateway has vouched for the token's frontier.
     is_trusted: bool,
     /// The frontier and the seal, as the head of an encoded frame.
     head: SmallVec<[u8; 64]>,
@@ -140,14 +140,19 @@ impl Stream {
     /// Takes note of a frame, and removes from it what shows that the edge has resumed.
     pub fn on_frame(&mut self, frame: &mut Frame) {
         let mut frontier = self.frontier_and_seal().0;
+        let is_trusted = frame.reset.is_some() && std::mem::take(&mut self.is_trusted);
         if frame.reset == Some(Reset::BadToken) {
-            if self.origin == Origin::Frame {
-                // The token was a gateway's own, so it can only have failed because a query means something else now.
-                rare!("edge: a query was redefined during a move");
-                frame.reset = Some(Reset::Redefined);
-            } else if !self.is_trusted {
+            match (self.origin, is_trusted) {
+                // The token was a gateway's own, and this one could open it, so a query means something else now.
+                (Origin::Frame, true) => {
+                    rare!("edge: a query was redefined during a move");
+                    frame.reset = Some(Reset::Redefined);
+                }
+                // It was sealed with a signing secret that this gateway does not use.
+                (Origin::Frame, false) => frame.reset = Some(Reset::Expired),
+                (_, true) => {}
                 // A forged frontier must not become floors that no gateway can reach.
-                frontier = Frontier::default();
+                (_, false) => frontier = Frontier::default(),
             }
         }
         if std::mem::take(&mut self.has_failures) {
@@ -192,8 +197,14 @@ impl Stream {
         self.origin == Origin::Frame
     }
 
-    pub fn floors(&self) -> &Frontier {
-        &self.floors
+    /// The positions that the next gateway must not go back behind. They include a frontier that is known to be true,
+    /// because that gateway may be unable to open the token.
+    pub fn floors(&self) -> Frontier {
+        let mut floors = self.floors.clone();
+        if self.origin == Origin::Frame || self.is_trusted {
+            self.frontier_and_seal().0.iter().for_each(|(shard, position)| floors.raise(shard, position));
+        }
+        floors
     }
 
     /// A client with no results has no token, but the edge does: the client's next frame must still account for
@@ -251,6 +262,23 @@ fn the_positions_of_a_bad_token_become_floors_only_if_a_gateway_vouches_for_them
             stream.trust_frontier();
         }
         stream.on_frame(&mut Frame { reset: Some(Reset::BadToken), ..Frame::default() });
-        assert_eq!(*stream.floors() == seen, is_trusted);
+        assert_eq!(stream.floors() == seen, is_trusted);
+    }
+}
+
+#[test]
+fn a_gateway_that_cannot_open_the_edges_token_is_still_held_to_its_positions() {
+    use zonedb_model::Position;
+    let seen: Frontier = [(ShardId(17), Position(17))].into_iter().collect();
+    for (can_open, reason) in [(false, Reset::Expired), (true, Reset::Redefined)] {
+        let mut stream = Stream::new(None, Frontier::default()).unwrap();
+        stream.on_frame(&mut Frame { frontier: seen.clone(), ..Frame::default() });
+        assert_eq!(stream.floors(), seen);
+        if can_open {
+            stream.trust_frontier();
+        }
+        let mut frame = Frame { reset: Some(Reset::BadToken), ..Frame::default() };
+        stream.on_frame(&mut frame);
+        assert_eq!(frame.reset, Some(reason));
     }
 }

@@ -8,7 +8,7 @@ mod driver;
 mod metrics;
 pub mod network;
 
-use crate::access::derive_key;
+use crate::access::ticket_secret;
 use crate::clock::Clock;
 use crate::monitor::Monitor;
 use crate::secrets::{Secrets, SecretsFile, Uses};
@@ -25,7 +25,7 @@ use std::io::Write;
 use std::net::SocketAddr;
 use zonedb_edge::{Config, Edge, Limits};
 use zonedb_model::{EdgeId, Peer};
-use zonedb_net::{Encryption, Secret};
+use zonedb_net::{EdgeLinks, Encryption, Secret};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -57,9 +57,12 @@ pub async fn run(args: Args) -> Result<()> {
     let (file, threads) = (args.secrets_file.clone(), args.threads.count()?);
     check_secrets(&file.current())?;
     args.secret.check(args.sockets.address()?, &file.current(), &[])?;
+    let tickets = ticket_secret(args.secret.given(&file.current()).first().map_or("", String::as_str));
+    let links = EdgeLinks { is_public: args.sockets.public_address()?.is_some(), ..EdgeLinks::default() };
     // Without an edge secret, it can join only the gateways of a cluster that has no secret either.
     let keys = move || args.secret.keys(&file.current(), &[String::new()]);
-    let (id, clock, monitor) = (EdgeId(zonedb_net::random()).process(), Clock::start(), Monitor::default());
+    let (id, clock, monitor) =
+        (EdgeId::from_random(zonedb_net::random()), Clock::start(), Monitor::default());
     if let Some(address) = args.metrics {
         let listener = tokio::net::TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}, for --metrics"))?;
@@ -67,9 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
         tokio::spawn(axum::serve(listener, monitor.routes()).into_future());
     }
     args.secrets_file.follow(monitor.clone(), Uses::All, check_secrets)?;
-    let tickets = derive_key(&keys()[0], "TLS tickets");
-    let (listener, inlets) =
-        Listener::start(args.sockets, threads, tickets.as_ref(), |url| args.page.routes(url))?;
+    let (listener, inlets) = Listener::start(args.sockets, threads, &tickets, |url| args.page.routes(url))?;
 
     let seeds = args.gateways.len().try_into()?;
     let config = |thread| Config {
@@ -86,7 +87,14 @@ pub async fn run(args: Args) -> Result<()> {
     // Only now, because with --testing the process ends as soon as its standard input does.
     let switches = Switches::new(args.testing);
     let hub = Hub {
-        network: Network::new(Peer::Edge(id), threads, args.gateways, Secret::rotating(keys), args.encrypt),
+        network: Network::new(
+            Peer::Edge(id),
+            threads,
+            args.gateways,
+            Secret::rotating(keys),
+            links,
+            args.encrypt,
+        ),
         listener,
         stop,
         switches,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 use zonedb_model::edge::EdgeMessage;
 use zonedb_model::{EdgeId, FastMap, GatewayId, Message, Peer};
-use zonedb_net::{Config, Encryption, Event, Net, Secret};
+use zonedb_net::{Config, EdgeLinks, Encryption, Event, Net, Secret};
 
 /// A write costs far more than the bytes in it, and a machine can send only so many packets. So writes wait until
 /// this long, for each link, has passed since the last ones. A process then makes at most 8,000 writes a second.
@@ -45,21 +45,33 @@ pub struct EdgeSecret {
 }
 
 impl EdgeSecret {
-    /// The secrets that edges and gateways prove, given the secrets file and the cluster's secrets. Gateways that are
-    /// given none reach each other with ones that are derived from the cluster's.
+    /// The secrets that edges and gateways prove, given the secrets file and the cluster's secrets. Where none is
+    /// given they are derived from the cluster's, so that only an edge of a cluster without secrets can join.
     pub fn keys(&self, file: &Secrets, cluster_secrets: &[String]) -> Vec<String> {
-        let derived = |secret: &String| format!("{:x?}", derive_key(secret, "edges").as_ref());
-        let given = or_flag(&file.edge_secret, &self.edge_secret);
-        if given.is_empty() { cluster_secrets.iter().map(derived).collect() } else { given }
+        let given = self.given(file);
+        if given.is_empty() { derived(cluster_secrets, "edges") } else { given }
+    }
+
+    /// The edge secrets that the operator has chosen.
+    pub fn given(&self, file: &Secrets) -> Vec<String> {
+        or_flag(&file.edge_secret, &self.edge_secret)
+    }
+
+    /// Edges face the internet, so their secret must open nothing else. `others` are secrets by the names of their flags.
+    pub fn check_differs(&self, file: &Secrets, others: &[(&str, Vec<String>)]) -> Result<()> {
+        let given = self.given(file);
+        for (name, secrets) in others {
+            ensure!(
+                !given.iter().any(|secret| secrets.contains(secret)),
+                "--edge-secret is the same as --{name}, which an edge that is taken over must not know"
+            );
+        }
+        Ok(())
     }
 
     /// Only a server that nobody else can reach may have a weak secret.
     pub fn check(&self, address: SocketAddr, file: &Secrets, cluster_secrets: &[String]) -> Result<()> {
-        let given = or_flag(&file.edge_secret, &self.edge_secret);
-        ensure!(
-            !given.iter().any(|secret| cluster_secrets.contains(secret)),
-            "--edge-secret is the same as --secret, which would let an edge join the cluster as a node"
-        );
+        let given = self.given(file);
         ensure!(
             address.ip().is_loopback()
                 || is_strong(given.iter().chain(cluster_secrets).next().map(String::as_str)),
@@ -68,6 +80,11 @@ impl EdgeSecret {
         );
         Ok(())
     }
+}
+
+/// Secrets that are as hard to guess as `secrets`, and of no use for any other purpose.
+pub fn derived(secrets: &[String], purpose: &str) -> Vec<String> {
+    secrets.iter().map(|secret| format!("{:x?}", derive_key(secret, purpose).as_ref())).collect()
 }
 
 pub struct Network {
@@ -85,14 +102,22 @@ pub struct Network {
 
 impl Network {
     /// `me` is this process's first thread, and `seeds` are the addresses of some gateways.
-    pub fn new(me: Peer, threads: usize, seeds: Vec<String>, secret: Secret, encryption: Encryption) -> Self {
+    pub fn new(
+        me: Peer,
+        threads: usize,
+        seeds: Vec<String>,
+        secret: Secret,
+        edge_links: EdgeLinks,
+        encryption: Encryption,
+    ) -> Self {
         let (Peer::Edge(EdgeId(process)) | Peer::Gateway(GatewayId(process))) = me else {
             unreachable!("only edges and gateways are on this network")
         };
         let now = Instant::now();
         let dialled = (0..).zip(&seeds).map(|(seed, it)| (Peer::Seed(seed), (it.clone(), now))).collect();
         let admin_token = Secret::new(&zonedb_net::random_secret());
-        let mut net = Net::new(Config { me, seeds, cluster_secret: secret, admin_token, encryption });
+        let mut net =
+            Net::new(Config { me, seeds, cluster_secret: secret, admin_token, encryption, edge_links });
         net.dial_as(Peer::Edge(EdgeId(process)));
         Self { net, process, threads, events: Vec::new(), held: Vec::new(), next_write: now, dialled }
     }

@@ -184,7 +184,9 @@ impl Driver {
         while let Some(id) = self.sign_in.next_expired(now, self.clock.wall()) {
             self.dismiss(id, Error::new(ErrorCode::Expired, "the JWT has expired: resume with a new one"));
         }
-        for id in self.sign_in.take_revoked() {
+        let outdated = self.sign_in.take_outdated();
+        outdated.stale.into_iter().for_each(|id| self.edges.renew_credential(id));
+        for id in outdated.revoked {
             let why = "the credential's key has been removed: resume with a new credential";
             self.dismiss(id, Error::new(ErrorCode::Expired, why));
         }

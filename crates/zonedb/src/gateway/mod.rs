@@ -13,12 +13,12 @@ mod sign_in;
 
 pub use sign_in::admit_unsigned;
 
-use crate::access::{Access, derive_key};
+use crate::access::{Access, derive_key, ticket_secret};
 use crate::clock::Clock;
 use crate::edge::clients::Clients;
-use crate::edge::network::{EdgeSecret, Network};
+use crate::edge::network::{EdgeSecret, Network, derived};
 use crate::monitor::Monitor;
-use crate::secrets::Uses;
+use crate::secrets::{Secrets, Uses};
 use crate::signals::Stop;
 use crate::sockets::{self, Inlet, Listener, Sockets};
 use crate::switches::Switches;
@@ -27,7 +27,7 @@ use anyhow::{Context, Result, ensure};
 use axum::http::Uri;
 use driver::Driver;
 use links::Links;
-use sign_in::SignIn;
+use sign_in::{Authenticator, SignIn};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -87,31 +87,31 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let wanted = args.sockets.address()?;
-    args.access.check_for_listening(wanted)?;
-    args.sign_in.check_for_listening(wanted)?;
+    let public_address = args.sockets.public_address()?;
+    public_address.iter().try_for_each(|address| check_for_public(&args, address))?;
     ensure!(!args.access.join.is_empty(), "a gateway needs --join, with the address of one or more nodes");
     args.sockets.require_url()?;
     let threads = args.threads.count()?;
     let edge_listener = listen_for_edges(&args, wanted).await?;
 
     let (id, clock, monitor) =
-        (GatewayId(zonedb_net::random()).process(), Clock::start(), Monitor::default());
+        (GatewayId::from_random(zonedb_net::random()), Clock::start(), Monitor::default());
     let (access, edge_secret) = (args.access.clone(), args.edge_secret.clone());
     let file = access.secrets_file.current();
     // Resume tokens and TLS tickets keep their keys until the process ends.
     let secret = &args.sign_in.signing_secrets(&file, access.secrets(&file))?[0];
     let sign_in = SignIn::new(args.sign_in, &file, access.secrets(&file))?;
-    let (authenticator, edge_address) = (sign_in.authenticator(), edge_listener.local_addr()?);
-    args.access.secrets_file.follow(monitor.clone(), Uses::All, move |file| {
-        edge_secret.check(edge_address, file, &access.secrets(file))?;
-        authenticator.replace_keys(file, access.secrets(file))
-    })?;
+    let edge_links = zonedb_net::EdgeLinks {
+        gateway_secret: rotating_gateway_secret(access.clone()),
+        is_public: public_address.is_some(),
+        has_weak_keys: sign_in.has_weak_keys(&file, access.secrets(&file))?,
+    };
+    follow_secrets(access, edge_secret, edge_listener.local_addr()?, sign_in.authenticator(), &monitor)?;
     let (call_route, http_calls) = http_calls::routes(sign_in.authenticator());
     let routes = |url: &str| {
         monitor.routes().merge(call_route).merge(crate::site::routes(args.site, &args.access, url))
     };
-    let (listener, inlets) =
-        Listener::start(args.sockets, threads, derive_key(secret, "TLS tickets").as_ref(), routes)?;
+    let (listener, inlets) = Listener::start(args.sockets, threads, &ticket_secret(secret), routes)?;
     let (address, url) = (listener.address(), listener.url().to_owned());
     let seal_key = derive_key(secret, "resume tokens").as_ref()[..16].try_into()?;
     let mut config = Config::new(id, url.clone(), args.access.join.len().try_into()?, seal_key);
@@ -138,7 +138,8 @@ pub async fn run(args: Args) -> Result<()> {
     let net = Net::new(args.access.net_config(Peer::Gateway(id)));
     let metrics = metrics::Metrics::new(monitor, listener, threads);
     let edge_secret = rotating_edge_secret(args.edge_secret, args.access.clone());
-    let mut edges = Network::new(Peer::Gateway(id), threads, Vec::new(), edge_secret, args.access.encrypt);
+    let mut edges =
+        Network::new(Peer::Gateway(id), threads, Vec::new(), edge_secret, edge_links, args.access.encrypt);
     edges.net.listen(edge_listener);
     let stop = Stop::watch()?;
 
@@ -150,6 +151,36 @@ pub async fn run(args: Args) -> Result<()> {
     let expulsion = links.expulsion();
     workers::run("gateway", links, workers, Worker::run).await?;
     expulsion.get().map_or(Ok(()), |why| Err((*why).into()))
+}
+
+fn check_for_public(args: &Args, address: &str) -> Result<()> {
+    args.access.check_for_public(address)?;
+    args.sign_in.check_for_public(address)
+}
+
+/// Checks the edge secret now and at each change of the secrets file, and takes up the changes that pass.
+fn follow_secrets(
+    access: Access,
+    edge_secret: EdgeSecret,
+    edge_address: SocketAddr,
+    authenticator: Authenticator,
+    monitor: &Monitor,
+) -> Result<()> {
+    let secrets_file = access.secrets_file.clone();
+    let accept = move |file: &Secrets| {
+        let mut others =
+            vec![("secret", access.secrets(file)), ("admin-token", access.admin_tokens_in(file))];
+        others.extend(authenticator.secrets(file));
+        edge_secret.check_differs(file, &others)?;
+        edge_secret.check(edge_address, file, &access.secrets(file))?;
+        authenticator.replace_keys(file, access.secrets(file))
+    };
+    accept(&secrets_file.current())?;
+    secrets_file.follow(monitor.clone(), Uses::All, accept)
+}
+
+fn rotating_gateway_secret(access: Access) -> Secret {
+    Secret::rotating(move || derived(&access.secrets(&access.secrets_file.current()), "gateways"))
 }
 
 fn rotating_edge_secret(edge_secret: EdgeSecret, access: Access) -> Secret {
@@ -164,10 +195,9 @@ async fn listen_for_edges(args: &Args, for_clients: SocketAddr) -> Result<TcpLis
     let listener = TcpListener::bind(&wanted).await;
     let listener = listener.with_context(|| format!("cannot listen on {wanted}, for --edge-listen"))?;
     let address = listener.local_addr()?;
-    args.access.check_for_listening(address)?;
-    args.sign_in.check_for_listening(address)?;
-    let file = args.access.secrets_file.current();
-    args.edge_secret.check(address, &file, &args.access.secrets(&file))?;
+    if !address.ip().is_loopback() {
+        check_for_public(args, &address.to_string())?;
+    }
     Ok(listener)
 }
 

@@ -88,6 +88,7 @@ mod tests {
         let (cluster_secret, admin_token) = (Secret::new("secret"), Secret::new("token"));
         let me = Peer::Node(NodeId(id));
         Net::new(Config {
+            edge_links: Default::default(),
             me,
             seeds: Vec::new(),
             cluster_secret,

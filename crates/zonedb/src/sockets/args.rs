@@ -1,6 +1,8 @@
 //! The flags of a process that takes clients.
 
+use super::is_loopback;
 use anyhow::{Context, Result, ensure};
+use axum::http::Uri;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
@@ -18,10 +20,10 @@ pub struct Args {
     #[arg(long, env = "ZONEDB_ALLOW_ORIGIN", value_delimiter = ',', value_name = "ORIGIN")]
     pub(super) allow_origin: Vec<String>,
     /// A certificate chain in PEM. With it, clients must use wss and https. It is reloaded when it changes, and on SIGHUP.
-    #[arg(long, env = "ZONEDB_TLS_CERT", requires = "tls_key", value_name = "FILE")]
+    #[arg(long, env = "ZONEDB_TLS_CERT", value_name = "FILE")]
     pub(super) tls_cert: Option<PathBuf>,
     /// Its private key in PEM.
-    #[arg(long, env = "ZONEDB_TLS_KEY", requires = "tls_cert", value_name = "FILE")]
+    #[arg(long, env = "ZONEDB_TLS_KEY", value_name = "FILE")]
     pub(super) tls_key: Option<PathBuf>,
     /// More clients than this are turned away. Each takes one of the process's open files.
     #[arg(long, env = "ZONEDB_CONNECTIONS", default_value_t = 19_000, value_name = "COUNT")]
@@ -45,6 +47,25 @@ impl Args {
     pub fn address(&self) -> Result<SocketAddr> {
         let address = self.listen.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
         address.with_context(|| format!("--listen takes HOST:PORT, not `{}`", self.listen))
+    }
+
+    /// Where other machines reach this process as clients, if they do: directly, or through a proxy on this machine.
+    pub fn public_address(&self) -> Result<Option<String>> {
+        let address = self.address()?;
+        let is_local = |url: &String| url.parse().is_ok_and(|url: Uri| url.host().is_some_and(is_loopback));
+        Ok(match self.proxy_protocol || !address.ip().is_loopback() {
+            true => Some(address.to_string()),
+            false => self.url.clone().filter(|url| !is_local(url)),
+        })
+    }
+
+    /// The files of the certificate chain and of its key, if clients must use TLS.
+    pub(super) fn tls_files(&self) -> Result<Option<(PathBuf, PathBuf)>> {
+        ensure!(
+            self.tls_cert.is_some() == self.tls_key.is_some(),
+            "give both --tls-cert and --tls-key, or neither"
+        );
+        Ok(self.tls_cert.clone().zip(self.tls_key.clone()))
     }
 
     /// Fails unless the process will have a URL to which others can send clients.

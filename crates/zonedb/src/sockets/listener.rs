@@ -173,7 +173,7 @@ fn start_threads(threads: usize) -> io::Result<&'static Runtime> {
 }
 
 fn start_tls(args: &Args, ticket_secret: &[u8]) -> Result<Option<Arc<ServerConfig>>> {
-    let Some((chain, key)) = args.tls_cert.clone().zip(args.tls_key.clone()) else { return Ok(None) };
+    let Some((chain, key)) = args.tls_files()? else { return Ok(None) };
     let (certificate, reloading) = Certificate::load(chain, key, signal(SignalKind::hangup())?)?;
     tokio::spawn(reloading);
     tls::config(certificate, ticket_secret).map(Some)

@@ -209,6 +209,24 @@ async fn a_guest_who_visits_while_the_signing_secret_is_rotated_keeps_its_charac
 }
 
 #[tokio::test]
+async fn a_guest_who_stays_online_while_the_signing_secret_is_rotated_keeps_its_character() {
+    let mut rotation = Rotation::start().await;
+    let urls = rotation.cluster.urls();
+    let connect = async |credential: String| {
+        Client::builder(urls.iter()).credential(credential).patience(PATIENCE).connect().await.unwrap()
+    };
+    let playing = connect(String::new()).await;
+    let first = playing.credential();
+
+    rotation.roll_out(&[("signing-secret", &[SECRET, NEW_SIGNING_SECRET])]).await;
+    rotation.switch_over(&[("signing-secret", &[NEW_SIGNING_SECRET, SECRET])]).await;
+    eventually("a new credential", async || (playing.credential() != first).then_some(())).await;
+    rotation.switch_over(&[("signing-secret", &[NEW_SIGNING_SECRET])]).await;
+    playing.call("join", json!({})).await.unwrap();
+    assert_eq!(connect(playing.credential()).await.caller(), playing.caller());
+}
+
+#[tokio::test]
 async fn a_faulty_file_changes_nothing_and_is_reported_without_its_secrets() {
     let mut rotation = Rotation::start().await;
     rotation.roll_out(&[("admin-token", &[ADMIN_TOKEN])]).await;
@@ -222,6 +240,8 @@ async fn a_faulty_file_changes_nothing_and_is_reported_without_its_secrets() {
         (gateway, format!("{good}secret = {:?}", [NEW_SECRET, SECRET]), "set `signing-secret` to it"),
         (gateway, format!("{good}secret = {NEW_SECRET:?}"), "would lock every guest out"),
         (gateway, format!("{good}edge-secret = {SECRET:?}"), "the same as --secret"),
+        (gateway, format!("{good}edge-secret = {ADMIN_TOKEN:?}"), "the same as --admin-token"),
+        (gateway, format!("{good}edge-secret = {JWT_SECRET:?}"), "the same as --jwt-secret"),
         (gateway, format!("{good}jwt-public-key = {NEW_SECRET:?}"), "public key in PEM"),
         (edge, good.clone(), "an edge must not hold `admin-token`"),
     ] {

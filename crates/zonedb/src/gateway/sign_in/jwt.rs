@@ -4,7 +4,7 @@
 use super::key_set::KeySet;
 use super::keys::{KeyId, Keys};
 use super::{Args, unauthorized};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::Deserialize;
@@ -82,6 +82,14 @@ impl Claims {
 
 impl Verifier {
     pub fn new(args: &Args) -> Result<Self> {
+        ensure!(
+            args.jwt_key_set.is_none() || args.jwt_audience.is_some(),
+            "--jwt-key-set needs --jwt-audience, or the provider's tokens for any other app would do"
+        );
+        ensure!(
+            args.jwt_key_set_trust.is_none() || args.jwt_key_set.is_some(),
+            "--jwt-key-set-trust needs --jwt-key-set"
+        );
         let mut validation = Validation::default();
         (validation.leeway, validation.validate_nbf) = (LEEWAY_SECONDS, true);
         if let Some(audience) = &args.jwt_audience {
@@ -96,22 +104,28 @@ impl Verifier {
         Ok(Self { key_set: args.jwt_key_set.clone().map(follow).transpose()?, validation })
     }
 
-    /// Also returns which of `keys` has verified the token, unless a key of the provider's key set has.
-    pub fn claims(&self, token: &str, keys: &Keys) -> Result<(Claims, Option<KeyId>), Error> {
+    /// How often the provider's key set has been fetched, and the keys that it listed the last time.
+    pub fn provided_keys(&self) -> (u64, Vec<KeyId>) {
+        self.key_set.as_ref().map(KeySet::listed).unwrap_or_default()
+    }
+
+    /// Also returns which key has verified the token: one of `keys`, or of the provider's key set.
+    pub fn claims(&self, token: &str, keys: &Keys) -> Result<(Claims, KeyId), Error> {
         let header = jsonwebtoken::decode_header(token);
         let header = header.map_err(|_| unauthorized("the credential is not a signed JWT"))?;
         let shared = matches!(header.alg, Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512);
         let mut refusal = None;
         for (id, key) in if shared { &keys.jwt_secrets } else { &keys.jwt_public_keys } {
             match self.check(token, header.alg, key) {
-                Ok(claims) => return Ok((claims, Some(*id))),
+                Ok(claims) => return Ok((claims, *id)),
                 // The key that fits has more to say than those that do not.
                 Err(error) if error.message.ends_with(WRONG_SIGNATURE) => _ = refusal.get_or_insert(error),
                 Err(error) => refusal = Some(error),
             }
         }
         if let Some(key_set) = self.key_set.as_ref().filter(|_| !shared) {
-            return Ok((self.check(token, header.alg, &key_set.key(header.kid.as_deref())?)?, None));
+            let (id, key) = key_set.key(header.kid.as_deref())?;
+            return Ok((self.check(token, header.alg, &key)?, id));
         }
         Err(refusal
             .unwrap_or_else(|| unauthorized(format!("this gateway has no key for {:?} JWTs", header.alg))))

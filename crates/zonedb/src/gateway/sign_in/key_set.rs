@@ -2,6 +2,7 @@
 //!
 //! While the provider cannot be reached, the last keys stay in use.
 
+use super::keys::KeyId;
 use super::unauthorized;
 use crate::sockets::{crypto_provider, is_loopback};
 use anyhow::{Context, Result, ensure};
@@ -28,7 +29,10 @@ pub struct KeySet {
 
 struct Fetched {
     at: Instant,
-    keys: Vec<(Option<String>, DecodingKey)>,
+    /// Which of the attempts to fetch them this was, from 1.
+    number: u64,
+    /// Each with the provider's name for it.
+    keys: Vec<(Option<String>, (KeyId, DecodingKey))>,
 }
 
 impl KeySet {
@@ -38,8 +42,8 @@ impl KeySet {
         let (fetched, (refresh, asked)) = (Arc::new(Mutex::new(None)), mpsc::sync_channel(1));
         let shared = fetched.clone();
         std::thread::spawn(move || {
-            loop {
-                match fetch(&url, &roots) {
+            for number in 1.. {
+                match fetch(&url, &roots, number) {
                     Ok(keys) => *shared.lock().expect("no holder of this lock panics") = Some(keys),
                     Err(error) => tracing::warn!(url, "cannot fetch the key set: {error:#}"),
                 }
@@ -52,9 +56,18 @@ impl KeySet {
         Ok(Self { fetched, refresh })
     }
 
+    /// The number of the last fetch that succeeded, and the keys that it brought.
+    pub fn listed(&self) -> (u64, Vec<KeyId>) {
+        let fetched = self.fetched.lock().expect("no holder of this lock panics");
+        fetched
+            .as_ref()
+            .map(|it| (it.number, it.keys.iter().map(|(_, (id, _))| *id).collect()))
+            .unwrap_or_default()
+    }
+
     /// An unknown key may be one that the provider has just begun to use. Unless we have just looked, the
     /// client is told to try again.
-    pub fn key(&self, id: Option<&str>) -> Result<DecodingKey, Error> {
+    pub fn key(&self, id: Option<&str>) -> Result<(KeyId, DecodingKey), Error> {
         let fetched = self.fetched.lock().expect("no holder of this lock panics");
         let mut keys = fetched.iter().flat_map(|fetched| &fetched.keys);
         if let Some((_, key)) = keys.find(|(other, _)| other.as_deref() == id) {
@@ -79,7 +92,7 @@ fn read_roots(path: &Path) -> Result<RootCerts> {
     Ok(RootCerts::new_with_certs(&certificates))
 }
 
-fn fetch(url: &str, roots: &RootCerts) -> Result<Fetched> {
+fn fetch(url: &str, roots: &RootCerts, number: u64) -> Result<Fetched> {
     let mut document = get(url, roots)?;
     if let Some(url) = document["jwks_uri"].as_str() {
         document = get(url, roots)?;
@@ -89,9 +102,10 @@ fn fetch(url: &str, roots: &RootCerts) -> Result<Fetched> {
     let keys = listed.iter().filter_map(|key| {
         let key: Jwk = serde_json::from_value(key.clone()).ok()?;
         let public = !matches!(key.algorithm, AlgorithmParameters::OctetKey(_));
-        Some((key.common.key_id.clone(), DecodingKey::from_jwk(&key).ok().filter(|_| public)?))
+        let id = KeyId::of(&serde_json::to_string(&key.algorithm).ok()?, "JWT key id");
+        Some((key.common.key_id.clone(), (id, DecodingKey::from_jwk(&key).ok().filter(|_| public)?)))
     });
-    Ok(Fetched { at: Instant::now(), keys: keys.collect() })
+    Ok(Fetched { at: Instant::now(), number, keys: keys.collect() })
 }
 
 fn get(url: &str, roots: &RootCerts) -> Result<Value> {

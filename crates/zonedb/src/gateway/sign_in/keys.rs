@@ -10,7 +10,7 @@ use ring::hmac;
 pub struct KeyId([u8; 8]);
 
 impl KeyId {
-    fn of(secret: &str, purpose: &str) -> Self {
+    pub fn of(secret: &str, purpose: &str) -> Self {
         Self(*derive_key(secret, purpose).as_ref().first_chunk().expect("a tag has 32 bytes"))
     }
 }

@@ -8,6 +8,7 @@ mod jwt;
 mod key_set;
 mod keys;
 
+use crate::access::{SECRET_BYTES_MIN, is_strong};
 use crate::secrets::{Secrets, or_flag};
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
@@ -17,7 +18,7 @@ use jwt::Verifier;
 use keys::{KeyId, Keys};
 use ring::{digest, hmac};
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
@@ -31,7 +32,6 @@ const RANGE: u64 = 1 << 50;
 const FIRST_GUEST: u64 = FIRST_HASHED + RANGE;
 const GUEST_PREFIX: &str = "guest.";
 const GUEST_CONNECTIONS: usize = 4;
-const JWT_SECRET_BYTES_MIN: usize = 16;
 
 #[derive(clap::Args)]
 #[group(id = "sign_in")]
@@ -50,10 +50,10 @@ pub struct Args {
     #[arg(long, env = "ZONEDB_JWT_PUBLIC_KEY", value_name = "FILE")]
     jwt_public_key: Option<PathBuf>,
     /// Take an OIDC provider's JWTs: the URL of its key set, or of its /.well-known/openid-configuration.
-    #[arg(long, env = "ZONEDB_JWT_KEY_SET", requires = "jwt_audience", value_name = "URL")]
+    #[arg(long, env = "ZONEDB_JWT_KEY_SET", value_name = "URL")]
     jwt_key_set: Option<String>,
     /// Certificates in PEM to trust for that URL, in place of the web's usual authorities.
-    #[arg(long, env = "ZONEDB_JWT_KEY_SET_TRUST", requires = "jwt_key_set", value_name = "FILE")]
+    #[arg(long, env = "ZONEDB_JWT_KEY_SET_TRUST", value_name = "FILE")]
     jwt_key_set_trust: Option<PathBuf>,
     /// What a JWT's `aud` must name. Without this, a provider's tokens for any other app would do.
     #[arg(long, env = "ZONEDB_JWT_AUDIENCE", value_name = "AUD")]
@@ -73,17 +73,14 @@ pub struct Args {
 }
 
 impl Args {
-    pub fn check_for_listening(&self, address: SocketAddr) -> Result<()> {
-        let weak = self.jwt_secret.as_ref().is_some_and(|secret| secret.len() < JWT_SECRET_BYTES_MIN);
-        ensure!(
-            address.ip().is_loopback() || !weak,
-            "other machines can reach {address}, so --jwt-secret needs {JWT_SECRET_BYTES_MIN} characters or more"
-        );
-        let weak = self.signing_secret.as_ref().is_some_and(|secret| secret.len() < JWT_SECRET_BYTES_MIN);
-        ensure!(
-            address.ip().is_loopback() || !weak,
-            "other machines can reach {address}, so --signing-secret needs {JWT_SECRET_BYTES_MIN} characters or more"
-        );
+    /// Fails unless the secrets are fit for a gateway that other machines reach at `address`.
+    pub fn check_for_public(&self, address: &str) -> Result<()> {
+        for (name, secret) in [("jwt-secret", &self.jwt_secret), ("signing-secret", &self.signing_secret)] {
+            ensure!(
+                secret.is_none() || is_strong(secret.as_deref()),
+                "other machines can reach {address}, so --{name} needs {SECRET_BYTES_MIN} characters or more"
+            );
+        }
         Ok(())
     }
 
@@ -115,17 +112,34 @@ pub struct Pass {
     pub admitted: Admitted,
     /// A guest's never does.
     expires: Option<Expiry>,
-    /// The key that the credential rests on, unless that is in a provider's key set.
-    key: Option<KeyId>,
+    basis: Basis,
+}
+
+/// The keys on which a connection depends.
+#[derive(Clone, Copy)]
+struct Basis {
+    /// The key that has verified the credential in its `Hello`.
+    verified_by: KeyId,
+    /// For a guest: the key that has signed the credential which it holds once it is welcomed.
+    signed_by: Option<KeyId>,
+}
+
+/// What a change of keys means for the open connections.
+#[derive(Default)]
+pub struct Outdated {
+    /// The key that let these in has been removed.
+    pub revoked: Vec<ConnectionId>,
+    /// These guests need a new credential before the key that signed theirs is removed.
+    pub stale: Vec<ConnectionId>,
 }
 
 impl Pass {
-    fn guest(caller: Key, credential: Option<String>, key: KeyId) -> Self {
+    fn guest(caller: Key, credential: Option<String>, verified_by: KeyId, keys: &Keys) -> Self {
         let (claims, edge) = Default::default();
         Self {
             admitted: Admitted { caller, is_guest: true, credential, claims, edge },
             expires: None,
-            key: Some(key),
+            basis: Basis { verified_by, signed_by: Some(keys.guests[0].0) },
         }
     }
 
@@ -133,7 +147,7 @@ impl Pass {
     fn signed_guest(caller: Key, keys: &Keys) -> Self {
         let (id, key) = &keys.guests[0];
         let signature = BASE64_URL_SAFE_NO_PAD.encode(hmac::sign(key, &caller.0.to_le_bytes()));
-        Self::guest(caller, Some(format!("{GUEST_PREFIX}{caller}.{signature}")), *id)
+        Self::guest(caller, Some(format!("{GUEST_PREFIX}{caller}.{signature}")), *id, keys)
     }
 }
 
@@ -141,9 +155,11 @@ impl Pass {
 pub struct SignIn {
     shared: Arc<Shared>,
     worker: usize,
-    callers: FastMap<ConnectionId, (Key, Option<KeyId>)>,
-    /// The shared keys, as of the last `take_revoked`.
+    callers: FastMap<ConnectionId, (Key, Basis)>,
+    /// The shared keys, as of the last `take_outdated`.
     checked_keys: Arc<Keys>,
+    /// How often the provider's key set had been fetched then.
+    checked_fetches: u64,
     expiries: Expiries,
 }
 
@@ -188,6 +204,15 @@ impl Authenticator {
         Ok((key_of_subject(&claims.sub), claims.for_game(&self.0.args.jwt_roles_claim)?))
     }
 
+    /// The secrets that credentials may rest on, by the names of their flags, given what the secrets file holds.
+    pub fn secrets(&self, file: &Secrets) -> [(&'static str, Vec<String>); 2] {
+        let Args { signing_secret, jwt_secret, .. } = &self.0.args;
+        [
+            ("signing-secret", or_flag(&file.signing_secret, signing_secret)),
+            ("jwt-secret", or_flag(&file.jwt_secret, jwt_secret)),
+        ]
+    }
+
     /// Takes up a new secrets file, or changes nothing.
     pub fn replace_keys(&self, file: &Secrets, cluster_secrets: Vec<String>) -> Result<()> {
         let keys = self.0.args.keys(file, cluster_secrets)?;
@@ -218,7 +243,7 @@ impl SignIn {
 
     fn of(shared: Arc<Shared>, worker: usize) -> Self {
         let (callers, expiries) = Default::default();
-        Self { checked_keys: shared.keys(), shared, worker, callers, expiries }
+        Self { checked_keys: shared.keys(), checked_fetches: 0, shared, worker, callers, expiries }
     }
 
     pub fn admit(
@@ -231,7 +256,7 @@ impl SignIn {
         let keys = self.shared.keys();
         match credential.strip_prefix(GUEST_PREFIX) {
             None if !credential.is_empty() => {
-                let (claims, key) = self.shared.verifier.claims(credential, &keys)?;
+                let (claims, verified_by) = self.shared.verifier.claims(credential, &keys)?;
                 let admitted = Admitted {
                     caller: key_of_subject(&claims.sub),
                     is_guest: false,
@@ -240,7 +265,11 @@ impl SignIn {
                     edge: EdgeId::default(),
                 };
                 let lasts = claims.lasts(wall);
-                Ok(Pass { admitted, expires: Some((now + lasts, wall + lasts)), key })
+                Ok(Pass {
+                    admitted,
+                    expires: Some((now + lasts, wall + lasts)),
+                    basis: Basis { verified_by, signed_by: None },
+                })
             }
             _ if self.shared.args.guests == "off" => Err(unauthorized("guests are not allowed: bring a JWT")),
             None => Ok(Pass::signed_guest(self.new_guest(now, address)?, &keys)),
@@ -254,7 +283,7 @@ impl SignIn {
     /// the others may be dead without our knowing. One that the newest replaces goes before the oldest.
     pub fn remember(&mut self, id: ConnectionId, pass: &Pass, hello: &Hello) -> Option<WorkerConnection> {
         let Admitted { caller, is_guest, .. } = pass.admitted;
-        self.callers.insert(id, (caller, pass.key));
+        self.callers.insert(id, (caller, pass.basis));
         pass.expires.into_iter().for_each(|expires| self.expiries.insert(id, expires));
         let mut usage = self.shared.usage();
         let connections = usage.connections.entry(caller).or_default();
@@ -271,15 +300,30 @@ impl SignIn {
         self.expiries.take_due(now, wall)
     }
 
-    /// The connections to close, because the key that let them in has been removed since the last call.
-    pub fn take_revoked(&mut self) -> Vec<ConnectionId> {
-        let earlier = std::mem::replace(&mut self.checked_keys, self.shared.keys());
-        if Arc::ptr_eq(&earlier, &self.checked_keys) {
-            return Vec::new();
+    /// The connections that are affected by what has changed of the keys since the last call.
+    pub fn take_outdated(&mut self) -> Outdated {
+        let (keys, (fetches, provided)) = (self.shared.keys(), self.shared.verifier.provided_keys());
+        let mut outdated = Outdated::default();
+        if Arc::ptr_eq(&keys, &self.checked_keys) && fetches == self.checked_fetches {
+            return outdated;
         }
-        let revoked =
-            self.callers.iter().filter(|(_, (_, key))| key.is_some_and(|key| !self.checked_keys.has(key)));
-        revoked.map(|(id, _)| *id).collect()
+        for (&id, (_, Basis { verified_by, signed_by })) in &self.callers {
+            if !keys.has(*verified_by) && !provided.contains(verified_by) {
+                outdated.revoked.push(id);
+            } else if signed_by.is_some_and(|key| key != keys.guests[0].0) {
+                outdated.stale.push(id);
+            }
+        }
+        (self.checked_keys, self.checked_fetches) = (keys, fetches);
+        outdated
+    }
+
+    /// Whether anybody could forge a credential or a resume token, by guessing a secret.
+    pub fn has_weak_keys(&self, file: &Secrets, cluster_secrets: Vec<String>) -> Result<bool> {
+        let args = &self.shared.args;
+        let jwt_secrets = or_flag(&file.jwt_secret, &args.jwt_secret).into_iter().filter(|it| !it.is_empty());
+        let mut secrets = args.signing_secrets(file, cluster_secrets)?.into_iter().chain(jwt_secrets);
+        Ok(secrets.any(|secret| !is_strong(Some(&secret))))
     }
 
     pub fn forget(&mut self, id: ConnectionId) {
@@ -317,7 +361,7 @@ fn old_guest(signed: &str, keys: &Keys) -> Option<Pass> {
         .iter()
         .position(|(_, key)| hmac::verify(key, &caller.0.to_le_bytes(), &signature).is_ok())?;
     let renewed = (index > 0).then(|| Pass::signed_guest(caller, keys).admitted.credential).flatten();
-    Some(Pass::guest(caller, renewed, keys.guests[index].0))
+    Some(Pass::guest(caller, renewed, keys.guests[index].0, keys))
 }
 
 /// Who a JWT with these claims would name, for a game's tests, which sign nothing.

@@ -2,7 +2,7 @@
 
 use super::{shape, until_edges_use};
 use crate::front_door::{Bystander, Wire, hello};
-use crate::harness::{Cluster, EDGE_SECRET, Shape, eventually};
+use crate::harness::{Cluster, EDGE_SECRET, Shape, eventually, patiently};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use serde_json::json;
 use tokio_websockets::Message as WebSocketMessage;
@@ -11,7 +11,7 @@ use zonedb_model::map::GatewayEntry;
 use zonedb_model::{
     Cells, EdgeId, Frontier, GatewayId, Key, Message, Peer, Position, ShardId, Timestamp, Value, codec,
 };
-use zonedb_net::{Config, Event, Net, Secret};
+use zonedb_net::{Config, Event, Net, Refusal, Secret};
 use zonedb_protocol::{
     Answer, Call, ClientMessage, ErrorCode, Hello, Known, ServerMessage, Subscription, SubscriptionId, Token,
 };
@@ -151,6 +151,27 @@ async fn discover(net: &mut Net, me: EdgeId) -> GatewayList {
         })
     };
     eventually("a list of gateways", ask).await
+}
+
+#[tokio::test]
+async fn the_edge_secret_does_not_let_an_edge_take_the_name_of_a_gateway() {
+    let cluster = Cluster::start(small(2)).await;
+    let dial_as = |me, gateway: usize| {
+        let seeds = vec![cluster.gateways[gateway].private.to_string()];
+        Net::new(Config {
+            me: Peer::Edge(me),
+            cluster_secret: Secret::new(EDGE_SECRET),
+            ..Config::operator(seeds, "")
+        })
+    };
+    let address = cluster.gateways[0].private.to_string();
+    let list = discover(&mut dial_as(EdgeId(77), 0), EdgeId(77)).await;
+    let (first, _) = list.gateways.iter().find(|(_, entry)| entry.edge_address == address).unwrap();
+
+    let (mut impostor, mut events) = (dial_as(EdgeId(first.0), 1), Vec::new());
+    impostor.send(Peer::Seed(0), &Message::Edge(EdgeMessage::Discover(EdgeId(first.0))));
+    patiently("the gateway's answer", impostor.receive(&mut events)).await;
+    assert_eq!(events, [Event::Refused(Peer::Seed(0), Refusal::Secret)]);
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use rcgen::{CertifiedKey, KeyPair};
 use serde_json::{Value as Json, json};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::PrivateKeyDer;
@@ -71,8 +71,8 @@ async fn start_gateway<'a>(
     gateway
 }
 
-/// Answers every request with `body`. Returns its URL.
-async fn serve_https(identity: &CertifiedKey<KeyPair>, body: String) -> String {
+/// Answers every request with what `body` holds then. Returns its URL.
+async fn serve_https(identity: &CertifiedKey<KeyPair>, body: Arc<Mutex<Json>>) -> String {
     let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
     #[allow(deprecated, reason = "ring is the only provider that is built")]
     let config = ServerConfig::builder()
@@ -81,12 +81,13 @@ async fn serve_https(identity: &CertifiedKey<KeyPair>, body: String) -> String {
     let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config.unwrap()));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("https://{}/keys", listener.local_addr().unwrap());
-    let response = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len());
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
             let Ok(mut stream) = acceptor.accept(socket).await else { continue };
             let mut request = BufReader::new(&mut stream).lines();
             while request.next_line().await.is_ok_and(|line| line.is_some_and(|line| !line.is_empty())) {}
+            let body = body.lock().unwrap().to_string();
+            let response = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len());
             _ = stream.write_all(response.as_bytes()).await;
             _ = stream.shutdown().await;
         }
@@ -109,7 +110,8 @@ async fn a_key_set_comes_by_https_and_only_from_a_server_that_is_trusted() {
     let signers = [rsa(), ed25519()];
     let [provider, stranger] =
         [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
-    let url = serve_https(&provider, json!({ "keys": [signers[0].jwk, signers[1].jwk] }).to_string()).await;
+    let url =
+        serve_https(&provider, Mutex::new(json!({ "keys": [signers[0].jwk, signers[1].jwk] })).into()).await;
     let mut cluster = Cluster::start(Shape { gateways: 0, ..Shape::default() }).await;
 
     let gateway = start_gateway(&mut cluster, "--jwt-key-set-trust", &provider.cert.pem(), Some(&url)).await;
@@ -121,6 +123,32 @@ async fn a_key_set_comes_by_https_and_only_from_a_server_that_is_trusted() {
     eventually("the refusal", async || gateway.log().contains("invalid peer certificate").then_some(()))
         .await;
     assert_eq!(caller(gateway, &signers[0].jwt).await, Err(ErrorCode::Unavailable));
+}
+
+#[tokio::test]
+async fn a_key_that_the_provider_withdraws_ends_its_connections_and_no_others() {
+    let (withdrawn, kept, mut added) = (rsa(), ed25519(), ed25519());
+    let provider = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let listed = Arc::new(Mutex::new(json!({ "keys": [withdrawn.jwk, kept.jwk] })));
+    let url = serve_https(&provider, listed.clone()).await;
+    let mut cluster = Cluster::start(Shape { gateways: 0, ..Shape::default() }).await;
+    let gateway = start_gateway(&mut cluster, "--jwt-key-set-trust", &provider.cert.pem(), Some(&url)).await;
+    withdrawn.assert_signs_in(gateway).await;
+    let (mut thief, _) = Wire::greet(gateway, hello(&withdrawn.jwt)).await.unwrap();
+    let (mut honest, _) = Wire::greet(gateway, hello(&kept.jwt)).await.unwrap();
+
+    // A JWT that names an unknown key makes the gateway ask the provider again.
+    *listed.lock().unwrap() = json!({ "keys": [kept.jwk] });
+    let header = BASE64_URL_SAFE_NO_PAD.encode(json!({ "alg": "EdDSA", "kid": "new" }).to_string());
+    added.jwt.replace_range(..added.jwt.find('.').unwrap(), &header);
+    let is_withdrawn = async || {
+        _ = caller(gateway, &added.jwt).await;
+        caller(gateway, &withdrawn.jwt).await.err()
+    };
+    eventually("the key to be withdrawn", is_withdrawn).await;
+    assert_eq!(thief.goodbye().await, ErrorCode::Expired);
+    honest.send(ClientMessage::Hello(hello("").into())).await;
+    assert_eq!(honest.goodbye().await, ErrorCode::Protocol, "it was still open");
 }
 
 #[tokio::test]

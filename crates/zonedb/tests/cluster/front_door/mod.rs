@@ -10,6 +10,7 @@ mod failover;
 mod keys;
 mod listener;
 mod rust_client;
+mod set_up;
 mod sign_in;
 mod slow_links;
 mod tls;

@@ -1,0 +1,23 @@
+# access-14: One message from an edge killed a gateway
+
+**Status:** fixed
+
+## How it showed
+
+With only the edge secret, a message of 1 MB that held a type nested a million deep overflowed the stack of each gateway that it was sent to.
+
+## Cause
+
+A gateway decoded any message, of up to 2 GiB, before it asked whether an edge may send it. `Type`, `Scope` and `Operand` were decoded by recursion with no bound.
+
+## Fix
+
+A link from an edge decodes only `EdgeMessage`, in frames of at most 64 MiB, and is closed for anything else. The three recursive types nest at most 512 deep wherever they are decoded (`codec::nested`).
+
+## Test
+
+`from_an_edge_only_its_own_messages_are_decoded_and_only_in_small_frames` in `net`, and `a_type_scope_or_operand_that_nests_without_end_is_malformed` in `model`.
+
+## Cost
+
+None.

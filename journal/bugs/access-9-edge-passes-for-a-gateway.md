@@ -1,0 +1,23 @@
+# access-9: An edge that was taken over could read and act for the clients that a gateway forwards
+
+**Status:** fixed
+
+## How it showed
+
+Someone with only the edge secret dialled one gateway under the id of another. It was sent the frames of a player whom that other gateway forwarded, and made the player give its gold away.
+
+## Cause
+
+Gateways proved only the edge secret to each other, a dialler names its own id, and the newest link becomes the route to an id. Every edge is told the gateways' ids.
+
+## Fix
+
+One bit of a process's id now says whether it is a gateway. A dialler with such an id must prove a key that is derived from the cluster's secret, which edges do not have. The ids of real edges are random and are told only to gateways.
+
+## Test
+
+`edges::hostile::the_edge_secret_does_not_let_an_edge_take_the_name_of_a_gateway`.
+
+## Cost
+
+The handshake between gateways has changed.
