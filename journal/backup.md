@@ -85,7 +85,6 @@ The host's load differed between partners, and the first set shows no such effec
 ## Not covered
 
 - A zone that has no writer for an hour leaves a gap of an hour for all zones, although their logs are copied meanwhile.
-- After `stop-waiting` has lost transactions, the live world itself may have queues whose ends disagree. The agent notices the loss and takes new snapshots, but `verify` may then find no consistent cut.
 - The cut respects what passed between shards, and not what passed through a client. Of two calls to different zones within one survey, it may have only the later.
 - One agent uploads the log in one stream, and a restore holds the whole world in one process.
 - Sixteen restores in a chain, each from the backup of the one before, reach the range of keys of a second restore from the first backup.

@@ -8,10 +8,11 @@
 //! commands/TIME-TIME      the publishes and other commands of that period, which may overlap with other periods
 //! newest                  the number of a segment that was stored, so that the loss of the last ones is noticed
 //! oldest                  the first segment that the retention has kept, so that the loss of later ones is noticed
+//! origin                  how the agent reaches the world, by which a copy of that world is told from it
 //! restores/NUMBER         one for each restore, which reserves a range of keys for it
 //! ```
 //!
-//! Only `newest` and `oldest` are ever replaced, and a restore can do without both. A segment is stored only once
+//! Only `newest`, `oldest` and `origin` ever change, and a restore can do without them. A segment is stored only once
 //! everything that it names has been, so a backup is whole wherever its agent is killed.
 //!
 //! Every object has the same frame. The numbers are little-endian.
@@ -45,6 +46,7 @@ const COMPRESSION_MAX: u64 = 255;
 pub const CLUSTER: &str = "cluster";
 pub const NEWEST: &str = "newest";
 pub const OLDEST: &str = "oldest";
+pub const ORIGIN: &str = "origin";
 pub const LOG: &str = "log";
 pub const BASES: &str = "bases";
 pub const COMMANDS: &str = "commands";
@@ -199,6 +201,12 @@ pub fn encode(name: &str, cluster: HistoryId, value: &impl Serialize) -> Bytes {
 
 /// The cluster that an object is of, and its value.
 pub fn decode<T: DeserializeOwned>(name: &str, object: &[u8]) -> Result<(HistoryId, T), Defect> {
+    let (cluster, body) = unframe(name, object)?;
+    Ok((cluster, codec::decode(&body).map_err(|_| Defect::Damaged)?))
+}
+
+/// The cluster that an object is of, and its body.
+pub fn unframe(name: &str, object: &[u8]) -> Result<(HistoryId, Vec<u8>), Defect> {
     let mut rest =
         object.strip_prefix(MAGIC).filter(|_| object.len() >= FRAME_BYTES).ok_or(Defect::Damaged)?;
     if rest.get_u32_le() != checksum(name, rest) {
@@ -211,8 +219,7 @@ pub fn decode<T: DeserializeOwned>(name: &str, object: &[u8]) -> Result<(History
     if length > rest.len() as u64 * COMPRESSION_MAX {
         return Err(Defect::Damaged);
     }
-    let body = lz4_flex::decompress(rest, length as usize).map_err(|_| Defect::Damaged)?;
-    Ok((cluster, codec::decode(&body).map_err(|_| Defect::Damaged)?))
+    Ok((cluster, lz4_flex::decompress(rest, length as usize).map_err(|_| Defect::Damaged)?))
 }
 
 #[cfg(test)]

@@ -1,12 +1,15 @@
 //! Finding things in a stored backup, continuing it, and deleting what has expired.
 
 use crate::format::{self, Catalog, Defect, Landmark, Segment, number_in, segment_name};
+use crate::needs::{self, succeeded};
+use crate::replay::{Culprit, Failure};
 use crate::{Error, Result, Store};
 use serde::de::DeserializeOwned;
+use std::ops::Range;
 use std::time::Duration;
 use zonedb_model::command::Command;
 use zonedb_model::map::World;
-use zonedb_model::{HistoryId, ShardId};
+use zonedb_model::{HistoryId, Timestamp};
 
 /// A stored backup, as it was when it was opened. An agent may go on adding to it.
 pub struct Backup<'a> {
@@ -22,6 +25,8 @@ pub struct Backup<'a> {
 pub struct Resumption {
     pub(crate) next_segment: u64,
     pub(crate) catalog: Catalog,
+    /// The newest moment that can be restored. The catalog names a later one if the store has lost objects.
+    pub(crate) restorable: Option<Timestamp>,
 }
 
 /// An object's value, or what is wrong with the object.
@@ -72,8 +77,8 @@ impl<'a> Backup<'a> {
     /// Fails if the store holds no backup, and does hold other things. A mistyped location may be public, and
     /// [`Backup::prune`] may delete whatever is named like a part of a backup.
     pub fn check_location(store: &dyn Store) -> Result<()> {
-        use format::{BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, RESTORES};
-        let expected = [BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, RESTORES, "lost+found"];
+        use format::{BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, ORIGIN, RESTORES};
+        let expected = [BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, ORIGIN, RESTORES, "lost+found"];
         let is_foreign = |name: &String| !name.starts_with('.') && !expected.contains(&name.as_str());
         match store.list("")?.into_iter().find(is_foreign) {
             Some(name) if Backup::find(store)?.is_none() => Err(Error::Unusable(format!(
@@ -98,28 +103,31 @@ impl<'a> Backup<'a> {
             )));
         }
         let mut catalog = backup.catalog()?.unwrap_or_else(|| Catalog::empty(world.clone()));
-        if !backup.can_be_continued()? {
+        if !backup.is_log_whole()? {
             catalog.break_log();
         }
-        Ok(Resumption { next_segment: backup.last.map_or(0, |last| last + 1), catalog })
+        let restorable = backup.newest_passing(catalog.newest, |it| match backup.find_needs(it) {
+            // The agent is about to store the present game again.
+            Err(Failure::Flaw(_, Culprit::Game(_))) => Ok(it.time),
+            found => found.map(|()| it.time),
+        })?;
+        Ok(Resumption { next_segment: backup.last.map_or(0, |last| last + 1), catalog, restorable })
     }
 
-    /// Whether the last segment is intact, and the objects of its base and the segments since are all present. New
-    /// restore points would be worthless otherwise.
+    /// Whether the store still has all that new restore points rest on. If not, a new agent puts that right.
     pub fn can_be_continued(&self) -> Result<bool> {
+        let find_games = |it| self.find_all(needs::of_games(&self.point(&it)?));
+        let newest = self.catalog()?.filter(|it| !it.bases.is_empty()).and_then(|catalog| catalog.newest);
+        Ok(self.is_log_whole()? && succeeded(newest.map_or(Ok(()), find_games))?)
+    }
+
+    /// Whether the last segment is intact, and the objects of its base and the segments since are all present.
+    fn is_log_whole(&self) -> Result<bool> {
         let Some(last) = self.last else { return Ok(true) };
         let Ok(segment) = self.read::<Segment>(&segment_name(last))? else { return Ok(false) };
-        let Some(base) = segment.catalog.bases.first() else { return Ok(true) };
-        let mut present = self.store.list(&base.folder())?;
-        let mut needed: Vec<_> =
-            (0..base.shard_count).map(|shard| base.snapshot_name(ShardId(shard))).collect();
-        needed.extend((base.first_segment..=last).map(segment_name));
-        let mut groups: Vec<_> = (base.first_segment..=last).map(format::group_name).collect();
-        groups.dedup();
-        for group in groups {
-            present.extend(self.store.list(&group)?);
-        }
-        Ok(needed.iter().all(|name| present.binary_search(name).is_ok()))
+        succeeded(
+            segment.catalog.bases.first().map_or(Ok(()), |base| self.find_all(needs::of_log(base, last))),
+        )
     }
 
     /// The cluster that this is a backup of.
@@ -146,7 +154,11 @@ impl<'a> Backup<'a> {
 
     /// The catalog of the last intact segment from `low` to `high`, with that segment's number.
     fn catalog_within(&self, low: u64, high: u64) -> Result<Option<(u64, Catalog)>> {
-        for number in (low..=high).rev() {
+        self.first_catalog((low..=high).rev())
+    }
+
+    fn first_catalog(&self, numbers: impl Iterator<Item = u64>) -> Result<Option<(u64, Catalog)>> {
+        for number in numbers {
             if let Ok(segment) = self.read::<Segment>(&segment_name(number))? {
                 return Ok(Some((number, segment.catalog)));
             }
@@ -163,7 +175,33 @@ impl<'a> Backup<'a> {
     /// The newest point that `is_early` holds for, which must hold for all the points before it too. Points that have
     /// expired are not found. It reads about log2(n) segments.
     pub(crate) fn newest_where(&self, is_early: impl Fn(&Landmark) -> bool) -> Result<Option<Landmark>> {
-        let (mut low, mut end, mut best) = (self.first, self.last.map_or(0, |last| last + 1), None);
+        self.search(self.first..self.last.map_or(0, |last| last + 1), is_early)
+    }
+
+    /// The point with the latest time that is not after `time`. The agent's clock may have been set back, so each run of
+    /// segments in which it was not is searched by itself.
+    pub(crate) fn newest_at(&self, time: Timestamp) -> Result<Option<Landmark>> {
+        let (mut spans, mut found) = (Vec::from_iter(self.last.map(|last| (self.first, last))), Vec::new());
+        while let Some((low, high)) = spans.pop() {
+            let Some((low, first)) = self.first_catalog(low..=high)? else { continue };
+            let Some((high, last)) = self.catalog_within(low, high)? else { continue };
+            let is_early = |catalog: &Catalog| catalog.newest.is_none_or(|it| it.time <= time);
+            if low < high && !first.leads_steadily_to(&last) {
+                spans.extend([(low, low.midpoint(high)), (low.midpoint(high) + 1, high)]);
+            } else if is_early(&last) {
+                found.extend(last.newest);
+            } else if is_early(&first) {
+                found.extend(self.search(low..high + 1, |it| it.time <= time)?);
+            }
+        }
+        Ok(found
+            .into_iter()
+            .filter(|it| it.first_segment >= self.first)
+            .max_by_key(|it| (it.time, it.segment)))
+    }
+
+    fn search(&self, segments: Range<u64>, is_early: impl Fn(&Landmark) -> bool) -> Result<Option<Landmark>> {
+        let (mut low, mut end, mut best) = (segments.start, segments.end, None);
         while low < end {
             let middle = low + (end - low) / 2;
             match self.catalog_within(low, middle)?.map(|(number, catalog)| (number, catalog.newest)) {
@@ -188,11 +226,14 @@ impl<'a> Backup<'a> {
     }
 
     /// Deletes all that is not needed to restore the last `keep` of the time that the backup covers. Returns how many
-    /// objects that was. It may be killed at any point.
+    /// objects that was. It may be killed at any point. It deletes no point unless a later one that it keeps is intact.
     pub fn prune(&mut self, keep: Duration) -> Result<usize> {
         let Some(newest) = self.catalog()?.and_then(|catalog| catalog.newest) else { return Ok(0) };
         let oldest = self.newest_where(|it| it.covered.saturating_add(keep) <= newest.covered)?;
-        if let Some(first) = oldest.map(|it| it.first_segment).filter(|first| *first > self.first) {
+        if let Some(oldest @ Landmark { first_segment: first, .. }) = oldest
+            && first > self.first
+            && succeeded(self.read_needs(&oldest))?
+        {
             self.store.put(format::OLDEST, format::encode(format::OLDEST, self.cluster, &first))?;
             self.first = first;
         }
@@ -218,6 +259,18 @@ impl Catalog {
     fn empty(world: World) -> Self {
         let (tips, bases, gaps) = (Vec::new(), Vec::new(), Vec::new());
         Self { world, tips, bases, log_bytes: 0, newest: None, gaps, gap_count: 0, minted: 0 }
+    }
+
+    /// Whether no gap lies between this catalog and a later one, and the clock was not set back. All the time that has
+    /// passed has then been covered, and no more.
+    fn leads_steadily_to(&self, later: &Self) -> bool {
+        match (self.newest, later.newest) {
+            (Some(from), Some(to)) => {
+                let passed = (to.time >= from.time).then(|| to.time - from.time);
+                self.gap_count == later.gap_count && passed == to.covered.checked_sub(from.covered)
+            }
+            (_, to) => to.is_none(),
+        }
     }
 
     /// Records that the stored log cannot be continued, so that later points need a new base.

@@ -1,6 +1,6 @@
 //! Rebuilding shards from a base and the segments after it, and bringing them to a consistent cut.
 
-use crate::format::{Base, Defect, GameRef, Point, Segment, segment_name};
+use crate::format::{Base, Defect, GameRef, Landmark, Point, Segment, segment_name};
 use crate::store::in_parallel;
 use crate::{Backup, Error};
 use bytes::Bytes;
@@ -37,7 +37,7 @@ impl From<Error> for Failure {
     }
 }
 
-fn flaw(name: &str, defect: Defect, culprit: Culprit) -> Failure {
+pub fn flaw(name: &str, defect: Defect, culprit: Culprit) -> Failure {
     Failure::Flaw(format!("the backup's `{name}` {defect}"), culprit)
 }
 
@@ -66,7 +66,7 @@ impl Backup<'_> {
         grid: Grid,
         base: &Base,
         last: u64,
-        mut visit: impl FnMut(&mut Replay, Option<Point>) -> Attempt<()>,
+        mut visit: impl FnMut(&mut Replay, Option<(Point, Landmark)>) -> Attempt<()>,
     ) -> Attempt<Replay> {
         let threads = self.store.parallelism();
         let load = |shard: &ShardId| {
@@ -85,10 +85,10 @@ impl Backup<'_> {
         for numbers in numbers.chunks(threads) {
             for (number, segment) in numbers.iter().zip(in_parallel(threads, numbers, |it| self.segment(*it)))
             {
-                let Segment { point, logs, .. } = segment?;
+                let Segment { point, logs, catalog } = segment?;
                 replay.segment = *number;
                 logs.into_iter().try_for_each(|(shard, batches)| replay.queue(shard, &batches))?;
-                visit(&mut replay, point)?;
+                visit(&mut replay, point.zip(catalog.newest))?;
             }
         }
         Ok(replay)
@@ -171,7 +171,11 @@ impl Replay {
     }
 
     /// Brings the shards to the earliest consistent cut that is at `positions` or beyond.
-    pub fn settle(&mut self, positions: &[Position]) -> Attempt<()> {
+    ///
+    /// The queued logs reach past a state that the world really had. So a dependency which they do not meet was not met
+    /// in the world either, because a shard had lost transactions. It is passed over, and false is returned.
+    pub fn settle(&mut self, positions: &[Position]) -> Attempt<bool> {
+        let mut is_consistent = true;
         for (shard, position) in (0..).map(ShardId).zip(positions) {
             self.roll_forward(shard, shard, Dependency::Reached(*position))?;
         }
@@ -191,14 +195,22 @@ impl Replay {
             for (dependent, shard, dependency) in wanted {
                 let is_skipped =
                     matches!(dependency, Dependency::Received(_)) && Bug::CutIgnoresAcks.is_planted();
-                if !is_skipped && self.roll_forward(dependent, shard, dependency)? {
+                if !self.can_meet(dependent, shard, dependency) {
+                    is_consistent = false;
+                } else if !is_skipped && self.roll_forward(dependent, shard, dependency)? {
                     rare!("backup: a shard was rolled forward to make a cut consistent");
                     moved.resize(self.shards.len(), false);
                     moved[usize::from(shard.0)] = true;
                 }
             }
         }
-        Ok(())
+        Ok(is_consistent)
+    }
+
+    fn can_meet(&mut self, dependent: ShardId, shard: ShardId, dependency: Dependency) -> bool {
+        let index = self.index_of(shard);
+        self.shards[index].meets(dependent, dependency)
+            || self.queues[index].iter().any(|(_, batch)| dependency.is_met_by(dependent, batch))
     }
 
     /// Applies batches to `shard` until it meets a dependency. Returns whether that took any.

@@ -57,14 +57,22 @@ impl Restored {
 impl Backup<'_> {
     /// Rebuilds the world in memory. If that cannot be done, the error names the newest moment for which it can.
     pub fn restore(&self, target: Target) -> Result<Restored> {
-        let (why, fallback) = match self.choose(target) {
-            Ok(Ok(landmark)) => match self.rebuild(&landmark) {
-                Ok(restored) => return Ok(restored),
-                Err(Failure::Flaw(why, culprit)) => (why, self.newest_without(culprit, landmark.segment)?),
+        let (why, fallback) = match self.choose(target)? {
+            Ok(landmark) => match self.check_is_last(&landmark, target) {
+                Ok(warning) => match self.rebuild(&landmark) {
+                    Ok(mut restored) => {
+                        restored.warnings.extend(warning);
+                        return Ok(restored);
+                    }
+                    Err(Failure::Flaw(why, culprit)) => {
+                        (why, self.newest_without(culprit, landmark.segment)?)
+                    }
+                    Err(Failure::Error(error)) => return Err(error),
+                },
+                Err(Failure::Flaw(why, _)) => (why, Some(landmark)),
                 Err(Failure::Error(error)) => return Err(error),
             },
-            Ok(Err(refusal)) => refusal,
-            Err(error) => return Err(error),
+            Err(refusal) => refusal,
         };
         let earlier = self.newest_restorable(fallback)?;
         let newest = if target == Target::Latest { earlier } else { self.newest_moment()? };
@@ -88,7 +96,7 @@ impl Backup<'_> {
                 Err(Failure::Flaw(why, _)) => Err((why, Some(newest))),
                 Err(Failure::Error(error)) => return Err(error),
             },
-            Target::At(time) => match self.newest_where(|it| it.time <= time)? {
+            Target::At(time) => match self.newest_at(time)? {
                 None => Err(expired()),
                 Some(found) if found == newest && time > found.time => {
                     Err((format!("the backup does not reach {}", show_time(time)), Some(found)))
@@ -107,6 +115,24 @@ impl Backup<'_> {
         })
     }
 
+    /// A search passes over segments that it cannot read, so this fails if the point that `target` means may have been in
+    /// one of those. It returns a warning if the point is the last one only because a gap follows.
+    fn check_is_last(&self, found: &Landmark, target: Target) -> Attempt<Option<String>> {
+        if target == Target::Latest || target == Target::At(found.time) {
+            return Ok(None);
+        }
+        for number in found.segment + 1..=self.last.unwrap_or_default() {
+            if let Some(next) = self.segment(number)?.point {
+                let is_gap = matches!(target, Target::BeforeGame(_)) && next.time - found.time > found.reach;
+                let (from, to) = (show_time(found.time), show_time(next.time));
+                return Ok(
+                    is_gap.then(|| format!("the publish came in or just after a gap, from {from} to {to}"))
+                );
+            }
+        }
+        Ok(None)
+    }
+
     fn rebuild(&self, landmark: &Landmark) -> Attempt<Restored> {
         let segment = self.segment(landmark.segment)?;
         let (world, mut failure) = (segment.catalog.world, None);
@@ -122,7 +148,7 @@ impl Backup<'_> {
                 Ok(mut replay) => {
                     replay.settle(&point.positions)?;
                     let (game_version, game) = self.game_for(&point, &replay.shards)?;
-                    let warnings = match failure {
+                    let mut warnings = match failure {
                         Some(Failure::Flaw(why, _)) => vec![format!("{why}, so an older snapshot was used")],
                         _ => Vec::new(),
                     };
@@ -130,6 +156,7 @@ impl Backup<'_> {
                     if !game.schema.shared_tables().is_empty() && shards.len() == world.grid.zone_count() {
                         shards.push(Shard::new(world.grid.shared_shard(), world.grid));
                     }
+                    warnings.extend(Shard::mend(&mut shards));
                     return Ok(Restored { world, time: point.time, game_version, game, shards, warnings });
                 }
                 Err(flaw @ Failure::Flaw(_, Culprit::Base(_))) => _ = failure.get_or_insert(flaw),
@@ -153,10 +180,19 @@ impl Backup<'_> {
     }
 
     /// Tries `candidate`, and then earlier points, until one can be restored.
-    fn newest_restorable(&self, mut candidate: Option<Landmark>) -> Result<Option<Timestamp>> {
+    fn newest_restorable(&self, candidate: Option<Landmark>) -> Result<Option<Timestamp>> {
+        self.newest_passing(candidate, |landmark| Ok(self.rebuild(landmark)?.time))
+    }
+
+    /// Tries `candidate`, and then earlier points, until an attempt with one succeeds.
+    pub(crate) fn newest_passing<T>(
+        &self,
+        mut candidate: Option<Landmark>,
+        attempt: impl Fn(&Landmark) -> Attempt<T>,
+    ) -> Result<Option<T>> {
         while let Some(landmark) = candidate {
-            candidate = match self.rebuild(&landmark) {
-                Ok(restored) => return Ok(Some(restored.time)),
+            candidate = match attempt(&landmark) {
+                Ok(found) => return Ok(Some(found)),
                 Err(Failure::Flaw(_, culprit)) => self.newest_without(culprit, landmark.segment)?,
                 Err(Failure::Error(error)) => return Err(error),
             };

@@ -2,9 +2,9 @@
 
 use crate::format::Landmark;
 use crate::replay::{Attempt, Culprit, Failure};
-use crate::{Backup, Error, Result};
+use crate::{Backup, Error, Result, show_time};
+use zonedb_model::Timestamp;
 use zonedb_model::backup::Gap;
-use zonedb_model::{FastSet, Timestamp};
 use zonedb_shard::Shard;
 
 /// What a sound backup holds.
@@ -16,6 +16,8 @@ pub struct Verified {
     pub gaps: Vec<Gap>,
     /// How many rows the world has at the newest moment.
     pub rows: usize,
+    /// What was wrong with the world itself at some moments. A restore of one of those mends it.
+    pub warnings: Vec<String>,
 }
 
 /// The points of one base, each with its `Landmark::reach`.
@@ -26,6 +28,7 @@ impl Backup<'_> {
     /// cut, and at the last point of each base it also checks that no row is in two places.
     pub fn verify(&self) -> Result<Verified> {
         let (mut flaws, mut moments, mut rows) = (Vec::new(), Moments::new(), None);
+        let mut warnings = Vec::new();
         let mut note = |attempt: Attempt<()>| match attempt {
             Err(Failure::Error(error)) => Err(error),
             Err(Failure::Flaw(why, _)) => {
@@ -37,7 +40,7 @@ impl Backup<'_> {
         self.last.into_iter().try_for_each(|last| note(self.segment(last).map(drop)))?;
         let mut next = self.catalog()?.and_then(|catalog| catalog.newest);
         while let Some(last) = next {
-            let attempt = self.verify_base(&last);
+            let attempt = self.verify_base(&last, &mut warnings);
             // An agent deletes what expires meanwhile. That is older than all which has been verified so far.
             if attempt.is_err() && last.first_segment < self.first_unexpired()? {
                 break;
@@ -70,31 +73,34 @@ impl Backup<'_> {
             moments: moments.iter().map(|(time, _)| *time).collect(),
             gaps,
             rows: rows.unwrap_or(0),
+            warnings,
         })
     }
 
     /// Restores every point whose newest base is that of `last`. Returns them, and the number of rows at `last`.
-    fn verify_base(&self, last: &Landmark) -> Attempt<(Moments, usize)> {
+    fn verify_base(&self, last: &Landmark, warnings: &mut Vec<String>) -> Attempt<(Moments, usize)> {
         let flaw = |why: String| Failure::Flaw(why, Culprit::Segment(last.segment));
         let segment = self.segment(last.segment)?;
         let base = segment.point.as_ref().and_then(|point| point.bases.first());
         let base = base.ok_or_else(|| flaw("a restore point is missing".into()))?;
-        let (mut moments, mut games) = (Moments::new(), Vec::new());
-        let replay = self.replay(segment.catalog.world.grid, base, last.segment, |replay, point| {
-            let Some(point) = point.filter(|point| point.bases.first() == Some(base)) else { return Ok(()) };
-            replay.settle(&point.positions)?;
+        let (mut moments, mut games, mut broken_at) = (Moments::new(), Vec::new(), None);
+        let mut replay = self.replay(segment.catalog.world.grid, base, last.segment, |replay, found| {
+            let found = found.filter(|(point, _)| point.bases.first() == Some(base));
+            let Some((point, landmark)) = found else { return Ok(()) };
+            if !replay.settle(&point.positions)? {
+                broken_at.get_or_insert(point.time);
+            }
             let needed = (point.games, replay.shards.iter().map(Shard::game_version).max());
             if !games.contains(&needed) {
                 self.game_for(&point, &replay.shards)?;
                 games.push(needed);
             }
-            moments.push((point.time, last.reach));
+            moments.push((point.time, landmark.reach));
             Ok(())
         })?;
-        let mut ids = FastSet::default();
-        if let Some(twice) = Shard::rows_at_cut(&replay.shards).find(|row| !ids.insert(row.id)) {
-            return Err(flaw(format!("the row {:?} is in two shards", twice.id)));
-        }
-        Ok((moments, ids.len()))
+        warnings.extend(broken_at.map(|time| format!("at {} the shards disagreed", show_time(time))));
+        let mended = Shard::mend(&mut replay.shards);
+        warnings.extend(mended.iter().map(|what| format!("at {}, {what}", show_time(last.time))));
+        Ok((moments, Shard::rows_at_cut(&replay.shards).count()))
     }
 }

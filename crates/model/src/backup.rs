@@ -89,6 +89,8 @@ pub struct ReplicaSurvey {
     pub term: u64,
     /// The last transaction that it knows to be committed.
     pub committed: Position,
+    /// The logical timestamp of that transaction.
+    pub stamp: Stamp,
     /// Empty unless it is the writer. A later writer would need votes from a majority of one of these sets of nodes.
     pub quorums: Vec<Vec<NodeId>>,
 }

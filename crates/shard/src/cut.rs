@@ -3,8 +3,10 @@
 //! This is stricter than a frontier that is consistent for clients. A sender forgets an envelope once it is
 //! acknowledged, and logs no dependency for that, so both ends of each queue are compared here.
 
+use crate::state::Note;
 use crate::{Envelope, Shard};
-use zonedb_model::{FastMap, Position, Row, Seq, ShardId, Stamp};
+use zonedb_model::log::Batch;
+use zonedb_model::{FastMap, Position, Row, Seq, ShardId, Stamp, codec};
 
 /// How far another shard must have come, in any world that contains this shard's present state.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -15,6 +17,21 @@ pub enum Dependency {
     Sent(Seq),
     /// It has taken this envelope, which the dependent shard has forgotten. Otherwise the contents would be lost.
     Received(Seq),
+}
+
+impl Dependency {
+    /// Whether a shard that has applied this batch of its log meets the dependency that `dependent` has on it.
+    pub fn is_met_by(self, dependent: ShardId, batch: &Batch) -> bool {
+        match self {
+            Self::Reached(position) => batch.last() >= position,
+            Self::Sent(seq) => codec::each(&batch.books)
+                .any(|note| matches!(note, Ok(Note::Posted(it)) if it.to == dependent && it.seq >= seq)),
+            Self::Received(seq) => {
+                let mut receipts = batch.txns().flatten().filter_map(|txn| txn.received);
+                receipts.any(|it| it.from == dependent && it.seq >= seq)
+            }
+        }
+    }
 }
 
 impl Shard {

@@ -30,6 +30,7 @@ mod large_owners;
 mod leases;
 mod limits;
 mod mail;
+mod mend;
 mod moves;
 mod ordering;
 mod papers;

@@ -187,6 +187,11 @@ impl<T: Weighed> Queue<T> {
         self.items.range(skipped as usize..)
     }
 
+    /// Each item must keep its weight.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.items.iter_mut()
+    }
+
     pub fn push(&mut self, item: T) {
         self.bytes += item.weight();
         self.items.push_back(item);

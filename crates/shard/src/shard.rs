@@ -128,6 +128,12 @@ impl Shard {
         &self.state
     }
 
+    /// For a restore, which changes a state that no log has yet been begun from.
+    pub(crate) fn state_to_restore(&mut self) -> &mut State {
+        assert!(!self.is_writer(), "a writer logs every change");
+        &mut self.state
+    }
+
     /// Makes a restored follower mint no key below the `count`-th, since the world that it was copied from may have.
     pub fn skip_keys(&mut self, count: u64) {
         assert!(!self.is_writer(), "a writer logs every change");

@@ -15,7 +15,7 @@ use crate::sim::{EPOCH, Sim, trace};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_backup::{Backup, Restored, Target};
+use zonedb_backup::{Backup, Restored, Target, Verified};
 use zonedb_checker::ShardLog;
 use zonedb_model::backup::{BackupOrder, BackupResponse, Piece, StagedPiece};
 use zonedb_model::log::{Cause, Receipt};
@@ -44,7 +44,8 @@ impl Sim {
     pub fn restore_backup(&mut self, logs: &[ShardLog]) -> Result<Vec<Sim>, String> {
         let store = std::mem::take(&mut self.backup.store);
         let backup = Backup::open(&store).map_err(|why| why.to_string())?;
-        let moments = backup.verify().map_err(|why| format!("the backup is unsound (B1): {why}"))?.moments;
+        let Verified { moments, warnings, .. } =
+            backup.verify().map_err(|why| format!("the backup is unsound (B1): {why}"))?;
         let mut runs = Vec::new();
         for _ in 0..MOMENTS_CHECKED {
             let time = self.dice.pick(&moments);
@@ -53,6 +54,10 @@ impl Sim {
             self.check_moment(&restored, time, logs)
                 .map_err(|why| format!("restored to {time:?}, {why} (B2)"))?;
             check_messages(&restored, logs).map_err(|why| format!("restored to {time:?}, {why} (B1)"))?;
+            // No shard loses a transaction here, so nothing may have needed mending.
+            if let Some(warning) = warnings.iter().chain(&restored.warnings).next() {
+                return Err(format!("the backup is unsound (B1): {warning}"));
+            }
             if runs.len() < MOMENTS_RUN && restored.game_version > 0 {
                 runs.push(self.continue_from(restored, logs));
             }

@@ -68,11 +68,10 @@ impl Access {
 
     /// Tells the cluster's secrets from others. A fingerprint is too short to give its secret away.
     pub fn secret_fingerprints(&self) -> Vec<u32> {
-        let fingerprint = |secret: &String| {
-            let tag = derive_key(secret, "zonedb data folder");
-            u32::from_le_bytes(*tag.as_ref().first_chunk().expect("a tag has 32 bytes"))
-        };
-        self.secrets(&self.secrets_file.current()).iter().map(fingerprint).collect()
+        self.secrets(&self.secrets_file.current())
+            .iter()
+            .map(|it| fingerprint(it, "zonedb data folder"))
+            .collect()
     }
 
     /// Only a server that nobody else can reach may go without secrets.
@@ -96,6 +95,11 @@ impl Access {
 /// Whether a secret is long enough for a server that other machines can reach.
 pub fn is_strong(secret: Option<&str>) -> bool {
     secret.is_some_and(|text| text.len() >= SECRET_BYTES_MIN)
+}
+
+/// Tells a secret from others, and is too short to give it away.
+pub fn fingerprint(secret: &str, purpose: &str) -> u32 {
+    u32::from_le_bytes(*derive_key(secret, purpose).as_ref().first_chunk().expect("a tag has 32 bytes"))
 }
 
 /// A key that is the same wherever the secret is, and of no use for any other purpose.

@@ -52,6 +52,13 @@ impl Monitor {
         self.state().gauges.entry(name).or_insert_with(new).set(value);
     }
 
+    /// Stops serving a gauge whose value is no longer known.
+    pub fn forget_gauge(&self, name: &'static str) {
+        if let Some(gauge) = self.state().gauges.remove(name) {
+            self.registry.unregister(Box::new(gauge)).expect("it was registered");
+        }
+    }
+
     /// Replaces all the series of a gauge that has labels. Each series has a value for each of `labels`.
     pub fn labelled_gauges<const N: usize>(
         &self,

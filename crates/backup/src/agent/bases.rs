@@ -78,13 +78,14 @@ impl Agent {
         }
         let wanted =
             (0..).map(ShardId).zip(&self.catalog.tips).zip(&self.sources).map(|((shard, tip), source)| {
-                Wanted { shard, at_least: tip.map_or(source.committed, |tip| tip.position), failures: 0 }
+                Wanted { shard, at_least: tip.unwrap_or(source.committed).position, failures: 0 }
             });
         let waiting: VecDeque<_> = wanted.collect();
         let (id, shard_count) = (self.next_ticket() as u32, waiting.len() as u16);
         let base = Base { first_segment: self.next_segment, id, shard_count, began: self.wall, bytes: 0 };
         self.new_base = Some(NewBase { base, unstored: waiting.len(), waiting, transfers: Vec::new() });
         self.catalog.log_bytes = 0;
+        self.store_game_again();
     }
 
     /// Makes the requests for snapshots that are due.

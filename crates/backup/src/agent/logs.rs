@@ -2,8 +2,8 @@
 
 use super::{ANSWER_WITHIN, Agent, RETRY_AFTER};
 use std::collections::BTreeMap;
-use zonedb_model::backup::{BackupOrder, LogPage};
-use zonedb_model::{Moment, NodeId, Position, ShardId, rare};
+use zonedb_model::backup::{BackupOrder, LogPage, Tip};
+use zonedb_model::{Moment, NodeId, ShardId, rare};
 
 /// Where one shard is read from.
 #[derive(Default)]
@@ -11,7 +11,7 @@ pub struct Source {
     /// The nodes that had a replica at the last survey, the best first.
     pub holders: Vec<NodeId>,
     /// How far they had committed.
-    pub committed: Position,
+    pub committed: Tip,
     /// How often a node has had nothing to give since the copy was last up to date.
     pub misses: usize,
     /// The shard is not asked for again before this time.
@@ -47,7 +47,7 @@ impl Agent {
         }
         let (mut wanted, mut is_behind, has_room) = (BTreeMap::<_, Vec<_>>::new(), false, self.has_room());
         for ((shard, source), tip) in (0..).map(ShardId).zip(&mut self.sources).zip(&self.catalog.tips) {
-            let Some(tip) = tip.filter(|tip| tip.position < source.committed) else { continue };
+            let Some(tip) = tip.filter(|tip| tip.position < source.committed.position) else { continue };
             let Some(node) = source.holders.get(source.misses % source.holders.len().max(1)) else {
                 continue;
             };
@@ -80,7 +80,7 @@ impl Agent {
             match page {
                 LogPage::Batches { batches, tip } => {
                     source.lost_at.clear();
-                    if tip.position >= source.committed {
+                    if tip.position >= source.committed.position {
                         source.misses = 0;
                     }
                     self.catalog.tips[usize::from(shard.0)] = Some(tip);

@@ -125,13 +125,18 @@ pub struct Agent {
     unstored_bytes: usize,
     /// The catalog of the last segment that is in the store.
     stored: Catalog,
+    /// The newest moment in the store that can be restored.
+    restorable: Option<Timestamp>,
+    /// The points after this time have gone from the store, so the next point ends a gap that began then.
+    lost_since: Option<Timestamp>,
     store_trouble: Option<String>,
 }
 
 impl Agent {
     /// `resumption` must be for the world of `map`. `random` must differ from start to start.
     pub fn new(settings: Settings, map: Map, resumption: Resumption, now: Moment, random: u32) -> Self {
-        let Resumption { next_segment, catalog } = resumption;
+        let Resumption { next_segment, catalog, restorable } = resumption;
+        let lost_since = restorable.filter(|time| catalog.newest.is_some_and(|it| it.time != *time));
         let mut agent = Self {
             settings,
             map,
@@ -154,6 +159,8 @@ impl Agent {
             logs: Vec::new(),
             log_bytes: 0,
             stored: catalog.clone(),
+            restorable,
+            lost_since,
             catalog,
             segments: VecDeque::new(),
             unstored_bytes: 0,
@@ -164,6 +171,10 @@ impl Agent {
         }
         agent.grow_to(agent.map.placements.len().max(agent.catalog.tips.len()));
         agent.store_game();
+        if agent.catalog.bases.is_empty() && agent.catalog.newest.is_some() {
+            // Otherwise the store would seem to need mending for as long as the new base takes.
+            agent.seal(None);
+        }
         agent
     }
 
@@ -204,6 +215,7 @@ impl Agent {
             Object::Game(name, _) => _ = self.games.entry(name.version).and_modify(|it| it.1 |= it.0 == name),
             Object::Segment(_, segment) => {
                 self.stored = segment.catalog.clone();
+                self.restorable = segment.point.as_ref().map(|point| point.time).or(self.restorable);
                 self.segments.pop_front();
                 self.segments.front().cloned().into_iter().for_each(|next| self.hand_to_driver(next));
             }
@@ -242,7 +254,7 @@ impl Agent {
 
     /// How the backup stood at the last poll. Only what is in the store counts.
     pub fn status(&self) -> BackupStatus {
-        let newest = self.stored.newest.map(|landmark| landmark.time);
+        let newest = self.restorable;
         let age = newest.map_or(self.now - self.started, |time| self.wall - time);
         let first_base =
             self.new_base.as_ref().filter(|_| self.catalog.bases.is_empty()).map(NewBase::progress);
@@ -330,6 +342,13 @@ impl Agent {
         }
     }
 
+    /// The game may be far older than any snapshot, and a store may have a rule that expires old objects.
+    fn store_game_again(&mut self) {
+        if let Some(&(name, true)) = self.games.get(&self.map.game_version) {
+            self.upload(Object::Game(name, self.map.game.clone()));
+        }
+    }
+
     fn begin_survey(&mut self) {
         let status = self.settings.location.is_some().then(|| self.status());
         let (ticket, order) = (self.next_ticket(), Order::Backup(BackupOrder::Survey(status)));
@@ -337,12 +356,14 @@ impl Agent {
             self.effects.push(Effect::Send(*node, Message::Order { ticket, order: order.clone() }));
         }
         self.next_survey = self.now + self.settings.interval;
+        let known =
+            |(copied, source): (&Option<Tip>, &Source)| [copied.unwrap_or_default(), source.committed];
         self.survey = Some(OpenSurvey {
             ticket,
             deadline: self.now + SURVEY_WITHIN,
             segment: self.next_segment,
             bases: self.catalog.bases.clone(),
-            copied: self.catalog.tips.iter().map(|tip| tip.unwrap_or_default().position).collect(),
+            known: self.catalog.tips.iter().zip(&self.sources).map(known).collect(),
             answers: BTreeMap::new(),
             has_news: false,
         });
@@ -366,7 +387,12 @@ impl Agent {
         self.ask_for_map(&survey);
         self.ask_for_commands(&survey);
         self.grow_to(findings.len());
-        let positions: Vec<_> = findings.iter().map(|finding| finding.committed).collect();
+        if unconfirmed.is_some_and(|shard| survey.has_lost_shard(shard, &findings)) {
+            self.catalog.tips.pop();
+            self.sources.pop();
+            return self.start_over("the cluster has gone back to before its shared shard".into());
+        }
+        let ends: Vec<_> = findings.iter().map(|finding| finding.committed).collect();
         // Replicas that are cut off from the rest may lack a log that the rest still have.
         for (source, finding) in self.sources.iter_mut().zip(findings).filter(|(_, it)| it.is_confirmed) {
             (source.holders, source.committed) = (finding.holders, finding.committed);
@@ -374,8 +400,10 @@ impl Agent {
         if unconfirmed.is_some() {
             return;
         }
-        if let Some(index) = positions.iter().zip(&survey.copied).position(|(now, copied)| now < copied) {
-            return self.start_over(format!("shard {index} has lost transactions that are in the backup"));
+        let undoes = |now: &Tip, known: &Tip| now.position <= known.position && now != known;
+        let has_gone_back = |(now, known): (_, &[Tip; 2])| known.iter().any(|it| undoes(now, it));
+        if let Some(index) = ends.iter().zip(&survey.known).position(has_gone_back) {
+            return self.start_over(format!("shard {index} has lost transactions that it had committed"));
         }
         self.consider_base();
         if self.has_room() && !survey.bases.is_empty() {
@@ -384,7 +412,7 @@ impl Agent {
             self.confirmed.push_back(Confirmed {
                 time,
                 segment,
-                positions,
+                positions: ends.iter().map(|end| end.position).collect(),
                 bases: survey.bases,
                 game_version,
             });
@@ -417,10 +445,17 @@ impl Agent {
         while let (Some(survey), Some(next)) = (self.confirmed.front(), self.confirmed.get(1)) {
             let mut ends = self.catalog.tips.iter().zip(&next.positions);
             let is_copied = ends.all(|(tip, end)| tip.is_some_and(|tip| tip.position >= *end));
-            // The agent never sees a game that was replaced while it was away, and takes the next in its place.
-            let game = |version| self.games.range(version..).next().map(|(_, it)| *it);
-            let games = (game(survey.game_version), game(next.game_version.max(survey.game_version)));
-            let (true, (Some((first, true)), Some((second, true)))) = (is_copied, games) else { return };
+            let versions = [survey.game_version, next.game_version.max(survey.game_version)];
+            // The agent never sees a game that was replaced while it was away. A point that needs one is dropped, as is one
+            // that could need a game between its two, because a later game in its place would be from after its time.
+            let is_missed =
+                |version| !self.games.contains_key(version) && self.games.range(version..).count() > 0;
+            if versions[1] > versions[0] + 1 || versions.iter().any(is_missed) {
+                self.confirmed.pop_front();
+                continue;
+            }
+            let games = versions.map(|version| self.games.get(&version).copied());
+            let (true, [Some((first, true)), Some((second, true))]) = (is_copied, games) else { return };
             let Confirmed { time, segment, positions, bases, .. } =
                 self.confirmed.pop_front().expect("it is there");
             self.seal(Some(Point { time, surveyed_in: segment, positions, bases, games: [first, second] }));
@@ -441,8 +476,9 @@ impl Agent {
         let reach = self.gap_min();
         let (catalog, time) = (&mut self.catalog, point.time);
         let mut covered = catalog.newest.map_or(Duration::ZERO, |last| last.covered);
-        match catalog.newest {
-            Some(last) if time - last.time > last.reach => {
+        let lost_since = self.lost_since.take();
+        match catalog.newest.map(|last| Landmark { time: lost_since.unwrap_or(last.time), ..last }) {
+            Some(last) if time - last.time > last.reach || lost_since.is_some() => {
                 rare!("backup: a gap was recorded");
                 let (from, to) = (crate::show_time(last.time), crate::show_time(time));
                 tracing::warn!("the backup has a gap: no moment between {from} and {to} can be restored");

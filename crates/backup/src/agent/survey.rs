@@ -6,8 +6,8 @@
 
 use crate::format::Base;
 use std::collections::BTreeMap;
-use zonedb_model::backup::{ReplicaSurvey, Survey};
-use zonedb_model::{Moment, NodeId, Position, ShardId};
+use zonedb_model::backup::{ReplicaSurvey, Survey, Tip};
+use zonedb_model::{Moment, NodeId, ShardId};
 
 /// A survey that is waiting for answers.
 pub struct OpenSurvey {
@@ -17,8 +17,8 @@ pub struct OpenSurvey {
     pub segment: u64,
     /// The bases that were complete by then.
     pub bases: Vec<Base>,
-    /// By shard: how much of the log had been copied by then.
-    pub copied: Vec<Position>,
+    /// By shard: how much of the log had been copied by then, and how much an earlier survey had found.
+    pub known: Vec<[Tip; 2]>,
     pub answers: BTreeMap<NodeId, Survey>,
     /// An answer has come since the answers were last looked at.
     pub has_news: bool,
@@ -30,7 +30,7 @@ pub struct Finding {
     /// The nodes that have a replica: followers first, and the writer last.
     pub holders: Vec<NodeId>,
     /// The furthest that any of them has committed.
-    pub committed: Position,
+    pub committed: Tip,
     /// Nothing beyond `committed` was committed before the survey began.
     pub is_confirmed: bool,
 }
@@ -51,6 +51,15 @@ impl OpenSurvey {
         replicas.into_iter().enumerate().map(|(shard, replicas)| judge(shard, replicas)).collect()
     }
 
+    /// Whether `shard`, which is the first that is not confirmed, is the last one and is known to no node.
+    pub fn has_lost_shard(&self, shard: usize, findings: &[Finding]) -> bool {
+        let on_maps = self.answers.values().map(|answer| answer.shard_count).max();
+        shard > 0
+            && on_maps == Some(shard)
+            && findings.len() == shard + 1
+            && findings[shard].holders.is_empty()
+    }
+
     /// The greatest value that any answer has.
     pub fn greatest(&self, field: impl Fn(&Survey) -> u64) -> u64 {
         self.answers.values().map(field).max().unwrap_or(0)
@@ -68,9 +77,10 @@ fn judge(shard: usize, mut replicas: Vec<(NodeId, &ReplicaSurvey)>) -> Finding {
         let has_majority = |voters: &Vec<NodeId>| voters.iter().filter(follows).count() * 2 > voters.len();
         !writer.quorums.is_empty() && writer.quorums.iter().all(has_majority)
     };
+    let furthest = replicas.iter().map(|(_, replica)| replica).max_by_key(|it| (it.committed, it.term));
     Finding {
         holders: replicas.iter().map(|(node, _)| *node).collect(),
-        committed: replicas.iter().map(|(_, replica)| replica.committed).max().unwrap_or_default(),
+        committed: furthest.map(|it| Tip::new(it.committed, it.stamp)).unwrap_or_default(),
         is_confirmed: replicas.iter().any(|(_, replica)| is_confirmed(replica)),
     }
 }
@@ -78,12 +88,22 @@ fn judge(shard: usize, mut replicas: Vec<(NodeId, &ReplicaSurvey)>) -> Finding {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use zonedb_model::Position;
 
     /// Each replica is given as its node, its term and whether it takes itself for the writer of nodes 1 to 3.
     fn is_confirmed(replicas: &[(u32, u64, bool)]) -> bool {
         let survey = |&(node, term, is_writer): &(u32, u64, bool)| {
             let quorums = Vec::from_iter(is_writer.then(|| [1, 2, 3].map(NodeId).to_vec()));
-            (NodeId(node), ReplicaSurvey { shard: ShardId(0), term, committed: Position(5), quorums })
+            (
+                NodeId(node),
+                ReplicaSurvey {
+                    shard: ShardId(0),
+                    term,
+                    committed: Position(5),
+                    stamp: Default::default(),
+                    quorums,
+                },
+            )
         };
         let surveys: Vec<_> = replicas.iter().map(survey).collect();
         judge(0, surveys.iter().map(|(node, survey)| (*node, survey)).collect()).is_confirmed

@@ -59,6 +59,7 @@ impl Rig {
                     shard: ShardId(0),
                     term: 1,
                     committed: Position(self.committed),
+                    stamp: Stamp(self.committed),
                     quorums,
                 };
                 BackupResponse::Survey(Survey {

@@ -59,8 +59,8 @@ impl Replica {
         let log = self.log();
         let memberships = std::iter::once(log.settled_members()).chain(log.proposed_members());
         let quorums = memberships.filter(|_| self.writer.is_some()).flat_map(quorums).collect();
-        let committed = self.committed_base().position;
-        let survey = ReplicaSurvey { shard: shard.id(), term: self.raft.term, committed, quorums };
+        let Base { position: committed, stamp, .. } = self.committed_base();
+        let survey = ReplicaSurvey { shard: shard.id(), term: self.raft.term, committed, stamp, quorums };
         Some((survey, shard.game_version(), shard.minted()))
     }
 

@@ -7,7 +7,7 @@ mod cursor;
 
 use crate::{Error, Operator, RETRY_AFTER, Result};
 use cursor::{Cursor, Trouble};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -16,7 +16,7 @@ use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest, Outline, RENEW_
 use zonedb_model::log::Batch;
 use zonedb_model::map::Map;
 use zonedb_model::{FastMap, Message, NodeId, Peer, Position, Row, ShardId};
-use zonedb_net::{Config, Event, Net};
+use zonedb_net::{Config, Event, Net, Refusal};
 
 /// A node that answers no renewal for this long is left.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
@@ -51,7 +51,8 @@ pub struct Tail {
 }
 
 impl Tail {
-    /// It fails if a position has been trimmed on every replica, and then it has ended. It is safe to cancel.
+    /// It fails if a position has been trimmed on every replica, or every replica refuses the admin token, and then it
+    /// has ended. It is safe to cancel.
     pub async fn next(&mut self) -> Result<Tailed> {
         loop {
             if let Some(tailed) = self.ready.next() {
@@ -99,6 +100,8 @@ struct Task {
     feeds: BTreeMap<ShardId, Feed>,
     /// Whether any feed may be waiting to open.
     has_closed: bool,
+    /// The nodes that have refused the admin token, and have said nothing since.
+    refusing: BTreeSet<Peer>,
     ready: Vec<Tailed>,
     luck: usize,
 }
@@ -118,6 +121,7 @@ impl Task {
             map: Some(map),
             feeds,
             has_closed: true,
+            refusing: BTreeSet::new(),
             ready: Vec::new(),
             luck: zonedb_net::random() as usize,
         })
@@ -228,7 +232,24 @@ impl Task {
         }
     }
 
+    /// Fails once no replica of some shard takes the admin token.
+    fn note_refusals(&mut self, event: &Event) -> Result<()> {
+        match event {
+            Event::Message(peer, _) => _ = self.refusing.remove(peer),
+            Event::Refused(peer, refusal @ Refusal::AdminToken) => {
+                self.refusing.insert(*peer);
+                let refuses = |node| self.refusing.contains(&Peer::Node(node));
+                if self.feeds.keys().any(|shard| self.map().placement(*shard).nodes().all(refuses)) {
+                    return Err(Error::Refused(*refusal));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     fn on_event(&mut self, event: Event) -> Result<()> {
+        self.note_refusals(&event)?;
         match event {
             Event::Message(_, Message::FeedEvent(event)) => return self.on_feed_event(event),
             Event::Message(_, Message::Map(update)) => {

@@ -101,7 +101,7 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
     fs::create_dir_all(folder).with_context(|| format!("cannot make the folder {}", folder.display()))?;
     let (mut count, mut shared) = (0, Map::new());
     for table in stored().filter(|table| names.is_empty() || names.contains(&table.name)) {
-        let (rows, path) = (&mut rows[usize::from(table.id.0)], folder.join(format!("{}.jsonl", table.name)));
+        let (rows, path) = (&mut rows[usize::from(table.id.0)], folder.join(file_name(table)));
         rows.sort_unstable_by_key(|row| row.id);
         write_table(schema, table, rows, &path)
             .with_context(|| format!("cannot write {}", path.display()))?;
@@ -116,6 +116,15 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
         written.with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(count)
+}
+
+/// A table may be exported under any name, so what a path gives a meaning to is escaped as in a URL.
+fn file_name(table: &Table) -> String {
+    let escape = |char: char| match char {
+        '/' | '\\' | ':' | '%' | '\0'..' ' => format!("%{:02X}", char as u8),
+        plain => plain.into(),
+    };
+    table.name.chars().map(escape).chain([".jsonl".into()]).collect()
 }
 
 /// The row with its key and every column, also those that have their defaults.

@@ -42,7 +42,8 @@ impl Verb {
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Choosing a moment")]
 struct When {
-    /// The last moment that is not after this time, in UTC, such as 2027-01-05T09:30:00Z [default: the newest]
+    /// The last moment that is not after this time, such as 2027-01-05T09:30:00Z. It is in UTC unless it ends in an
+    /// offset such as +02:00 [default: the newest]
     #[arg(long, value_name = "TIME", value_parser = time, requires = "from")]
     at: Option<Timestamp>,
     /// The last moment before this version of the game was published.
@@ -68,9 +69,24 @@ impl When {
     }
 }
 
+/// Reads a time in RFC 3339 form. One without an offset is in UTC.
 fn time(text: &str) -> Result<Timestamp> {
-    let time = humantime::parse_rfc3339_weak(text).context("write it in UTC, like 2027-01-05T09:30:00Z")?;
-    Ok(Timestamp::default() + time.duration_since(UNIX_EPOCH)?)
+    const ADVICE: &str = "write it like 2027-01-05T09:30:00Z or 2027-01-05T11:30:00+02:00";
+    const DATE_BYTES: usize = "2027-01-05T".len();
+    let ends_clock = |(at, char): &(usize, char)| *at >= DATE_BYTES && !matches!(char, '0'..='9' | ':' | '.');
+    let (local, zone) = text.split_at(text.char_indices().find(ends_clock).map_or(text.len(), |(at, _)| at));
+    let local = humantime::parse_rfc3339_weak(local).context(ADVICE)?;
+    let offset = || {
+        let on_first_day = humantime::parse_rfc3339(&format!("1970-01-01T{}:00Z", &zone[1..])).ok()?;
+        on_first_day.duration_since(UNIX_EPOCH).ok().filter(|_| zone.len() == "+02:00".len())
+    };
+    let time = match zone.chars().next() {
+        _ if zone.is_empty() || zone == "Z" => Some(local),
+        Some('+') => offset().map(|offset| local - offset),
+        Some('-') => offset().map(|offset| local + offset),
+        _ => None,
+    };
+    Ok(Timestamp::default() + time.context(ADVICE)?.duration_since(UNIX_EPOCH)?)
 }
 
 /// The publishes and other commands that the backup at `location` has.
@@ -82,4 +98,26 @@ pub async fn stored_commands(location: &str) -> Result<Vec<Command>> {
 /// Runs work that blocks, away from the thread that serves sockets.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work).await.expect("work on a backup does not panic")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_is_read_in_its_own_zone() {
+        let utc = time("2027-01-05T10:45:37.742Z").unwrap();
+        for same in [
+            "2027-01-05T12:45:37.742+02:00",
+            "2027-01-05 05:15:37.742000000-05:30",
+            "2027-01-05 10:45:37.742",
+        ] {
+            assert_eq!(time(same).unwrap(), utc, "{same}");
+        }
+        assert_eq!(time("2027-01-05T12:45:37+02:00").unwrap(), time("2027-01-05T10:45:37Z").unwrap());
+        for zone in ["+02", "+0200", "+2:00", "+24:00", "+02:60", "+02:00Z", "Z+02:00", " CET", "+-2:00", "é"]
+        {
+            assert!(time(&format!("2027-01-05T12:45:37.742{zone}")).is_err(), "{zone}");
+        }
+    }
 }

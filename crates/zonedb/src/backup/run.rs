@@ -2,7 +2,7 @@
 
 use super::driver::Driver;
 use super::{LOCATIONS, blocking, store};
-use crate::access::Access;
+use crate::access::{Access, fingerprint};
 use crate::monitor::Monitor;
 use crate::secrets::Uses;
 use crate::signals::Stop;
@@ -10,10 +10,13 @@ use anyhow::{Context, Result, ensure};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{interval, sleep};
-use zonedb_backup::{Backup, Error, Settings, Store};
+use tokio::sync::watch;
+use tokio::time::{Instant, interval, sleep};
+use zonedb_backup::{Backup, Error, Origin, Settings, Store};
 use zonedb_model::backup::BackupStatus;
+use zonedb_model::map::Map;
 
+const AGE: &str = "backup_age_seconds";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const METRICS_EVERY: Duration = Duration::from_millis(250);
 /// The longest time between two looks at what the store holds.
@@ -91,14 +94,18 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
             "--interval must be from 10 ms to {:?}, which is half of the time for which nodes keep their logs",
             retention / 2
         );
-        let (opened, world) = (store.clone(), map.world.clone());
-        let resume = move || Backup::check_location(&*opened).and_then(|()| Backup::resume(&*opened, &world));
+        let (opened, world, origin) = (store.clone(), map.world.clone(), origin(&args.access, &map));
+        let resume = move || {
+            Backup::check_location(&*opened)?;
+            let from = Backup::resume(&*opened, &world)?;
+            Backup::open(&*opened)?.claim(&origin).map(|()| from)
+        };
         let resumed = while_waiting(monitor, "opening the store", blocking(resume));
         let ended = match resumed.await {
             Ok(from) => {
                 tracing::info!(cluster = %map.world.history, "backing up to {}", args.to);
                 let driver = Driver::new(&args.access, store.clone(), settings.clone(), map, from);
-                drive(driver, store.clone(), args.keep, monitor).await
+                drive(driver, store.clone(), args, monitor).await
             }
             Err(error) => Err(error),
         };
@@ -108,6 +115,7 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
                 tracing::warn!("{error}: standing by until it stops");
                 let span = STANDBY_INTERVALS * args.interval.max(RETRY_AFTER);
                 while_waiting(monitor, "standing by for another agent", stand_by(&store, span)).await;
+                continue;
             }
             Err(error @ Error::Store(_)) => tracing::warn!("{error}"),
             Err(error) => return Err(error).with_context(|| format!("cannot back up to {}", args.to)),
@@ -116,8 +124,20 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
     }
 }
 
-/// Keeps the process healthy, and not ready, until `work` is done.
+fn origin(access: &Access, map: &Map) -> Origin {
+    // A cluster without a token takes the empty one.
+    let tokens = Some(access.admin_tokens()).filter(|it| !it.is_empty()).unwrap_or(vec![String::new()]);
+    let purpose = format!("zonedb backup of {}", map.world.history);
+    Origin {
+        tokens: tokens.iter().map(|token| fingerprint(token, &purpose)).collect(),
+        seeds: access.join.iter().cloned().collect(),
+        nodes: map.nodes.values().map(|member| member.address.clone()).collect(),
+    }
+}
+
+/// Keeps the process healthy, and not ready, until `work` is done. It does not know the backup's age meanwhile.
 async fn while_waiting<T>(monitor: &Monitor, why: &'static str, work: impl Future<Output = T>) -> T {
+    monitor.forget_gauge(AGE);
     let (mut work, mut ticks) = (std::pin::pin!(work), interval(METRICS_EVERY));
     loop {
         tokio::select! {
@@ -129,14 +149,16 @@ async fn while_waiting<T>(monitor: &Monitor, why: &'static str, work: impl Futur
 
 /// Returns once the backup has not grown for `span`.
 async fn stand_by(store: &Arc<dyn Store>, span: Duration) {
-    let mut before = None;
+    let (mut before, mut since) = (None, Instant::now());
     loop {
         let store = store.clone();
         let last = blocking(move || Backup::open(&*store).ok()?.last_segment()).await;
-        if before.replace(last) == Some(last) {
+        if before.replace(last) != Some(last) {
+            since = Instant::now();
+        } else if since.elapsed() >= span {
             return;
         }
-        sleep(span).await;
+        sleep(span / STANDBY_INTERVALS).await;
     }
 }
 
@@ -144,26 +166,32 @@ async fn stand_by(store: &Arc<dyn Store>, span: Duration) {
 async fn drive(
     mut driver: Driver,
     store: Arc<dyn Store>,
-    keep: Duration,
+    args: &Args,
     monitor: &Monitor,
 ) -> Result<(), Error> {
-    let (mut upkeep, mut ticks) = (std::pin::pin!(keep_tidy(store, keep)), interval(METRICS_EVERY));
+    let (origins, latest) = watch::channel(origin(&args.access, driver.agent.map()));
+    let (mut upkeep, mut ticks) =
+        (std::pin::pin!(keep_tidy(store, args.keep, latest)), interval(METRICS_EVERY));
     loop {
         tokio::select! {
             result = driver.turn() => result?,
             () = &mut upkeep => return Ok(()),
-            _ = ticks.tick() => publish_own(monitor, &driver),
+            _ = ticks.tick() => {
+                origins.send_replace(origin(&args.access, driver.agent.map()));
+                publish_own(monitor, &driver);
+            }
         }
     }
 }
 
-/// Deletes what expires, for as long as the newest base is in the store.
-async fn keep_tidy(store: Arc<dyn Store>, keep: Duration) {
+/// Deletes what expires, and keeps the backup's origin up to date, for as long as the newest base is in the store.
+async fn keep_tidy(store: Arc<dyn Store>, keep: Duration, origins: watch::Receiver<Origin>) {
     loop {
         sleep((keep / 4).clamp(RETRY_AFTER, UPKEEP_EVERY)).await;
-        let store = store.clone();
+        let (store, origin) = (store.clone(), origins.borrow().clone());
         let tidy = move || {
             let mut backup = Backup::open(&*store)?;
+            backup.claim(&origin)?;
             backup.prune(keep)?;
             backup.can_be_continued()
         };
@@ -192,10 +220,42 @@ fn publish_own(monitor: &Monitor, driver: &Driver) {
 /// The metrics that the agent and every node have.
 pub fn publish_status(monitor: &Monitor, status: &BackupStatus) {
     let help = "How old the newest moment is that the backup can restore";
-    monitor.gauge("backup_age_seconds", help, status.age.as_secs_f64());
+    monitor.gauge(AGE, help, status.age.as_secs_f64());
     monitor.counter(
         "backup_gaps_total",
         "Periods that the backup cannot restore, since it began",
         status.gap_count,
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_backup::MemoryStore;
+    use zonedb_model::map::World;
+    use zonedb_model::{Grid, HistoryId};
+
+    #[tokio::test(start_paused = true)]
+    async fn an_agent_stands_by_for_about_five_seconds_whenever_the_other_stops() {
+        for segments in 1..10 {
+            let store: Arc<dyn Store> = Arc::new(MemoryStore::default());
+            let grid = Grid { columns: 1, rows: 1, zone_mm: 1000 };
+            let world = World { history: HistoryId(1), grid, replicas: 1, retention: Duration::ZERO };
+            Backup::resume(&*store, &world).unwrap();
+            let other = async {
+                sleep(RETRY_AFTER / 10).await;
+                for number in 0..segments {
+                    sleep(RETRY_AFTER).await;
+                    store.put(&format!("log/000000000/{number:012}"), Default::default()).unwrap();
+                }
+                Instant::now()
+            };
+            let (stopped, ()) = tokio::join!(other, stand_by(&store, 4 * RETRY_AFTER));
+            assert!(
+                (4 * RETRY_AFTER..=5 * RETRY_AFTER).contains(&stopped.elapsed()),
+                "{:?}",
+                stopped.elapsed()
+            );
+        }
+    }
 }

@@ -21,18 +21,20 @@ pub async fn run(args: Args) -> Result<()> {
     let store = store::open(&args.from, false)?;
     let verify = move || Backup::open(&*store).and_then(|backup| Ok((backup.cluster(), backup.verify()?)));
     let (cluster, verified) = blocking(verify).await?;
+    verified.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     println!("{}", if args.json { as_json(cluster, &verified) } else { as_text(cluster, &verified) });
     Ok(())
 }
 
-fn as_json(cluster: HistoryId, Verified { moments, gaps, rows }: &Verified) -> String {
+fn as_json(cluster: HistoryId, Verified { moments, gaps, rows, warnings }: &Verified) -> String {
     let moments: Vec<_> = moments.iter().copied().map(show_time).collect();
     let gaps: Vec<_> =
         gaps.iter().map(|gap| json!({ "from": show_time(gap.from), "to": show_time(gap.to) })).collect();
-    json!({ "cluster": cluster, "moments": moments, "gaps": gaps, "rows": rows }).to_string()
+    json!({ "cluster": cluster, "moments": moments, "gaps": gaps, "rows": rows, "warnings": warnings })
+        .to_string()
 }
 
-fn as_text(cluster: HistoryId, Verified { moments, gaps, rows }: &Verified) -> String {
+fn as_text(cluster: HistoryId, Verified { moments, gaps, rows, .. }: &Verified) -> String {
     let [oldest, newest] = [0, moments.len() - 1].map(|index| show_time(moments[index]));
     let gaps =
         gaps.iter().map(|gap| format!("\nGAP: from {} to {}.", show_time(gap.from), show_time(gap.to)));

@@ -80,7 +80,7 @@ impl Settings {
         settings.call.url = format!("ws://{}/", settings.gateways[0]);
         settings.subscribe = settings.call.clone();
         settings.save(&path).with_context(|| format!("cannot write {}", path.display()))?;
-        fs::write(data.join(".gitignore"), "*\n")?;
+        ignore_in_git(data)?;
         Ok(settings)
     }
 
@@ -129,4 +129,26 @@ fn loopback(port: u16) -> SocketAddr {
 
 fn is_free(port: u16) -> bool {
     TcpListener::bind(loopback(port)).is_ok()
+}
+
+/// A folder that has a `.gitignore` may be a project's own.
+fn ignore_in_git(data: &Path) -> std::io::Result<()> {
+    let path = data.join(".gitignore");
+    if path.exists() { Ok(()) } else { fs::write(path, "*\n") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_keeps_its_own_list_of_ignored_files() {
+        let folder = tempfile::tempdir().unwrap();
+        let ignored = folder.path().join(".gitignore");
+        ignore_in_git(folder.path()).unwrap();
+        assert_eq!(fs::read_to_string(&ignored).unwrap(), "*\n");
+        fs::write(&ignored, "node_modules\n").unwrap();
+        ignore_in_git(folder.path()).unwrap();
+        assert_eq!(fs::read_to_string(&ignored).unwrap(), "node_modules\n");
+    }
 }

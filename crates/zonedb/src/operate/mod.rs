@@ -14,6 +14,8 @@ mod status_backup;
 pub mod stop_waiting;
 
 use crate::access::Access;
+use crate::monitor::Monitor;
+use crate::secrets::Uses;
 use anyhow::{Result, bail, ensure};
 use std::time::Duration;
 use tokio::time::timeout;
@@ -35,6 +37,8 @@ pub(crate) fn operator(access: &Access) -> Result<Operator> {
 /// An operator that has found the cluster. It says so if that is taking a while.
 pub(crate) async fn reach(access: &Access) -> Result<Operator> {
     let operator = operator(access)?;
+    // A command may run for longer than a rotation takes.
+    access.secrets_file.follow(Monitor::default(), Uses::ClusterSecrets, |_| Ok(()))?;
     let mut search = Box::pin(operator.map());
     match timeout(SAY_AFTER, &mut search).await {
         Ok(found) => found?,

@@ -266,3 +266,31 @@ async fn a_mistake_that_only_gateways_refuse_can_be_taken_out_of_a_shared_file_a
     rotation.secrets.clear();
     rotation.switch_over(&[("admin-token", &[NEW_ADMIN_TOKEN, ADMIN_TOKEN])]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_followed_takes_up_a_new_admin_token_or_ends_with_an_error() {
+    let mut rotation = Rotation::start().await;
+    rotation.switch_over(&[("admin-token", &[ADMIN_TOKEN])]).await;
+    let file = rotation.file_of(&rotation.cluster.nodes[0]);
+    let [mut following, mut stale] = ["following", "stale"].map(|name| {
+        let mut log = Process::new("log", name.into(), rotation.cluster.folder());
+        log.args = ["log", "--follow"].map(String::from).into();
+        log.set("--join", rotation.cluster.join());
+        log.set("--admin-token", ADMIN_TOKEN);
+        log
+    });
+    following.set("--secrets-file", file.display());
+    let at = rotation.cluster.centre(zonedb_model::ShardId(0));
+    rotation.cluster.load_players([(Key(777_001), at)]).await;
+    for log in [&mut following, &mut stale] {
+        log.start();
+        log.wait_for_log("777001").await;
+    }
+    rotation.switch_over(&[("admin-token", &[NEW_ADMIN_TOKEN, ADMIN_TOKEN])]).await;
+    following.wait_for_log("using new secrets").await;
+    rotation.cluster.operator = Operator::new(rotation.seeds(), NEW_ADMIN_TOKEN);
+    rotation.switch_over(&[("admin-token", &[NEW_ADMIN_TOKEN])]).await;
+    rotation.cluster.load_players([(Key(777_002), at)]).await;
+    following.wait_for_log("777002").await;
+    assert!(!stale.wait().await.success());
+}

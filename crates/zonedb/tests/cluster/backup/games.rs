@@ -131,3 +131,17 @@ async fn shared_tables_that_were_added_during_the_backup_are_restored_and_export
     stdout(new.cli(&["share", "past/shared-tables.json"]).await);
     quotes(&new, 3, 5.0).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_name_of_a_table_makes_an_export_write_outside_its_folder() {
+    let source = r#"
+import { t, table } from "zonedb";
+const [up, escaped] = [table({ id: t.key() }), table({ id: t.key() })];
+export { up as "../outside", escaped as "..%2Foutside" };
+"#;
+    let game = Some(zonedb_script::compile(&Sources::single(source), None).unwrap());
+    let cluster = Cluster::start(Shape { game, gateways: 0, ..Shape::default() }).await;
+    stdout(cluster.cli(&["export", "out"]).await);
+    assert!(!cluster.folder().join("outside.jsonl").exists());
+    assert_eq!(std::fs::read_dir(cluster.folder().join("out")).unwrap().count(), 2);
+}

@@ -94,7 +94,10 @@ impl Store {
     }
 
     async fn verify(&self) -> Json {
-        serde_json::from_str(&stdout(self.cli(None, &["backup", "verify", "--json"]).await)).unwrap()
+        let verified = stdout(self.cli(None, &["backup", "verify", "--json"]).await);
+        let verified: Json = serde_json::from_str(&verified).unwrap();
+        assert_eq!(verified["warnings"], serde_json::json!([]));
+        verified
     }
 
     /// A new cluster, with what `zonedb restore` printed.

@@ -1,7 +1,7 @@
 //! A backup through its own troubles, and the restores that must be refused.
 
 use super::{Store, backed_up_past, now, parse_time, stderr_of_failure, stdout};
-use crate::harness::{Cluster, Crowd, GOLD, Shape, Tally, eventually, send_signal, take_turn};
+use crate::harness::{Cluster, Crowd, GOLD, Process, Shape, Tally, eventually, send_signal, take_turn};
 use nix::sys::signal::Signal;
 use std::path::Path;
 use std::time::Duration;
@@ -182,4 +182,49 @@ async fn a_backup_is_not_begun_among_other_files() {
     std::fs::remove_file(folder.join("index.html")).unwrap();
     agent.start();
     backed_up_past(&cluster, now()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_that_stands_by_serves_no_age() {
+    let (cluster, store) =
+        (Cluster::start(Shape { gateways: 0, ..Shape::default() }).await, Store::in_folder());
+    let mut agents = [(); 2].map(|()| store.agent(&cluster));
+    agents[0].start();
+    eventually("the metric", async || agents[0].metric("backup_age_seconds").await).await;
+    agents[0].pause();
+    agents[1].start();
+    backed_up_past(&cluster, now()).await;
+    agents[0].resume();
+    let has_none = async |agent: &Process| {
+        let (_, why) = agent.get("/ready").await?;
+        (why.contains("standing by") && agent.metric("backup_age_seconds").await.is_none()).then_some(())
+    };
+    eventually("an agent to stand by", async || has_none(&agents[0]).await.or(has_none(&agents[1]).await))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_agent_of_a_copy_of_the_world_is_refused_the_backup_of_the_original() {
+    const TOKEN: &str = "the admin token of the copy";
+    let _turn = take_turn().await;
+    let shape = || Shape { gateways: 0, ..Shape::default() };
+    let (mut live, store) = (Cluster::start_out_of_turn(shape()).await, Store::in_folder());
+    let mut agent = store.agent(&live);
+    agent.start();
+    backed_up_past(&live, now()).await;
+    agent.kill();
+
+    let mut copy = Cluster::unfounded(shape());
+    live.nodes.iter_mut().chain(&mut copy.nodes).for_each(Process::kill);
+    for (original, node) in live.nodes.iter().zip(&mut copy.nodes) {
+        node.data.clone_from(&original.data);
+        node.set("--data", original.data.display());
+        node.set("--admin-token", TOKEN);
+        node.start();
+    }
+    let mut stranger = store.agent(&copy);
+    stranger.set("--admin-token", TOKEN);
+    stranger.start();
+    stranger.wait_for_log("seems to be a copy").await;
+    assert!(!stranger.wait().await.success());
 }

@@ -1,0 +1,242 @@
+//! The agent's status, a verification and a restore agree on which moments can be restored, whatever has happened.
+
+mod rig;
+
+use rig::{GRID, Rig, SECOND, key_at, keys};
+use zonedb_backup::{Error, Origin, Restored, Target};
+use zonedb_model::{ShardId, Timestamp};
+use zonedb_shard::Shard;
+
+/// Restores every moment that a verification lists. The newest is recent, and is the one that the status names.
+fn check(rig: &Rig) -> Restored {
+    let moments = rig.backup().verify().unwrap().moments;
+    for time in &moments {
+        assert_eq!(rig.restore(Target::At(*time)).unwrap().time, *time);
+    }
+    let (status, latest) = (rig.agent.status(), rig.restore(Target::Latest).unwrap());
+    assert!(status.is_current(), "{status:?}");
+    assert_eq!((status.newest, moments.last()), (Some(latest.time), Some(&latest.time)));
+    latest
+}
+
+fn before(time: Timestamp, by: std::time::Duration) -> Timestamp {
+    Timestamp(time.0 - by.as_micros() as u64)
+}
+
+fn refusal(rig: &Rig, target: Target) -> String {
+    match rig.restore(target) {
+        Ok(restored) => panic!("{target:?} gave {:?}", restored.time),
+        Err(error) => error.to_string(),
+    }
+}
+
+#[test]
+fn a_world_in_which_a_zone_has_forgotten_what_it_took_is_restored_with_a_warning_and_works() {
+    let mut rig = Rig::new();
+    let (kept, lost, later) = (key_at(0, 0), key_at(0, 1), key_at(0, 2));
+    for key in [kept, lost] {
+        rig.plant(key, 1);
+        rig.carry(0, 1);
+        rig.run(2);
+    }
+    assert!(check(&rig).warnings.is_empty());
+    rig.go_back(1, 1);
+    rig.run(20);
+    rig.backup().prune(8 * SECOND).unwrap();
+    let restored = check(&rig);
+    assert_eq!(keys(&restored), [kept]);
+    assert!(restored.warnings[0].contains("shard 1 had lost"), "{:?}", restored.warnings);
+
+    // The queue moves again, and the key of the lost row is free.
+    let mut rig = Rig::of(restored.shards);
+    for key in [lost, later] {
+        rig.plant(key, 1);
+        rig.carry(0, 1);
+    }
+    rig.run(3);
+    let restored = check(&rig);
+    assert_eq!((keys(&restored), restored.warnings), (vec![kept, lost, later], vec![]));
+    assert_eq!(restored.shards[1].image().rows().count(), 3);
+}
+
+#[test]
+fn a_row_that_was_doubled_because_a_zone_forgot_sending_it_is_restored_once() {
+    let mut rig = Rig::new();
+    let (doubled, later) = (key_at(0, 0), key_at(0, 1));
+    rig.plant(doubled, 1);
+    rig.carry(0, 1);
+    rig.run(2);
+    rig.go_back(0, 0);
+    rig.plant(doubled, 0);
+    rig.run(8);
+    let restored = check(&rig);
+    assert_eq!(keys(&restored), [doubled]);
+
+    let mut rig = Rig::of(restored.shards);
+    for key in [doubled, later] {
+        rig.plant(key, 1);
+        rig.carry(0, 1);
+    }
+    rig.run(3);
+    let restored = check(&rig);
+    assert_eq!((keys(&restored), restored.warnings), (vec![doubled, later], vec![]));
+}
+
+#[test]
+fn the_retention_keeps_old_moments_while_the_later_ones_cannot_be_restored() {
+    for folder in ["bases", "games"] {
+        let mut rig = Rig::new();
+        rig.publish();
+        rig.run(30);
+        // All but the oldest are damaged, and still listed.
+        let names = rig.names(folder);
+        let mut objects = rig.store.objects();
+        let damaged = objects.iter_mut().filter(|(name, _)| names[1..].iter().any(|it| name.starts_with(it)));
+        damaged.for_each(|(_, object)| object.truncate(30));
+        drop(objects);
+        rig.backup().prune(3 * SECOND).unwrap();
+        let Err(Error::Refused { newest, .. }) = rig.restore(Target::Latest) else { panic!("{folder}") };
+        assert!(newest.is_some(), "{folder}");
+    }
+}
+
+#[test]
+fn a_game_that_the_store_has_lost_is_noticed_and_comes_back_with_the_next_snapshots() {
+    let mut rig = Rig::new();
+    rig.lose("games");
+    assert!(!rig.backup().can_be_continued().unwrap());
+    rig.run(6);
+    assert!(rig.backup().can_be_continued().unwrap());
+    check(&rig);
+}
+
+#[test]
+fn moments_whose_segments_the_store_has_lost_become_a_gap() {
+    let mut rig = Rig::new();
+    let (early, reached) = (rig.names("log/000000000").len(), rig.agent.status().newest.unwrap());
+    rig.settings.snapshot_every = 3600 * SECOND;
+    rig.restart(0);
+    rig.run(30);
+    rig.lose(&rig.names("log/000000000")[early]);
+    rig.restart(0);
+    assert_eq!(rig.agent.status().newest, Some(reached));
+    rig.run(4);
+    let status = rig.agent.status();
+    assert_eq!(status.newest, Some(rig.restore(Target::Latest).unwrap().time));
+    assert_eq!(Vec::from_iter(status.gaps.iter().map(|gap| gap.from)), [reached]);
+}
+
+#[test]
+fn a_restore_does_not_step_over_missing_segments() {
+    let mut rig = Rig::new();
+    let (early, reached) = (rig.names("log/000000000").len(), rig.agent.status().newest.unwrap());
+    rig.plant(key_at(0, 0), 0);
+    rig.run(14);
+    rig.publish();
+    rig.run(3);
+    let lost = rig.names("log/000000000").split_off(early);
+    rig.run(12);
+    assert_eq!(keys(&rig.restore(Target::BeforeGame(2)).unwrap()), [key_at(0, 0)]);
+    lost.iter().for_each(|name| rig.lose(name));
+    for target in [Target::BeforeGame(2), Target::At(reached + 5 * SECOND)] {
+        let why = refusal(&rig, target);
+        assert!(why.contains(&format!("`{}` is missing", lost[0])), "{why}");
+        assert!(why.contains(&zonedb_backup::show_time(reached)), "{why}");
+    }
+    assert_eq!(rig.restore(Target::At(reached)).unwrap().time, reached);
+}
+
+#[test]
+fn a_restore_to_before_a_publish_that_was_made_in_a_gap_says_so() {
+    let mut rig = Rig::new();
+    rig.publish();
+    rig.restart(600);
+    rig.run(4);
+    assert!(rig.restore(Target::BeforeGame(2)).unwrap().warnings[0].contains("gap"));
+}
+
+#[test]
+fn an_idle_shard_that_has_gone_back_and_grown_to_the_same_position_is_noticed() {
+    let mut rig = Rig::new();
+    rig.plant(key_at(0, 0), 0);
+    rig.run(3);
+    rig.go_back(0, 0);
+    rig.plant(key_at(0, 1), 0);
+    rig.run(12);
+    assert_eq!(keys(&check(&rig)), [key_at(0, 1)]);
+    let since = before(rig.wall, 11 * SECOND);
+    for time in rig.backup().verify().unwrap().moments.into_iter().filter(|time| *time > since) {
+        assert_eq!(keys(&rig.restore(Target::At(time)).unwrap()), [key_at(0, 1)]);
+    }
+}
+
+#[test]
+fn no_moment_has_a_game_that_was_published_after_it() {
+    let mut rig = Rig::new();
+    let (mut published, end) = (vec![Timestamp(0)], rig.now + 2 * SECOND);
+    // One is published in every step, so one comes between each survey and the agent's request for the map.
+    while rig.now < end {
+        rig.publish();
+        published.push(rig.wall);
+        rig.plant(key_at(0, published.len()), 0);
+        rig.step();
+    }
+    rig.run(4);
+    check(&rig);
+    for time in rig.backup().verify().unwrap().moments {
+        let restored = rig.restore(Target::At(time)).unwrap();
+        // Each version was followed by one row.
+        assert_eq!(restored.game_version, 1 + keys(&restored).len() as u64);
+    }
+}
+
+#[test]
+fn the_backup_goes_on_when_the_cluster_has_gone_back_to_before_its_shared_shard() {
+    let mut rig = Rig::of((0..3).map(|id| Shard::new(ShardId(id), GRID)).collect());
+    rig.shards.pop();
+    rig.map.placements.pop();
+    rig.run(15);
+    assert_eq!(check(&rig).shards.len(), 2);
+}
+
+#[test]
+fn every_moment_is_found_although_the_clock_was_wrong_for_a_time() {
+    for seconds in [3, 3600] {
+        let mut rig = Rig::new();
+        rig.run(20);
+        rig.wall = rig.wall + seconds * SECOND + SECOND / 2;
+        rig.run(10);
+        rig.wall = before(rig.wall, seconds * SECOND + SECOND / 4);
+        rig.run(10);
+        rig.wall = before(rig.wall, 17 * SECOND + SECOND / 8);
+        rig.run(5);
+        check(&rig);
+    }
+}
+
+#[test]
+fn a_gap_is_listed_although_the_interval_has_changed() {
+    let mut rig = Rig::new();
+    (rig.settings.interval, rig.settings.snapshot_every) = (8 * SECOND, 3600 * SECOND);
+    rig.restart(14);
+    rig.run(30);
+    let gaps = rig.backup().verify().unwrap().gaps;
+    assert_eq!((gaps.len(), &gaps), (1, &rig.agent.status().gaps));
+    assert!(refusal(&rig, Target::At(before(gaps[0].to, SECOND))).contains("in a gap"));
+}
+
+#[test]
+fn a_copy_of_the_world_cannot_claim_its_backup_and_the_world_itself_can_through_any_single_change() {
+    let origin = |token, seed: &str, node: &str| Origin {
+        tokens: [token].into(),
+        seeds: [seed.into()].into(),
+        nodes: [node.into()].into(),
+    };
+    let rig = Rig::new();
+    let claim = |origin| rig.backup().claim(&origin).is_ok();
+    assert!(claim(origin(1, "localhost", "live")));
+    assert!(!claim(origin(2, "staging", "staging")));
+    assert!(!claim(origin(2, "staging", "live")), "the copy has not yet changed its map");
+    assert!(!claim(origin(2, "localhost", "staging")));
+    assert!(claim(origin(3, "live", "live")) && claim(origin(3, "moved", "moved")));
+}

@@ -1,0 +1,245 @@
+//! An agent and a store in memory, with real shards on one scripted node. The test carries the envelopes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_backup::{Agent, Backup, Effect, Error, MemoryStore, Restored, Settings, Store, Target};
+use zonedb_model::backup::{
+    BackupOrder, BackupResponse, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, Tip,
+};
+use zonedb_model::log::Batch;
+use zonedb_model::logic::{Entry, Host, Logic};
+use zonedb_model::map::{Holds, Map, MapUpdate, Member, Placement, World};
+use zonedb_model::operator::{Order, Response};
+use zonedb_model::request::{Ask, Load, NewRow, Request};
+use zonedb_model::schema::{Field, Game, Schema, Table, Type};
+use zonedb_model::{
+    Cells, ColumnId, Grid, HistoryId, Key, Message, Moment, NodeId, Peer, Point, ReplicaId, Seq, ShardId,
+    TableId, Timestamp, Value, codec,
+};
+use zonedb_shard::{Context, Limits, Shard};
+
+pub const GRID: Grid = Grid { columns: 2, rows: 1, zone_mm: 1000 };
+pub const SECOND: Duration = Duration::from_secs(1);
+const NODE: NodeId = NodeId(1);
+const STEP: Duration = Duration::from_millis(10);
+
+struct NoLogic;
+
+impl Logic for NoLogic {
+    fn run(&mut self, _: Entry, _: &Cells, _: &mut dyn Host) -> Result<Value, String> {
+        unreachable!("the game has no functions")
+    }
+}
+
+fn schema() -> Schema {
+    let kind = Type::Place { position: true, owner: None };
+    let columns =
+        vec![Field { id: ColumnId::PLACE, name: "at".into(), kind, optional: false, default: None }];
+    let table =
+        Table { id: TableId(0), name: "tree".into(), key_name: "id".into(), columns, indexes: vec![] };
+    Schema { tables: vec![table], ..Schema::default() }
+}
+
+/// The `n`-th key whose home is `zone`.
+pub fn key_at(zone: u16, n: usize) -> Key {
+    (1..).map(Key).filter(|key| GRID.home(*key) == ShardId(zone)).nth(n).unwrap()
+}
+
+pub fn keys(restored: &Restored) -> Vec<Key> {
+    let mut keys: Vec<_> = Shard::rows_at_cut(&restored.shards).map(|row| row.id.key()).collect();
+    keys.sort_unstable();
+    keys
+}
+
+pub struct Rig {
+    pub agent: Agent,
+    pub store: MemoryStore,
+    pub map: Map,
+    pub settings: Settings,
+    pub now: Moment,
+    pub wall: Timestamp,
+    /// The writers, each with its whole log.
+    pub shards: Vec<(Shard, Vec<Batch>)>,
+}
+
+impl Rig {
+    /// It returns once there are some restore points. It takes snapshots every five seconds.
+    pub fn new() -> Self {
+        Self::of(GRID.shards().map(|id| Shard::new(id, GRID)).collect())
+    }
+
+    pub fn of(shards: Vec<Shard>) -> Self {
+        let world = World { history: HistoryId(1), grid: GRID, replicas: 1, retention: 60 * SECOND };
+        let placement =
+            Placement { replicas: Vec::new(), leaving: Vec::new(), newest: ReplicaId(1), writer: NODE };
+        let map = Map {
+            version: 1,
+            world,
+            nodes: [(NODE, Member::new("", "", Holds::Both))].into(),
+            gateways: BTreeMap::new(),
+            directory: placement.clone(),
+            placements: vec![placement; shards.len()],
+            regions: BTreeMap::new(),
+            game_version: 1,
+            game: Game { schema: schema(), ..Game::default() }.into(),
+        };
+        let (store, now) = (MemoryStore::default(), Moment(0));
+        let settings = Settings { snapshot_every: 5 * SECOND, ..Settings::default() };
+        let resumption = Backup::resume(&store, &map.world).unwrap();
+        let agent = Agent::new(settings.clone(), map.clone(), resumption, now, 0);
+        let shards = shards.into_iter().map(|shard| (shard, Vec::new())).collect();
+        let mut rig = Self { agent, store, map, settings, now, wall: Timestamp(1 << 50), shards };
+        rig.shards.iter_mut().for_each(|(shard, _)| shard.lead(Limits::default(), 0));
+        rig.run(4);
+        rig
+    }
+
+    /// The agent is away for so many seconds.
+    pub fn restart(&mut self, seconds: u32) {
+        (self.now, self.wall) = (self.now + seconds * SECOND, self.wall + seconds * SECOND);
+        let resumption = Backup::resume(&self.store, &self.map.world).unwrap();
+        self.agent =
+            Agent::new(self.settings.clone(), self.map.clone(), resumption, self.now, self.now.0 as u32);
+    }
+
+    pub fn backup(&self) -> Backup<'_> {
+        Backup::open(&self.store).unwrap()
+    }
+
+    pub fn restore(&self, target: Target) -> Result<Restored, Error> {
+        self.backup().restore(target)
+    }
+
+    /// Deletes the objects whose names begin so.
+    pub fn lose(&self, prefix: &str) {
+        self.store.objects().retain(|name, _| !name.starts_with(prefix));
+    }
+
+    pub fn names(&self, folder: &str) -> Vec<String> {
+        self.store.list(folder).unwrap()
+    }
+
+    pub fn publish(&mut self) {
+        (self.map.version, self.map.game_version) = (self.map.version + 1, self.map.game_version + 1);
+    }
+
+    fn lend(&mut self, zone: u16, input: impl FnOnce(&mut Shard, &mut Context)) {
+        self.wall = self.wall + Duration::from_micros(10);
+        let (schema, game_version) = (&self.map.game.schema, self.map.game_version);
+        let (shard, log) = &mut self.shards[usize::from(zone)];
+        input(
+            shard,
+            &mut Context { wall: self.wall, game_version, schema, logic: &mut NoLogic, shared: None },
+        );
+        while let Some(batch) = shard.seal() {
+            shard.commit(batch.last());
+            log.push(batch);
+        }
+    }
+
+    /// Creates a row in its key's home, from where it sets out for `zone`.
+    pub fn plant(&mut self, key: Key, zone: u16) {
+        let cells = Cells::numbered([Value::Point(Point { x: i32::from(zone) * 1000, y: 0 })]);
+        let id = self.wall.0 + self.shards[usize::from(GRID.home(key).0)].0.position().0;
+        let load = Load { id, rows: vec![NewRow { table: TableId(0), key: Some(key), cells }] };
+        let request = Request { ticket: 0, shard: GRID.home(key), awaiting: None, ask: Ask::Load(load) };
+        self.lend(request.shard.0, |shard, context| _ = shard.request(context, &request));
+    }
+
+    /// Carries the envelopes from one zone to the other, and the acknowledgement back.
+    pub fn carry(&mut self, from: u16, to: u16) {
+        let envelopes = self.shards[usize::from(from)].0.envelopes(ShardId(to), Seq(0));
+        for envelope in envelopes.cloned().collect::<Vec<_>>() {
+            self.lend(to, |shard, context| _ = shard.receive(context, &envelope, 0));
+        }
+        if let Some(ack) = self.shards[usize::from(to)].0.ack(ShardId(from)) {
+            self.lend(from, |shard, context| shard.acknowledge(context.wall, ack));
+        }
+    }
+
+    /// The zone loses all but its first `batches`.
+    pub fn go_back(&mut self, zone: u16, batches: usize) {
+        let (shard, log) = &mut self.shards[usize::from(zone)];
+        log.truncate(batches);
+        *shard = Shard::new(ShardId(zone), GRID);
+        log.iter().for_each(|batch| shard.apply(batch).unwrap());
+        shard.lead(Limits::default(), 0);
+    }
+
+    pub fn run(&mut self, seconds: u32) {
+        let end = self.now + seconds * SECOND;
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    /// The agent's requests are answered at once, and it looks at the answers in the next step.
+    pub fn step(&mut self) {
+        (self.now, self.wall) = (self.now + STEP, self.wall + STEP);
+        self.agent.poll(self.now, self.wall);
+        for effect in self.agent.effects().collect::<Vec<_>>() {
+            match effect {
+                Effect::Send(node, message) => {
+                    let answer = self.answer(message);
+                    self.agent.on_message(self.now, Peer::Node(node), answer);
+                }
+                Effect::Upload(upload) => {
+                    upload.store(&self.store).unwrap();
+                    self.agent.on_uploaded(upload);
+                }
+            }
+        }
+    }
+
+    fn answer(&self, message: Message) -> Message {
+        let Message::Order { ticket, order: Order::Backup(order) } = message else {
+            return Message::Map(MapUpdate::Whole(self.map.clone().into()));
+        };
+        let response = match order {
+            BackupOrder::Survey(_) => BackupResponse::Survey(self.survey()),
+            BackupOrder::ReadLogs(tips) => {
+                BackupResponse::Logs(tips.into_iter().map(|(id, tip)| (id, self.read_log(id, tip))).collect())
+            }
+            BackupOrder::ReadSnapshot { shard, .. } => {
+                let image = self.shards[usize::from(shard.0)].0.image();
+                let (tip, bytes) = (Tip::new(image.position(), image.stamp()), image.encode().into());
+                BackupResponse::Snapshot(SnapshotPage::Piece {
+                    id: 1,
+                    tip,
+                    piece: Piece::of(&bytes, 0, 1 << 30),
+                })
+            }
+            other => panic!("the agent has sent {other:?}"),
+        };
+        Message::Response { ticket, response: Response::Backup(response) }
+    }
+
+    fn survey(&self) -> Survey {
+        let shards = || self.shards.iter().map(|(shard, _)| shard);
+        let replica = |it: &Shard| ReplicaSurvey {
+            shard: it.id(),
+            term: 1,
+            committed: it.position(),
+            stamp: it.stamp(),
+            quorums: vec![vec![NODE]],
+        };
+        Survey {
+            map_version: self.map.version,
+            shard_count: self.shards.len(),
+            game_version: self.map.game_version,
+            minted: shards().map(Shard::minted).max().unwrap(),
+            last_command: 0,
+            replicas: shards().map(replica).collect(),
+        }
+    }
+
+    fn read_log(&self, shard: ShardId, tip: Tip) -> LogPage {
+        let (log, end) = (&self.shards[usize::from(shard.0)].1, |it: &Batch| Tip::new(it.last(), it.stamp));
+        let (before, after) = log.split_at(log.partition_point(|batch| batch.last() <= tip.position));
+        let Some(last) = after.last() else { return LogPage::Nothing };
+        if before.last().is_some_and(|batch| end(batch) != tip) {
+            return LogPage::Lost;
+        }
+        LogPage::Batches { batches: after.iter().flat_map(codec::encode).collect(), tip: end(last) }
+    }
+}

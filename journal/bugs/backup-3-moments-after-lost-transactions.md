@@ -1,0 +1,31 @@
+# backup-3: After a shard had lost transactions, no later moment could be restored, and the retention deleted the earlier ones
+
+**Status:** fixed
+
+## How it showed
+
+One zone forgot five messages that another had seen acknowledged. With `--keep 8s`, `zonedb status` named a moment of 2 s ago, and `export --from` said that no moment could be restored.
+
+## Cause
+
+A restore rolls shards forward until the ends of all queues agree. In such a world they never do, so it ran out of log. The retention looked only at the catalog.
+
+## Fix
+
+The stored log reaches past a state that the world really had, so a dependency that the log does not meet was not met in the world either. A restore now passes over it,
+and `Shard::mend` makes the world whole: queues are renumbered, a shard that went back is given the position that others need, the later of two copies of a row is kept, and pointers are rebuilt.
+The restore and `verify` warn. So every moment whose objects are intact can be restored, also in a backup that an earlier release wrote.
+
+The retention now reads every object of the oldest moment that it keeps, and deletes nothing unless they are intact. An agent that finds objects gone reports the last moment that is left, and a gap after it.
+
+Counting such moments as a gap was rejected: the queues never agree again, so the world would have had no backup for ever.
+If a shard that went back grows to meet a dependency within the interval after a moment, that moment may have transactions of that interval.
+
+## Test
+
+`a_world_in_which_a_zone_has_forgotten_what_it_took_is_restored_with_a_warning_and_works`, `a_row_that_was_doubled_because_a_zone_forgot_sending_it_is_restored_once`,
+`the_retention_keeps_old_moments_while_the_later_ones_cannot_be_restored` and `moments_whose_segments_the_store_has_lost_become_a_gap`, in `crates/backup/tests/moments`. The simulator and the tests of real clusters fail on any warning.
+
+## Cost
+
+The agent reads each set of snapshots back once, before the ones before it expire. A restore makes one more pass over the keys, to find doubled rows.
