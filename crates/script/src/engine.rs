@@ -169,7 +169,7 @@ impl Engine {
             options.filename = Some("sandbox".into());
             self.cx.eval_with_options::<Function, _>(code, options)?.call::<_, Js>((natives.clone(),))
         };
-        set_up(include_str!("../js/dates.js"))?;
+        set_up(crate::DATES)?;
         let seal: Function = set_up(include_str!("../js/sandbox.js"))?.get()?;
         prelude.map(|prelude| self.cx.eval::<(), _>(prelude)).transpose()?;
 

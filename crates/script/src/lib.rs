@@ -54,6 +54,8 @@ pub const TYPES: &str = include_str!("../js/zonedb.d.ts");
 
 /// The JavaScript of the module `zonedb`.
 pub const LIBRARY: &str = include_str!("../js/zonedb.js");
+/// A function that takes `{ now }`, and makes `Date` read that clock and take local time for UTC.
+pub const DATES: &str = include_str!("../js/dates.js");
 
 /// The example game, compiled for a new world.
 pub fn driftmere() -> Game {
@@ -115,10 +117,14 @@ pub fn load_within(game: &Game, time_limit: Option<TimeLimit>) -> Result<Box<dyn
     Ok(Box::new(runtime::Runtime::new(engine, &declared, time_limit)?))
 }
 
-/// The same as [`load`], and tells `observer` of each run that fails in any way but `ctx.reject`.
-pub fn load_observed(game: &Game, observer: Observer) -> Result<Box<dyn Logic>, String> {
+/// The same as [`load_within`], and tells `observer` of each run that fails in any way but `ctx.reject`.
+pub fn load_observed(
+    game: &Game,
+    time_limit: TimeLimit,
+    observer: Observer,
+) -> Result<Box<dyn Logic>, String> {
     let (engine, declared) = start(game)?;
-    let mut runtime = runtime::Runtime::new(engine, &declared, None)?;
+    let mut runtime = runtime::Runtime::new(engine, &declared, Some(time_limit))?;
     runtime.observer = Some(observer);
     Ok(Box::new(runtime))
 }

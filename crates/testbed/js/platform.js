@@ -60,7 +60,6 @@ const log = (...words) =>
   natives.print(words.map((it) => (typeof it === "string" ? it : show(it))).join(" "));
 
 Math.random = () => randomWord() / 2 ** 32;
-Date.now = natives.wallMs;
 const globals = {
   WebSocket,
   structuredClone,

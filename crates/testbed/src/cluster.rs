@@ -8,7 +8,7 @@ use std::time::Duration;
 use zonedb_gateway::{ConnectionId, Gateway};
 use zonedb_model::map::{Holds, Map, Member, World};
 use zonedb_model::{GatewayId, HistoryId, Message, Moment, NodeId, Peer, Timestamp};
-use zonedb_node::{Node, Recovered};
+use zonedb_node::{GroupId, Node, Recovered};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, ServerMessage};
 
 pub const NODE: NodeId = NodeId(1);
@@ -45,7 +45,7 @@ impl Cluster {
         let (now, disk, exceptions) = (Moment(0), Recovered::default(), Rc::default());
         let world = World { history: HistoryId(1), grid: setup.grid, replicas: 1, retention: RETENTION };
         let founders = [(NODE, Member::new("node", "machine", Holds::Both))].into();
-        let mut node = start_node(&disk, seed, &exceptions, now);
+        let mut node = start_node(&setup, &disk, seed, &exceptions, now);
         node.found(now, zonedb_directory::found(world, founders).map_err(|error| error.to_string())?);
         let config = zonedb_gateway::Config::new(GATEWAY, "ws://test".into(), 1, [0; 16]);
         Ok(Self {
@@ -74,9 +74,22 @@ impl Cluster {
     /// Kills the node, and starts another from its disk.
     pub fn replace_node(&mut self) {
         self.random_seed += 1 << 32;
-        self.node = start_node(&self.disk, self.random_seed, &self.exceptions, self.now);
+        self.node = start_node(&self.setup, &self.disk, self.random_seed, &self.exceptions, self.now);
         self.gateway.on_link_down(self.now, NODE);
         self.due = self.now;
+    }
+
+    /// A copy of what its disk holds.
+    pub fn save(&self) -> Recovered {
+        self.disk.clone()
+    }
+
+    /// Takes the zones on its disk back to what `save` gave, for the next node to start from.
+    pub fn rewind_zones(&mut self, saved: Recovered) {
+        let zones = self.setup.grid.zone_count();
+        let is_zone = |group: &GroupId| usize::from(group.0) < zones;
+        self.disk.groups.retain(|group, _| !is_zone(group));
+        self.disk.groups.extend(saved.groups.into_iter().filter(|(group, _)| is_zone(group)));
     }
 
     pub fn send_as_operator(&mut self, message: Message) {
@@ -173,6 +186,7 @@ fn wall_at(now: Moment) -> Timestamp {
 }
 
 fn start_node(
+    setup: &Setup,
     disk: &Recovered,
     random_seed: u64,
     exceptions: &Rc<RefCell<Vec<String>>>,
@@ -189,11 +203,12 @@ fn start_node(
         planning: zonedb_directory::Settings::default(),
         limits: zonedb_node::Limits::default(),
     };
-    let exceptions = exceptions.clone();
+    let (exceptions, time_limit) = (exceptions.clone(), setup.time_limit);
     let load = move |game: &_| {
         let exceptions = exceptions.clone();
         zonedb_script::load_observed(
             game,
+            time_limit,
             Box::new(move |failure| exceptions.borrow_mut().push(failure.into())),
         )
     };

@@ -7,6 +7,7 @@ use rquickjs::loader::{ImportAttributes, Loader, Resolver};
 use rquickjs::{
     CaughtError, Coerced, Context, Ctx, Error, Exception, Function, Module, Object, Runtime, Value,
 };
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::LazyLock;
@@ -16,6 +17,8 @@ use zonedb_script::{Bundle, Sources};
 static CLIENT: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../clients/typescript/src");
 const CLIENT_FOLDER: &str = "zonedb-client/";
 const TEST_MODULE: &str = "zonedb/test";
+/// A test that uses the processor for this long while no virtual time passes is taken to be in an endless loop.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 /// The JavaScript of the modules that every test may import, by their names.
 static BUILT_IN: LazyLock<BTreeMap<String, String>> = LazyLock::new(|| {
@@ -39,6 +42,8 @@ pub struct TestFile {
     entry: String,
     bundle: Rc<Bundle>,
     setup: Setup,
+    /// Whether the latest run was stopped for being in an endless loop.
+    is_stuck: Rc<Cell<bool>>,
 }
 
 /// How one test ended.
@@ -55,7 +60,12 @@ pub struct Outcome {
 impl TestFile {
     /// The error names the file and line that do not compile.
     pub fn new(sources: &Sources, setup: Setup) -> Result<Self, String> {
-        Ok(Self { entry: sources.entry.clone(), bundle: Rc::new(Bundle::new(sources)?), setup })
+        Ok(Self {
+            entry: sources.entry.clone(),
+            bundle: Rc::new(Bundle::new(sources)?),
+            setup,
+            is_stuck: Rc::default(),
+        })
     }
 
     /// The names of its tests, in the order declared.
@@ -84,6 +94,9 @@ impl TestFile {
             let step = runner_function(cx, "step")?;
             loop {
                 cx.drain_jobs().map_err(|error| Exception::throw_message(cx, &error.to_string()))?;
+                if self.is_stuck.get() {
+                    return Err(Exception::throw_message(cx, "interrupted"));
+                }
                 if step.call(())? {
                     return Ok(());
                 }
@@ -96,14 +109,32 @@ impl TestFile {
         let runtime = Runtime::new().map_err(|error| error.to_string())?;
         runtime.set_loader(Modules(self.bundle.clone()), Modules(self.bundle.clone()));
         runtime.set_host_promise_rejection_tracker(Some(Box::new(track_rejection)));
+        runtime.set_interrupt_handler(Some(Box::new(self.watch_for_loops(slot.clone()))));
         let context = Context::full(&runtime).map_err(|error| error.to_string())?;
         self.enter(&context, |cx| {
             cx.globals().set("__natives", natives(cx, self.setup.clone(), slot)?)?;
+            cx.eval::<Function, _>(zonedb_script::DATES)?
+                .call::<_, ()>((cx.eval::<Object, _>("({ now: __natives.wallMs })")?,))?;
             Module::import(cx, TEST_MODULE)?.finish::<Object>()?;
             let code = self.bundle.code(&self.entry).ok_or_else(|| Error::new_loading(&self.entry))?;
             Module::evaluate(cx.clone(), self.entry.as_str(), code)?.finish::<()>()
         })?;
         Ok(context)
+    }
+
+    /// Returns the function that QuickJS asks now and then whether to stop the test.
+    fn watch_for_loops(&self, slot: Slot) -> impl FnMut() -> bool + use<> {
+        let (clock, is_stuck) = (self.setup.time_limit.clock, self.is_stuck.clone());
+        let (mut virtual_time, mut since) = (None, clock());
+        is_stuck.set(false);
+        move || {
+            let now = slot.try_borrow().ok().and_then(|cluster| Some(cluster.as_ref()?.now));
+            if std::mem::replace(&mut virtual_time, now) != now {
+                since = clock();
+            }
+            is_stuck.set(is_stuck.get() || clock() - since > STUCK_AFTER);
+            is_stuck.get()
+        }
     }
 
     /// Runs `act`, and says what it threw with the test's files and lines.
@@ -119,7 +150,12 @@ impl TestFile {
         match error {
             CaughtError::Exception(exception) => {
                 let trace = self.bundle.trace(&exception.stack().unwrap_or_default());
-                let message = exception.message().unwrap_or_default();
+                let message = match self.is_stuck.get() {
+                    true => format!(
+                        "the test has run for {STUCK_AFTER:?} without waiting: time passes only in an `await`"
+                    ),
+                    false => exception.message().unwrap_or_default(),
+                };
                 trace.into_iter().fold(message, |text, place| format!("{text}\n  at {place}"))
             }
             CaughtError::Value(value) => {

@@ -120,14 +120,23 @@ pub async fn subscribe(SubscribeArgs { query, args, once, player }: SubscribeArg
     if once {
         let lines =
             subscription.rows().into_iter().map(|row| json!({ "table": row.table(), "row": row.to_json() }));
-        // Whoever reads may have read enough.
-        let _ = lines.into_iter().try_for_each(|line| writeln!(std::io::stdout(), "{line}"));
-        return Ok(());
+        return lines
+            .into_iter()
+            .try_for_each(|line| writeln!(std::io::stdout(), "{line}"))
+            .or_else(judge_write);
     }
     let mut stop = Stop::watch()?;
     tokio::select! {
         () = stop.requested() => Ok(()),
         Some(outcome) = ended.recv() => outcome,
+    }
+}
+
+/// A closed pipe only means that whoever reads has read enough.
+fn judge_write(error: std::io::Error) -> Result<()> {
+    match error.kind() {
+        std::io::ErrorKind::BrokenPipe => Ok(()),
+        _ => Err(error).context("cannot write the rows"),
     }
 }
 
@@ -144,8 +153,10 @@ impl Printer {
                 self.schema = welcome.schema.as_ref().unwrap_or(&self.schema).clone();
             }
             Traffic::Received(ServerMessage::Game { schema, .. }) => self.schema = schema.clone(),
-            Traffic::Received(ServerMessage::Frame(frame)) if self.print(frame).is_err() => {
-                let _ = self.end.try_send(Ok(()));
+            Traffic::Received(ServerMessage::Frame(frame)) => {
+                if let Err(error) = self.print(frame) {
+                    let _ = self.end.try_send(judge_write(error));
+                }
             }
             _ => {}
         }

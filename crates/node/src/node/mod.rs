@@ -401,6 +401,14 @@ impl Node {
         Some(self.replicas.get(shard.into())?.shard()?.picture(sieve))
     }
 
+    /// Whether any of its shards has sent a message or a row that has not been acknowledged.
+    pub fn has_envelopes_under_way(&self) -> bool {
+        self.replicas
+            .iter()
+            .filter_map(|replica| replica.shard())
+            .any(|shard| !shard.destinations().is_empty())
+    }
+
     /// The version of its copy of the shared tables, if it has one.
     pub fn shared_version(&self) -> Option<Position> {
         self.commons.shared.version()

@@ -74,8 +74,11 @@ impl Source {
         if std::mem::replace(&mut self.shared_at, modified) == modified {
             return;
         }
-        let Ok(text) = std::fs::read_to_string(&file) else { return };
-        let result = crate::operate::share::share(operator, &file, &text, false).await;
+        let result = match std::fs::read_to_string(&file) {
+            Ok(text) => crate::operate::share::share(operator, &file, &text, false).await,
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return,
+            Err(error) => Err(anyhow::anyhow!("cannot read {}: {error}", file.display())),
+        };
         self.was_share_refused = result.is_err();
         match result {
             Ok(report) => println!("{report}"),

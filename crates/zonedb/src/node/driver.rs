@@ -30,7 +30,7 @@ use zonedb_node::{Config, Effect, Fenced, Node, Recovered};
 use zonedb_script::TimeLimit;
 
 /// Half of the longest turn through which the watchdog keeps the node in touch with its peers.
-const RUN_LIMIT: TimeLimit =
+pub const RUN_LIMIT: TimeLimit =
     TimeLimit { clock: crate::clock::thread_time, limit: Duration::from_millis(250) };
 const STALE_AFTER: Duration = Duration::from_micros(500);
 /// Shorter than that of the thread that writes checkpoints.

@@ -7,6 +7,8 @@ mod stopwatch;
 mod watchdog;
 mod welcome;
 
+pub use driver::RUN_LIMIT;
+
 use crate::access::Access;
 use crate::disk::{Folder, Scrubber};
 use crate::monitor::Monitor;

@@ -32,7 +32,10 @@ pub fn run(args: Args) -> Result<()> {
     let _quiet = tracing::subscriber::set_default(tracing::subscriber::NoSubscriber::new());
     let game = zonedb_script::compile(&Sources::read(&args.game)?, None).map_err(Error::msg)?;
     let folder = Path::new(".").join(folder_of(&args.game));
-    let shared_tables = std::fs::read_to_string(folder.join(SHARED_TABLES)).ok();
+    let shared_tables = match std::fs::read_to_string(folder.join(SHARED_TABLES)) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
+        read => Some(read.map_err(|error| anyhow!("cannot read {SHARED_TABLES}: {error}"))?),
+    };
     if let Some(text) = &shared_tables {
         json::shared_contents(&game.schema, text).map_err(|why| anyhow!("{SHARED_TABLES}: {why}"))?;
     }
@@ -40,6 +43,7 @@ pub fn run(args: Args) -> Result<()> {
         shared_tables: shared_tables.map(Into::into),
         game: Arc::new(game),
         grid: args.grid.over(GridArgs::DEFAULT),
+        time_limit: crate::node::RUN_LIMIT,
         sign_in: crate::gateway::admit_unsigned,
     };
     let (mut passed, mut failed) = (0, 0);

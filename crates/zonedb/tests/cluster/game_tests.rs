@@ -278,3 +278,103 @@ export const stock = onZoneStart((ctx) => void ctx.insert(player, { at: ctx.zone
     let (has_passed, output) = run_with(game, tests, &[]);
     assert!(has_passed, "{output}");
 }
+
+/// Checks that each of `tests` fails, and that the output has each of `texts`.
+fn assert_all_fail(more: &str, tests: &str, texts: &[&str]) {
+    let (_, output) = run_with(more, tests, &[]);
+    assert!(output.contains("and 0 passed") && texts.iter().all(|text| output.contains(text)), "{output}");
+}
+
+#[test]
+fn what_a_test_has_started_is_checked_after_its_end() {
+    let tests = r#"
+test("handler", async (world) => { await join(world, 2, 200); await (await join(world, 1, 5)).call("give", { to: 2, gold: 7 }); });
+test("call", async (world) => { (await join(world, 1, 5)).call("give", { to: 2, gold: 99 }); });
+test("until", async (world) => { world.until(() => false); });"#;
+    assert_all_fail("", tests, &["unlucky", "too poor", "write `await world.until(...)`"]);
+}
+
+#[test]
+fn a_call_has_the_time_limit_of_a_cluster() {
+    let slow = r#"export const slow = call(player, {}, () => {
+  const [one, other] = ["a".repeat(4e6) + "b", "a".repeat(4e6) + "c"];
+  let count = 0;
+  for (let turn = 0; turn < 20_000; turn++) count += +(one < other);
+  return count;
+});"#;
+    let tests = r#"test("slow", async (world) => { await (await world.connect(1)).call("slow"); });"#;
+    assert_all_fail(slow, tests, &["takes too long"]);
+}
+
+#[test]
+fn a_test_that_never_waits_is_stopped() {
+    let tests = r#"test("loop", (world) => { while (!world.row("player", 1)) {} });
+test("promises", async () => { for (;;) await null; });"#;
+    assert_all_fail("", tests, &["without waiting", "gold.test.ts:3"]);
+}
+
+#[test]
+fn equal_compares_all_that_values_hold() {
+    let tests = r#"
+test("equal", async () => {
+  const bytes = (byte: number) => new Uint8Array([byte]).buffer;
+  const sets = [new Set([{ id: 7 }, { id: 7 }]), new Set([{ id: 7 }, { id: 8 }])];
+  for (const [one, other] of [[new Array(3), []], [bytes(1), bytes(2)], sets, [new WeakSet(), new WeakSet()], [Object(1), Object(2)]])
+    await assert.rejects(() => assert.equal(one, other));
+  assert.equal([new Set([{ id: 7 }, 1]), bytes(1), new Map([[[1], 2]])], [new Set([1, { id: 7 }]), bytes(1), new Map([[[1], 2]])]);
+});"#;
+    let (has_passed, output) = run(tests, &[]);
+    assert!(has_passed, "{output}");
+}
+
+#[test]
+fn loaded_rows_are_not_changed() {
+    let deed = "export const deed = table({ id: t.key(), at: t.owner(player), title: t.struct({ owner: t.key() }), area: t.float().optional() });";
+    let tests = r#"
+test("load", async (world) => {
+  world.load("player", [{ id: 9, at: { x: 1, y: 1 } }]);
+  const deed = { at: { owner: 9 }, title: { owner: 4 } };
+  world.load("deed", [deed]);
+  assert.equal(world.rows("deed")[0].title, { owner: 4 });
+  await assert.rejects(() => world.load("deed", [{ ...deed, area: NaN }]), "`area` is not valid");
+});"#;
+    let (has_passed, output) = run_with(deed, tests, &[]);
+    assert!(has_passed, "{output}");
+}
+
+#[test]
+fn a_tests_dates_are_those_of_the_game() {
+    let tests = r#"test("date", (world) => assert.equal([+new Date(), new Date(0).toString()], [world.now, "Thu Jan 01 1970 00:00:00 GMT+0000"]));"#;
+    let (has_passed, output) = run(tests, &[]);
+    assert!(has_passed, "{output}");
+}
+
+/// Runs one empty test of a game with this file of shared tables, whose hourly tick does `work`.
+fn run_with_shared_tables(file: &[u8], work: &str) -> (bool, String) {
+    let folder = tempfile::tempdir().unwrap();
+    let game = format!(
+        r#"import {{ everyZone, shared, t }} from "zonedb";
+export const kind = shared({{ id: t.key(), name: t.string() }});
+export const taxes = everyZone(3_600_000, (ctx) => void {work});"#
+    );
+    fs::write(folder.path().join("index.ts"), game).unwrap();
+    fs::write(folder.path().join("shared-tables.json"), file).unwrap();
+    fs::write(folder.path().join("gold.test.ts"), format!("{HEAD}test('nothing', () => {{}});")).unwrap();
+    run_tests(folder.path(), &[])
+}
+
+#[test]
+fn shared_tables_excuse_only_the_exceptions_that_their_rows_prevent() {
+    let file = br#"{ "kind": [{ "id": 1, "name": "axe" }] }"#;
+    let (has_passed, output) = run_with_shared_tables(file, "ctx.get(kind, 1)!.name");
+    assert!(has_passed, "{output}");
+    let (has_passed, output) = run_with_shared_tables(file, "(ctx.zone as any).center.x");
+    assert!(!has_passed && output.contains("`taxes` failed"), "{output}");
+}
+
+#[test]
+fn a_file_of_shared_tables_that_cannot_be_read_is_an_error() {
+    let (has_passed, output) =
+        run_with_shared_tables(b"{ \"kind\": [{ \"id\": 1, \"name\": \"\xe9p\xe9e\" }] }", "0");
+    assert!(!has_passed && output.contains("cannot read shared-tables.json"), "{output}");
+}

@@ -331,3 +331,18 @@ async fn a_large_snapshot_in_json_is_transcoded_a_slice_at_a_time_and_what_follo
     }
     assert_eq!(rows, [300, 300]);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn subscribe_fails_if_it_cannot_write_its_rows() {
+    let cluster = Cluster::start(Shape::default()).await;
+    assert!(cluster.cli(&["call", "join", "--as", "7"]).await.status.success());
+    for once in [&["--once"][..], &[]] {
+        let mut command = tokio::process::Command::from(crate::harness::zonedb());
+        command.args(["subscribe", "inventory", "--as", "7"]).args(once).kill_on_drop(true);
+        command.env("ZONEDB_JWT_SECRET", crate::harness::JWT_SECRET).env("ZONEDB_URL", &cluster.urls()[0]);
+        command.stdout(std::fs::File::create("/dev/full").unwrap()).stderr(std::process::Stdio::piped());
+        let output = command.spawn().unwrap().wait_with_output().await.unwrap();
+        assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("cannot write"));
+    }
+}
