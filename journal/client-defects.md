@@ -46,6 +46,5 @@ A new error code would have been clearer, but existing binary clients take an un
 
 ## Left as it is
 
-- Calls and subscriptions are packed for one world's schema. If another world takes over the address and accepts the same credential, they are sent to it unchanged.
 - A Rust callback that panics stops its client for good, and now says so. The TypeScript client reports a listener's exception and carries on.
 - A token that is restored under other subscription ids is discarded, though the queries may be the same in another order. Renumbering would need an id for the application apart from the one on the wire.

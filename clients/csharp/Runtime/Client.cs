@@ -46,6 +46,7 @@ namespace ZoneDb
         Listeners<ResetReason> reset;
         Listeners<Schema> gameChanged;
         Listeners<long> callerChanged;
+        Listeners<string> credentialChanged;
         Listeners<Refusal> stopped;
         Listeners<ViolationException> violated;
 
@@ -80,6 +81,8 @@ namespace ZoneDb
         public event Action<Schema> GameChanged { add { gameChanged.Add(value); } remove { gameChanged.Remove(value); } }
         /// <summary>The token now names another player. The last one's calls have ended, and its rows are deleted.</summary>
         public event Action<long> CallerChanged { add { callerChanged.Add(value); } remove { callerChanged.Remove(value); } }
+        /// <summary>A guest was given a new credential. Unless <see cref="Options.GuestStorage"/> does, keep it in place of the old one.</summary>
+        public event Action<string> CredentialChanged { add { credentialChanged.Add(value); } remove { credentialChanged.Remove(value); } }
         /// <summary>Trying again would not help, or no server ever answered, so the client is offline.</summary>
         public event Action<Refusal> Stopped { add { stopped.Add(value); } remove { stopped.Remove(value); } }
         /// <summary>The server broke a promise. The client drops its results and connects again.</summary>
@@ -264,6 +267,7 @@ namespace ZoneDb
                 case EventKind.Reset: reset.Emit((ResetReason)told.Detail, OnError); break;
                 case EventKind.Game: gameChanged.Emit(Schema, OnError); break;
                 case EventKind.Caller: callerChanged.Emit(Me, OnError); break;
+                case EventKind.Credential: OnCredential(); break;
                 case EventKind.Stopped: OnStopped((Refusal)told.Detail); break;
                 case EventKind.Violation: violated.Emit((ViolationException)told.Detail, OnError); break;
                 case EventKind.Failed:
@@ -282,9 +286,20 @@ namespace ZoneDb
         {
             if (wasWelcomed) return;
             wasWelcomed = true;
+            KeepGuest();
+            welcomed.Emit(this, OnError);
+        }
+
+        void OnCredential()
+        {
+            KeepGuest();
+            credentialChanged.Emit(Credential, OnError);
+        }
+
+        void KeepGuest()
+        {
             try { guests?.Keep(Credential); }
             catch (Exception error) { OnError(error); }
-            welcomed.Emit(this, OnError);
         }
 
         void OnStopped(Refusal error)

@@ -146,7 +146,7 @@ namespace ZoneDb
         /// <summary>The time that the application takes does not count against the server, which has not been dialled yet.</summary>
         bool TryRenewCredential()
         {
-            core.Link.SetReading(Now, false);
+            core.Link.SetAwaitingCredential(Now, true);
             if (tokenRequests.Count == 0 || Now >= askAgainAt)
             {
                 askAgainAt = Now + AskAgainEvery;
@@ -162,7 +162,7 @@ namespace ZoneDb
         void StopAsking()
         {
             tokenRequests.Clear();
-            core.Link.SetReading(Now, true);
+            core.Link.SetAwaitingCredential(Now, false);
         }
 
         void OnOpen(Dial dial)

@@ -18,6 +18,7 @@ namespace ZoneDb.Tests
             Scenes.Run(args[0]);
             Messages.Run(args[0]);
             Allocations.Run();
+            Renewals.Run();
             Sockets.Run();
             Play.Run(args[0], args[1]);
             Console.WriteLine(failures == 0 ? "The C# client passed." : $"{failures} tests of the C# client FAILED.");

@@ -13,6 +13,8 @@ namespace ZoneDb.Tests
 
         /// <summary>A welcome whose game has the tables `hero` and `thing`, and the query `near`.</summary>
         public static byte[] Welcome;
+        /// <summary>A later welcome to that game, with a new credential.</summary>
+        public static byte[] RenewingWelcome;
 
         readonly Json scene;
         Core core;
@@ -32,6 +34,7 @@ namespace ZoneDb.Tests
         {
             var scenes = Json.Parse(File.ReadAllText(Path.Combine(repository, "clients/vectors.json"))).Items;
             Welcome = scenes[0]["steps"][2]["do"][1].Hex;
+            RenewingWelcome = scenes.First(scene => scene["name"].Text.Contains("guest's renewed"))["steps"][6]["do"][1].Hex;
             foreach (var scene in scenes) Program.Test(scene["name"].Text, new Scenes(scene).Replay);
 
             Program.Test("a message that is cut short is a violation, and no damaged byte causes a crash", () =>
@@ -134,7 +137,7 @@ namespace ZoneDb.Tests
                 case "discard": core.GoOffline(); core.Stream.Discard(); break;
                 case "restart": Restart(); break;
                 case "credential": core.RenewCredential(first.Text); break;
-                case "reading": core.Link.SetReading(now, first.Bool); break;
+                case "awaiting credential": core.Link.SetAwaitingCredential(now, first.Bool); break;
                 case "call": Call(first.Text, input[2].ToArguments("y")); break;
                 case "subscribe": core.Subscribe(first.Text, Packing.Pack(core.World.Schema.Queries, first.Text, input[2].ToArguments("y"))); break;
                 case "unsubscribe": core.Unsubscribe(first.Int); break;

@@ -14,7 +14,7 @@ const PASSING_CODES = ["limit", "overloaded", "unavailable"];
 const RETRY_MS = { first: 200, longest: 30_000 };
 
 export interface QueryResult<Tables> {
-  /** It is "loading" until the first whole result has come. */
+  /** It is "loading" whenever the client has no whole result. */
   status: "loading" | "ready" | "failed";
   /** Each table's rows, in the order of the query's `.orderBy()`, or else by key. A row that has not changed is the same object. */
   rows: { readonly [Name in keyof Tables]: readonly Tables[Name][] };
@@ -31,17 +31,37 @@ interface Watcher {
 }
 
 const queriesByClient = new WeakMap<Client, Map<string, SharedQuery>>();
+/** The queries whose results have changed since they were last copied. */
+const dueForCopy = new Set<SharedQuery>();
+const NO_ROWS: readonly never[] = Object.freeze([]);
 
 /** The same text for the same query with equal arguments, in whatever order they are written. */
 export function keyOf(name: string, args: unknown): string {
-  const given = Object.entries(args ?? {}).filter(([, value]) => value !== undefined);
-  return JSON.stringify([name, given.sort(([a], [b]) => (a < b ? -1 : 1))]);
+  return `${name} ${textOf(args ?? {})}`;
+}
+
+/** Unlike JSON, this keeps `NaN` apart from null, and a `Map` from an empty object. */
+function textOf(value: any): string {
+  if (typeof value === "string") return JSON.stringify(value);
+  if (Object(value) !== value) return `${typeof value} ${Object.is(value, -0) ? "-0" : String(value)}`;
+  const kind = Object.prototype.toString.call(value);
+  if (Array.isArray(value) || value instanceof Uint8Array) return `${kind}(${Array.from(value, textOf)})`;
+  const members = namesOf(value).filter((name) => value[name] !== undefined);
+  return `${kind}(${members.sort().map((name) => `${JSON.stringify(name)}: ${textOf(value[name])}`)})`;
+}
+
+/** An object's own members, and the getters of its class that give a single value, such as a vector's `x`. */
+function namesOf(object: any): string[] {
+  const names = new Set(Object.keys(object));
+  for (let of = Object.getPrototypeOf(object); of && of !== Object.prototype; of = Object.getPrototypeOf(of))
+    for (const name of Object.getOwnPropertyNames(of))
+      if (Object(object[name]) !== object[name]) names.add(name);
+  return [...names];
 }
 
 /** The result of a query that has no rows yet. */
 export function emptyResult(db: Client, name: string): AnyResult {
-  const rows = Object.fromEntries(tablesOf(db, name).map((table) => [table, []]));
-  return { status: "loading", rows, error: undefined };
+  return { status: "loading", rows: byTable(db, name, () => NO_ROWS), error: undefined };
 }
 
 /** The latest result of a query that some component watches, once there is one. */
@@ -70,6 +90,15 @@ export function watch(db: Client, name: string, args: unknown, watcher: Watcher)
   };
 }
 
+/** A publish may have taken away a table or the whole query. A component that still reads it gets no rows. */
+function byTable(db: Client, name: string, rowsOf: (table: string) => readonly unknown[]): AnyResult["rows"] {
+  const rows = Object.fromEntries(tablesOf(db, name).map((table) => [table, rowsOf(table)]));
+  return new Proxy(rows, {
+    get: (rows, table) =>
+      typeof table === "string" && !(table in rows) ? NO_ROWS : Reflect.get(rows, table),
+  });
+}
+
 function tablesOf(db: Client, name: string): string[] {
   const tables = db.schema.queries.find((query) => query.name === name)?.tables ?? [];
   // What has no key is an event.
@@ -85,7 +114,6 @@ class SharedQuery {
   private retryMs = RETRY_MS.first;
   private readonly changedTables = new Set<string>();
   private error?: Error;
-  private isCopyDue = false;
   private hasEnded = false;
 
   constructor(
@@ -112,6 +140,7 @@ class SharedQuery {
       [this.error, this.retryMs] = [undefined, RETRY_MS.first];
       this.copySoon();
     });
+    this.subscription.on("result", () => this.copySoon());
     this.subscription.on("failed", (error) => this.fail(error));
   }
 
@@ -144,28 +173,31 @@ class SharedQuery {
     }
   }
 
-  /** The client reports a whole frame before any microtask runs. So all results are copied at one frontier, before React renders. */
+  /** The client reports a whole frame before any microtask runs, so its results are then all at one frontier. */
   private copySoon(): void {
-    if (this.isCopyDue) return;
-    this.isCopyDue = true;
-    queueMicrotask(() => {
-      const rowsOf = (table: string) => {
-        if (this.error) return [];
-        return (
-          (!this.changedTables.has(table) && this.result?.rows[table]) || this.subscription!.sorted(table)
-        );
-      };
-      const rows = Object.fromEntries(tablesOf(this.db, this.name).map((table) => [table, rowsOf(table)]));
-      // A publish may have taken a table from the query, and a component that still reads it must not crash.
-      const former = Object.fromEntries(Object.keys(this.result?.rows ?? {}).map((table) => [table, []]));
-      this.result = {
-        status: this.error ? "failed" : "ready",
-        rows: { ...former, ...rows },
-        error: this.error,
-      };
-      this.changedTables.clear();
-      this.isCopyDue = false;
-      for (const watcher of [...this.watchers]) watcher.onChange();
-    });
+    if (!dueForCopy.size) queueMicrotask(copyAll);
+    dueForCopy.add(this);
   }
+
+  copy(): void {
+    const { error, subscription, result } = this;
+    const status = error ? "failed" : subscription!.hasResult ? "ready" : "loading";
+    const rowsOf = (table: string) => {
+      if (status !== "ready") return NO_ROWS;
+      const isUnchanged = !this.changedTables.has(table) && result?.status === "ready";
+      return isUnchanged && Object.hasOwn(result.rows, table)
+        ? result.rows[table]
+        : subscription!.sorted(table);
+    };
+    this.result = { status, rows: byTable(this.db, this.name, rowsOf), error };
+    this.changedTables.clear();
+  }
+}
+
+/** React may render between any two microtasks, or inside a watcher. So every copy is made before any watcher is told. */
+function copyAll(): void {
+  const queries = [...dueForCopy];
+  dueForCopy.clear();
+  for (const query of queries) query.copy();
+  for (const watcher of queries.flatMap((query) => [...query.watchers])) watcher.onChange();
 }

@@ -21,6 +21,11 @@ export class Reader {
     return this.at === this.source.length;
   }
 
+  /** What has not been read. */
+  get rest(): Uint8Array {
+    return this.source.subarray(this.at);
+  }
+
   private skip(count: number): number {
     if (this.at + count > this.source.length) throw new Malformed();
     return (this.at += count) - count;

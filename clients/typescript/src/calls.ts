@@ -11,6 +11,7 @@
 
 import type { Config, Effect, Event } from "./events.js";
 import { type Answer, raise, Refusal } from "./messages.js";
+import type { Renumber } from "./renumber.js";
 import { rowOfCall, type Schema } from "./schema.js";
 
 /** A row remembers this many outcomes, so a call waits once so many have followed its row's oldest unanswered one. */
@@ -109,6 +110,20 @@ export class Calls {
   onDisconnect(): void {
     this.sentThrough = 0;
     if (!this.config.resend) this.giveUp((call) => call.attempts > 0);
+  }
+
+  /** Gives all arguments the ids of another history, and ends the calls that cannot have them with `error`. */
+  renumber(renumber: Renumber, error: Refusal): void {
+    // Tables have other ids too, so the rows of the calls that have been sent are no longer known.
+    const sent = [...this.unanswered].filter(([, call]) => call.attempts > 0).map(([number]) => number);
+    this.windows.clear();
+    if (sent.length) this.windows.set(undefined, sent);
+    for (const [number, call] of this.unanswered) {
+      call.row = undefined;
+      const args = renumber(call.name, call.args);
+      if (args) call.args = args;
+      else this.end(number, call.attempts > 0 ? { outcome: "unknown" } : { outcome: "refused", error });
+    }
   }
 
   get deadline(): number {

@@ -55,6 +55,8 @@ type Events = {
   game: [schema: Schema];
   /** The token now names another player. The last one's calls have ended, and its rows are deleted. */
   caller: [me: Key];
+  /** A guest was given a new credential. Keep it in place of the old one, which may soon be refused. */
+  credential: [credential: string];
   /** Trying again would not help, so the client is offline. */
   stopped: [error: Refusal];
   /** The gateway broke a promise. The client drops its results and connects again. */
@@ -71,6 +73,7 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
   private readonly ending = new Set<number>();
   private readonly waiting = new Map<number, (answer: Answer) => void>();
   private lastState: State = "offline";
+  private isTellingState = false;
   private closed = false;
 
   /** It starts offline, and knows no game yet: `connect` is the way to make one. */
@@ -202,6 +205,8 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
   restore(saved?: Saved): void {
     this.goOffline();
     this.driver.act(() => (saved ? this.core.stream.restore(saved) : this.core.stream.discard()));
+    // An empty result comes and goes without any event.
+    queueMicrotask(() => this.noteResults());
   }
 
   /** A call that cannot even be sent is answered here, as refused. */
@@ -246,6 +251,9 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
       case "caller":
         this.emit("caller", this.me);
         break;
+      case "credential":
+        this.emit("credential", this.credential);
+        break;
       case "frame":
         this.emit("frame", this.frontier);
         break;
@@ -265,6 +273,7 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
         this.emit("violation", event.error);
     }
     this.noteState();
+    this.noteResults();
     this.forgetEnded();
   }
 
@@ -275,8 +284,17 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
     else subscription?.emit(row ? "insert" : "delete", table, row ?? old);
   }
 
+  private noteResults(): void {
+    if (!this.core.events.length)
+      for (const subscription of this.subscriptions.values()) subscription.noteResult();
+  }
+
+  /** A listener may change the state. Every listener hears of the first change before any hears of the second. */
   private noteState(): void {
-    if (this.state !== this.lastState) this.emit("state", (this.lastState = this.state));
+    if (this.isTellingState) return;
+    this.isTellingState = true;
+    while (this.state !== this.lastState) this.emit("state", (this.lastState = this.state));
+    this.isTellingState = false;
   }
 }
 

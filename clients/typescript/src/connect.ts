@@ -25,7 +25,10 @@ export async function connect<G extends Game = Game>(options: Options = {}): Pro
     });
   }
   client ??= await asGuest();
-  if (storage) keepGuest(storage, client.credential);
+  if (storage) {
+    keepGuest(storage, client.credential);
+    client.on("credential", (renewed) => keepGuest(storage, renewed));
+  }
   return client;
 }
 

@@ -15,6 +15,7 @@ import {
   type ServerMessage,
   type Welcome,
 } from "./messages.js";
+import { renumbering } from "./renumber.js";
 import { Violation } from "./rows.js";
 import type { Schema } from "./schema.js";
 import { Stream } from "./stream.js";
@@ -144,6 +145,10 @@ export class Core {
     if (due === "connect") this.link.connect(now);
     if (due === "suspect") this.link.suspect(now);
     if (due === "give up attempt") this.failAttempt(now, this.link.attempts.pending[0].socket, "silent");
+    if (due === "give up move") {
+      this.link.isMoving = false;
+      this.events.push({ type: "disconnected", why: "silent" });
+    }
     if (due === "ping") this.send({ type: "ping" });
     if (due === "give up") this.fail(now, "silent");
     this.calls.giveUp((call) => call.expires <= now);
@@ -168,11 +173,8 @@ export class Core {
       case "stalled":
         this.stalled = message.shards;
         return void this.events.push(message);
-      case "redirect": {
-        const from = this.link.url;
-        this.closeAll("redirected");
-        return this.link.redirect(now, from, message.url);
-      }
+      case "redirect":
+        return this.redirect(now, message.url);
       case "goodbye":
         return this.onGoodbye(now, message.error);
       case "piece":
@@ -193,7 +195,6 @@ export class Core {
     const [before, schema] = [this.world, welcome.schema ?? this.world?.schema];
     if (!schema) throw new Malformed();
     this.world = { ...welcome, schema };
-    const otherHistory = before && before.history !== welcome.history;
     this.stream.enter(welcome.history);
     this.stream.setCaller(welcome.caller);
     if (before && before.caller !== welcome.caller) {
@@ -202,14 +203,33 @@ export class Core {
       this.events.push({ type: "caller" });
     }
     this.acceptedCredential = this.offeredCredential = welcome.credential ?? this.offeredCredential;
-    if (otherHistory) this.calls.answered.clear();
     this.config.credential = welcome.credential ?? this.config.credential;
+    if (before && welcome.credential !== undefined) this.events.push({ type: "credential" });
+    this.calls.clock = { time: welcome.time, readAt: now };
+    if (before && before.history !== welcome.history) return this.changeHistory(now, before.schema, schema);
     if (!this.link.isMoving) this.events.push({ type: "connected" });
     this.link.onWelcome();
-    this.calls.clock = { time: welcome.time, readAt: now };
-    if (otherHistory || (before && before.gameVersion !== welcome.gameVersion))
-      this.events.push({ type: "game" });
+    if (before && before.gameVersion !== welcome.gameVersion) this.events.push({ type: "game" });
     this.sendCalls(now);
+  }
+
+  /** All that this connection has carried has the ids of the last history, so the client begins again on another. */
+  private changeHistory(now: number, from: Schema, to: Schema): void {
+    const error = new Refusal(
+      "bad_arguments",
+      "the world was replaced by one that lacks one of these arguments",
+    );
+    this.calls.answered.clear();
+    this.calls.renumber(renumbering("calls", from, to), error);
+    for (const id of this.stream.renumber(renumbering("queries", from, to))) this.failSubscription(id, error);
+    this.events.push({ type: "game" });
+    this.redirect(now, this.link.url);
+  }
+
+  private redirect(now: number, to: string): void {
+    const from = this.link.url;
+    this.closeAll("redirected");
+    this.link.redirect(now, from, to);
   }
 
   private onGoodbye(now: number, error: Refusal): void {

@@ -94,7 +94,7 @@ export class Driver {
 
   /** The time that the application takes does not count against the gateway, which has not been dialled yet. */
   private askForCredential(renew: () => string | Promise<string>): Promise<string> {
-    this.core.link.setReading(performance.now(), false);
+    this.core.link.setAwaitingCredential(performance.now(), true);
     return new Promise((resolve, reject) => {
       const ask = () => void (async () => renew())().then(resolve, reject);
       this.asking = setInterval(ask, ASK_AGAIN_MS);
@@ -104,7 +104,7 @@ export class Driver {
 
   private stopAsking(): void {
     clearInterval(this.asking);
-    this.core.link.setReading(performance.now(), true);
+    this.core.link.setAwaitingCredential(performance.now(), false);
   }
 
   /** The deadline moves on with every message, so a timer is left to fire early rather than set again. */

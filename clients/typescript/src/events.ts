@@ -72,7 +72,7 @@ export interface Change {
 export type Disconnect = "asked" | "closed" | "silent" | "redirected" | "goodbye" | "violation";
 
 export type Event =
-  | { type: "connected" | "caller" | "resumed" | "game" | "frame" }
+  | { type: "connected" | "caller" | "credential" | "resumed" | "game" | "frame" }
   | { type: "disconnected"; why: Disconnect }
   | { type: "stopped"; error: Refusal }
   | { type: "reset"; why: Reset }

@@ -39,7 +39,7 @@ interface Connection {
   slowUntil: number;
 }
 
-export type Due = "connect" | "suspect" | "give up attempt" | "give up" | "ping";
+export type Due = "connect" | "suspect" | "give up attempt" | "give up move" | "give up" | "ping";
 
 export class Link {
   readonly attempts: Attempts;
@@ -51,7 +51,7 @@ export class Link {
   private movedAt = -Infinity;
   /** When a gateway last closed this client's connection to make room for another of the same player. */
   private evictedAt = -Infinity;
-  private reading = true;
+  private isAwaitingCredential = false;
 
   constructor(
     private readonly config: Config,
@@ -148,10 +148,10 @@ export class Link {
     connection.suspected = undefined;
   }
 
-  /** While the driver is not listening to a gateway, such as when it waits for a credential, silence means nothing. */
-  setReading(now: number, reading: boolean): void {
-    if (this.reading !== reading) this.excuseDelay(now);
-    this.reading = reading;
+  /** While the driver waits for a credential, it has dialled nobody, so no attempt is late. The connection still may be. */
+  setAwaitingCredential(now: number, isAwaiting: boolean): void {
+    if (this.isAwaitingCredential !== isAwaiting) this.attempts.restartClocks(now);
+    this.isAwaitingCredential = isAwaiting;
   }
 
   /** The driver itself has been held up until now, so that time counts against no gateway. */
@@ -172,14 +172,16 @@ export class Link {
     return due;
   }
 
-  /** What will be due when, in the order of precedence. While the driver is not reading, no socket is late. */
+  /** What will be due when, in the order of precedence. */
   private get timers(): [number, Due][] {
-    const { connection, attempts, reading } = this;
+    const { connection, attempts, isAwaitingCredential } = this;
     const timers: [number, Due][] = [];
-    if (reading && connection) timers.push(this.silenceTimer(connection));
-    if (reading && this.isDialling)
+    if (connection) timers.push(this.silenceTimer(connection));
+    else if (this.isMoving && isAwaitingCredential)
+      timers.push([this.movedAt + this.config.connectLimit, "give up move"]);
+    if (!isAwaitingCredential && this.isDialling)
       timers.push([attempts.pending[0].started + this.config.connectLimit, "give up attempt"]);
-    if (reading || !this.isDialling) timers.push([attempts.nextAt, "connect"]);
+    if (!isAwaitingCredential || !this.isDialling) timers.push([attempts.nextAt, "connect"]);
     if (connection) timers.push([connection.lastPinged + PING_EVERY, "ping"]);
     return timers;
   }

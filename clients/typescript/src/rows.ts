@@ -2,9 +2,10 @@
 
 import { Malformed, Reader } from "./bytes.js";
 import type { Change, Result, Row } from "./events.js";
+import { memberOf, setMember } from "./members.js";
 import type { Frame, Frontier, Section } from "./messages.js";
 import type { Schema, Table } from "./schema.js";
-import { readRowId, readValue, type Value } from "./values.js";
+import { type Key, readRowId, readValue, type Value } from "./values.js";
 
 const [INSERT, UPDATE, REMOVE, ENTER, LEAVE, EVENT] = Array(6).keys();
 
@@ -30,7 +31,7 @@ export function applySection(
     const table = shown(tableId);
     if (kind > EVENT || !table) throw new Malformed();
 
-    const rows = (result[table.name] ??= new Map());
+    const rows = tableIn(result, table.name);
     const old = rows.get(key);
     const broken = (promise: string, how: string) => new Violation(`${promise}: ${table.name} ${key} ${how}`);
     if (!isChange) changesOver = true;
@@ -58,6 +59,11 @@ export function applySection(
   }
 }
 
+/** A table's rows in a result, which gains that table if it lacks it. */
+export function tableIn(result: Result, table: string): Map<Key, Row> {
+  return memberOf(result, table) ?? setMember(result, table, new Map());
+}
+
 /** Tells whether a change may come next: after the frame's start, within its end, and in its shard's order. */
 function order(from: Frontier, frame: Frame): (shard: number, position: number) => boolean {
   const reached = new Map<number, number>();
@@ -69,7 +75,7 @@ function order(from: Frontier, frame: Frame): (shard: number, position: number) 
 }
 
 function defaults(table: Table, row: Record<string, Value> = {}): Row {
-  for (const { name, absent } of table.columns) if (absent !== undefined) row[name] = absent;
+  for (const { name, absent } of table.columns) if (absent !== undefined) setMember(row, name, absent);
   return row;
 }
 
@@ -78,7 +84,7 @@ function readCells(reader: Reader, table: Table, before: Row): Row {
   for (const id of reader.bits()) {
     const column = table.columns.find((column) => column.id === id);
     const value = readValue(reader, column?.type);
-    if (column) row[column.name] = value;
+    if (column) setMember(row, column.name, value);
   }
   return row;
 }

@@ -12,7 +12,8 @@ import {
   type Request,
   type Token,
 } from "./messages.js";
-import { applySection, shownBy, Violation } from "./rows.js";
+import type { Renumber } from "./renumber.js";
+import { applySection, shownBy, tableIn, Violation } from "./rows.js";
 import type { Schema } from "./schema.js";
 import type { Key } from "./values.js";
 
@@ -119,6 +120,18 @@ export class Stream {
     this.history = history;
   }
 
+  /** Gives all arguments the ids of another history. Returns the subscriptions that cannot have them, without their results. */
+  renumber(renumber: Renumber): number[] {
+    const lost: Entry[] = [];
+    for (const entry of this.entries) {
+      const args = renumber(entry.request.query, entry.request.args);
+      if (args) entry.request = { ...entry.request, args };
+      else lost.push(entry);
+    }
+    this.report(lost.flatMap(dropResult));
+    return lost.map((entry) => entry.request.id);
+  }
+
   /** Drops the results of any other player. */
   setCaller(caller: Key): void {
     if ((this.caller ?? caller) !== caller) this.report(this.entries.flatMap(dropResult));
@@ -200,7 +213,7 @@ export class Stream {
 
   private undo(changes: Change[]): void {
     for (const { subscription, table, key, old } of changes.reverse()) {
-      const rows = ((this.entry(subscription)!.result ??= {})[table] ??= new Map());
+      const rows = tableIn((this.entry(subscription)!.result ??= {}), table);
       if (old) rows.set(key, old);
       else rows.delete(key);
     }

@@ -2,6 +2,7 @@
 
 import { Emitter } from "./emitter.js";
 import type { Result } from "./events.js";
+import { memberOf } from "./members.js";
 import type { Refusal } from "./messages.js";
 import { sortRows } from "./order.js";
 import type { Table } from "./schema.js";
@@ -21,6 +22,8 @@ type Events<Tables, GameEvents> = {
   event: Inserted<GameEvents>;
   /** The result is whole: at first, and again after a reset. */
   ready: [];
+  /** `hasResult` has changed. */
+  result: [hasResult: boolean];
   /** It is over: the arguments were refused, the game has dropped the query, or the client stopped before it began. */
   failed: [error: Refusal];
 };
@@ -32,6 +35,7 @@ export class Subscription<Tables, GameEvents = any> extends Emitter<Events<Table
   readonly ready: Promise<void>;
   /** @internal Rejects `ready`, unless that has settled. */
   abandon: (why: Refusal) => void = () => {};
+  private hadResult = false;
 
   /** @internal */
   constructor(
@@ -49,14 +53,24 @@ export class Subscription<Tables, GameEvents = any> extends Emitter<Events<Table
     this.ready.catch(() => {}); // An application may listen for "failed" instead.
   }
 
+  /** Whether it has a whole result. While it has none, as between a reset and its snapshot, having no rows means nothing. */
+  get hasResult(): boolean {
+    return this.result() !== undefined;
+  }
+
+  /** @internal */
+  noteResult(): void {
+    if (this.hasResult !== this.hadResult) this.emit("result", (this.hadResult = this.hasResult));
+  }
+
   /** A table's rows by key, as of the client's frontier. Ask again after each frame. */
   rows<Name extends keyof Tables & string>(table: Name): ReadonlyMap<Key, Tables[Name]> {
-    return (this.result()?.[table] ?? NO_ROWS) as ReadonlyMap<Key, any>;
+    return (memberOf(this.result(), table) ?? NO_ROWS) as ReadonlyMap<Key, any>;
   }
 
   /** A new array of a table's rows, in the order of the query's `.orderBy()`, or by key if it has none. */
   sorted<Name extends keyof Tables & string>(table: Name): Tables[Name][] {
-    const rows = [...(this.result()?.[table]?.values() ?? [])];
+    const rows = [...(memberOf(this.result(), table)?.values() ?? [])];
     const shown = this.shown().find(({ name }) => name === table);
     return (shown ? sortRows(rows, shown) : rows) as any[];
   }

@@ -1,6 +1,7 @@
 // Values as a game sees them, and their packed form: a tag byte and what the tag calls for.
 
 import { Malformed, type Reader, Writer } from "./bytes.js";
+import { memberOf, setMember } from "./members.js";
 import type { Field, Type } from "./schema.js";
 
 export type Key = number;
@@ -12,7 +13,8 @@ export type Value = null | boolean | number | string | Uint8Array | Point | Owne
 /** A struct, or a value of an enum whose variants have fields. Then `kind` is the variant's name. */
 export type Struct = { [field: string]: Value };
 
-const [NULL, FALSE, TRUE, INT, FLOAT, TEXT, BYTES, POINT, ROW, LIST, STRUCT, VARIANT] = Array(12).keys();
+export const [NULL, FALSE, TRUE, INT, FLOAT, TEXT, BYTES, POINT, ROW, LIST, STRUCT, VARIANT] =
+  Array(12).keys();
 /** This tag and those above it are themselves the numbers 0 to 127. */
 const SMALL = 128;
 const DEPTH_LIMIT = 8;
@@ -57,11 +59,11 @@ export function readValue(reader: Reader, type?: Type, depth = 0): Value {
 }
 
 function readStruct(reader: Reader, fields: Field[], struct: Struct, depth: number): Struct {
-  for (const { name, absent } of fields) struct[name] = absent ?? null;
+  for (const { name, absent } of fields) setMember(struct, name, absent ?? null);
   for (const id of reader.bits()) {
     const field = fields.find((field) => field.id === id);
     const value = readValue(reader, field?.type, depth);
-    if (field) struct[field.name] = value;
+    if (field) setMember(struct, field.name, value);
   }
   return struct;
 }
@@ -79,7 +81,7 @@ export function readRowId(reader: Reader): { table: number; key: Key } {
 /** Throws a `TypeError` that says what is wrong, so that a mistake never reaches the network. */
 export function packArguments(name: string, params: Field[], given: Record<string, unknown>): Uint8Array {
   const fail = (problem: string) => new TypeError(`${problem}: \`${name}\` takes ${describeFields(params)}`);
-  if (typeof given !== "object" || Array.isArray(given)) throw fail("the arguments must be an object");
+  if (!isObject(given)) throw fail("the arguments must be an object with a member for each");
   const writer = new Writer();
   const problem = writeCells(writer, params, given);
   if (problem) throw fail(problem);
@@ -93,11 +95,14 @@ function writeCells(writer: Writer, fields: Field[], given: Record<string, unkno
   const stray = Object.keys(given).find((key) => !fields.some((field) => field.name === key));
   if (stray !== undefined) return `there is no argument \`${stray}\``;
 
-  const present = fields.filter((field) => given[field.name] !== undefined || field.absent === undefined);
+  const present = fields.filter(
+    (field) => memberOf(given, field.name) !== undefined || field.absent === undefined,
+  );
   writer.varint(present.reduce((bits, field) => bits | (1n << BigInt(field.id)), 0n));
   for (const { name, type, optional } of present) {
-    const written = given[name] === null && optional ? writer.byte(NULL) : write(writer, type, given[name]);
-    if (!written) return `\`${name}\` is ${given[name] === undefined ? "missing" : "not valid"}`;
+    const value = memberOf(given, name);
+    const written = value === null && optional ? writer.byte(NULL) : write(writer, type, value);
+    if (!written) return `\`${name}\` is ${value === undefined ? "missing" : "not valid"}`;
   }
 }
 
@@ -138,7 +143,7 @@ function write(writer: Writer, type: Type, value: any): Writer | false {
   }
 }
 
-/** A `Map` or an array has no fields of its own, so it would pass for a struct whose fields are all left out. */
+/** A `Map`, a `FormData` or an array has no fields of its own, so it would seem to leave every field out. */
 const isObject = (value: unknown) => Object.prototype.toString.call(value) === "[object Object]";
 
 /** Any other member would be lost. A vector class may have its `z` as a getter, which `Object.keys` does not list. */

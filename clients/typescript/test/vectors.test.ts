@@ -80,7 +80,7 @@ function player({ session, resend, gateways, attempts_at_once }: Scene) {
     discard: () => (core.goOffline(), core.stream.discard()),
     restart: () => (core = start()),
     credential: (credential) => core.setCredential(credential),
-    reading: (reading) => core.link.setReading(now, reading),
+    "awaiting credential": (isAwaiting) => core.link.setAwaitingCredential(now, isAwaiting),
     "bad call": (name, args) => assert.throws(() => pack("calls", name, args), TypeError),
     wait: (ms) => core.poll((now += ms)),
     call: (name, args) => core.call(now, name, pack("calls", name, args)),

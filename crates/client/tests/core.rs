@@ -172,8 +172,10 @@ fn a_shard_that_has_left_may_not_return_below_its_floor_except_in_another_histor
 
     rig.wait();
     rig.open(2);
+    assert_eq!(rig.events(), [Event::GameChanged, Event::Disconnected(Disconnect::Redirected)]);
+    assert_eq!(rig.open(2).0.floors, positions(&[]));
     rig.hear(frame(&[(0, 1)], true, &[]));
-    assert_eq!(rig.events(), [Event::Connected, Event::GameChanged, Event::Ready(FIRST)]);
+    assert_eq!(rig.events(), [Event::Connected, Event::Ready(FIRST)]);
 }
 
 #[test]

@@ -20,7 +20,7 @@ use zonedb_protocol::{Error, ErrorCode, Subscription};
 #[derive(Clone)]
 pub struct Plan {
     pub selections: Vec<Selection>,
-    /// Equal for plans that match the same rows and show the same columns. Clients cannot compute it.
+    /// Equal for plans that match the same rows and show the same columns in the same order. Clients cannot compute it.
     pub fingerprint: u64,
     /// It has no aim: what it matches never moves.
     pub is_fixed: bool,
@@ -238,6 +238,12 @@ impl Planner<'_> {
         let mut definition = codec::encode(&selections);
         // A client decodes structs and enums by their types, so it needs its rows again when those change.
         self.schema.compound_types_shown(query).for_each(|kind| codec::append(kind, &mut definition));
+        // So it does when their order changes. A limit has its order in it already.
+        for (index, select) in query.selects.iter().enumerate() {
+            if let Some(order) = select.scope.order().filter(|_| selections[index].limit.is_none()) {
+                codec::append(&(index, &order.column, order.descending), &mut definition);
+            }
+        }
         let fingerprint = SipHasher13::new_with_key(self.seal_key).hash(&definition);
         let is_fixed = selections.iter().all(|selection| {
             !matches!(selection.scope, Scope::Shared(_))
@@ -422,5 +428,28 @@ fn items(value: Value) -> Vec<Value> {
         Value::List(items) => items,
         Value::Null => Vec::new(),
         one => vec![one],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_order_without_a_limit_is_part_of_the_fingerprint() {
+        let fingerprint = |order: &str| {
+            let game = format!(
+                r#"import {{ query, t, table }} from "zonedb";
+                export const hero = table({{ id: t.key(), gold: t.u32() }});
+                export const all = query({{}}, (q) => q.from(hero).keys([1, 2]){order});"#
+            );
+            let schema = zonedb_script::compile(&zonedb_script::Sources::single(&game), None).unwrap().schema;
+            let limits = &crate::testing::context().config.limits;
+            let planner = Planner { schema: &schema, limits, seal_key: &[0; 16], caller: Key(1) };
+            let (id, args) = (zonedb_protocol::SubscriptionId(1), Cells::default());
+            planner.plan(&Subscription { id, query: "all".into(), args }).unwrap().fingerprint
+        };
+        let orders = ["", r#".orderBy("gold")"#, r#".orderBy("gold", "desc")"#, r#".orderBy("id", "desc")"#];
+        assert_eq!(std::collections::BTreeSet::from(orders.map(fingerprint)).len(), orders.len());
     }
 }

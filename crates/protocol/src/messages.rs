@@ -278,6 +278,13 @@ impl Error {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into() }
     }
+
+    /// Refuses arguments that may have been packed for another history. Without any, no id can be mistaken.
+    pub fn for_foreign_ids(args: &Cells) -> Option<Self> {
+        let why =
+            "these arguments may have been packed for another world: pack them again, and connect again";
+        (!args.view().columns().is_empty()).then(|| Self::new(ErrorCode::BadArguments, why))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

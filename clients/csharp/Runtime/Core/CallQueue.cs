@@ -66,8 +66,7 @@ namespace ZoneDb
                 if (call.Attempts == 0)
                 {
                     call.Row = world.Schema.RowOfCall(world.Caller, call.Name, call.Arguments) ?? UnknownRow;
-                    Queue<long> window;
-                    if (!windows.TryGetValue(call.Row, out window)) windows[call.Row] = window = new Queue<long>();
+                    var window = WindowOf(call.Row);
                     if (window.Count >= Window) return;
                     window.Enqueue(number);
                     call.Born = lastBorn;
@@ -104,6 +103,28 @@ namespace ZoneDb
         public void GiveUpAll(Refusal why)
         {
             while (unanswered.Count > 0) GiveUpOldest(why);
+        }
+
+        /// <summary>Gives all arguments the ids of another history, and ends the calls that cannot have them with <paramref name="why"/>.</summary>
+        public void Renumber(Renumbering renumbering, Refusal why)
+        {
+            windows.Clear();
+            for (long number = oldest; number <= newest; number++)
+            {
+                Unanswered call;
+                if (!unanswered.TryGetValue(number, out call)) continue;
+                // Tables have other ids too, so the rows of the calls that have been sent are no longer known.
+                call.Row = UnknownRow;
+                call.Arguments = renumbering.Apply(call.Name, call.Arguments);
+                if (call.Arguments == null) End(number, call.Attempts > 0 ? Answer.Unknown : Answer.Refused(why));
+                else if (call.Attempts > 0) WindowOf(UnknownRow).Enqueue(number);
+            }
+        }
+
+        Queue<long> WindowOf(long row)
+        {
+            Queue<long> window;
+            return windows.TryGetValue(row, out window) ? window : windows[row] = new Queue<long>();
         }
 
         void GiveUpOldest(Refusal why) => End(oldest, unanswered[oldest].Attempts > 0 ? Answer.Unknown : Answer.Refused(why));

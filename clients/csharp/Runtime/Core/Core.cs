@@ -150,6 +150,10 @@ namespace ZoneDb
                 case Due.GiveUpAttempt: FailAttempt(now, Link.Attempts.Pending[0].Socket, Disconnect.Silent); break;
                 case Due.GiveUp: Fail(now, Disconnect.Silent); break;
                 case Due.Ping: Send(ClientMessage.Ping); break;
+                case Due.GiveUpMove:
+                    Link.IsMoving = false;
+                    Tell(EventKind.Disconnected, Disconnect.Silent);
+                    break;
             }
             Calls.GiveUpExpired(now);
             SendCalls(now);
@@ -178,11 +182,7 @@ namespace ZoneDb
                     Stalled = message.Shards;
                     Tell(EventKind.Stalled, Stalled);
                     break;
-                case ServerMessageKind.Redirect:
-                    string from = Link.Url;
-                    CloseAll(Disconnect.Redirected);
-                    Link.Redirect(now, from, message.Url);
-                    break;
+                case ServerMessageKind.Redirect: Redirect(now, message.Url); break;
             }
         }
 
@@ -212,11 +212,34 @@ namespace ZoneDb
             }
             acceptedCredential = offeredCredential = welcome.Credential ?? offeredCredential;
             Credential = welcome.Credential ?? Credential;
-            if (before.History != welcome.History) Calls.Answered.Clear();
+            if (before != welcome && welcome.Credential != null) Tell(EventKind.Credential);
+            if (before.History != welcome.History)
+            {
+                ChangeHistory(now, before.Schema, welcome.Schema);
+                return;
+            }
             if (!Link.IsMoving) Tell(EventKind.Connected);
             Link.OnWelcome();
-            if (before.History != welcome.History || before.GameVersion != welcome.GameVersion) Tell(EventKind.Game);
+            if (before.GameVersion != welcome.GameVersion) Tell(EventKind.Game);
             SendCalls(now);
+        }
+
+        /// <summary>All that this connection has carried has the ids of the last history, so the client begins again on another.</summary>
+        void ChangeHistory(double now, Schema from, Schema to)
+        {
+            var error = new Refusal(ErrorCode.BadArguments, "the world was replaced by one that lacks one of these arguments");
+            Calls.Answered.Clear();
+            Calls.Renumber(new Renumbering(from.Calls, to.Calls), error);
+            foreach (int id in Stream.Renumber(new Renumbering(from.Queries, to.Queries))) FailSubscription(id, error);
+            Tell(EventKind.Game);
+            Redirect(now, Link.Url);
+        }
+
+        void Redirect(double now, string to)
+        {
+            string from = Link.Url;
+            CloseAll(Disconnect.Redirected);
+            Link.Redirect(now, from, to);
         }
 
         void OnGoodbye(double now, Refusal error)

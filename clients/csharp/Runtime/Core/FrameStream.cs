@@ -123,6 +123,22 @@ namespace ZoneDb
             history = present;
         }
 
+        /// <summary>Gives all arguments the ids of another history. Returns the subscriptions that cannot have them, without their results.</summary>
+        public List<int> Renumber(Renumbering renumbering)
+        {
+            var lost = new List<int>();
+            foreach (var entry in entries)
+            {
+                var old = entry.Request;
+                byte[] arguments = renumbering.Apply(old.Query, old.Arguments);
+                if (arguments != null) entry.Request = new Request { Id = old.Id, Query = old.Query, Arguments = arguments };
+                else lost.Add(old.Id);
+            }
+            foreach (int id in lost) DropResult(Find(id));
+            ReportChanges();
+            return lost;
+        }
+
         /// <summary>Drops the results of any other player.</summary>
         public void SetCaller(long present)
         {

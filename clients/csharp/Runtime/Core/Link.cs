@@ -19,7 +19,7 @@ namespace ZoneDb
         public double SlowUntil;
     }
 
-    internal enum Due { Nothing, Connect, Suspect, GiveUpAttempt, GiveUp, Ping }
+    internal enum Due { Nothing, Connect, Suspect, GiveUpAttempt, GiveUpMove, GiveUp, Ping }
 
     /// <summary>
     /// The open connection, and when to replace it. A connection that has gone silent, or whose server is stopping, stays
@@ -49,7 +49,7 @@ namespace ZoneDb
         readonly Options options;
         int connections;
         double movedAt = double.NegativeInfinity, evictedAt = double.NegativeInfinity;
-        bool isReading = true;
+        bool isAwaitingCredential;
 
         public Link(Options options, Func<double> random, List<Effect> effects)
         {
@@ -133,11 +133,11 @@ namespace ZoneDb
             Connection.Suspected = null;
         }
 
-        /// <summary>While the driver is not listening to a server, such as when it waits for a credential, silence means nothing.</summary>
-        public void SetReading(double now, bool reading)
+        /// <summary>While the driver waits for a credential, it has dialled nobody, so no attempt is late. The connection still may be.</summary>
+        public void SetAwaitingCredential(double now, bool isAwaiting)
         {
-            if (isReading != reading) ExcuseDelay(now);
-            isReading = reading;
+            if (isAwaitingCredential != isAwaiting) Attempts.RestartClocks(now);
+            isAwaitingCredential = isAwaiting;
         }
 
         /// <summary>The driver itself has been held up until now, so that time counts against no server.</summary>
@@ -148,13 +148,14 @@ namespace ZoneDb
             Attempts.RestartClocks(now);
         }
 
-        /// <summary>The most urgent thing that is due. While the driver is not reading, no socket is late.</summary>
+        /// <summary>The most urgent thing that is due.</summary>
         public Due TakeDue(double now)
         {
-            var silence = isReading && IsOpen ? DueToSilence(now) : Due.Nothing;
+            var silence = IsOpen ? DueToSilence(now) : Due.Nothing;
             if (silence != Due.Nothing) return silence;
-            if (isReading && IsDialling && Attempts.Pending[0].Started + options.ConnectLimit <= now) return Due.GiveUpAttempt;
-            if ((isReading || !IsDialling) && Attempts.NextAt <= now) return Due.Connect;
+            if (IsMoving && !IsOpen && isAwaitingCredential && movedAt + options.ConnectLimit <= now) return Due.GiveUpMove;
+            if (!isAwaitingCredential && IsDialling && Attempts.Pending[0].Started + options.ConnectLimit <= now) return Due.GiveUpAttempt;
+            if ((!isAwaitingCredential || !IsDialling) && Attempts.NextAt <= now) return Due.Connect;
             if (!IsOpen || now < Connection.LastPinged + PingEvery) return Due.Nothing;
             Connection.LastPinged = now;
             return Due.Ping;

@@ -26,6 +26,8 @@ namespace ZoneDb
         }
 
         public bool IsDone => at == end;
+        /// <summary>What has not been read.</summary>
+        public ArraySegment<byte> Rest => new ArraySegment<byte>(source, at, end - at);
 
         public byte Byte() => source[Skip(1)];
         public bool Bool() => Byte() != 0;

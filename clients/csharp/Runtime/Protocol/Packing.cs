@@ -9,7 +9,7 @@ namespace ZoneDb
 {
     internal static class Packing
     {
-        const int Null = 0, False = 1, True = 2, Integer = 3, Float = 4, Text = 5, Bytes = 6, Point = 7, Owner = 8, List = 9, Struct = 10, Variant = 11;
+        public const int Null = 0, False = 1, True = 2, Integer = 3, Float = 4, Text = 5, Bytes = 6, Point = 7, Owner = 8, List = 9, Struct = 10, Variant = 11;
         /// <summary>How many lists, structs and enums may lie within one another.</summary>
         public const int DepthLimit = 8;
         /// <summary>This tag and those above it are themselves the numbers 0 to 127.</summary>

@@ -10,6 +10,7 @@
 //! limit is counted for each row by itself, so that a stopped zone does not hold up the calls to other zones (L3).
 
 use super::link::NEVER;
+use super::renumber::Renumbering;
 use super::{Config, Effect, Event, TooManyCalls};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -180,6 +181,25 @@ impl Calls {
                 _ => Answer::Unknown,
             };
             events.push_back(self.end(call, answer));
+        }
+    }
+
+    /// Gives all arguments the ids of another history, and ends the calls that cannot have them with `error`.
+    pub fn renumber(&mut self, renumbering: Renumbering, error: &Error, events: &mut VecDeque<Event>) {
+        self.windows.clear();
+        for mut call in std::mem::take(&mut self.unanswered) {
+            let Some(args) = renumbering.call(&call.name, &call.args) else {
+                let answer =
+                    if call.attempts == 0 { Answer::Refused(error.clone()) } else { Answer::Unknown };
+                events.push_back(self.end(call, answer));
+                continue;
+            };
+            // Tables have other ids too, so the rows of the calls that have been sent are no longer known.
+            (call.args, call.row) = (args, None);
+            if call.attempts > 0 {
+                self.windows.entry(None).or_default().push_back(call.number);
+            }
+            self.unanswered.push_back(call);
         }
     }
 

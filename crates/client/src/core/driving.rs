@@ -1,6 +1,7 @@
 //! The core as its driver sees it: the connection's events, the gateway's messages and the passing of time.
 
 use super::link::Due;
+use super::renumber::Renumbering;
 use super::{Core, Disconnect, Effect, Event, Observer, SocketId, Violation, World};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -68,6 +69,11 @@ impl Core {
         self.link.set_reading(now, reading, &self.config);
     }
 
+    /// While the driver waits for a credential, it has dialled nobody, so no attempt is late. The connection still may be.
+    pub fn set_awaiting_credential(&mut self, now: Moment, is_awaiting: bool) {
+        self.link.set_awaiting_credential(now, is_awaiting, &self.config);
+    }
+
     /// The driver itself has been held up until now, so that time counts against no gateway.
     pub fn excuse_delay(&mut self, now: Moment) {
         self.link.restart_clocks(now, &self.config);
@@ -101,11 +107,7 @@ impl Core {
                 self.stalled.clone_from(&shards);
                 self.events.push_back(Event::Stalled(shards));
             }
-            ServerMessage::Redirect { url } => {
-                let from = self.link.url().to_owned();
-                self.close_all(Disconnect::Redirected);
-                self.link.redirect(now, from, url, &mut self.effects);
-            }
+            ServerMessage::Redirect { url } => self.redirect(now, url),
             ServerMessage::Goodbye(error) => self.on_goodbye(now, error),
             ServerMessage::Piece { bytes, last } => match self.pieces.add(&bytes, last) {
                 Ok(Some(whole)) => self.on_message(now, whole, observer),
@@ -127,6 +129,10 @@ impl Core {
             Some(Due::Suspect) => self.link.suspect(now, &self.config, &mut self.effects),
             Some(Due::Ping) => self.effects.push_back(Effect::Send(ClientMessage::Ping)),
             Some(Due::GiveUpAttempt(socket)) => self.fail_attempt(now, socket, Disconnect::Silent),
+            Some(Due::GiveUpMove) => {
+                self.link.is_moving = false;
+                self.events.push_back(Event::Disconnected(Disconnect::Silent));
+            }
             Some(Due::GiveUp) => {
                 rare!("client: silent gateway");
                 self.fail(now, Disconnect::Silent);
@@ -163,27 +169,48 @@ impl Core {
         };
         let known = Known { history, game_version };
         let is_other_caller = self.caller().is_some_and(|before| before != caller);
-        let (before, earlier) = self.world.take().map(|world| (world.known, world.credential)).unzip();
+        let before = self.world.take();
+        let earlier = before.as_ref().map(|world| world.credential.clone());
         let accepted = credential.clone().or(self.untried_credential.take()).or(earlier).unwrap_or_default();
-        self.world = Some(World { caller, credential: accepted, grid, known, schema });
+        self.world = Some(World { caller, credential: accepted, grid, known, schema: schema.clone() });
         self.stream.enter(history);
         self.stream.set_caller(caller, observer);
         if is_other_caller {
             self.calls.abandon(&mut self.events);
             self.events.push_back(Event::CallerChanged);
         }
-        if before.is_some_and(|before| before.history != history) {
-            rare!("client: another history");
-            self.calls.forget_positions();
-        }
         if let Some(credential) = credential {
             self.config.credential = credential;
+            self.events.extend(before.is_some().then_some(Event::CredentialChanged));
+        }
+        self.calls.set_clock(now, time);
+        if let Some(before) = before.as_ref().filter(|before| before.known.history != history) {
+            return self.change_history(now, Renumbering { from: &before.schema, to: &schema }, observer);
         }
         self.events.extend((!self.link.is_moving).then_some(Event::Connected));
         self.link.on_welcome();
-        self.calls.set_clock(now, time);
-        self.events.extend(before.is_some_and(|before| before != known).then_some(Event::GameChanged));
+        self.events.extend(before.is_some_and(|before| before.known != known).then_some(Event::GameChanged));
         self.send_calls(now);
+    }
+
+    /// All that this connection has carried has the ids of the last history, so the client begins again on another.
+    fn change_history(&mut self, now: Moment, renumbering: Renumbering, observer: &mut impl Observer) {
+        rare!("client: another history");
+        let why = "the world was replaced by one that lacks one of these arguments";
+        let error = Error::new(ErrorCode::BadArguments, why);
+        self.calls.forget_positions();
+        self.calls.renumber(renumbering, &error, &mut self.events);
+        for id in self.stream.renumber(renumbering, observer) {
+            self.fail_subscription(id, error.clone());
+        }
+        self.events.push_back(Event::GameChanged);
+        self.redirect(now, self.link.url().to_owned());
+    }
+
+    fn redirect(&mut self, now: Moment, to: String) {
+        let from = self.link.url().to_owned();
+        self.close_all(Disconnect::Redirected);
+        self.link.redirect(now, from, to, &mut self.effects);
     }
 
     fn on_game(&mut self, version: u64, schema: Arc<Schema>) {

@@ -35,6 +35,7 @@ pub(super) struct Link {
     /// When a gateway last closed this client's connection to make room for another of the same player.
     evicted: Option<Moment>,
     reading: bool,
+    is_awaiting_credential: bool,
 }
 
 /// The one socket on which the client has said `Hello`.
@@ -56,6 +57,7 @@ pub(super) enum Due {
     Connect,
     Suspect,
     GiveUpAttempt(SocketId),
+    GiveUpMove,
     GiveUp,
     Ping,
 }
@@ -71,6 +73,7 @@ impl Link {
             last_move: None,
             evicted: None,
             reading: true,
+            is_awaiting_credential: false,
         }
     }
 
@@ -202,6 +205,12 @@ impl Link {
         }
     }
 
+    pub fn set_awaiting_credential(&mut self, now: Moment, is_awaiting: bool, config: &Config) {
+        if std::mem::replace(&mut self.is_awaiting_credential, is_awaiting) != is_awaiting {
+            self.attempts.restart_clocks(now, config);
+        }
+    }
+
     pub fn restart_clocks(&mut self, now: Moment, config: &Config) {
         if let Some(connection) = &mut self.connection {
             (connection.last_heard, connection.suspected) = (now, connection.suspected.map(|_| now));
@@ -225,10 +234,14 @@ impl Link {
     fn timers(&self, config: &Config) -> impl Iterator<Item = (Moment, Due)> + use<> {
         let (connection, attempts) = (self.connection.as_ref(), &self.attempts);
         let silence = connection.filter(|_| self.reading).map(|connection| connection.silence_timer(config));
-        let timeout = attempts.next_timeout(config).filter(|_| self.reading);
-        let next = (self.reading || !attempts.are_pending()).then(|| (attempts.next_at(), Due::Connect));
+        let is_stranded = self.is_moving && connection.is_none() && self.is_awaiting_credential;
+        let stranded =
+            self.last_move.filter(|_| is_stranded).map(|at| (at + config.connect_limit, Due::GiveUpMove));
+        let is_dialling = self.reading && !self.is_awaiting_credential;
+        let timeout = attempts.next_timeout(config).filter(|_| is_dialling);
+        let next = (is_dialling || !attempts.are_pending()).then(|| (attempts.next_at(), Due::Connect));
         let ping = connection.map(|connection| (connection.last_pinged + PING_EVERY, Due::Ping));
-        [silence, timeout.map(|(socket, at)| (at, Due::GiveUpAttempt(socket))), next, ping]
+        [silence, stranded, timeout.map(|(socket, at)| (at, Due::GiveUpAttempt(socket))), next, ping]
             .into_iter()
             .flatten()
     }

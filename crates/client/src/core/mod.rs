@@ -8,6 +8,7 @@ mod attempts;
 mod calls;
 mod driving;
 mod link;
+mod renumber;
 mod rows;
 mod stream;
 mod types;

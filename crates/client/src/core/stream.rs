@@ -3,6 +3,7 @@
 //! The two differ while a request is on its way. The token names exactly the subscriptions that have a
 //! result, and only a frame changes which those are, so that a token always fits its seal.
 
+use super::renumber::Renumbering;
 use super::rows::{Order, Rows};
 use super::{Event, Observer, Violation};
 use bytes::Bytes;
@@ -176,6 +177,26 @@ impl Stream {
         if self.history.replace(history).is_some_and(|before| before != history) {
             (self.frontier, self.floors) = Default::default();
         }
+    }
+
+    /// Gives all arguments the ids of another history. Returns the subscriptions that cannot have them, without their results.
+    pub fn renumber(
+        &mut self,
+        renumbering: Renumbering,
+        observer: &mut impl Observer,
+    ) -> Vec<SubscriptionId> {
+        self.report_replaced(observer);
+        let mut lost = Vec::new();
+        for entry in &mut self.entries {
+            match renumbering.query(&entry.subscription.query, &entry.subscription.args) {
+                Some(args) => entry.subscription.args = args,
+                None => {
+                    entry.drop_rows(&self.schema, observer);
+                    lost.push(entry.subscription.id);
+                }
+            }
+        }
+        lost
     }
 
     /// Drops the results of any other player.

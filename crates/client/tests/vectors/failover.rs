@@ -94,6 +94,20 @@ fn moves() -> [Scene; 6] {
     [unseen, closed, held, retried, failed, repeated]
 }
 
+fn missing_credentials() -> [Scene; 2] {
+    let given_up = json!([["disconnected", "silent"]]);
+    let mut silent = watching("a silent connection is given up while a credential is awaited", true, 2);
+    silent.wait(1000).awaiting_credential(true).wait(1999).wait(1);
+    assert_eq!(silent.last_step()["events"], given_up);
+    silent.wait(5000).awaiting_credential(false).step("open").welcome(7);
+
+    let mut moving = watching("a move that has neither a connection nor a credential is reported", true, 2);
+    moving.receive(stopping()).awaiting_credential(true).socket(1, "closed").wait(1999).wait(1);
+    assert_eq!(moving.last_step()["events"], given_up);
+    moving.wait(5000).awaiting_credential(false).step("open").welcome(7);
+    [silent, moving]
+}
+
 pub fn scenes() -> impl Iterator<Item = Scene> {
-    silences().into_iter().chain(races()).chain(moves())
+    silences().into_iter().chain(races()).chain(moves()).chain(missing_credentials())
 }

@@ -3,6 +3,7 @@
 //! After a deliberate change: `UPDATE_VECTORS=1 cargo test -p zonedb-client --test vectors`.
 
 mod failover;
+mod histories;
 mod ordered;
 mod recorder;
 mod version_2;
@@ -161,6 +162,7 @@ fn resets() -> Scene {
         .receive(ServerMessage::SubscriptionFailed { id: SubscriptionId(2), error: error(ErrorCode::Limit) });
     let schema = scene.schema.clone();
     scene.receive(ServerMessage::Game { version: 2, schema }).step("closed").wait(0).step("open").welcome(8);
+    scene.step("open").welcome(8);
     scene.frame(Frame { reset: Some(Reset::BadToken), ..frame(&[(0, 1)], [snapshot(1, 3)]) });
     scene.receive(ServerMessage::SubscriptionFailed {
         id: SubscriptionId(1),
@@ -306,7 +308,8 @@ fn stops() -> [Scene; 3] {
 
 fn slow_starts() -> [Scene; 2] {
     let mut credential = watching("the wait for a credential does not count against the gateway");
-    credential.step("closed").wait(0).reading(false).wait(2500).reading(true).wait(1999).wait(1);
+    credential.step("closed").wait(0).awaiting_credential(true).wait(2500);
+    credential.awaiting_credential(false).wait(1999).wait(1);
 
     let mut token = watching("a large token gets longer to be sent after each failure, up to 1 s for 4 KiB");
     token.frame(Frame { seal: vec![0; 2 * 4096].into(), ..frame(&[(0, 5), (1, 5)], []) }).step("closed");
@@ -387,7 +390,8 @@ fn the_shared_vectors_are_what_this_client_does() {
         .chain([bad_arguments(), settling()])
         .chain(failover::scenes())
         .chain(version_2::scenes())
-        .chain([ordered::scene()]);
+        .chain([ordered::scene()])
+        .chain(histories::scenes());
     let scenes: Vec<_> = scenes.map(|scene| scene.finish()).collect();
     let text = format!("[\n{}\n]\n", scenes.join(",\n"));
     serde_json::from_str::<Json>(&text).unwrap();

@@ -130,9 +130,30 @@ impl Scene {
         self.record(json!(["credential", credential]))
     }
 
-    pub fn reading(&mut self, reading: bool) -> &mut Self {
-        self.core.set_reading(self.now, reading);
-        self.record(json!(["reading", reading]))
+    pub fn awaiting_credential(&mut self, is_awaiting: bool) -> &mut Self {
+        self.core.set_awaiting_credential(self.now, is_awaiting);
+        self.record(json!(["awaiting credential", is_awaiting]))
+    }
+
+    /// The last input, and what came of it.
+    pub fn last_step(&self) -> Json {
+        serde_json::from_str(self.steps.last().unwrap()).unwrap()
+    }
+
+    /// A call's name and arguments, as a message has them.
+    pub fn packed_call(&self, name: &str, args: &Json) -> String {
+        hex(&(
+            name,
+            json::arguments(&self.schema, &self.schema.call_named(name).unwrap().params, args).unwrap(),
+        ))
+    }
+
+    /// The same for a query.
+    pub fn packed_query(&self, name: &str, args: &Json) -> String {
+        hex(&(
+            name,
+            json::arguments(&self.schema, &self.schema.query_named(name).unwrap().params, args).unwrap(),
+        ))
     }
 
     /// Makes a call whose arguments no client may encode.
@@ -232,14 +253,29 @@ impl Scene {
 
     pub fn welcome(&mut self, history: u64) -> &mut Self {
         let first = self.core.schema().is_none();
+        self.greet(history, first.then_some("a guest"), first)
+    }
+
+    /// A welcome that brings a new credential.
+    pub fn welcome_with(&mut self, credential: &str) -> &mut Self {
+        self.greet(7, Some(credential), false)
+    }
+
+    /// A welcome to another world, which runs this game.
+    pub fn welcome_to(&mut self, history: u64, source: &str) -> &mut Self {
+        self.schema = zonedb_script::compile(&Sources::single(source), None).unwrap().schema.into();
+        self.greet(history, None, true)
+    }
+
+    fn greet(&mut self, history: u64, credential: Option<&str>, has_schema: bool) -> &mut Self {
         self.receive(ServerMessage::Welcome(Box::new(Welcome {
             caller: self.caller,
-            credential: first.then(|| "a guest".into()),
+            credential: credential.map(Into::into),
             history: HistoryId(history << 48),
             grid: Grid { columns: 200, rows: 2, zone_mm: 64_500 },
             time: Timestamp(1_800_000_000_000_001 + 2 * self.now.0),
             game_version: 1,
-            schema: first.then(|| self.schema.clone()),
+            schema: has_schema.then(|| self.schema.clone()),
         })))
     }
 
@@ -289,6 +325,7 @@ impl Scene {
             Event::Answer { number, answer } => json!([variant(answer), number]),
             Event::Stalled(shards) => json!(["stalled", shards]),
             Event::CallerChanged => json!(["caller"]),
+            Event::CredentialChanged => json!(["credential"]),
             Event::GameChanged => json!(["game"]),
             Event::Connected | Event::Resumed | Event::Violation(_) => json!([variant(event)]),
         }

@@ -3,8 +3,8 @@
 use super::*;
 use crate::{EdgeLinks, Input};
 use std::net::Ipv4Addr;
-use zonedb_model::{Frontier, Grid, HistoryId, Key, SessionId, TableId, Timestamp};
-use zonedb_protocol::{Answer, Frame, Subscription, SubscriptionId, Welcome};
+use zonedb_model::{Cells, Frontier, Grid, HistoryId, Key, SessionId, TableId, Timestamp, Value};
+use zonedb_protocol::{Answer, Frame, Known, Subscription, SubscriptionId, Welcome};
 
 const CLIENT: ConnectionId = ConnectionId(1);
 
@@ -32,6 +32,10 @@ struct Rig {
 
 impl Rig {
     fn new(gateways: u16) -> Self {
+        Self::knowing(gateways, None)
+    }
+
+    fn knowing(gateways: u16, known: Option<Known>) -> Self {
         let (now, limits) = (Moment(0), Limits::default());
         let entry = GatewayEntry { url: "ws://gateway".into(), edge_address: "gateway".into() };
         let config = Config { id: EdgeId(9), seeds: gateways, home: None, redirects: false, limits };
@@ -57,7 +61,7 @@ impl Rig {
             session: SessionId(7),
             connection: 1,
             redirected: false,
-            known: None,
+            known,
             floors: Frontier::default(),
             answered: Frontier::default(),
             token: None,
@@ -162,6 +166,30 @@ fn a_guest_whose_next_gateway_renews_its_credential_is_asked_to_connect_again_bu
         rig.run(Duration::from_secs(5));
         assert_eq!(rig.closed.is_some(), credential.is_some());
     }
+}
+
+#[test]
+fn a_move_does_not_carry_arguments_that_were_packed_for_another_history() {
+    let mut rig = Rig::knowing(2, Some(Known { history: HistoryId(2), game_version: 1 }));
+    let ask = |rig: &mut Rig, number: u32| {
+        let ((name, query, born), args) = (Default::default(), Cells::numbered([Value::Int(40)]));
+        let call =
+            zonedb_protocol::Call { number: number.into(), name, args: args.clone(), settled_below: 1, born };
+        rig.edge.on_client(rig.now, CLIENT, ClientMessage::Call(call));
+        let subscription = Subscription { id: SubscriptionId(number), query, args };
+        rig.edge.on_client(rig.now, CLIENT, ClientMessage::Subscribe(subscription));
+        rig.run(Duration::from_millis(5));
+    };
+    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
+    ask(&mut rig, 1);
+    rig.welcome();
+    ask(&mut rig, 2);
+    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
+    ask(&mut rig, 3);
+    rig.subscribed.clear();
+    rig.hand_over(Err(unavailable("it is stopping")));
+    assert_eq!(rig.subscribed, [SubscriptionId(3)]);
+    assert!(matches!(rig.answers[..], [Answer::Refused(_), Answer::Refused(_)]), "{:?}", rig.answers);
 }
 
 #[test]

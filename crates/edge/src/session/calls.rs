@@ -91,6 +91,10 @@ impl Calls {
         self.unanswered.iter_mut().for_each(|it| it.may_have_run |= it.call.number <= last);
     }
 
+    pub fn unanswered(&self) -> impl Iterator<Item = &Call> {
+        self.unanswered.iter().map(|it| &it.call)
+    }
+
     pub fn answered(&self) -> &Frontier {
         &self.answered
     }

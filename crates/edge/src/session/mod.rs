@@ -18,10 +18,10 @@ use std::time::Duration;
 use stream::Stream;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::{GatewayId, Moment, SessionId, ShardId, Timestamp, rare};
+use zonedb_model::{Cells, GatewayId, Moment, SessionId, ShardId, Timestamp, rare};
 use zonedb_protocol::{
     Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, ClientMessage, ConnectionId, Error, ErrorCode, Hello, Known,
-    ServerMessage, Welcome, binary,
+    ServerMessage, Subscription, Welcome, binary,
 };
 
 /// Gateways order a session's connections by number. The low bits count the edge's moves, so that every move is
@@ -67,6 +67,8 @@ pub struct Session {
     was_redirected: bool,
     /// The game that the client has been told of.
     known: Option<Known>,
+    /// The client packs its own arguments, was welcomed to another history than it knew, and has sent no `Ping` since.
+    has_foreign_ids: bool,
     /// When the client was welcomed, and the time that it was told then.
     welcomed: Option<(Moment, Timestamp)>,
     /// Refusals and failures, while they wait for the `Welcome`.
@@ -127,6 +129,7 @@ impl Session {
             moves: 0,
             was_redirected: redirected,
             known,
+            has_foreign_ids: false,
             welcomed: None,
             early_replies: Vec::new(),
             is_stalled: false,
@@ -143,6 +146,10 @@ impl Session {
     /// Whether it is time to ask the client to connect again, for the `Welcome` that brings a new credential.
     pub fn is_due_to_renew(&self, now: Moment) -> bool {
         self.welcomed.is_some_and(|(at, _)| now - at >= RENEW_CREDENTIAL_AFTER)
+    }
+
+    fn speaks_json(&self) -> bool {
+        self.client.always_needs_schema
     }
 
     /// Its gateway has found that the positions in the client's token are true.
@@ -226,6 +233,10 @@ impl Session {
         let (unsubscribed, abandoned) = (self.stream.unwanted_in_token(), self.stream.abandoned());
         let open = Open { address: self.client.address, hello, unsubscribed, abandoned };
         out.sender.as_mut().expect("it is attached").send_in_turn(route, &Up::Open(route, Box::new(open)));
+        if self.speaks_json() && self.known.is_some() && !self.is_welcomed() {
+            // Its arguments come by name, so the gateway need not wait for it to learn the ids of this history.
+            self.send(ClientMessage::Ping, out);
+        }
         self.stream.open_requests().for_each(|request| self.send(request, out));
         self.send_calls(out);
         Ok(())
@@ -246,6 +257,9 @@ impl Session {
                 if self.stream.has(id) {
                     return Err(Error::new(ErrorCode::Protocol, "that subscription id is in use"));
                 }
+                if let Some(error) = self.refusal_of_ids(&subscription.args) {
+                    return self.reply(ServerMessage::SubscriptionFailed { id, error }, out);
+                }
                 if !self.stream.subscribe(subscription.clone()) {
                     let error = Error::new(ErrorCode::Limit, "this connection has too many subscriptions");
                     return self.reply(ServerMessage::SubscriptionFailed { id, error }, out);
@@ -257,8 +271,9 @@ impl Session {
                     self.send(message, out);
                 }
             }
-            ClientMessage::Ping if out.now < self.next_ping => {}
+            ClientMessage::Ping if out.now < self.next_ping || !self.is_welcomed() => {}
             ClientMessage::Ping => {
+                self.has_foreign_ids = false;
                 self.next_ping = out.now + PINGS_APART;
                 self.send(message, out);
             }
@@ -269,6 +284,25 @@ impl Session {
         Ok(())
     }
 
+    fn refusal_of_ids(&self, args: &Cells) -> Option<Error> {
+        self.has_foreign_ids.then(|| Error::for_foreign_ids(args)).flatten()
+    }
+
+    /// Ends the requests that came with the ids of another history. This gateway refuses them too, but it may hand the
+    /// client over first, and the next one will be told that the client knows its history.
+    fn refuse_foreign_ids(&mut self, out: &mut Output) -> Result<(), Error> {
+        let calls = self.calls.unanswered().filter_map(|call| {
+            let answer = Answer::Refused(self.refusal_of_ids(&call.args)?);
+            Some(ServerMessage::Answer { number: call.number, answer })
+        });
+        let subscriptions = self.stream.open_requests().filter_map(|request| {
+            let ClientMessage::Subscribe(Subscription { id, args, .. }) = request else { return None };
+            Some(ServerMessage::SubscriptionFailed { id, error: self.refusal_of_ids(&args)? })
+        });
+        let refusals: Vec<_> = calls.chain(subscriptions).collect();
+        refusals.into_iter().try_for_each(|refusal| self.on_gateway(refusal, out))
+    }
+
     fn is_backed_up(&self, out: &Output) -> bool {
         let link = self.attachment.as_ref().zip(out.sender.as_deref());
         link.is_some_and(|(attachment, sender)| sender.is_backed_up(attachment.route))
@@ -276,7 +310,9 @@ impl Session {
 
     fn on_call(&mut self, call: Call, out: &mut Output) -> Result<(), Error> {
         self.calls.check_number(&call)?;
-        let refusal = if self.calls.is_full() {
+        let refusal = if let Some(error) = self.refusal_of_ids(&call.args) {
+            error
+        } else if self.calls.is_full() {
             Error::new(ErrorCode::Limit, "this connection is sending too many calls")
         } else if *out.unanswered_bytes >= ALL_UNANSWERED_BYTES_MAX
             && self.calls.bytes() >= UNANSWERED_BYTES_ASSURED
@@ -429,13 +465,18 @@ impl Session {
             self.forget_declines();
         }
         match self.welcomed {
-            None => self.on_first_welcome(welcome, schema, out),
+            None => self.on_first_welcome(welcome, schema, out)?,
             Some(first) => self.on_later_welcome(&welcome, first, schema, out)?,
         }
         Ok(())
     }
 
-    fn on_first_welcome(&mut self, welcome: Welcome, schema: Arc<Schema>, out: &mut Output) {
+    fn on_first_welcome(
+        &mut self,
+        welcome: Welcome,
+        schema: Arc<Schema>,
+        out: &mut Output,
+    ) -> Result<(), Error> {
         let known = Known { history: welcome.history, game_version: welcome.game_version };
         let before = self.known.replace(known);
         // The gateway has ignored positions of another history, and the next one must not be told that they are of its own.
@@ -448,7 +489,10 @@ impl Session {
         let schema = (self.client.always_needs_schema || before != Some(known)).then_some(schema);
         self.tell(ServerMessage::Welcome(Box::new(Welcome { schema, ..welcome })), out);
         std::mem::take(&mut self.early_replies).into_iter().for_each(|reply| self.tell(reply, out));
+        self.has_foreign_ids = before.is_some() && !is_same_history && !self.speaks_json();
+        self.refuse_foreign_ids(out)?;
         self.send_calls(out);
+        Ok(())
     }
 
     fn on_later_welcome(

@@ -60,6 +60,8 @@ pub struct Connection {
     /// Its turn came while its edge's window was full, and it gets another as soon as there is room.
     pub is_postponed: bool,
     is_guest: bool,
+    /// Its `Hello` named another history, and it has sent no `Ping` to say that it has learned this one's ids.
+    has_foreign_ids: bool,
     access: admission::Access,
     /// It is set while the `Welcome` is held back.
     greeting: Option<Box<greeting::Greeting>>,
@@ -108,6 +110,7 @@ impl Connection {
             is_blocked: false,
             is_urgent: false,
             is_guest: admitted.is_guest,
+            has_foreign_ids: hello.known.is_some() && !is_this_history,
             access: admission::Access::new(cx, admitted.claims.clone()),
             greeting: None,
             arrival: None,
@@ -148,9 +151,13 @@ impl Connection {
                 self.stream.unsubscribe(id);
                 self.is_urgent = true;
             }
-            ClientMessage::Ping => {}
+            ClientMessage::Ping => self.has_foreign_ids = false,
         }
         Ok(())
+    }
+
+    fn check_ids(&self, args: &zonedb_model::Cells) -> Result<(), Error> {
+        self.has_foreign_ids.then(|| Error::for_foreign_ids(args)).flatten().map_or(Ok(()), Err)
     }
 
     /// Tells the player's shard that the player is here, if the game cares.

@@ -176,6 +176,7 @@ impl Connection {
         subscription: &Subscription,
         others: impl Iterator<Item = &'a Plan>,
     ) -> Result<Plan, Error> {
+        self.check_ids(&subscription.args)?;
         let (limits, map) = (cx.config.limits_of(self.is_guest), cx.map());
         let allowed = map.game.schema.access().check_query(&subscription.query, self.access.claims());
         allowed.map_err(|why| Error::new(ErrorCode::Unauthorized, why))?;

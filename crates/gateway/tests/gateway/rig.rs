@@ -35,6 +35,8 @@ pub struct Rig {
     pub claims: std::sync::Arc<access::Claims>,
     /// What the next client to connect resumes with.
     pub token: Option<Token>,
+    /// The history in which clients say that they met the game.
+    pub known_history: HistoryId,
     pub reports: Vec<GatewayReport>,
     /// What clients say that their connection's number is.
     pub connection: u64,
@@ -70,6 +72,7 @@ impl Rig {
             are_guests: false,
             claims: Default::default(),
             token: None,
+            known_history: HISTORY,
             reports: Vec::new(),
             connection: 1,
             is_listed: false,
@@ -121,7 +124,7 @@ impl Rig {
             session: SessionId(session),
             connection: self.connection,
             redirected: self.are_redirected,
-            known: game_version.map(|game_version| Known { history: HISTORY, game_version }),
+            known: game_version.map(|game_version| Known { history: self.known_history, game_version }),
             floors: Frontier::default(),
             answered: Frontier::default(),
             token: self.token.take(),

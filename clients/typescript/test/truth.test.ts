@@ -1,0 +1,112 @@
+// What the client and React's shared queries tell an application, against a server that the test plays.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test, type TestContext } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import ts from "typescript";
+import type { Options } from "../src/index.js";
+import { FakeServer, receivedIn, scenes } from "./fake.js";
+
+// That file imports only types, so it runs without React.
+const { outputText } = ts.transpileModule(readFileSync("../react/src/shared-queries.ts", "utf8"), {
+  compilerOptions: { target: ts.ScriptTarget.ES2022, module: ts.ModuleKind.ES2022 },
+});
+const react = await import(`data:text/javascript,${encodeURIComponent(outputText)}`);
+
+async function start(t: TestContext, options?: Options) {
+  const server = new FakeServer();
+  const db = await server.connect(options);
+  t.after(() => db.close());
+  const watch = (name: string, onChange = () => {}) => react.watch(db, name, {}, { onChange, onEvent() {} });
+  const resultOf = (name: string) => react.resultOf(db, react.keyOf(name, {}));
+  return { server, db, watch, resultOf };
+}
+
+test("a guest's renewed credential is stored", async (t) => {
+  const stored = new Map<string, string>();
+  const storage = { getItem: (key: string) => stored.get(key) ?? null, setItem: stored.set.bind(stored) };
+  const { server, db } = await start(t, { storage });
+  db.goOffline();
+  db.goOnline();
+  await server.accept(receivedIn(scenes.find(({ name }: any) => name.includes("guest's renewed")))[1]);
+  assert.ok(stored.get("zonedb.guests")!.startsWith("a renewed guest"));
+});
+
+test("arguments in a Map or a FormData are refused", async (t) => {
+  const { db } = await start(t);
+  for (const args of [new Map([["k", 1]]), new FormData()])
+    assert.throws(() => db.subscribe("near", args), TypeError);
+});
+
+test("every listener hears the states in order, also if one of them changes the state", async (t) => {
+  const { server, db } = await start(t);
+  db.goOffline();
+  const heard: string[] = [];
+  db.on("state", (state) => state === "live" && db.goOffline());
+  db.on("state", (state) => heard.push(state));
+  db.goOnline();
+  await server.accept(receivedIn(scenes[0])[0]);
+  assert.deepEqual(heard, ["connecting", "live", "offline"]);
+});
+
+test("a table, a column and a parameter may be named like the members of every object", async (t) => {
+  const { server, db } = await start(t);
+  const near = db.schema.queries.find(({ name }) => name === "near")!;
+  near.params[0].name = "valueOf";
+  near.tables[0].name = "constructor";
+  near.tables[0].columns.find(({ name }) => name === "hp")!.name = "__proto__";
+  const live = db.subscribe("near", {});
+  assert.equal(live.rows("constructor").size, 0);
+  server.frame({ id: 1, fresh: true, key: 7 });
+  db.restore(db.save());
+  assert.deepEqual(live.sorted("constructor").map(Object.entries as any), [
+    [
+      ["id", 7],
+      ["__proto__", 9],
+    ],
+  ]);
+  assert.equal(live.rows("toString").size, 0);
+});
+
+test("React can find the queries at one frontier whenever any of them reports a change", async (t) => {
+  const { server, watch, resultOf } = await start(t);
+  const seen: string[] = [];
+  const look = () => seen.push(["near", "mine"].map((name) => resultOf(name)?.rows.hero.length).join());
+  ["near", "mine"].forEach((name) => watch(name, look));
+  await setImmediate();
+  server.frame({ id: 1, fresh: true }, { id: 2, fresh: true });
+  await setImmediate();
+  server.frame({ id: 1, fresh: false, key: 7 }, { id: 2, fresh: false, key: 7 });
+  await setImmediate();
+  assert.deepEqual(seen, ["0,0", "0,0", "1,1", "1,1"]);
+});
+
+test("React keeps apart arguments that JSON would not", () => {
+  const at = (x: number) => Object.create({ x, y: 0 });
+  const values = [null, NaN, Infinity, "null", 0, -0, [null], [NaN], {}, new Map(), at(1), at(2)];
+  assert.equal(new Set(values.map((k) => react.keyOf("near", { k }))).size, values.length);
+  assert.equal(react.keyOf("near", { a: 1, b: 2 }), react.keyOf("near", { b: 2, a: 1, c: undefined }));
+});
+
+test("React's result is loading while the client has none", async (t) => {
+  const { server, db, watch, resultOf } = await start(t);
+  ["near", "mine"].forEach((name) => watch(name));
+  const statuses = async () => (await setImmediate(), ["near", "mine"].map((name) => resultOf(name)?.status));
+  await setImmediate();
+  server.frame({ id: 1, fresh: true, key: 7 }, { id: 2, fresh: true });
+  assert.deepEqual(await statuses(), ["ready", "ready"]);
+  const saved = db.save();
+  db.restore();
+  assert.deepEqual(await statuses(), ["loading", "loading"]);
+  db.restore(saved);
+  assert.deepEqual(await statuses(), ["ready", "ready"]);
+});
+
+test("React's result of a query that the game lacks has no rows in any table", async (t) => {
+  const { db, watch, resultOf } = await start(t);
+  assert.deepEqual(react.emptyResult(db, "gone").rows.hero, []);
+  watch("gone");
+  await setImmediate();
+  assert.deepEqual([resultOf("gone").status, resultOf("gone").rows.hero], ["failed", []]);
+});
