@@ -47,6 +47,10 @@ runs with no override. A starting replica had a list of reasons to ask a witness
 **What it did not find** was the worst one, the wiped witness of [restart-rule.md](restart-rule.md), which came from reading. It takes a laggard, a move within a
 machine, a wipe and a pause, in that order.
 
+**Nor did it find** that a power cut just after a move stopped the shard ([replication-1](bugs/replication-1-power-cut-after-a-move.md)), because no ambush slowed a disk. `--focus power-cuts`
+lets the members' disks hang from the moment that a membership commits, and then cuts all power, or else fills them one after another. Every seed of every kind now checks after each turn of a node that
+no committed entry has been replaced, and that every later leader has them all.
+
 ## The pace of repair
 
 We had taken seven replicas a second for the cost of copying, or of the directory's rounds. It was the window. The planner gave a node four at a

@@ -97,7 +97,8 @@ directory down, the writer and the replacement committed 5 calls. The replacemen
 committed at the position of the first of the five. The third replica has stored the replacement's incarnation, so the old machine now takes its word and stops.
 
 **A disk of format 2 counts its moves from its map's version.** That release did not count them, so a node that had moved and a stale copy at its old address
-both began at 0, and the later start won. The node that moved always has the later map.
+both began at 0, and the later start won. The node that moved always has the later map. A takeover counts more moves than any such disk, so a replacement outranks a machine that
+was away throughout the upgrade.
 
 **A witness's evidence counts from its own first answer.** It first counted from the first probe, and a witness that had been frozen then reported
 a dead process's buffered packets as new.

@@ -16,6 +16,7 @@ A `Replica` cannot be copied or hashed, so whole nodes were out of reach. The fi
 printed the same summary before and after. There is no network: whatever was sent may be acted on at any later time, or never.
 
 It checks that a term has one leader, that every later leader has what was committed, and that every membership has a majority without any one machine.
+It has one check of progress: after a move and a power cut, a voter that hears every replica on the map goes on.
 
 ## What it found
 
@@ -47,6 +48,10 @@ the strength of an acknowledgement from a disk that is already gone, and if the 
 Losing that disk too is two of three, which is not promised. So a second loss now waits until the first replica has *all that is committed*. For an
 operator that means until `zonedb status --check` passes.
 
+**One of its assumptions hid a bug.** Its witnesses knew of every commit in their logs, since knowing less could only lengthen a wait. It could lengthen one for ever
+([replication-1](bugs/replication-1-power-cut-after-a-move.md)). In the bounds with `forgets_commits`, a witness may not know that its last membership has committed. In those with `copies`, a replica may copy
+any log that is more up to date than its own, as it does from a node whose disk has failed.
+
 ## It can tell
 
 With one part of the rule taken out, each of these is found within bounds where the whole rule holds. They are ordinary tests.
@@ -60,6 +65,8 @@ With one part of the rule taken out, each of these is found within bounds where 
 | Joint consensus, for four plain voters | One machine has half the votes |
 | Waiting for the nominee | Two leaders |
 | The candidate's start in a ballot | A committed entry is lost |
+| Taking the map's word that a move has ended | The voters wait for ever after a power cut |
+| Copying only a log that is more up to date | A committed entry is lost |
 
 **Two parts were not missed** in 4.4 million states each (one move, two campaigns, one wipe, before the last two fixes): that the *nominee* waits for every voter, and that
 proposed memberships are heeded at all. Without them a replica can vote twice in a term, but no second leader came of it. At first we checked for that
@@ -69,7 +76,7 @@ The model also has two processes with one id. [fencing.md](fencing.md#evidence) 
 
 ## The bounds
 
-The ordinary tests have four small ones, of about 3 million states in all, beside those for fencing. With the flaws they took 17 s on two busy cores.
+The ordinary tests have six small ones, of about 4 million states in all, beside those for fencing. With the flaws they took 17 s on two busy cores.
 They missed both holes in the fixes, so **run the wide ones after any change to the rule**. The command is in `main.rs`. Each has two terms, one campaign and
 one wiped machine unless it says otherwise, and a move has three memberships. All pass. On three cores of a busy machine:
 
@@ -90,7 +97,7 @@ the last testimony (as the server does), and stopping where no further leader ca
 
 ## Not covered
 
-- **Progress.** It checks safety alone. The stall that our own fix caused was found by the simulator.
+- **Progress.** It checks safety alone, but for the power cut after a move. The stall that our own fix caused was found by the simulator.
 - **Snapshots, trimming, founding and the operator's override,** and groups of other than three voters. Writing this list showed one more case:
   just after a snapshot a voter knows of a membership that is ahead of its log, which is news of a commit without its floor, as the learner's was.
   Our first fix (`7a9cf6b`) waited until some log reached the membership's index. A reviewer showed that an old disk's long tail satisfies that. The fault in both

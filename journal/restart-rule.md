@@ -45,9 +45,17 @@ within a machine, the replica that was leaving and a laggard could vouch for a s
 **No tombstones.** A removed replica must not answer "nothing", or two of them could vouch for a stale third. The map already says
 which replicas have left for good, so those do not answer, and no membership that contains one is believed to be the last.
 
+**The map may be alone in knowing of a commit.** It retires a replica on the word of a writer, and a power cut can then erase that news from every replica. At first a starting
+replica waited for a witness that knew, which was for ever ([replication-1](bugs/replication-1-power-cut-after-a-move.md)). But the map names the voters of that membership: they are
+the listed replicas with the lowest ids. A majority of them has it on disk, so a replica that hears them all finds it among the proposals, and goes on. If none has it, two disks
+have gone back, and only the override ends the wait. The map's news makes a replica hear everyone again, as a witness's does.
+
 **A floor can be too high.** It includes unsynced entries, and their only holder may lose them in a crash. With two followers
 floored on that entry, nobody could be elected with all three up. A replica that stays leaderless below its floor inquires again,
 which is exactly as safe as a restart.
+
+**A floor can be on a node that cannot lead,** because its disk has failed. A replica without a leader then copies the end of that node's log (`replica/tails.rs`). It takes only a log
+that is more up to date than its own, and acknowledges nothing.
 
 **Old acknowledgements.** Our first design had the leader ignore those from before a restart. That needs an order on a node's starts, which
 a restored disk cannot give. It turns out not to be needed for safety: an entry that was acknowledged is in the leader's testimony, and

@@ -88,6 +88,7 @@ nothing checked it, while the independent audit found one bug in leases after an
 | Two processes with one node id | `twins.rs` |
 | Ticks, repeating timers, start hooks and searches over borders ([ticks.md](ticks.md)) | `ticking.rs`, only with `--focus ticks` |
 | Shared tables, and streams that resume while their shard is stopped ([shared-tables.md](shared-tables.md)) | `sharing.rs` and `outages.rs`, with `--focus shared` and `--focus shared-outage` |
+| Disks that hang or fill up as a move commits, and power cuts after it ([changing-members.md](changing-members.md)) | `ambush.rs`, only with `--focus power-cuts` |
 | More sessions of one player than a row has leases | `--focus sessions` |
 | Timers, which the checker follows from what the game asked for and never from what a shard holds (C9) | `crates/checker/src/promises/timers.rs` |
 

@@ -11,7 +11,8 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation {
     /// How often a process has taken the id over from another address. A replaced machine that boots again has fewer.
-    /// For a disk of format 2, which did not count, it begins at the version of the map on that disk.
+    /// For a disk of format 2, which did not count, it begins at the version of the map on that disk. A takeover
+    /// raises it above any such number.
     pub moves: u32,
     /// Greater than that of the last start on this disk, and at least the wall clock in microseconds.
     pub start: u64,

@@ -20,6 +20,8 @@ pub struct Outlook<'a> {
     pub me: Seat,
     /// The first membership, if the listener may found it.
     pub founders: Option<&'a Members>,
+    /// The voters of the last membership that the map knows to have committed.
+    pub mapped: &'a [Seat],
     /// It has left the group for good.
     pub is_retired: &'a dyn Fn(Seat) -> bool,
     /// An operator has said not to wait for it.
@@ -85,7 +87,7 @@ impl Hearing {
 
     /// The listener's own testimony must have been added.
     pub fn is_enough(&self, outlook: &Outlook) -> bool {
-        let Outlook { me, founders, is_retired, is_waived, is_beside } = *outlook;
+        let Outlook { me, founders, mapped, is_retired, is_waived, is_beside } = *outlook;
         // A replica that has left will never answer. Only a proposal that was lost or superseded can still name it.
         let excused = |seat: Seat| self.has_heard(seat) || is_waived(seat) || is_retired(seat);
         if self.has_found_nothing() && !founders.is_some_and(|founders| founders.seats().all(excused)) {
@@ -96,8 +98,11 @@ impl Hearing {
         if Bug::TrustRestartedDisk.is_planted() {
             true
         } else if oldest.voters.iter().copied().any(is_retired) {
-            // The map knows of a later membership than anyone has named.
-            false
+            // The map knows of a later commit than any witness does, since a power cut can erase the news of one. A
+            // majority of the mapped voters has that membership on disk, so one of them must name it as a proposal.
+            let is_named = self.memberships().any(|it| !it.voters.iter().copied().any(is_retired));
+            (is_named || mapped.iter().copied().any(is_waived))
+                && self.voters().chain(mapped.iter().copied()).all(excused)
         } else if self.voters().any(|seat| seat == me) {
             self.voters().all(excused)
         } else {
@@ -110,6 +115,15 @@ impl Hearing {
 
     fn memberships(&self) -> impl Iterator<Item = &Members> {
         std::iter::once(&self.sum.settled).chain(&self.sum.proposed).filter(|members| members.index > 0)
+    }
+}
+
+#[cfg(test)]
+impl Outlook<'_> {
+    /// That of a listener which knows nothing besides.
+    pub fn unmapped(me: Seat) -> Self {
+        let no = &|_| false;
+        Self { me, founders: None, mapped: &[], is_retired: no, is_waived: no, is_beside: no }
     }
 }
 
@@ -134,8 +148,7 @@ mod tests {
         hearing.add(seat(1), knowing(1, [1, 2, 3], &[4, 5]));
         hearing.add(seat(5), knowing(1, [1, 2, 3], &[4, 5]));
         hearing.add(seat(4), knowing(4, [1, 3, 5], &[4]));
-        let no = &|_| false;
-        let outlook = Outlook { me: seat(2), founders: None, is_retired: no, is_waived: no, is_beside: no };
+        let outlook = Outlook::unmapped(seat(2));
         assert!(!hearing.is_enough(&outlook));
         hearing.add(seat(5), knowing(4, [1, 3, 5], &[4]));
         assert!(hearing.is_enough(&outlook) && hearing.sum().end.index == 4);
@@ -158,15 +171,13 @@ mod tests {
         };
         let (old, swapped) = (members(10, [1, 2, 3], &[4]), members(16, [2, 3, 4], &[]));
         let new = members(17, [2, 3, 4], &[1]);
-        let no = &|_| false;
         // The learner's disk may not say how far the log had committed.
         for learner in [knowing(17, &new, &[]), knowing(17, &old, &[&swapped, &new])] {
             let mut hearing = Hearing::default();
             hearing.add(seat(3), Testimony::default());
             hearing.add(seat(2), knowing(10, &old, &[]));
             hearing.add(seat(1), learner);
-            let outlook =
-                Outlook { me: seat(3), founders: None, is_retired: no, is_waived: no, is_beside: no };
+            let outlook = Outlook::unmapped(seat(3));
             assert!(!hearing.is_enough(&outlook));
             hearing.add(seat(4), knowing(17, &new, &[]));
             assert!(hearing.is_enough(&outlook) && hearing.sum().end.index == 17);
@@ -185,8 +196,47 @@ mod tests {
     }
 
     fn is_enough_for(hearing: &Hearing, me: u64, retired: &[u64]) -> bool {
-        let (is_retired, no) = (&|seat: Seat| retired.contains(&seat.replica.0), &|_| false);
-        hearing.is_enough(&Outlook { me: seat(me), founders: None, is_retired, is_waived: no, is_beside: no })
+        is_enough_without(hearing, me, retired, &[])
+    }
+
+    /// The map has the first three replicas that have not retired.
+    fn is_enough_without(hearing: &Hearing, me: u64, retired: &[u64], waived: &[u64]) -> bool {
+        hearing.is_enough(&Outlook {
+            mapped: &Vec::from_iter((1..).filter(|id| !retired.contains(id)).take(3).map(seat)),
+            is_retired: &|seat| retired.contains(&seat.replica.0),
+            is_waived: &|seat| waived.contains(&seat.replica.0),
+            ..Outlook::unmapped(seat(me))
+        })
+    }
+
+    /// The testimony of a replica that knows the swap of 1 for 4 to have committed, and has these later proposals.
+    fn swapping(proposed: &[[u64; 3]]) -> Testimony {
+        let mut testimony = knowing(10, [1, 2, 3], &[]);
+        testimony.settled.voters.push(seat(4));
+        testimony.settled.swap = Some(crate::members::Swap { old: seat(1), new: seat(4) });
+        testimony.proposed.extend(proposed.iter().map(|voters| knowing(11, *voters, &[]).settled));
+        testimony
+    }
+
+    #[test]
+    fn the_end_of_a_move_that_only_the_map_knows_of_is_taken_from_all_its_voters() {
+        let mut hearing = Hearing::default();
+        [2, 3].into_iter().for_each(|id| hearing.add(seat(id), swapping(&[[2, 3, 4]])));
+        assert!(!is_enough_for(&hearing, 2, &[1]) && is_enough_without(&hearing, 2, &[1], &[4]));
+        hearing.add(seat(4), swapping(&[]));
+        assert!(is_enough_for(&hearing, 2, &[1]));
+        // The map has moved on again, to a voter that no witness names.
+        assert!(!is_enough_for(&hearing, 2, &[1, 3]));
+    }
+
+    /// At least two disks have gone back, so only an operator may decide to go on.
+    #[test]
+    fn voters_that_all_lack_the_end_of_their_move_wait_for_the_override() {
+        let mut hearing = Hearing::default();
+        [2, 3].into_iter().for_each(|id| hearing.add(seat(id), swapping(&[])));
+        assert!(is_enough_without(&hearing, 2, &[1], &[4]));
+        hearing.add(seat(4), swapping(&[]));
+        assert!(!is_enough_for(&hearing, 2, &[1]));
     }
 
     /// Replica 4 comes back with a disk from when it was a learner. Since then 4 and 5 have replaced 1 and 2.

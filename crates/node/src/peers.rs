@@ -136,6 +136,12 @@ impl Peers {
         self.links.get(&node).is_none_or(|link| !link.down)
     }
 
+    /// Whether `node` takes no more part, but is still there to answer questions. That lasts while its disk has failed.
+    pub fn has_stopped(&self, node: NodeId) -> bool {
+        let link = self.links.get(&node);
+        link.is_some_and(|link| link.health == Health::Gone && self.waking - link.heard <= DOWN_AFTER)
+    }
+
     /// Whether the groups that `node` leads should elect other leaders. A node that is down is silent too.
     pub fn is_silent(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.silent)

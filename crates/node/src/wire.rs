@@ -202,6 +202,17 @@ pub enum Note {
         applied: u64,
     },
     Piece(Box<Piece>),
+
+    /// Asks a replica that has stopped for the entries after this one, which the sender has.
+    TailWanted {
+        after: EntryId,
+    },
+    /// `after` is that entry, or else the last that the two logs may share. The sender's log goes on to `end`.
+    Tail {
+        after: EntryId,
+        records: Vec<Bytes>,
+        end: EntryId,
+    },
 }
 
 /// What a replica tells one that has restarted. The default is "nothing".

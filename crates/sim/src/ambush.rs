@@ -7,6 +7,7 @@ use crate::agenda::Host;
 use crate::faults::{Fault, HARMS, What, links};
 use crate::network::node_index;
 use crate::sim::{Sim, trace};
+use std::time::Duration;
 use zonedb_node::members::{Members, Seat};
 use zonedb_node::record::{self, Payload};
 use zonedb_node::{DiskOp, Effect, GroupId};
@@ -41,6 +42,35 @@ impl Sim {
         if members.index > 1 && self.storm_ends().is_some() && self.dice.chance(self.scenario.ambushes) {
             self.ambush(node, &members);
         }
+    }
+
+    /// A replica is the first to know that this membership has committed, and no disk has that news yet.
+    pub fn ambush_commit(&mut self, members: &Members) {
+        let may_strike = self.scenario.ambushes_commits && members.index > 1 && self.storm_ends().is_some();
+        if !may_strike || !self.dice.chance(if members.is_steady() { 0.4 } else { 0.03 }) {
+            return;
+        }
+        let named = Vec::from_iter(members.seats().map(|seat| node_index(seat.node)));
+        trace!(self, "ambush: the disks of {named:?} hang or fill up");
+        if self.dice.chance(0.25) {
+            // One of them takes more entries than the rest, and is the last to be given room.
+            let last = self.dice.pick(&named);
+            for node in named {
+                let (after, lasts) = match node == last {
+                    true => (self.dice.span(20, 200), self.dice.span(3_000, 8_000)),
+                    false => (Duration::ZERO, self.dice.span(300, 1_000)),
+                };
+                self.schedule(after, What::FullDisk(node), lasts);
+            }
+            return;
+        }
+        // The power fails once the map may have heard of the commit, and before those disks have.
+        let hang = self.dice.span(1_500, 4_000);
+        for node in named {
+            self.strike(Fault { what: What::SlowDisk(node, hang * 2), lasts: hang });
+        }
+        let (hosts, away) = ((0..self.nodes.len()).map(Host::Node).collect(), self.dice.span(20, 1_000));
+        self.schedule(hang, What::Crash { hosts, silently: true }, away);
     }
 
     fn indispensable_machine(&self, members: &Members) -> Option<usize> {

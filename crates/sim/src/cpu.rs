@@ -174,6 +174,7 @@ impl load::Driver for NodeDriver<'_> {
     fn carry_out_effects(&mut self) {
         let effects: Vec<_> = self.parts().0.effects().collect();
         self.sim.watch_members(self.index, &effects);
+        self.sim.watch_commits(self.index);
         for effect in effects {
             match effect {
                 Effect::Send(to @ (Peer::Gateway(_) | Peer::Operator(_)), message) if to != AUDITOR => {

@@ -22,6 +22,7 @@ mod bot;
 mod bulk;
 mod campaign;
 mod clients;
+mod commits;
 mod continuity;
 mod cpu;
 mod dice;

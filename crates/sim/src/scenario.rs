@@ -42,6 +42,8 @@ pub enum Focus {
     SharedOutage,
     /// Each of the frequent publishes also adds a table, a column and a variant, and may read another claim.
     Growth,
+    /// Replicas are always on the move. Disks hang or fill up just as a step commits, and then all power fails.
+    PowerCuts,
 }
 
 #[derive(Clone, Debug)]
@@ -94,6 +96,8 @@ pub struct Scenario {
     pub edge_faults: Vec<(EdgeKind, u32)>,
     /// The chance that writing a membership springs an ambush.
     pub ambushes: f64,
+    /// The commit of a membership may spring one too.
+    pub ambushes_commits: bool,
     /// No node restarts, so none has cause to wait for a destroyed one, and the operator overrides nothing.
     pub is_unattended: bool,
     /// A backup agent runs throughout.
@@ -118,6 +122,7 @@ impl Scenario {
             Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Kicks) => Edition::Guarded,
             Some(Focus::Shared | Focus::SharedOutage) => Edition::Sharing,
+            Some(Focus::PowerCuts) => Edition::Driftmere,
             Some(Focus::Moves) if dice.chance(0.3) => Edition::Driftmere,
             Some(Focus::Backup) if dice.chance(0.2) => Edition::Ticking,
             Some(Focus::Backup) if dice.chance(0.3) => Edition::Sharing,
@@ -184,6 +189,7 @@ impl Scenario {
             edge_fault_gap: stormy_for / dice.roll(2..10),
             edge_faults: lean(dice, edge_faults),
             ambushes: 0.0,
+            ambushes_commits: false,
             is_unattended: false,
             has_backup: focus == Some(Focus::Backup),
         };
@@ -209,6 +215,20 @@ impl Scenario {
                 self.edges.limits = zonedb_edge::Limits::default();
             }
             Focus::Ticks => {}
+            // With many machines, the directory often works on while a shard's disks hang.
+            Focus::PowerCuts => {
+                let (replicas, count) = dice.pick(&[(1, 4), (3, 4), (3, 7), (3, 7), (5, 8)]);
+                let churning = self.into_churning(dice);
+                let (machines, founders) = ((0..count).collect(), count);
+                return Self {
+                    replicas,
+                    machines,
+                    founders,
+                    is_unattended: false,
+                    ambushes_commits: true,
+                    ..churning
+                };
+            }
             Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),
             Focus::Kicks => self.deeds.push((Deed::Expel, 1)),
             Focus::Shared if self.replicas == 3 && dice.chance(0.25) => return self.into_timed(),

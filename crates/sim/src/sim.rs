@@ -73,6 +73,7 @@ pub struct Sim {
     pub transcripts: Vec<Transcript>,
     pub operator: Operator,
     pub auditor: Auditor,
+    pub commits: crate::commits::Commits,
     pub backup: SimBackup,
     pub staging: Staging,
     /// The machine whose disks have lost something that has not yet been made good.
@@ -161,6 +162,7 @@ impl Sim {
             transcripts: Vec::new(),
             operator: Operator::new(&scenario, &mut dice),
             auditor: Auditor::new(&scenario),
+            commits: Default::default(),
             harmed: None,
             outages: Outages::default(),
             parting: None,

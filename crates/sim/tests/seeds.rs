@@ -39,6 +39,22 @@ fn replicas_that_are_always_on_the_move_survive_ambushes() {
 }
 
 #[test]
+fn power_cuts_and_full_disks_that_are_aimed_at_moves_pass() {
+    let summary = all_pass_with(Some(Focus::PowerCuts), &Vec::from_iter(1..=100));
+    for path in [
+        "node: a start went by the map's word that a move had ended",
+        "node: a stopped replica's last entries were copied",
+    ] {
+        assert!(summary.rare[path].0 > 0, "{summary}");
+    }
+}
+
+#[test]
+fn it_finds_a_leader_that_lacks_a_committed_entry() {
+    is_found(Bug::TrustRestartedDisk, &["without the committed entry"]);
+}
+
+#[test]
 fn large_rows_bundles_and_transactions_pass() {
     let summary = all_pass_with(Some(Focus::Large), &Vec::from_iter(1..=20));
     assert!(summary.largest_message_bytes > 500_000, "{summary}");

@@ -27,6 +27,9 @@ const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// What a witness reads this soon after its first answer may be the last packets of a process that has ended.
 /// The time counts from its answer because a witness that was frozen reads old packets when it wakes.
 const LAST_PACKETS: Duration = Duration::from_secs(1);
+/// A disk of format 2 has fewer moves than this, and a process that has taken an id over has more. So it outranks the
+/// machine that it replaces, even if no witness has an incarnation of that one.
+const MOVES_OF_A_TAKEOVER: u32 = 1 << 31;
 /// Further inquiries are dropped while the disk is behind, and their senders ask again.
 const DEFERRED_MAX: usize = 1 << 16;
 
@@ -179,8 +182,8 @@ impl Node {
         let last_address = stored.map(|it| it.address).or(self.listed_address_hash());
         self.identity.is_established = is_from_disk;
         // A disk of format 2 has counted no moves. But a node that moved has a later map than any copy that it left behind.
-        let moves =
-            if is_from_disk { self.commons.atlas.version().try_into().unwrap_or(u32::MAX) } else { 0 };
+        let version = self.commons.atlas.version().min(u64::from(MOVES_OF_A_TAKEOVER) - 1);
+        let moves = if is_from_disk { version as u32 } else { 0 };
         let last = stored.unwrap_or(Incarnation { moves, ..Incarnation::default() });
         if last_address.is_none_or(|last| last == self.address_hash()) {
             self.take_id(last, 0);
@@ -269,7 +272,7 @@ impl Node {
         rare!("node: a process took over an id from another address");
         tracing::info!("nobody has heard from this node at its former address: taking over its id");
         self.commons.incarnations.set_vacated(vacated);
-        self.take_id(holder, 1);
+        self.take_id(Incarnation { moves: holder.moves.max(MOVES_OF_A_TAKEOVER), ..holder }, 1);
         self.follow_map();
     }
 

@@ -450,6 +450,10 @@ impl Node {
             .collect()
     }
 
+    pub fn logs(&self) -> impl Iterator<Item = crate::LogView<'_>> {
+        self.replicas.iter().map(Replica::log_view)
+    }
+
     /// Whether it has asked for a checkpoint of this group, and has not yet been told that it is durable.
     pub fn is_storing_checkpoint(&self, group: GroupId) -> bool {
         self.commons.checkpointing.contains(&group)

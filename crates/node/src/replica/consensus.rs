@@ -17,7 +17,7 @@ use zonedb_model::{Moment, ReplicaId, rare};
 
 /// Together these bound what a follower has been sent and has not acknowledged.
 const APPENDS_IN_FLIGHT_MAX: usize = 64;
-const APPEND_BYTES: u64 = 128 << 10;
+pub const APPEND_BYTES: u64 = 128 << 10;
 
 #[derive(Default)]
 pub struct Following {
@@ -200,13 +200,7 @@ impl Replica {
             self.follow(node, from, term);
             return rare!("node: an append was dropped for want of a disk");
         }
-        let entry = |(data, offset): (Bytes, u64)| {
-            let (term, _) = record::decode(&data).ok()?;
-            Some(Entry { term, index: after.index.checked_add(offset)?, data, ..Entry::default() })
-        };
-        let Some(entries) = records.into_iter().zip(1..).map(entry).collect::<Option<Vec<_>>>() else {
-            return;
-        };
+        let Some(entries) = entries_after(after, records) else { return };
         if (after.term == 0) != (after.index == 0) {
             return;
         }
@@ -261,6 +255,15 @@ impl Replica {
     pub(super) fn nudge(&self, node: &mut Commons, leader: Seat) {
         self.tell(node, leader, Note::Nudge { term: self.raft.term, end: self.log().end().index });
     }
+}
+
+/// `None` if a record cannot be read.
+pub fn entries_after(after: EntryId, records: Vec<Bytes>) -> Option<Vec<Entry>> {
+    let entry = |(data, offset): (Bytes, u64)| {
+        let (term, _) = record::decode(&data).ok()?;
+        Some(Entry { term, index: after.index.checked_add(offset)?, data, ..Entry::default() })
+    };
+    records.into_iter().zip(1..).map(entry).collect()
 }
 
 /// Raft makes a leader's first entry itself, with no data.

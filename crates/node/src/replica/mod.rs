@@ -21,6 +21,7 @@ mod restart;
 mod shared;
 mod snapshots;
 mod storage;
+mod tails;
 mod writer;
 
 pub use backup::Origin;
@@ -30,6 +31,7 @@ pub use shared::Extraction;
 use crate::commons::Commons;
 use crate::disk::GroupId;
 use crate::log::Log;
+use crate::log_view::LogView;
 use crate::machine::Machine;
 use crate::members::Seat;
 use crate::wire::{Health, Item, Note};
@@ -121,6 +123,7 @@ impl Replica {
         }
         match note {
             Note::Inquiry { nonce } => self.on_inquiry(node, from, nonce),
+            Note::TailWanted { after } => self.on_tail_wanted(node, from, after),
             _ if node.health() == Health::Gone => {}
             Note::Testimony { nonce, testimony } => self.on_testimony(node, from, nonce, *testimony),
             _ if !self.standing.is_trusted() => {}
@@ -142,6 +145,7 @@ impl Replica {
             Note::Offer { term, base } => self.on_offer(node, from, term, base),
             Note::Fetch { index, offset, applied } => self.on_fetch(node, from, index, offset, applied),
             Note::Piece(piece) => self.on_piece(node, from, *piece),
+            Note::Tail { after, records, end } => self.on_tail(node, from, after, records, end),
         }
     }
 
@@ -220,6 +224,7 @@ impl Replica {
             self.trim(node);
             self.save_commit(node);
             self.consider_checkpoint(node);
+            self.ask_for_tails(node);
         }
         self.rouse(node.now);
     }
@@ -288,6 +293,12 @@ impl Replica {
     /// Its shard, unless it is a replica of the directory.
     pub fn shard(&self) -> Option<&zonedb_shard::Shard> {
         if let Machine::Shard(shard) = &self.machine { Some(shard) } else { None }
+    }
+
+    pub fn log_view(&self) -> LogView<'_> {
+        let (term, committed, is_leader) =
+            (self.raft.term, self.raft.raft_log.committed, self.leading.is_some());
+        LogView { group: self.group, replica: self.id, term, is_leader, committed, log: self.log() }
     }
 
     pub fn feed_count(&self) -> usize {

@@ -7,7 +7,7 @@
 //! Who the voters are is on the suspect disk too. So it goes by the newest committed membership that anyone names,
 //! *and* every later one that anyone has proposed, since any of those may be the one in force. Their nominees
 //! count as voters. A replica that has left its group does not answer, and the map names those who followed it.
-//! Whenever it learns of a newer committed membership, it asks everyone again.
+//! Whenever it learns of a newer committed membership, from a witness or from the map, it asks everyone again.
 //!
 //! A replacement must not wait for the dead voter that it replaces, and cannot tell that it is new. It goes on when
 //! a majority has answered from other machines, and none names it as a voter or a nominee, since then no vote of its
@@ -38,7 +38,7 @@ const NOBODY: u64 = u64::MAX;
 /// Where a group's first membership is in its log.
 const FOUNDED_AT: u64 = 1;
 /// A replica that has been without a leader for this long, and has no other way to get one, inquires again.
-const INQUIRE_AGAIN: Duration = Duration::from_secs(1);
+pub const INQUIRE_AGAIN: Duration = Duration::from_secs(1);
 
 pub struct Standing {
     /// Tells this start from every other.
@@ -54,6 +54,8 @@ pub struct Standing {
 struct Inquiry {
     nonce: u64,
     hearing: Hearing,
+    /// The voters that the map named while these witnesses were heard.
+    mapped: Vec<Seat>,
     ask_at: Moment,
     asked_all: Moment,
 }
@@ -84,6 +86,7 @@ impl Inquiry {
         Self {
             nonce: node.random.random(),
             hearing: Hearing::default(),
+            mapped: Vec::new(),
             ask_at: node.now,
             asked_all: node.now,
         }
@@ -103,6 +106,15 @@ impl Inquiry {
             self.nonce = self.nonce.wrapping_add(1);
         }
         is_news
+    }
+
+    /// Other voters on the map are news of a commit too.
+    fn follow_map(&mut self, me: Seat, mapped: Vec<Seat>) {
+        if !self.mapped.is_empty() && self.mapped != mapped {
+            self.hearing.forget_all_but(me);
+            self.nonce = self.nonce.wrapping_add(1);
+        }
+        self.mapped = mapped;
     }
 }
 
@@ -125,7 +137,9 @@ impl Replica {
             Note::Testimony { .. } => true,
             // The receiver may become a voter by this membership.
             Note::Piece(_) => true,
-            Note::Append { records, .. } => records.iter().any(|record| record::is_membership(record)),
+            Note::Append { records, .. } | Note::Tail { records, .. } => {
+                records.iter().any(|record| record::is_membership(record))
+            }
             // A learner's later process need only have asked a majority, and the leader is about to promote it.
             Note::Appended { .. } => self.log().members().nominee.is_some(),
             _ => false,
@@ -203,7 +217,7 @@ impl Replica {
         let nonce = inquiry.nonce;
         for witness in witnesses {
             node.peers.share_with(witness.node);
-            if node.peers.is_up(witness.node) {
+            if node.peers.is_up(witness.node) || node.peers.has_stopped(witness.node) {
                 self.tell(node, witness, Note::Inquiry { nonce });
             }
         }
@@ -211,12 +225,14 @@ impl Replica {
 
     fn try_to_conclude(&mut self, node: &mut Commons) {
         let (me, own) = (self.seat(node), self.testimony());
-        let founders = self.founders(node);
+        let (founders, mapped) = (self.founders(node), self.mapped_voters(node));
         let Some(inquiry) = &mut self.standing.inquiry else { return };
+        inquiry.follow_map(me, mapped);
         inquiry.hear(me, inquiry.nonce, own);
         let outlook = Outlook {
             me,
             founders: founders.as_ref(),
+            mapped: &inquiry.mapped,
             is_retired: &|seat| node.is_retired(self.group, seat.replica),
             is_waived: &|seat| self.standing.waived.contains(&seat.node),
             is_beside: &|seat| is_beside(node, seat),
@@ -231,6 +247,9 @@ impl Replica {
     fn conclude(&mut self, node: &mut Commons, sum: &Testimony, founders: Option<Members>) {
         if sum.end > self.log().end() && sum.end.index > 1 {
             rare!("node: a starting replica was below its floor");
+        }
+        if sum.settled.voters.iter().any(|seat| node.is_retired(self.group, seat.replica)) {
+            rare!("node: a start went by the map's word that a move had ended");
         }
         let term = sum.term.max(1);
         if term > self.raft.term {
@@ -248,13 +267,21 @@ impl Replica {
         self.rouse(node.now);
     }
 
-    /// The first membership, if this replica is in it and the map still names them all.
-    fn founders(&self, node: &Commons) -> Option<Members> {
-        let (count, placement) = (u64::from(node.map().world.replicas), node.placement(self.group));
+    /// The voters of the last membership that the map knows to have committed. The map drops replicas only when it
+    /// learns of such a commit, and all that it has added since have higher ids.
+    fn mapped_voters(&self, node: &Commons) -> Vec<Seat> {
+        let placement = node.placement(self.group);
         let mut voters: Vec<Seat> =
             placement.replicas.iter().chain(&placement.leaving).map(Seat::from).collect();
-        voters.retain(|seat| seat.replica.0 <= count);
         voters.sort_by_key(|seat| seat.replica);
+        voters.truncate(node.map().world.replicas.into());
+        voters
+    }
+
+    /// The first membership, if this replica is in it and the map still names them all.
+    fn founders(&self, node: &Commons) -> Option<Members> {
+        let (count, mut voters) = (u64::from(node.map().world.replicas), self.mapped_voters(node));
+        voters.retain(|seat| seat.replica.0 <= count);
         (self.may_be_new(node) && self.id.0 <= count && voters.len() as u64 == count).then_some(Members {
             index: 1,
             voters,
@@ -286,6 +313,7 @@ impl Replica {
     pub fn stop_waiting_for(&mut self, node: &mut Commons, nodes: &[NodeId]) -> bool {
         let Some(inquiry) = &self.standing.inquiry else { return false };
         let placed = node.placement(self.group).replicas.iter().map(Seat::from);
+        let placed = placed.chain(self.mapped_voters(node));
         let awaited = |seat: &Seat| nodes.contains(&seat.node) && !inquiry.hearing.has_heard(*seat);
         let waived: Vec<NodeId> =
             inquiry.hearing.voters().chain(placed).filter(awaited).map(|seat| seat.node).collect();
@@ -314,14 +342,27 @@ mod tests {
         Testimony { term: end.0, end: EntryId { term: end.0, index: end.1 }, settled, proposed: Vec::new() }
     }
 
+    fn inquiry() -> Inquiry {
+        let (hearing, mapped) = Default::default();
+        Inquiry { nonce: 8, hearing, mapped, ask_at: Moment(0), asked_all: Moment(0) }
+    }
+
+    #[test]
+    fn the_maps_news_of_a_commit_makes_earlier_testimony_too_old() {
+        let (mut inquiry, early) = (inquiry(), knowing(2, [1, 2, 3], &[4], (1, 2)));
+        inquiry.follow_map(seat(2), [1, 2, 3].map(seat).into());
+        inquiry.hear(seat(3), 8, early.clone());
+        let nonce = inquiry.nonce;
+        inquiry.follow_map(seat(2), [2, 3, 4].map(seat).into());
+        inquiry.hear(seat(3), nonce, early);
+        assert!(!inquiry.hearing.has_heard(seat(3)));
+    }
+
     /// Replica 2 helped to commit its own swap for 5, and went back to an old disk with a long tail. If it went on with
     /// that as its floor, it could lead under the old membership, with the vote of 1, which has only a snapshot.
     #[test]
     fn a_snapshots_news_of_a_commit_makes_earlier_testimony_too_old() {
-        let no = &|_| false;
-        let outlook = Outlook { me: seat(2), founders: None, is_retired: no, is_waived: no, is_beside: no };
-        let mut inquiry =
-            Inquiry { nonce: 8, hearing: Hearing::default(), ask_at: Moment(0), asked_all: Moment(0) };
+        let (outlook, mut inquiry) = (Outlook::unmapped(seat(2)), inquiry());
         inquiry.hearing.add(seat(2), knowing(2, [1, 2, 3], &[5], (1, 20)));
         let early = knowing(2, [1, 2, 3], &[5], (1, 2));
         assert!(!inquiry.hear(seat(5), 8, early.clone()));

@@ -24,6 +24,10 @@ pub struct Bounds {
     pub restarts: u8,
     /// A leader's own sync is a step, so a restart can lose entries that it has sent.
     pub slow_syncs: bool,
+    /// A witness may not know that the last membership in its log has committed, as after a power cut.
+    pub forgets_commits: bool,
+    /// A replica that does not lead may copy any log that is more up to date than its own, as from a failed node.
+    pub copies: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -49,6 +53,10 @@ pub enum Flaw {
     KeepsSupersededAnswer,
     NoVectorWithMembership,
     NoVectorWithAcknowledgement,
+    /// A starting replica waits until a witness knows of the commit by which the map has retired a voter.
+    WaitsForNewsOfRetirement,
+    /// A replica copies a log that is longer than its own, whatever its last term.
+    CopiesAnyLongerLog,
 }
 
 impl Bounds {

@@ -12,7 +12,7 @@ mod state;
 mod twins;
 
 use bounds::{Bounds, Flaw};
-use model::{Group, NOTHING_LOST, ONE_LEADER, SPARE_MACHINE};
+use model::{COMES_BACK, Group, NOTHING_LOST, ONE_LEADER, SPARE_MACHINE};
 use stateright::{Checker, HasDiscoveries, Model};
 use std::collections::BTreeSet;
 use std::num::NonZero;
@@ -34,6 +34,8 @@ const LEAST: Bounds = Bounds {
     twins: false,
     restarts: 0,
     slow_syncs: false,
+    forgets_commits: false,
+    copies: false,
     flaw: None,
 };
 
@@ -55,6 +57,11 @@ const FOLLOWER_LOST_IN_A_MOVE: Bounds = Bounds { changes: 3, fragile: Some(1), .
 const BOTH_ENDS_OF_A_MOVE_LOST: Bounds =
     Bounds { first_leaders: &[2], calls: 1, fragile: Some(0), ..MOVE_IN_A_MACHINE };
 
+const POWER_CUT_AFTER_A_MOVE: Bounds =
+    Bounds { first_leaders: &[2], calls: 1, fragile: Some(2), forgets_commits: true, ..MOVE };
+const COPIES: Bounds =
+    Bounds { terms: 3, campaigns: 2, calls: 2, first_leaders: &[2], copies: true, ..LEAST };
+
 const TWINS: Bounds = Bounds { calls: 1, twins: true, restores: true, ..LEAST };
 const TWINS_AND_A_WIPE: Bounds =
     Bounds { first_leaders: &[2], losses: 2, restarts: 1, restores: false, ..TWINS };
@@ -67,6 +74,8 @@ const SHORT: &[Bounds] = &[
     WRITER_LOST_IN_A_MOVE,
     FOLLOWER_LOST_IN_A_MOVE,
     BOTH_ENDS_OF_A_MOVE_LOST,
+    POWER_CUT_AFTER_A_MOVE,
+    COPIES,
     TWINS,
     TWINS_AND_A_WIPE,
     TWINS_OF_A_VOTER_IN_A_MOVE,
@@ -83,6 +92,11 @@ const WIDE: &[Bounds] = &[
     Bounds { losses: 2, ..MOVE },
     Bounds { changes: 5, ..MOVE },
     Bounds { machines: &[0, 1, 2, 3, 4], changes: 4, ..MOVE },
+    Bounds { forgets_commits: true, calls: 1, restores: true, ..MOVE },
+    Bounds { forgets_commits: true, campaigns: 2, ..MOVE },
+    Bounds { forgets_commits: true, calls: 1, ..MOVE_IN_A_MACHINE },
+    Bounds { copies: true, ..STEADY },
+    Bounds { copies: true, ..WRITER_LOST_IN_A_MOVE },
     Bounds { twins: true, ..STEADY },
     Bounds { twins: true, terms: 3, campaigns: 2, calls: 1, losses: 2, ..LEAST },
     Bounds { twins: true, calls: 1, ..MOVE },
@@ -144,6 +158,16 @@ fn it_finds_the_wiped_witness() {
 #[test]
 fn it_finds_a_machine_with_two_of_four_votes() {
     finds(Flaw::FourVoters, BOTH_ENDS_OF_A_MOVE_LOST, SPARE_MACHINE);
+}
+
+#[test]
+fn it_finds_a_shard_that_waits_for_ever_after_a_power_cut() {
+    finds(Flaw::WaitsForNewsOfRetirement, POWER_CUT_AFTER_A_MOVE, COMES_BACK);
+}
+
+#[test]
+fn it_finds_the_copy_of_a_log_that_is_longer_but_older() {
+    finds(Flaw::CopiesAnyLongerLog, COPIES, NOTHING_LOST);
 }
 
 #[test]

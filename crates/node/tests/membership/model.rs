@@ -64,12 +64,21 @@ pub enum Step {
         who: Who,
         witness: Who,
         has_new_map: bool,
+        /// Neither knows whether the last membership in its log has committed.
+        forgets: bool,
+    },
+    /// Takes the log of another replica up to `index`, and tells nobody.
+    Copy {
+        who: Who,
+        from: Who,
+        index: u8,
     },
 }
 
 pub const ONE_LEADER: &str = "a term has one leader";
 pub const NOTHING_LOST: &str = "every later leader has what was committed";
 pub const SPARE_MACHINE: &str = "every membership has a majority without any one machine";
+pub const COMES_BACK: &str = "after a power cut, a voter that hears every replica on the map goes on";
 
 pub struct Group {
     pub bounds: Bounds,
@@ -136,6 +145,19 @@ impl Group {
                 if is_member && !state.holds(me.end, reign.at(index)) {
                     steps.push(Step::Accept { who, term: reign.term, index });
                 }
+            }
+        }
+    }
+
+    fn copy_steps(&self, state: &State, who: Who, steps: &mut Vec<Step>) {
+        let me = &state.replicas[who];
+        for from in self.processes(state).filter(|from| self.heeds(state, who, *from)) {
+            let end = state.replicas[from].end;
+            let is_ahead =
+                end > me.end || self.bounds.has(Flaw::CopiesAnyLongerLog) && end.index > me.end.index;
+            if is_ahead && end.term <= me.term {
+                let new = (1..=end.index).filter(|it| !state.holds(me.end, state.reign(end.term).at(*it)));
+                steps.extend(new.map(|index| Step::Copy { who, from, index }));
             }
         }
     }
@@ -315,6 +337,9 @@ impl Model for Group {
             if let Some(floor) = me.floor {
                 self.election_steps(state, who, floor, steps);
                 self.follower_steps(state, who, steps);
+                if self.bounds.copies && me.role != Role::Leader {
+                    self.copy_steps(state, who, steps);
+                }
             }
             if me.role == Role::Leader {
                 self.leader_steps(state, who, steps);
@@ -355,7 +380,13 @@ impl Model for Group {
                 state.spent.restarts += 1;
                 state.replicas[who].hearing = Some(Default::default());
             }
-            Step::Hear { who, witness, has_new_map } => self.hear(&mut state, who, witness, has_new_map)?,
+            Step::Hear { who, witness, has_new_map, forgets } => {
+                self.hear(&mut state, who, witness, has_new_map, forgets)?
+            }
+            Step::Copy { who, from, index } => {
+                let end = state.reign(state.replicas[from].end.term).at(index);
+                (state.replicas[who].end, state.replicas[who].role) = (end, Role::Follower);
+            }
         }
         if one_leader(self, &state) {
             self.commit(&mut state);
@@ -370,6 +401,7 @@ impl Model for Group {
             Property::always(ONE_LEADER, one_leader),
             Property::always(NOTHING_LOST, nothing_lost),
             Property::always(SPARE_MACHINE, spare_machine),
+            Property::always(COMES_BACK, Group::comes_back),
         ]
     }
 }

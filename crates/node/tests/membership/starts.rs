@@ -2,10 +2,10 @@
 
 use crate::bounds::Flaw;
 use crate::model::{Group, Step};
-use crate::rosters::{Set, Who, has, seat, who};
+use crate::rosters::{Roster, Set, Who, has, seat, who};
 use crate::state::{End, Replica, Role, State};
 use std::sync::Arc;
-use zonedb_node::hearing::Outlook;
+use zonedb_node::hearing::{Hearing, Outlook};
 use zonedb_node::members::Members;
 use zonedb_node::wire::Testimony;
 
@@ -18,7 +18,10 @@ impl Group {
             let is_heard = |witness| witness == who || answers(witness) && self.heeds(state, who, witness);
             for witness in self.processes(state).filter(|witness| me.hearing.is_some() && is_heard(*witness))
             {
-                steps.extend([false, true].map(|has_new_map| Step::Hear { who, witness, has_new_map }));
+                for forgets in [false].into_iter().chain(self.bounds.forgets_commits.then_some(true)) {
+                    let hear = |has_new_map| Step::Hear { who, witness, has_new_map, forgets };
+                    steps.extend([false, true].map(hear));
+                }
             }
             // A restart of the superseded process would be a second successor.
             if state.spent.restarts < self.bounds.restarts && !state.is_superseded(who) {
@@ -116,8 +119,9 @@ impl Group {
         }
     }
 
-    /// A witness knows of every commit in its log. Knowing less would only make the listener wait for more.
-    fn testimony(&self, state: &State, witness: Who, listener: Who) -> Testimony {
+    /// A witness knows of every commit in its log, unless it `forgets` that of the last membership. The entry that
+    /// follows a membership with another always brings the news that the first has committed.
+    fn testimony(&self, state: &State, witness: Who, listener: Who, forgets: bool) -> Testimony {
         let Replica { term, end, .. } = state.replicas[witness];
         let mut testimony = Testimony { term: term.into(), end: end.into(), ..Testimony::default() };
         let mut before = None;
@@ -129,7 +133,9 @@ impl Group {
             members
                 .nominee
                 .take_if(|it| who(*it) != listener && self.bounds.has(Flaw::DoesNotWaitForNominee));
-            let is_committed = state.holds(state.committed(), End { term: entry.term, index });
+            let is_last = state.log(end)[usize::from(index)..].iter().all(|it| it.roster == entry.roster);
+            let is_committed =
+                state.holds(state.committed(), End { term: entry.term, index }) && !(forgets && is_last);
             if is_committed || self.bounds.has(Flaw::NewestMembershipOnly) {
                 testimony.settled = members;
             } else {
@@ -140,7 +146,14 @@ impl Group {
     }
 
     /// Even a replica that has left may answer, since its node's map may be old.
-    pub fn hear(&self, state: &mut State, me: Who, witness: Who, has_new_map: bool) -> Option<()> {
+    pub fn hear(
+        &self,
+        state: &mut State,
+        me: Who,
+        witness: Who,
+        has_new_map: bool,
+        forgets: bool,
+    ) -> Option<()> {
         let (bounds, committed) = (&self.bounds, self.in_force(state, state.committed()));
         if has_new_map && !committed.is_last {
             return None;
@@ -153,7 +166,7 @@ impl Group {
         }
         let mut hearing = Arc::unwrap_or_clone(state.replicas[me].hearing.take()?);
         let (mine, theirs) = (self.replica_of(state, me), self.replica_of(state, witness));
-        let testimony = self.testimony(state, witness, mine);
+        let testimony = self.testimony(state, witness, mine, forgets);
         // To hear a witness again can only make it wait for more, unless that has news of a commit.
         if witness != me
             && hearing.has_heard(seat(theirs))
@@ -162,16 +175,8 @@ impl Group {
             return None;
         }
         hearing.add(seat(theirs), testimony);
-        hearing.add(seat(mine), self.testimony(state, me, mine));
-        let is_beside = |seat| bounds.machines[who(seat)] == bounds.machines[mine];
-        let outlook = Outlook {
-            me: seat(mine),
-            founders: None,
-            is_retired: &|seat| has_new_map && !has(committed.seats, who(seat)),
-            is_waived: &|_| false,
-            is_beside: &|seat| is_beside(seat) && !bounds.has(Flaw::BelievesItsNeighbour),
-        };
-        if hearing.is_enough(&outlook) || bounds.has(Flaw::NoHearing) {
+        hearing.add(seat(mine), self.testimony(state, me, mine, forgets));
+        if self.is_enough(&hearing, mine, has_new_map.then_some(committed)) {
             self.conclude(&mut state.replicas[me], hearing.sum());
         } else if witness == me {
             // It only looked again at what it had.
@@ -180,6 +185,39 @@ impl Group {
             state.replicas[me].hearing = Some(Arc::new(hearing));
         }
         Some(())
+    }
+
+    /// `mapped` is the membership that ended the moves, if the listener's map knows of it.
+    fn is_enough(&self, hearing: &Hearing, me: Who, mapped: Option<&Roster>) -> bool {
+        let bounds = &self.bounds;
+        let is_beside = |seat| bounds.machines[who(seat)] == bounds.machines[me];
+        let is_retired = &|seat| mapped.is_some_and(|it| !has(it.seats, who(seat)));
+        let outlook = Outlook {
+            me: seat(me),
+            founders: None,
+            mapped: mapped.map_or(&[], |it| &it.members.voters),
+            is_retired,
+            is_waived: &|_| false,
+            is_beside: &|seat| is_beside(seat) && !bounds.has(Flaw::BelievesItsNeighbour),
+        };
+        let waits = bounds.has(Flaw::WaitsForNewsOfRetirement)
+            && hearing.sum().settled.voters.iter().copied().any(is_retired);
+        hearing.is_enough(&outlook) && !waits || bounds.has(Flaw::NoHearing)
+    }
+
+    /// Suppose that the map learns that the moves have ended, and that all power fails before any disk has that news.
+    pub fn comes_back(&self, state: &State) -> bool {
+        if !self.bounds.forgets_commits {
+            return true;
+        }
+        let mapped = self.in_force(state, state.committed());
+        let voters = || self.everyone().filter(|who| has(mapped.voters, *who));
+        let goes_on = |me: Who| {
+            let mut hearing = Hearing::default();
+            voters().for_each(|witness| hearing.add(seat(witness), self.testimony(state, witness, me, true)));
+            self.is_enough(&hearing, me, Some(mapped))
+        };
+        !mapped.is_last || voters().all(goes_on)
     }
 
     fn conclude(&self, me: &mut Replica, sum: &Testimony) {

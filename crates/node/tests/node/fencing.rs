@@ -263,3 +263,28 @@ fn an_empty_folder_takes_the_id_of_a_replacement_that_is_gone_and_the_old_folder
     rig.until("it is ready", ms(8000), Rig::is_ready);
     rig.finish();
 }
+
+/// No node has an incarnation of one that was away throughout the upgrade from format 2.
+#[test]
+fn a_machine_that_was_replaced_during_the_upgrade_does_not_oust_its_replacement() {
+    let mut rig = one_zone();
+    rig.add_node();
+    rig.run(ms(6000));
+    let old = Recovered { incarnations: None, ..rig.hosts[0].disk.clone() };
+    (0..4).for_each(|node| rig.hosts[node].crash());
+    rig.run(ms(100));
+    for node in 1..4 {
+        rig.hosts[node].disk.incarnations = None;
+        rig.restart(node);
+    }
+    let former = std::mem::replace(&mut rig.hosts[0].config.address, "elsewhere:7400".into());
+    rig.hosts[0].disk = Recovered::default();
+    rig.restart(0);
+    rig.until("it has taken over the id", ms(10_000), Rig::is_ready);
+    let replacement = core(&rig, 0).incarnation();
+
+    (rig.hosts[0].disk, rig.hosts[0].config.address) = (old, former);
+    rig.restart(0);
+    rig.until("the old machine stops", ms(5000), |rig| core(rig, 0).fenced() == Some(Fenced::Superseded));
+    assert_eq!([1, 2].map(|witness| known(&mut rig, witness, 0)), [replacement; 2]);
+}

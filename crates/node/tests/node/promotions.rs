@@ -301,3 +301,46 @@ fn a_replacement_that_waits_for_a_dead_voter_goes_on_when_that_is_replaced() {
     rig.add_node();
     rig.finish();
 }
+
+/// Drains a follower, and cuts the power of all nodes when the map has retired it. None of the shard's voters has
+/// stored that the move's last membership has committed. Returns those voters.
+fn cut_power_after_a_move() -> (Rig, [usize; 3]) {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [writer, other, leaver] = rig.cast();
+    rig.add_node();
+    drain(&mut rig, leaver);
+    until_proposed(&mut rig, ends_the_swap, vec![]);
+    let voters = [writer, other, NEW];
+    let states = voters.map(|node| rig.hosts[node].disk.groups[&ZONE.into()].state.clone());
+    rig.lose_nothing();
+    rig.until("the old replica is deleted", ms(20_000), |rig| rig.role(leaver).is_none());
+    rig.run(ms(10));
+    (0..4).for_each(|node| rig.hosts[node].crash());
+    rig.run(ms(10));
+    for (node, state) in voters.into_iter().zip(states) {
+        rig.hosts[node].disk.groups.get_mut(&ZONE.into()).unwrap().state = state;
+    }
+    (rig, voters)
+}
+
+#[test]
+fn a_shard_comes_back_from_a_power_cut_that_erased_all_news_of_a_moves_end() {
+    for wiped in [None, Some(0), Some(2)] {
+        let (mut rig, voters) = cut_power_after_a_move();
+        wiped.into_iter().for_each(|which| rig.hosts[voters[which]].disk = Recovered::default());
+        (0..4).for_each(|node| rig.restart(node));
+        rig.finish();
+    }
+}
+
+#[test]
+fn after_such_a_power_cut_an_operator_can_end_the_wait_for_a_lost_voter() {
+    let (mut rig, [lost, one, other]) = cut_power_after_a_move();
+    (0..4).filter(|node| *node != lost).for_each(|node| rig.restart(node));
+    rig.run(ms(3000));
+    for node in [one, other] {
+        assert_eq!(rig.role(node), Some(Role::Starting));
+        rig.order(node, Order::Override { without: vec![NodeId(lost as u32)] });
+    }
+    rig.until("there is a writer", ms(3000), |rig| rig.nodes_that_are(Role::Writer).len() == 1);
+}

@@ -1,0 +1,37 @@
+//! A look at a replica's log from outside, for the simulator's checks.
+
+use crate::disk::GroupId;
+use crate::log::{EntryId, Log};
+use crate::members::Members;
+use zonedb_model::ReplicaId;
+
+pub struct LogView<'a> {
+    pub group: GroupId,
+    pub replica: ReplicaId,
+    pub term: u64,
+    pub is_leader: bool,
+    /// The last index that this replica knows to have committed.
+    pub committed: u64,
+    pub(crate) log: &'a Log,
+}
+
+impl LogView<'_> {
+    /// `None` if the log has not reached `index`, or has been trimmed beyond it.
+    pub fn id_at(&self, index: u64) -> Option<EntryId> {
+        self.log.id_at(index)
+    }
+
+    /// The last entry that was trimmed.
+    pub fn base(&self) -> EntryId {
+        self.log.base().id
+    }
+
+    pub fn end(&self) -> EntryId {
+        self.log.end()
+    }
+
+    /// The newest membership that this replica knows to have committed.
+    pub fn settled_members(&self) -> &Members {
+        self.log.settled_members()
+    }
+}

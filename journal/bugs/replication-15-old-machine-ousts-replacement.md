@@ -1,0 +1,24 @@
+# replication-15: A machine that was replaced during the upgrade from 0.1 came back and stopped its replacement
+
+**Status:** fixed
+
+## How it showed
+
+A machine stayed down through the upgrade, and its node was replaced from an empty folder. When the old machine booted, it took the id, and the replacement exited.
+
+## Cause
+
+A folder of format 2 counts as many moves as its map's version. No witness had an incarnation of the absent node, so its replacement counted one move.
+
+## Fix
+
+A process that takes an id over counts at least 2^31 moves, and a folder of format 2 always counts fewer. Counting from the replacement's own map would not do, since the old
+machine may have a later one. A replacement that release 0.2.0 made keeps its count, so empty the folder of the machine that it replaced before you start that.
+
+## Test
+
+`a_machine_that_was_replaced_during_the_upgrade_does_not_oust_its_replacement` in `crates/node/tests/node/fencing.rs`.
+
+## Cost
+
+None.
