@@ -29,6 +29,11 @@ pub enum BackupOrder {
     /// Gives a node that is of no cluster one piece of a replica to start with. Answered with `Staged`
     /// or `Storing`.
     Stage(StagedPiece),
+    /// Gives a node that is of no cluster to the restore of this one. The node then refuses every restore that it has heard
+    /// of before. Answered with `Response::Done`.
+    Claim(HistoryId),
+    /// The same as `Order::Found`, but it fails unless this restore still has the node, and has staged its replicas.
+    Found(Box<crate::map::Map>),
 }
 
 /// The answer to a [`BackupOrder`].

@@ -16,6 +16,7 @@ const PIECE_BYTES: usize = 256 << 10;
 const REPLICAS_AT_ONCE: usize = 8;
 
 /// The state with which a restored shard begins.
+#[derive(Clone)]
 pub struct ShardImage {
     /// How many transactions the shard has made.
     pub position: Position,
@@ -29,9 +30,26 @@ impl Operator {
     /// Stores each shard's image durably on the seeds that `map` places it on. `images` are by shard. They come to life
     /// when the cluster is founded with `map`, and count for nothing otherwise. A node of any cluster refuses them.
     pub async fn stage(&self, map: &Map, images: Vec<ShardImage>) -> Result<()> {
-        // A node that restarts forgets what it was given, so this ends only with a pass that finds nothing to send.
+        // The second round shows that at some moment this restore had every node, so no earlier one can be founded.
+        for seed in (0..2).flat_map(|_| 0..self.config.seeds.len() as u16) {
+            self.order_restore(seed, BackupOrder::Claim(map.world.history)).await?;
+        }
+        // A node may lose its disk meanwhile, so this ends only with a pass that finds nothing to send.
         while self.stage_missing(map, &images).await? {}
         Ok(())
+    }
+
+    /// Founds the cluster that `images` were staged for, unless another restore has begun since.
+    pub async fn found_restored(&self, map: Map, images: Vec<ShardImage>) -> Result<()> {
+        self.stage(&map, images).await?;
+        self.order_restore(0, BackupOrder::Found(Box::new(map))).await
+    }
+
+    async fn order_restore(&self, seed: u16, order: BackupOrder) -> Result<()> {
+        match self.order_seed(seed, Order::Backup(order)).await? {
+            Response::Done { .. } => Ok(()),
+            other => Err(failure(other)),
+        }
     }
 
     /// Returns whether any node lacked anything.

@@ -5,8 +5,8 @@
 
 use super::Node;
 use crate::commons::Loaded;
-use crate::disk::{CheckpointJob, DiskOp, GroupId, RecoveredGroup};
-use crate::replica::Replica;
+use crate::disk::{CheckpointJob, DiskOp, GroupId, RecoveredGroup, WriteId};
+use crate::replica::{Origin, Replica};
 use crate::scheduler::Scheduler;
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -37,8 +37,10 @@ pub struct Cluster {
     load_failure: Option<(Moment, Moment)>,
     saved_version: u64,
     saved_at: Moment,
+    /// The write that holds its first map. It is the default one if the disk had a map at the start.
+    first_map_write: Option<WriteId>,
     /// What the disk held, until there is a map to make sense of it and this process holds its id.
-    unclaimed: BTreeMap<GroupId, RecoveredGroup>,
+    pub unclaimed: BTreeMap<GroupId, RecoveredGroup>,
     ask_at: Moment,
     asked_seeds: u16,
     report_at: Moment,
@@ -60,6 +62,7 @@ impl Cluster {
             load_failure: None,
             saved_version,
             saved_at,
+            first_map_write: (saved_version > 0).then(WriteId::default),
             unclaimed,
             ask_at,
             asked_seeds: 0,
@@ -119,9 +122,7 @@ impl Node {
             // First, so that a replica is never deleted without the map that says why.
             self.save_map();
             self.load_game();
-            for group in self.install_staged() {
-                self.cluster.unclaimed.remove(&group);
-            }
+            self.end_staging();
             let damaged = self.recover_replicas();
             self.host_replicas();
             for group in damaged {
@@ -137,8 +138,14 @@ impl Node {
         let version = self.commons.atlas.version();
         if std::mem::replace(&mut self.cluster.saved_version, version) != version {
             self.cluster.saved_at = self.commons.now;
+            self.cluster.first_map_write.get_or_insert(self.commons.writes.next_id());
             self.commons.writes.push(DiskOp::Map(codec::encode(self.commons.map()).into()));
         }
+    }
+
+    /// Whether it would still have a map after a power cut.
+    pub fn has_stored_map(&self) -> bool {
+        self.cluster.first_map_write.is_some_and(|write| self.commons.writes.is_synced(write))
     }
 
     fn load_game(&mut self) {
@@ -171,9 +178,16 @@ impl Node {
         let mut damaged = Vec::new();
         for (group, disk) in std::mem::take(&mut self.cluster.unclaimed) {
             let was_erased = disk.state.is_none() && disk.records.is_empty() && !disk.corrupt;
+            let origin = Origin::of(&disk);
+            let is_foreign = origin.as_ref().is_some_and(|it| it.history != self.commons.map().world.history);
             let on_map = self.commons.map().placement_of(group.into()).is_some();
-            match on_map.then(|| Replica::recover(&mut self.commons, group, disk)) {
+            let recover = || match origin {
+                Some(origin) => Replica::restored(&mut self.commons, group, &origin, disk),
+                None => Replica::recover(&mut self.commons, group, disk),
+            };
+            match (on_map && !is_foreign).then(recover) {
                 Some(Ok(replica)) => self.replicas.insert(group, replica),
+                None if is_foreign => Replica::erase(&mut self.commons, group),
                 _ => {
                     if !was_erased {
                         rare!("node: a damaged replica was erased");
@@ -449,7 +463,7 @@ impl Node {
         self.commons.send(from, Message::Response { ticket, response });
     }
 
-    fn on_found(&mut self, map: Map) -> Response {
+    pub(super) fn on_found(&mut self, map: Map) -> Response {
         let history = map.world.history;
         self.take_first_map(map);
         match self.commons.map() {

@@ -6,6 +6,7 @@ mod cluster;
 mod identity;
 mod routing;
 mod searching;
+mod staging;
 
 pub use identity::Fenced;
 
@@ -59,6 +60,7 @@ pub struct Node {
     identity: identity::Identity,
     addresses: addresses::Addresses,
     backup: backup::Backup,
+    staging: staging::Staging,
     /// When each gateway last pinged.
     audience: FastMap<GatewayId, Moment>,
     round: Duration,
@@ -86,6 +88,7 @@ impl Node {
             identity,
             addresses: addresses::Addresses::default(),
             backup: backup::Backup::default(),
+            staging: staging::Staging::default(),
             audience: FastMap::default(),
             round: Duration::from_millis(1),
             last_poll: now,

@@ -12,10 +12,11 @@ use crate::record::{BatchRef, Payload};
 use crate::wire::Health;
 use bytes::Bytes;
 use rand::Rng;
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use zonedb_model::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Tip};
 use zonedb_model::codec::{self, Malformed, put_varint};
-use zonedb_model::{Moment, NodeId, Position, ReplicaId};
+use zonedb_model::{HistoryId, Moment, NodeId, Position, ReplicaId};
 
 /// A snapshot that nobody has read for this long is dropped.
 const KEPT_FOR: Duration = Duration::from_secs(3);
@@ -127,17 +128,16 @@ impl Replica {
         }
     }
 
-    /// A founder of a restored shard. Its log has been trimmed through entry 1, and `checkpoint` is already durable.
+    /// A founder of a restored shard. Its log has been trimmed through entry 1, and `staged` is already durable.
     pub fn restored(
         node: &mut Commons,
         group: GroupId,
         origin: &Origin,
-        checkpoint: Bytes,
+        staged: RecoveredGroup,
     ) -> Result<Self, Malformed> {
         let me = origin.members.voters.iter().find(|seat| seat.node == node.me()).ok_or(Malformed)?;
         let state = Some(Self::first_state(me.replica, origin.base, origin.members.clone()));
-        let disk = RecoveredGroup { state, checkpoint: Some(checkpoint), ..RecoveredGroup::default() };
-        let mut replica = Self::recover(node, group, disk)?;
+        let mut replica = Self::recover(node, group, RecoveredGroup { state, ..staged })?;
         if replica.position() != origin.base.position {
             return Err(Malformed);
         }
@@ -147,17 +147,35 @@ impl Replica {
 }
 
 /// How the log of a restored shard begins. It is the same on all the founders.
-#[derive(PartialEq)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct Origin {
+    /// The cluster that it was restored for.
+    pub history: HistoryId,
     base: Base,
     members: Members,
 }
 
 impl Origin {
-    pub fn new(replicas: &[(ReplicaId, NodeId)], position: Position, stamp: zonedb_model::Stamp) -> Self {
+    pub fn new(
+        history: HistoryId,
+        replicas: &[(ReplicaId, NodeId)],
+        position: Position,
+        stamp: zonedb_model::Stamp,
+    ) -> Self {
         let members =
             Members { index: 1, voters: replicas.iter().map(Seat::from).collect(), ..Members::default() };
-        Self { base: Base { id: EntryId { term: 1, index: 1 }, position, stamp }, members }
+        Self { history, base: Base { id: EntryId { term: 1, index: 1 }, position, stamp }, members }
+    }
+
+    /// What stands in for the replica's saved state until its cluster is founded. It begins with no replica's id.
+    pub fn mark(&self) -> Bytes {
+        codec::encode(&(ReplicaId(raft::INVALID_ID), self)).into()
+    }
+
+    /// That of a state which a restore has stored, and which has not yet become a replica.
+    pub fn of(disk: &RecoveredGroup) -> Option<Self> {
+        let (id, origin): (ReplicaId, Self) = codec::decode(disk.state.as_ref()?).ok()?;
+        (id.0 == raft::INVALID_ID).then_some(origin)
     }
 
     /// The checkpoint of a replica whose state is `image`.

@@ -96,9 +96,12 @@ impl Replica {
         }
         if let Some(checkpoint) = &disk.checkpoint {
             let (cover, machine) = Machine::restore(group, node.map().world.grid, checkpoint)?;
-            (replica.machine, replica.applied) = (machine, cover.index);
-            replica.checkpoints.stored(cover.index, checkpoint.len());
-            log.settle(cover.members);
+            // A log that was never trimmed has no need of a checkpoint at entry 1, and a failed restore may have left it.
+            if (base, cover.index) != (0, 1) {
+                (replica.machine, replica.applied) = (machine, cover.index);
+                replica.checkpoints.stored(cover.index, checkpoint.len());
+                log.settle(cover.members);
+            }
         }
         if replica.applied < base || saved.term < log.end().term {
             return Err(Malformed);

@@ -12,6 +12,7 @@ mod promotions;
 mod publishing;
 mod repair;
 mod restarts;
+mod restoring;
 mod rig;
 mod slow_scripts;
 mod stalls;

@@ -59,14 +59,17 @@ pub async fn run(args: Args) -> Result<()> {
     eprintln!("Rebuilt the world as of {}. Sending it to {} nodes...", show_time(time), map.nodes.len());
     let positions: Vec<_> = restored.shards.iter().map(|shard| shard.position()).collect();
     let images = blocking(move || images(restored)).await;
-    operator.stage(&map, images).await.context("nothing was restored yet: run this again")?;
+    operator.stage(&map, images.clone()).await.context("nothing was restored yet: run this again")?;
     if !args.copy {
         let reserve = move || Backup::open(&*store)?.reserve_keys(number, time);
         blocking(reserve)
             .await
             .context("nothing was restored, because the restore cannot be noted in the backup")?;
     }
-    operator.found(map).await?;
+    operator
+        .found_restored(map, images)
+        .await
+        .context("the restored world was not founded, or not confirmed")?;
     let ready = operator.wait_ready(0, READY_WITHIN).await;
     let map =
         ready.context("the world is restored but not ready: does each node's --join name another?")?.map;

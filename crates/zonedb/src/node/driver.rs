@@ -42,7 +42,8 @@ const REPAIRS_AT_ONCE: usize = 64;
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(10);
 /// Its last messages get this long to leave. Closing a socket with unread input would destroy them.
 const LINGER: Duration = Duration::from_millis(100);
-const ALREADY_FOUNDED: &str = "this node already belongs to a cluster, which was founded before";
+const ALREADY_FOUNDED: &str = "this node already belongs to a cluster, which was founded before. If `zonedb status` finds none, \
+    the node has lost its log or was cut off while it was founded: start the cluster's other nodes, or empty its folder";
 
 pub struct Driver {
     config: Config,
@@ -61,8 +62,9 @@ pub struct Driver {
     welcome: Welcome,
     load: LoadControl,
     turns: u64,
-    /// The version of the map which the network was last given, and whether the node held its id then.
-    followed: (u64, bool),
+    /// The version of the map which the network was last given, whether the node held its id then, and whether its disk
+    /// had a map.
+    followed: (u64, bool, bool),
     /// The addresses that the network was last given in place of the map's.
     moved_nodes: Vec<(NodeId, String)>,
     next_chores: Moment,
@@ -135,7 +137,7 @@ impl Driver {
             welcome: Welcome::default(),
             load: LoadControl::new(shortest_round),
             turns: 0,
-            followed: (0, false),
+            followed: (0, false, false),
             moved_nodes: Vec::new(),
             next_chores: clock.now(),
             stop_by: None,
@@ -222,16 +224,23 @@ impl Driver {
         for event in events.drain(..) {
             self.welcome.observe(now, &event);
             match event {
-                Event::Message(from, Message::Order { ticket, order: Order::Found(map) })
-                    if self.folder.cluster().is_some_and(|cluster| cluster != map.world.history) =>
-                {
+                Event::Message(
+                    from,
+                    Message::Order {
+                        ticket,
+                        order: Order::Found(map) | Order::Backup(BackupOrder::Found(map)),
+                    },
+                ) if self.folder.cluster().is_some_and(|cluster| cluster != map.world.history) => {
                     // The core has no map if the log was lost, but the folder may hold checkpoints of the old cluster.
                     let response = Response::Failed(ALREADY_FOUNDED.into());
                     self.net.lock().send(from, &Message::Response { ticket, response });
                 }
                 Event::Message(
                     from,
-                    Message::Order { ticket, order: Order::Backup(BackupOrder::Stage(_)) },
+                    Message::Order {
+                        ticket,
+                        order: Order::Backup(BackupOrder::Stage(_) | BackupOrder::Claim(_)),
+                    },
                 ) if self.folder.cluster().is_some() => {
                     let response = Response::Failed(ALREADY_FOUNDED.into());
                     self.net.lock().send(from, &Message::Response { ticket, response });
@@ -278,15 +287,17 @@ impl Driver {
         self.net.lock().avoid(self.node.vacated());
         self.net.lock().set_branch(self.node.branch());
         let holds_id = self.node.peer() == Peer::Node(self.config.id);
-        let moved = self.node.moved_nodes();
+        let (is_stored, moved) = (self.node.has_stored_map(), self.node.moved_nodes());
         let has_moves = !moved.clone().eq(self.moved_nodes.iter().map(|(node, address)| (*node, &**address)));
-        let is_new = |map: &&Map| has_moves || (map.version, holds_id) != self.followed;
+        let is_new = |map: &&Map| has_moves || (map.version, holds_id, is_stored) != self.followed;
         let Some(map) = self.node.map().filter(is_new) else { return };
-        self.followed = (map.version, holds_id);
+        self.followed = (map.version, holds_id, is_stored);
         self.moved_nodes = moved.map(|(node, address)| (node, address.to_owned())).collect();
         self.net.lock().set_map(map);
         self.moved_nodes.iter().for_each(|(node, address)| self.net.lock().set_address(*node, address));
+        // A folder that names a cluster and has no map is taken to have lost its log, and cannot be founded again.
         if holds_id
+            && is_stored
             && self.folder.cluster() != Some(map.world.history)
             && let Err(error) = self.folder.set_cluster(map.world.history)
         {

@@ -145,3 +145,23 @@ async fn an_encrypted_cluster_works_and_refuses_plain_connections() {
     cluster.load_players([(Key(1), cluster.centre(home))]).await;
     eventually("the player", async || cluster.rows(home).await.pop()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_loses_power_while_it_is_founded_can_be_founded_again() {
+    let _turn = take_turn().await;
+    let mut cluster = Cluster::unfounded(Shape { nodes: 1, replicas: 1, ..Shape::default() });
+    let found = ["found", "--zones", "1x1", "--replicas", "1"];
+    cluster.nodes[0].wait_for_log("listening on").await;
+    let (grid, retention) = (cluster.shape.grid, cluster.shape.retention);
+    let world =
+        zonedb_model::map::World { history: zonedb_model::HistoryId(1), grid, replicas: 1, retention };
+    let map = zonedb_directory::found(world, cluster.operator.founders().await.unwrap()).unwrap();
+    // The first map never reaches the disk.
+    cluster.nodes[0].switch_now("disk_full on").await;
+    cluster.operator.found(map).await.unwrap();
+    cluster.nodes[0].wait_for_log("the disk has failed").await;
+    cluster.nodes[0].kill();
+    cluster.nodes[0].start();
+    let output = cluster.cli(&found).await;
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
