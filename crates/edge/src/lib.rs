@@ -25,4 +25,4 @@ mod session;
 pub use edge::{Client, Config, Edge, Effect, Metrics};
 pub use edge_links::{EdgeLinks, Input};
 pub use limits::Limits;
-pub use session::is_move;
+pub use session::{household, is_move};

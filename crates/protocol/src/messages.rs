@@ -26,6 +26,9 @@ pub const HELLO_LIMIT_BYTES: usize = 8 << 20;
 pub const SLOWEST_LINK_BYTES_A_SECOND: usize = 4096;
 /// No list in a `Hello` is longer than one with every shard.
 const HELLO_LIST_LIMIT: usize = 1 << 16;
+/// Far more subscriptions than a gateway lets one connection have. An edge takes up a token before anybody has checked
+/// its client's credential, so that work must be small.
+const TOKEN_SUBSCRIPTIONS_LIMIT: usize = 1024;
 
 /// A driver's name for a client's connection. It must not give the same name to two at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -61,34 +64,34 @@ pub struct Hello {
     /// From the last `Welcome`, if there was one.
     pub known: Option<Known>,
     /// The highest position seen of each shard outside the token's frontier: from `Frame::left`.
-    #[serde(deserialize_with = "short_list")]
+    #[serde(deserialize_with = "short_list::<HELLO_LIST_LIMIT, _, _, _>")]
     pub floors: Frontier,
     /// The highest position at which each shard has answered a call. No snapshot will be older.
-    #[serde(deserialize_with = "short_list")]
+    #[serde(deserialize_with = "short_list::<HELLO_LIST_LIMIT, _, _, _>")]
     pub answered: Frontier,
     pub token: Option<Token>,
 }
 
 /// Reads a list of a `Hello`. That is decoded before its sender is known, and millions of tiny entries would take
 /// far more time and memory than their bytes.
-fn short_list<'de, D, Item, List>(deserializer: D) -> Result<List, D::Error>
+fn short_list<'de, const LIMIT: usize, D, Item, List>(deserializer: D) -> Result<List, D::Error>
 where
     D: Deserializer<'de>,
     Item: Deserialize<'de>,
     List: FromIterator<Item>,
 {
-    struct Items<Item>(PhantomData<Item>);
+    struct Items<Item>(usize, PhantomData<Item>);
     impl<'de, Item: Deserialize<'de>> Visitor<'de> for Items<Item> {
         type Value = Vec<Item>;
 
         fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-            write!(formatter, "a list of at most {HELLO_LIST_LIMIT} entries")
+            write!(formatter, "a list of at most {} entries", self.0)
         }
 
         fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<Item>, A::Error> {
             let mut items = Vec::new();
             while let Some(item) = list.next_element()? {
-                if items.len() == HELLO_LIST_LIMIT {
+                if items.len() == self.0 {
                     return Err(de::Error::invalid_length(items.len() + 1, &self));
                 }
                 items.push(item);
@@ -96,7 +99,7 @@ where
             Ok(items)
         }
     }
-    deserializer.deserialize_seq(Items(PhantomData)).map(List::from_iter)
+    deserializer.deserialize_seq(Items(LIMIT, PhantomData)).map(List::from_iter)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -109,9 +112,9 @@ pub struct Known {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Token {
     /// Those that had begun and not ended as of that frame, by id.
-    #[serde(deserialize_with = "short_list")]
+    #[serde(deserialize_with = "short_list::<TOKEN_SUBSCRIPTIONS_LIMIT, _, _, _>")]
     pub subscriptions: Vec<Subscription>,
-    #[serde(deserialize_with = "short_list")]
+    #[serde(deserialize_with = "short_list::<HELLO_LIST_LIMIT, _, _, _>")]
     pub frontier: Frontier,
     pub seal: Bytes,
 }

@@ -30,6 +30,12 @@ fn a_binary_hello_cannot_have_a_million_entries() {
 }
 
 #[test]
+fn a_token_with_far_more_subscriptions_than_any_connection_has_is_not_decoded() {
+    let hello = hello_with((0..2000).map(|id| subscription(id, Cells::default())).collect());
+    assert!(binary::decode_client(&codec::encode(&ClientMessage::Hello(hello.into()))).is_err());
+}
+
+#[test]
 fn the_largest_token_fits_in_a_json_hello_and_nothing_else_there_may_be_large() {
     let args = Cells::numbered([Value::Bytes(vec![0; (64 << 10) - 8])]);
     let every_shard: Frontier = (0..=u16::MAX).map(|shard| (ShardId(shard), Position(1 << 52))).collect();

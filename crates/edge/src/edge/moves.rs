@@ -27,7 +27,7 @@ impl Edge {
         let session = self.sessions.get(slot)?;
         let home = self.config.home.as_ref().map(|(id, _)| *id);
         let pick = |accepts_delay: bool| {
-            self.gateways.pick(session.session, home, |id, gateway| {
+            self.gateways.pick(session.affinity(), home, |id, gateway| {
                 !session.declined_by.contains(&id) && (accepts_delay || !gateway.may_delay)
             })
         };
@@ -113,7 +113,7 @@ impl Edge {
         let is_fresh =
             |id| id != slow && session.asked_at(id).is_none_or(|at| self.now - at >= ASK_AGAIN_AFTER);
         let pick = |(accepts_delay, accepts_sibling): (bool, bool)| {
-            self.gateways.pick(session.session, None, |id, gateway| {
+            self.gateways.pick(session.affinity(), None, |id, gateway| {
                 is_fresh(id)
                     && (accepts_delay || !gateway.may_delay)
                     && (accepts_sibling || id.process() != slow.process())

@@ -410,3 +410,20 @@ fn only_a_client_whose_answers_pile_up_at_its_gateway_is_refused_and_only_while_
         assert_eq!((refuses(1, 5 * CHECK_EVERY), refuses(2, Duration::from_secs(5))), (is_refused, false));
     }
 }
+
+#[test]
+fn the_new_guests_of_one_address_all_go_to_one_gateway_whatever_sessions_they_choose() {
+    let mut rig = Rig::new(4);
+    for number in 2..40 {
+        let (credential, floors, answered) = Default::default();
+        let (session, known, token) = (SessionId(number), None, None);
+        let hello =
+            Hello { credential, session, connection: 1, redirected: false, known, floors, answered, token };
+        let address = format!("2001:db8::{number}").parse().unwrap();
+        let client = Client { address, always_needs_schema: false, version: zonedb_protocol::Version::V2 };
+        rig.edge.on_connect(rig.now, ConnectionId(number), client, hello);
+    }
+    rig.run(Duration::from_millis(10));
+    assert_eq!(rig.hellos.len(), 39);
+    assert!(rig.hellos[1..].iter().all(|(gateway, ..)| *gateway == rig.hellos[1].0));
+}

@@ -13,6 +13,7 @@ use crate::limits::{
 };
 use crate::link::{EncodedFrame, Open, Route, Sender, Up, frame_bytes};
 use calls::Calls;
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
 use stream::Stream;
@@ -33,6 +34,14 @@ const PINGS_APART: Duration = Duration::from_secs(1);
 /// Whether a `Hello` with this connection number is an edge moving its client, and not the client connecting anew.
 pub fn is_move(connection: u64) -> bool {
     connection % (1 << MOVE_BITS) > 1
+}
+
+/// The address under which a client is limited. One subscriber has a whole /64 of IPv6.
+pub fn household(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
 }
 
 pub struct Session {
@@ -141,6 +150,17 @@ impl Session {
 
     pub fn is_welcomed(&self) -> bool {
         self.welcomed.is_some()
+    }
+
+    /// What its gateway is chosen by. The new guests of one address all go to the same one, which limits their number.
+    pub fn affinity(&self) -> SessionId {
+        match household(self.client.address) {
+            _ if !self.credential.is_empty() || self.client.address.to_canonical().is_loopback() => {
+                self.session
+            }
+            IpAddr::V4(address) => SessionId(address.to_bits().into()),
+            IpAddr::V6(address) => SessionId((address.to_bits() >> 64) as u64),
+        }
     }
 
     /// Whether it is time to ask the client to connect again, for the `Welcome` that brings a new credential.

@@ -27,10 +27,9 @@ impl Sockets {
             && let Some(id) = self.to_read.pop_front()
         {
             let (count, wire_bytes) = self.read_once(id, &mut buffer);
-            if count > 0 {
-                self.on_bytes(now, wall, id, &mut buffer[..count]);
-            }
-            spent += count.max(wire_bytes).max(READ_COST_BYTES);
+            // One byte may complete a long message, which is then decoded whole.
+            let decoded = if count > 0 { self.on_bytes(now, wall, id, &mut buffer[..count]) } else { 0 };
+            spent += count.max(wire_bytes).max(decoded).max(READ_COST_BYTES);
         }
         self.read_buffer = buffer;
     }
@@ -62,8 +61,16 @@ impl Sockets {
         (0, 0)
     }
 
-    pub(super) fn on_bytes(&mut self, now: Moment, wall: Timestamp, id: ConnectionId, bytes: &mut [u8]) {
-        let Some(connection) = self.connections.get(id) else { return };
+    /// Returns the length of the messages that the bytes have completed.
+    pub(super) fn on_bytes(
+        &mut self,
+        now: Moment,
+        wall: Timestamp,
+        id: ConnectionId,
+        bytes: &mut [u8],
+    ) -> usize {
+        let Some(connection) = self.connections.get(id) else { return 0 };
+        let mut decoded = 0;
         match &mut connection.stage {
             Stage::AwaitingHello | Stage::Open => {
                 // Any bytes show that the client is there: its pong may be waiting behind a long message.
@@ -72,9 +79,11 @@ impl Sockets {
                 }
                 let sender = if connection.stage == Stage::Open { CLIENT } else { NEW_CLIENT };
                 let mut reader = std::mem::take(&mut connection.reader);
-                match reader
-                    .read(bytes, sender, |opcode, payload| self.on_frame(now, wall, id, opcode, payload))
-                {
+                let read = reader.read(bytes, sender, |opcode, payload| {
+                    decoded += payload.len();
+                    self.on_frame(now, wall, id, opcode, payload)
+                });
+                match read {
                     Ok(()) => {
                         if let Some(connection) = self.connections.get(id) {
                             connection.reader = reader;
@@ -85,6 +94,7 @@ impl Sockets {
             }
             Stage::Closing => {}
         }
+        decoded
     }
 
     fn on_frame(&mut self, now: Moment, wall: Timestamp, id: ConnectionId, opcode: Opcode, payload: &[u8]) {
@@ -119,6 +129,49 @@ impl Sockets {
             }
             (Ok(message), true) => self.inputs.push_back(Input::Message(id, message)),
             (Err(reply), true) => self.inputs.push_back(Input::Untranslatable(id, Box::new(reply))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::Transport;
+    use super::super::inlet::{self, Arrival};
+    use super::super::sources::{Limits, Network, Sources};
+    use super::*;
+    use std::io::Write;
+    use std::time::Instant;
+    use zonedb_protocol::websocket::put_frame;
+    use zonedb_protocol::{Subprotocol, Version};
+
+    #[tokio::test]
+    async fn a_turn_decodes_only_one_of_many_long_messages_whose_last_bytes_come_together() {
+        const CLIENTS: usize = 8;
+        let (worker, inlet) = inlet::pair(CLIENTS).unwrap();
+        let (mut sockets, sources) = (Sockets::new(inlet).unwrap(), Sources::new(Limits::default(), 1));
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut garbage = Vec::new();
+        put_frame(Opcode::Binary, Some([0; 4]), &[0xff; BYTES_A_TURN], &mut garbage);
+        let last_byte = garbage.pop().unwrap();
+        let mut clients = Vec::new();
+        for _ in 0..CLIENTS {
+            clients.push(std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+            let (socket, address) = listener.accept().unwrap();
+            clients.last().unwrap().write_all(&[last_byte]).unwrap();
+            socket.peek(&mut [0]).unwrap();
+            socket.set_nonblocking(true).unwrap();
+            let arrival = Arrival {
+                transport: Transport::new(mio::net::TcpStream::from_std(socket), None).unwrap(),
+                address: address.ip(),
+                subprotocol: Subprotocol { name: "", version: Version::V2, is_json: false },
+                response: String::new(),
+                early_bytes: garbage.clone(),
+            };
+            worker.hand_over(arrival, sources.admit(Instant::now(), Network::of(address.ip())).unwrap());
+        }
+        for turn in 1..=CLIENTS {
+            sockets.read(Moment(0), Timestamp(0)).unwrap();
+            assert_eq!(sockets.counts().dismissed, turn as u64);
         }
     }
 }

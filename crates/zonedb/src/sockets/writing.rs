@@ -123,7 +123,7 @@ impl Sockets {
         if std::mem::replace(&mut connection.stage, Stage::Closing) == Stage::Open {
             self.inputs.push_back(Input::Gone(id));
         }
-        connection.deadline = Some(now + PATIENCE);
+        (connection.deadline, connection.json) = (Some(now + PATIENCE), None);
         self.deadlines.push_back((now + PATIENCE, id));
         self.send_control(id, Opcode::Close, payload);
     }

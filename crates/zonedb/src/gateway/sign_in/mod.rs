@@ -18,10 +18,11 @@ use jwt::Verifier;
 use keys::{KeyId, Keys};
 use ring::{digest, hmac};
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
+use zonedb_edge::household;
 use zonedb_gateway::{Admitted, ConnectionId};
 use zonedb_model::access::Claims;
 use zonedb_model::{EdgeId, FastMap, Key, Moment, SessionId, Timestamp};
@@ -371,14 +372,6 @@ pub fn admit_unsigned(mut claims: serde_json::Map<String, serde_json::Value>) ->
         .map_err(|error| unauthorized(format!("a claim is wrong: {error}")))?;
     let (caller, claims) = (key_of_subject(&claims.sub), claims.for_game("roles")?.into());
     Ok(Admitted { caller, is_guest: false, credential: None, claims, edge: EdgeId::default() })
-}
-
-/// One subscriber has a whole /64 of IPv6.
-fn household(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        address => address,
-    }
 }
 
 fn key_of_subject(subject: &str) -> Key {
