@@ -31,6 +31,7 @@ pub struct Network {
     pub mail_lost: (Moment, ShardId),
     pub notes_lost_until: FastMap<Host, Moment>,
     pub entries_lost_until: FastMap<Host, Moment>,
+    pub maps_held_until: FastMap<Host, Moment>,
 }
 
 /// One way.
@@ -94,6 +95,7 @@ impl Network {
             Message::FeedEvent(FeedEvent::Batch { feed, .. }) => {
                 (self.feeds_held_until.get(&feed.shard).map_or(at, |&until| at.max(until)), message)
             }
+            Message::Map(_) => (self.maps_held_until.get(&to).map_or(at, |&until| at.max(until)), message),
             Message::Replication(packet) if now < lost_until || loses_notes || lags => {
                 let is_lost = |item: &Item| match *item {
                     Item::Envelopes { from, .. } | Item::Ack(Ack { from, .. }) => {

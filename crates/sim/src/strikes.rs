@@ -203,6 +203,12 @@ impl Sim {
     fn publish(&mut self) {
         let Some(replacing) = self.newest_map().map(|map| map.game_version) else { return };
         let game = self.scenario.edition.game(replacing + 1).clone();
+        // Otherwise a node has an older game than its peers for only one round trip.
+        if self.scenario.edition == crate::game::Edition::Evolving(crate::revisions::GROWING) {
+            let late = Host::Node(self.dice.roll(0..self.nodes.len()));
+            let until = self.now + self.dice.up_to(std::time::Duration::from_secs(2));
+            self.network.maps_held_until.insert(late, until);
+        }
         self.operator.add(Task::Order(Order::Directory(DirectoryOrder::Publish { game, replacing })));
     }
 

@@ -120,6 +120,11 @@ fn games_that_grow_at_each_publish_pass() {
 }
 
 #[test]
+fn it_finds_a_game_that_is_older_than_its_rows() {
+    is_found_with(Some(Focus::Growth), Bug::RunOlderGame, &["a row of a later game"]);
+}
+
+#[test]
 fn it_finds_claims_that_were_chosen_for_another_game() {
     is_found_with(Some(Focus::Growth), Bug::TakeClaimsOfAnyGame, &["a claim was missing"]);
 }

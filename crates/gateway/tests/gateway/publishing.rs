@@ -1,12 +1,13 @@
-//! Requests that are under way during a publish.
+//! Requests that are under way during a publish, and games that an earlier release should not have published.
 
 use crate::rig::Rig;
 use std::time::Duration;
 use zonedb_model::access::{Claims, Rules};
+use zonedb_model::query::{Operand, Scope, Select};
 use zonedb_model::request::{Ask, Decline};
-use zonedb_model::schema::{CallDef, Extension, Schema};
-use zonedb_model::{Cells, TableId, Timestamp};
-use zonedb_protocol::{Call, ClientMessage};
+use zonedb_model::schema::{CallDef, Extension, Schema, Type};
+use zonedb_model::{Cells, TableId, Timestamp, Value};
+use zonedb_protocol::{Call, ClientMessage, ServerMessage, Subscription, SubscriptionId};
 
 #[test]
 fn calls_and_arrivals_are_sent_again_with_the_claims_that_the_new_game_reads() {
@@ -38,4 +39,34 @@ fn calls_and_arrivals_are_sent_again_with_the_claims_that_the_new_game_reads() {
     });
     let readable = Claims { roles: Vec::new(), values: vec![claim("suspended")] };
     assert_eq!(latest, [(); 3].map(|()| Some((3, Some(readable.clone().into())))));
+}
+
+/// What a client is told that subscribes to `view`, after `change` has been made to the query's selects.
+fn subscribe(source: &str, change: impl FnOnce(&mut Schema)) -> Vec<ServerMessage> {
+    let source = format!("import {{ query, shared, t, table }} from 'zonedb'; {source}");
+    let mut schema = zonedb_script::compile(&zonedb_script::Sources::single(&source), None).unwrap().schema;
+    change(&mut schema);
+    let mut rig = Rig::new(schema, |_| {});
+    let id = rig.connect(1, None);
+    let view = Subscription { id: SubscriptionId(1), query: "view".into(), args: Cells::default() };
+    rig.gateway.on_client(rig.now, id, ClientMessage::Subscribe(view));
+    rig.pass(Duration::from_millis(500), |_| Err(Decline::Early))
+}
+
+#[test]
+fn a_select_of_no_tables_stops_no_gateway() {
+    let source = "export const ware = shared({ id: t.key() }), view = query({}, (q) => q.from(ware).all());";
+    let told = subscribe(source, |schema| {
+        let scope = Scope::Keys(Operand::Constant(Value::Int(1)));
+        schema.queries[0].selects.insert(0, Select { sources: vec![], only: None, scope, filters: vec![] });
+    });
+    assert!(!format!("{told:?}").contains("Error"), "{told:?}");
+}
+
+#[test]
+fn a_filter_that_would_show_what_it_should_hide_is_refused() {
+    let source = "export const door = table({ id: t.key(), state: t.string() }), trap = table({ id: t.key(), state: t.string() });
+        export const view = query({}, (q) => q.from(door, trap).where('state', '!=', 'hidden').keys(1));";
+    let told = subscribe(source, |schema| schema.tables[1].columns[0].kind = Type::Bytes);
+    assert!(format!("{told:?}").contains("no filter can compare `state`"), "{told:?}");
 }

@@ -136,3 +136,18 @@ fn a_run_can_be_stopped_at_any_instruction() {
         assert_eq!(subject.run(0), subject.expected, "{program}");
     }
 }
+
+/// These functions make their results while they have the host. A run that was stopped there once stopped its process.
+#[test]
+fn a_run_can_be_stopped_while_it_has_borrowed_its_host() {
+    let limit = TimeLimit { clock: || Duration::ZERO, limit: Duration::from_secs(3600) };
+    for program in ["Math.random()", "Date.now()", "ctx.caller", "ctx.key", "ctx.sender", "ctx.get(hero, 1)"]
+    {
+        let mut subject = Subject::new(1, program, Some(limit));
+        let stop = subject.runtime.watchdog.as_ref().unwrap().trigger();
+        let mut zone = Zone { on_read: Some(Rc::new(stop)), ..Zone::default() };
+        let reason = subject.runtime.run(Entry::Call("work"), &Cells::numbered([Value::Int(0)]), &mut zone);
+        assert!(reason.as_ref().is_err_and(|reason| reason.contains("too long")), "{program}: {reason:?}");
+        assert_eq!(subject.run(0), subject.expected, "{program}");
+    }
+}

@@ -131,3 +131,17 @@ fn a_packages_typed_arrays_begin_every_run_as_they_were_loaded() {
     let large = [("node_modules/noise/index.js", "export const grid = new Uint8Array(300_000);")];
     assert_says(compile(imports, "grid[0]", &large), &["noise/index.js:1", "bytes in all"]);
 }
+
+#[test]
+fn a_file_comes_before_a_folder_of_the_same_name() {
+    let files =
+        [("game/prices.js", "export const price = 1;"), ("game/prices/index.ts", "export const price = 2;")];
+    for path in ["./prices.js", "./prices"] {
+        let imports = format!(
+            "import {{ price }} from '{path}'; import {{ price as other }} from './prices/index.ts';"
+        );
+        assert_eq!(run(&imports, "price * 10 + other", &files), Ok(Value::Int(12)), "{path}");
+    }
+    assert_eq!(run("import { price } from './prices';", "price", &files[1..]), Ok(Value::Int(2)));
+    assert_says(run("import { price } from './prices.js';", "price", &files[1..]), &["cannot import"]);
+}

@@ -17,6 +17,7 @@ mod requests;
 mod secrets;
 mod shared;
 mod signatures;
+mod soundness;
 mod stopping;
 mod stored;
 mod values;

@@ -95,3 +95,24 @@ fn a_call_keeps_its_address_for_ever() {
         }
     }
 }
+
+#[test]
+fn a_request_keeps_its_kind_and_a_handler_its_parts() {
+    let game = |declaration: &str, previous| {
+        let text = format!(
+            "import {{ request }} from 'zonedb'; const f = () => {{}}; export const pay = {declaration};"
+        );
+        compile(&text, previous).unwrap()
+    };
+    let whole = "request({}, f).replied(f).returned(f)";
+    for (old, new, why) in [
+        (whole, "handler({}, f).returned(f)", "it is no longer a request"),
+        (whole, "request({}, f).returned(f)", "its .replied() is gone"),
+        (whole, "request({}, f).replied(f)", "its .returned() is gone"),
+        ("handler({}, f).returned(f)", "handler({}, f)", "its .returned() is gone"),
+    ] {
+        let (old, new) = (game(old, None), game(new, None));
+        assert_eq!(zonedb_script::broken_handlers(&old, &new), [("pay".into(), why.into())]);
+        assert_eq!(zonedb_script::broken_handlers(&new, &old), []);
+    }
+}

@@ -63,3 +63,26 @@ fn a_program_that_declares_another_schema_does_not_load() {
     game.schema.calls[0].params[0].name = "other".into();
     crate::assert_says(zonedb_script::load(&game), &["does not declare the schema"]);
 }
+
+/// Release 0.1 accepted each of these, and a publish now refuses it.
+#[test]
+fn it_runs_by_the_rules_under_which_it_was_published() {
+    for (constant, use_it) in [
+        ("globalThis.SEASON = new Date(5)", "SEASON.getTime()"),
+        ("globalThis.MEMO = new WeakMap([[Math, 5]])", "MEMO.get(Math)"),
+        ("globalThis.hurt = new Function('n', 'return n + 2')", "hurt(3)"),
+        ("", "ctx.insert(hero, Object.assign(Object.create({ level: 2 }), { at: { x: 1, y: 1 } })) && 5"),
+    ] {
+        let room = format!("globalThis.{}", "x".repeat(constant.len()));
+        let text = format!("{room}; export const go = call(hero, {{}}, (ctx) => {use_it});");
+        let mut game =
+            crate::soundness::with_code_changed(crate::compile(&text, None).unwrap(), &room, constant);
+        let by_new_rules = zonedb_script::load(&game).and_then(|_| World::of(&game).call("go", []));
+        assert!(by_new_rules.is_err(), "{constant}");
+        // That release stored nothing after the program's modules.
+        type Program = (String, Vec<(String, String, Vec<(u32, u32, u32)>)>);
+        let (_, rest) = postcard::take_from_bytes::<Program>(&game.program).unwrap();
+        game.program = game.program.slice(..game.program.len() - rest.len());
+        assert_eq!(World::of(&game).call("go", []), Ok(Value::Int(5)), "{constant}");
+    }
+}

@@ -17,10 +17,17 @@ pub struct Zone {
     pub log: Vec<String>,
     /// What the last failed call kept from its caller.
     pub details: Option<String>,
-    minted: u64,
+    /// Is called when a run asks for its caller, row or sender, the time, chance or a row.
+    pub on_read: Option<std::rc::Rc<dyn Fn()>>,
+    pub minted: u64,
 }
 
 impl Zone {
+    fn read<T>(&self, value: T) -> T {
+        self.on_read.iter().for_each(|on_read| on_read());
+        value
+    }
+
     fn select(&self, table: TableId, wanted: impl Fn(&Cells) -> bool) -> Vec<Row> {
         let rows = self.rows.iter().filter(|(id, cells)| id.table() == table && wanted(cells));
         rows.map(|(id, cells)| Row { id: *id, cells: cells.clone() }).collect()
@@ -29,23 +36,23 @@ impl Zone {
 
 impl Host for Zone {
     fn caller(&self) -> Option<Key> {
-        Some(Key(1))
+        self.read(Some(Key(1)))
     }
 
     fn row(&self) -> RowId {
-        self.row
+        self.read(self.row)
     }
 
     fn sender(&self) -> Option<RowId> {
-        None
+        self.read(None)
     }
 
     fn now(&self) -> Timestamp {
-        Timestamp(1_700_000_000_123_456)
+        self.read(Timestamp(1_700_000_000_123_456))
     }
 
     fn random(&mut self) -> u64 {
-        1 << 62
+        self.read(1 << 62)
     }
 
     fn zone(&self) -> (Grid, ShardId) {
@@ -57,7 +64,7 @@ impl Host for Zone {
     }
 
     fn get(&self, id: RowId) -> Option<Cells> {
-        self.rows.get(&id).cloned()
+        self.read(self.rows.get(&id).cloned())
     }
 
     fn owned_by(&self, table: TableId, owner: RowId) -> Vec<Row> {

@@ -3,7 +3,8 @@
 use crate::game::player;
 use crate::world::{SHARDS, World, key_at, middle, point};
 use zonedb_model::request::{Answer, Ask, Call, Decline, Outcome, Presence};
-use zonedb_model::schema::Game;
+use zonedb_model::schema::{Extension, Game};
+use zonedb_model::ticks::{Interval, Schedule};
 use zonedb_model::{ColumnId, GatewayId, SessionId, ShardId, Value};
 use zonedb_script::Sources;
 use zonedb_shard::BorderReception;
@@ -160,4 +161,66 @@ fn nobody_is_admitted_at_a_table_that_the_hook_has_left() {
     assert!(matches!(verdict, Ok(Answer::Done { outcome: Outcome::Rejected(_), .. })), "{verdict:?}");
     world.switch_to(2, &games[1]);
     assert_eq!(world.ask(A, arrival(key_at(A, 0), 1)), Err(Decline::Early));
+}
+
+/// Publishes each of these after a call has set a repeating timer under the first. Returns what the last one logs.
+fn timer_after<const N: usize>(versions: [(&str, &str); N]) -> Vec<String> {
+    let sources = versions.map(|(params, exports)| {
+        format!(
+            "{FIRST} const [gold, harm] = [t.u8(), t.u8()];
+            const it = handler({{ {params} }}, (ctx, {{ gold, harm, more: [more] }}) => ctx.log(gold, harm, more.gold, more.harm));
+            export const arm = call(hero, {{}}, (ctx) =>
+              ctx.setInterval(hero, ctx.key, it, 1000, {{ gold: 1, harm: 50, more: [{{ gold: 2, harm: 60 }}] }}));
+            export {{ {exports} }};"
+        )
+    });
+    let mut world = World::running(&sources[0]);
+    let key = world.join(A, A);
+    world.call(key, "arm", &[]).unwrap();
+    for (game, version) in games(sources.each_ref().map(String::as_str)).iter().zip(1..) {
+        world.switch_to(version, game);
+        world.zone(A).writer.take_lines();
+        world.wait(2);
+    }
+    world.zone(A).writer.take_lines()
+}
+
+const PARAMS: &str = "gold, harm, more: t.list(t.struct({ gold, harm }))";
+
+#[test]
+fn a_repeating_timer_keeps_its_arguments_under_its_handlers_new_name() {
+    let reordered = "more: t.list(t.struct({ harm, gold })), harm, gold";
+    let lines = timer_after([
+        (PARAMS, "it as upkeep"),
+        (reordered, "it as upkeep, it as poison"),
+        (reordered, "it as poison"),
+    ]);
+    assert_eq!(lines, ["1 50 2 60"; 2]);
+}
+
+#[test]
+fn a_repeating_timer_follows_its_handler_back_to_an_earlier_name() {
+    let both = "it as regen, it as heal";
+    let lines = timer_after(
+        ["it as regen", both, "it as heal", both, both, "it as regen"].map(|names| (PARAMS, names)),
+    );
+    assert_eq!(lines, ["1 50 2 60"; 2]);
+}
+
+/// Earlier releases published such a game.
+#[test]
+fn a_game_whose_interval_and_reach_are_zero_stops_no_writer() {
+    let source =
+        FIRST.replace("{ call,", "{ call, everyZone,") + "export const beat = everyZone(5, () => {});";
+    let (mut world, [game]) = (World::running(&source), games([&source]));
+    world.switch_to(2, &game);
+    for extension in &mut world.schema.extensions {
+        match extension {
+            Extension::Tick(tick) => tick.schedule = Schedule::EveryZone(Interval(0)),
+            Extension::VisibleAcross(_, reach_mm) => *reach_mm = 0,
+            _ => {}
+        }
+    }
+    world.join(A, B);
+    world.wait(1);
 }

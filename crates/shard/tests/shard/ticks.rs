@@ -238,3 +238,26 @@ fn a_repeating_timer_follows_its_handlers_new_name_and_ends_with_its_handler() {
     let wall = world.wall;
     assert_eq!(world.zone(A).writer.next_deadline(wall), None);
 }
+
+/// A zone's own row has the number of the game's first table, which is nothing to do with it.
+#[test]
+fn a_start_hook_runs_and_its_event_crosses_a_border_although_the_first_table_is_shared() {
+    let mut world = World::running(
+        r#"import { event, onZoneStart, shared, t, table } from "zonedb";
+        export const ware = shared({ id: t.key() });
+        export const tree = table({ id: t.key(), at: t.position() });
+        export const bang = event({ at: t.position() });
+        export const plant = onZoneStart((ctx) => {
+          ctx.insert(tree, { at: ctx.zone.centre });
+          ctx.emit(bang, { at: { x: 0.5, y: 0.5 } });
+        });"#,
+    );
+    world.shared = Some(Default::default());
+    world.settle();
+    assert_eq!(world.rows().len(), SHARDS.len());
+    let changes = world.history(A).into_iter().flat_map(|(txn, _)| txn.changes);
+    assert_eq!(
+        changes.filter(|change| matches!(change, zonedb_model::log::Change::Emit(_))).count(),
+        SHARDS.len()
+    );
+}

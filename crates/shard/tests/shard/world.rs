@@ -82,8 +82,9 @@ pub struct World {
     pub game_version: u64,
     /// The openings of leases that were declined, and have not been answered since.
     declined: Vec<Presence>,
-    schema: Schema,
+    pub schema: Schema,
     pub logic: Box<dyn Logic>,
+    pub shared: Option<zonedb_shard::SharedTables>,
     limits: Limits,
     calls: u64,
 }
@@ -104,6 +105,7 @@ impl World {
             game_version: 1,
             schema: game::schema(),
             logic: Box::new(Game),
+            shared: None,
             limits,
             calls: 0,
         }
@@ -132,7 +134,7 @@ impl World {
             game_version: self.game_version,
             schema: &self.schema,
             logic: &mut *self.logic,
-            shared: None,
+            shared: self.shared.as_ref(),
         };
         input(&mut self.zones[usize::from(shard.0)].writer, &mut context);
     }
@@ -143,7 +145,7 @@ impl World {
             game_version: self.game_version,
             schema: &self.schema,
             logic: &mut *self.logic,
-            shared: None,
+            shared: self.shared.as_ref(),
         };
         self.zones[usize::from(request.shard.0)].writer.request(&mut context, request)
     }
