@@ -106,8 +106,11 @@ and a timer could fire under one after a move or a failover, and was dropped. Th
 - A version in each letter and timer. It is exact, but changes what every log and checkpoint holds.
 - A writer does nothing under a game older than its shard has seen. That stops calls for as long as the directory is down, against L3.
 - **One version for each shard,** the latest that it has run or been sent anything by. It is a note in the log, once a publish, and rides with each
-  parcel of envelopes. A writer with an older game leaves its timers, its local letters and letters from later games alone. Calls go on, and rows arrive.
+  parcel of envelopes. At first a writer with an older game only left timers and letters alone, while calls went on and rows arrived.
 
-The wait is short, since every packet says which map its sender has, and the receiver asks for it: the directory is not needed. A letter that was
-left is sent again after 250 ms, and holds up the rows behind it in its queue. A node that cannot *load* the new game waits for ever, and says so
-in its log. `crates/node/tests/node/publishing.rs` has the three ways to meet an old game.
+That was not enough: the old game met rows with new columns, variants and owned rows ([logic-3](bugs/logic-3-older-game-meets-newer-rows.md)). Now a writer
+takes no envelope, border update or copy of the shared tables from a sender with a later game, so its own zone carries on with the old one. Only a failover
+can put a shard on a node that is behind it, and that writer then does nothing. `crates/shard/src/versions.rs` has the rule.
+
+The wait is short, since every packet says which map its sender has, and the receiver asks for it: the directory is not needed. A node that cannot *load* the
+new game tries again at growing intervals, and fails `zonedb status --check` meanwhile. `crates/node/tests/node/publishing.rs` has the three ways to meet an old game.

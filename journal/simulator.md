@@ -82,6 +82,7 @@ nothing checked it, while the independent audit found one bug in leases after an
 | Addition | Where |
 |---|---|
 | Publishes that change parameters, calls' addresses and hooks | `revisions.rs`, `--focus publishes` |
+| Publishes that add tables, columns, variants and claims, while one node hears of each late | `revisions.rs`, only with `--focus growth` |
 | Large rows, bundles and transactions, over links with the real limits | `bulk.rs`, `--focus large` |
 | The servers' own load controllers, with simulated processor time | `cpu.rs` |
 | Edges, their links and their faults ([simulating-edges.md](simulating-edges.md)) | `edges.rs`, `--focus moves` |

@@ -233,8 +233,10 @@ impl Planner<'_> {
         let query = self.schema.query_named(name).ok_or_else(unknown)?;
         schema::check(&query.params, args).map_err(bad)?;
         let binding = Binding { planner: self, query, args };
-        let selections =
-            query.selects.iter().map(|select| binding.selection(select)).collect::<Result<Vec<_>, _>>()?;
+        // Earlier releases could publish a select of no tables, or one that makes no sense.
+        let selects = query.selects.iter().filter(|select| !select.sources.is_empty());
+        selects.clone().try_for_each(|select| select.check(self.schema)).map_err(bad)?;
+        let selections = selects.map(|select| binding.selection(select)).collect::<Result<Vec<_>, _>>()?;
         let mut definition = codec::encode(&selections);
         // A client decodes structs and enums by their types, so it needs its rows again when those change.
         self.schema.compound_types_shown(query).for_each(|kind| codec::append(kind, &mut definition));

@@ -5,10 +5,11 @@ use crate::{Point, Row, TableId};
 use serde::{Deserialize, Serialize};
 
 impl Schema {
-    /// The tables that are visible across borders, each with how far in millimetres.
+    /// The tables that are visible across borders, each with how far in millimetres. That is at least 1, although
+    /// earlier releases could publish less.
     pub fn reaches(&self) -> impl Iterator<Item = (TableId, i32)> {
         self.extensions.iter().filter_map(|extension| match *extension {
-            Extension::VisibleAcross(table, reach_mm) => Some((table, reach_mm)),
+            Extension::VisibleAcross(table, reach_mm) => Some((table, reach_mm.max(1))),
             _ => None,
         })
     }

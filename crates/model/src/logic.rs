@@ -10,9 +10,9 @@ use std::time::Duration;
 pub enum HandlerName {
     /// New timers take this name too.
     Current,
-    /// The game also exports the handler under this newer name.
-    Replaced(String),
-    /// The game has no such handler.
+    /// The game also exports the handler under this newer name, for which the arguments are packed like this.
+    Replaced(String, Cells),
+    /// The game has no such handler, or its newer name does not take these arguments.
     Gone,
 }
 
@@ -22,8 +22,8 @@ pub trait Logic {
     /// quotes no value that the game did not choose to show.
     fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String>;
 
-    /// Whether the game still uses this name for a handler.
-    fn handler_name(&self, _name: &str) -> HandlerName {
+    /// Whether the game still uses this name for a handler. `args` were packed for that name.
+    fn handler_name(&self, _name: &str, _args: &Cells) -> HandlerName {
         HandlerName::Current
     }
 

@@ -1,7 +1,7 @@
 //! Live queries as a game declares them. `docs/guarantees.md` says what each one matches.
 
 use crate::order::Order;
-use crate::schema::Field;
+use crate::schema::{Field, Schema, Type};
 use crate::{ColumnId, ColumnSet, TableId, Value};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,46 @@ pub struct Select {
     pub scope: Scope,
     /// All must hold. They apply before `nearest`.
     pub filters: Vec<Filter>,
+}
+
+impl Select {
+    /// Checks that it has one meaning for all its tables. The error is a sentence for the game's developer.
+    pub fn check(&self, schema: &Schema) -> Result<(), String> {
+        let tables = || self.sources.iter().filter_map(|source| schema.table(source.table));
+        for Filter { column, .. } in &self.filters {
+            let mut kinds =
+                tables().filter_map(|table| Some((&table.name, &table.column_named(column)?.kind)));
+            if let Some((first, kind)) = kinds.next()
+                && let Some((other, _)) = kinds.find(|(_, other)| !are_comparable(kind, other))
+            {
+                return Err(format!(
+                    "no filter can compare `{column}`, which has one type in `{first}` and another in `{other}`: \
+                     read them in two selects"
+                ));
+            }
+        }
+        match (self.scope.unordered(), self.scope.order()) {
+            (Scope::Within { nearest: Some(_), .. }, Some(Order { limit: Some(_), .. })) => {
+                Err("a select takes .nearest() or .limit(), not both".into())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Whether a filter's value means the same for columns of these two types.
+fn are_comparable(one: &Type, other: &Type) -> bool {
+    let is_integer = |kind: &Type| matches!(kind, Type::Int { .. } | Type::Key);
+    let is_number = |kind: &Type| is_integer(kind) || *kind == Type::Float;
+    match (one, other) {
+        // Lists are equal only if their items are stored alike.
+        (Type::List(one), Type::List(other)) => {
+            is_integer(one) == is_integer(other) && are_comparable(one, other)
+        }
+        (Type::Enum(_), Type::Enum(_))
+        | (Type::Point | Type::Place { .. }, Type::Point | Type::Place { .. }) => true,
+        _ => one == other || is_number(one) && is_number(other),
+    }
 }
 
 /// A table, and which of its columns the client gets. It always gets the key.

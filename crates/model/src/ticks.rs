@@ -44,12 +44,17 @@ pub struct Interval(pub u64);
 impl Interval {
     /// The same length as a `Duration`.
     pub fn duration(self) -> Duration {
-        Duration::from_millis(self.0)
+        Duration::from_millis(self.millis())
+    }
+
+    /// Earlier releases could publish a game with any number here, and its nodes must still start.
+    fn millis(self) -> u64 {
+        self.0.clamp(1, 1 << 40)
     }
 
     /// The start of the period that contains `time`.
     pub fn period_at(self, time: Timestamp) -> Timestamp {
-        Timestamp(time.0 - time.0 % (self.0 * 1000))
+        Timestamp(time.0 - time.0 % (self.millis() * 1000))
     }
 }
 

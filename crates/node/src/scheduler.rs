@@ -185,8 +185,8 @@ impl Logic for Scheduler {
         self.is_slice_used() || work == Work::Background && self.yielding.contains(&shard)
     }
 
-    fn handler_name(&self, name: &str) -> HandlerName {
-        self.logic.handler_name(name)
+    fn handler_name(&self, name: &str, args: &Cells) -> HandlerName {
+        self.logic.handler_name(name, args)
     }
 }
 

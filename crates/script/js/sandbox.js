@@ -2,8 +2,10 @@
 //
 // Once sealed, nothing that outlives a call can change, time and chance come from the host, and
 // built-ins that loop without yielding pay for their work in advance. `dates.js` has run before this.
+//
+// A game that release 0.1 published has passed that release's checks, and is spared those that came later.
 
-(function sandbox({ random, log, charge, glance, thrown, classOf }) {
+(function sandbox({ random, log, charge, glance, thrown, classOf, isFromFirstRelease }) {
   const { apply, construct, ownKeys, getPrototypeOf, getOwnPropertyDescriptor, defineProperty } = Reflect;
   const { freeze, isFrozen } = Object;
   const TypedArray = getPrototypeOf(Uint8Array);
@@ -33,6 +35,16 @@
     for (const name of globals) delete globalThis[name];
     for (const name of ["stackTraceLimit", "prepareStackTrace"]) delete Error[name];
     delete Array.fromAsync;
+    for (const { prototype } of [Map, Set]) {
+      for (const name of ["set", "add", "delete", "clear", "getOrInsert", "getOrInsertComputed"]) {
+        wrap(prototype, name, (collection) => {
+          if (isFrozen(collection)) throw new TypeError("this collection is read-only");
+        });
+      }
+    }
+  }
+
+  function removeWhatEscapesTheChecks() {
     for (const name of ["getBigInt64", "getBigUint64"]) delete DataView.prototype[name];
     // Code that is made from text would escape the checks of `stateless.rs`.
     for (const { prototype, name } of [Function, function* () {}.constructor]) {
@@ -46,13 +58,6 @@
     wrap(RegExp.prototype, "compile", (expression) => {
       if (frozen.has(expression)) throw new TypeError("this regular expression is read-only");
     });
-    for (const { prototype } of [Map, Set]) {
-      for (const name of ["set", "add", "delete", "clear", "getOrInsert", "getOrInsertComputed"]) {
-        wrap(prototype, name, (collection) => {
-          if (isFrozen(collection)) throw new TypeError("this collection is read-only");
-        });
-      }
-    }
   }
 
   function askTheHost() {
@@ -159,7 +164,8 @@
       }
     }
     const entries = kind === mapClass ? mapEntries : kind === setClass ? setValues : undefined;
-    if (!entries && kind !== regExpClass && !plain.includes(kind) && typeof value !== "function") {
+    const isConstant = entries || kind === regExpClass || plain.includes(kind) || typeof value === "function";
+    if (!isConstant && !isFromFirstRelease) {
       const tag = Object.prototype.toString.call(value).slice(8, -1);
       throw new TypeError(`${name} holds a ${tag}, which could change between calls: keep state in a table`);
     }
@@ -183,6 +189,7 @@
   }
 
   removeWhatOutlivesACall();
+  if (!isFromFirstRelease) removeWhatEscapesTheChecks();
   askTheHost();
   meterBuiltIns();
   const inherited = Object.getOwnPropertyNames(Object.prototype).filter((name) => name !== "__proto__");

@@ -1,5 +1,5 @@
-// The module that games import. It only records what a game declares: `declare.rs` judges it, and
-// `zonedb.d.ts` explains it.
+// The module that games import. It only records what a game declares: `declare.rs` and `soundness.rs` judge it,
+// and `zonedb.d.ts` explains it. A game can change these records, so the checks here only give better errors.
 
 // An object, so that it is frozen with everything else once the game has loaded.
 const declared = { count: 0, expected: [] };
@@ -104,7 +104,9 @@ export const t = {
       item instanceof Type && !item.spec.kind.list && !item.spec.kind.place,
       "a list holds plain values, structs or enums, as in t.list(t.key())",
     );
-    return nesting({ list: item.spec.kind }, [item.spec]);
+    const list = nesting({ list: item.spec.kind }, [item.spec]);
+    const has_item_options = ["optional", "default", "indexed"].some((option) => option in item.spec);
+    return new Type({ ...list.spec, has_item_options });
   },
 };
 
@@ -456,8 +458,11 @@ export function __describe(exports) {
     const compound = value instanceof Type && (value.spec.kind.struct ?? value.spec.kind.enum);
     if (compound) typeNames.set(compound, name);
   }
-  return JSON.stringify(
-    found.map(([name, { number, spec, reach, is_shared }]) => ({ name, number, spec, reach, is_shared })),
-    (_, value) => (typeNames.has(value) ? { ...value, name: typeNames.get(value) } : value),
+  const describe = ([name, { number, spec, reach, is_shared, onReply, undo }]) => {
+    const parts = [onReply && "replied", undo && "returned"].filter(Boolean);
+    return { name, number, spec, reach, is_shared, parts };
+  };
+  return JSON.stringify(found.map(describe), (_, value) =>
+    typeNames.has(value) ? { ...value, name: typeNames.get(value) } : value,
   );
 }

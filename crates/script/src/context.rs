@@ -187,6 +187,9 @@ impl<'a> Run<'a> {
     /// The row that the run is addressed to, if it exists.
     pub fn own_row(&self) -> JsResult<Option<Js>> {
         let id = self.host().row();
+        if id.is_zone() {
+            return Ok(None);
+        }
         let (Some(cells), Some(table)) =
             (self.host().get(id), self.game.tables.get(usize::from(id.table().0)))
         else {
@@ -222,25 +225,14 @@ impl<'a> Run<'a> {
             .or_else(|details| self.convert.fail_with(Failure { public: without_numbers(&details), details }))
     }
 
-    /// Reports a run of the export `name` that failed in any way but `ctx.reject`, and returns its rejection.
-    ///
-    /// A rejection that goes to a client, or to a message's sender, is logged here. The shard logs all others.
+    /// See [`report`].
     pub fn report(&self, name: &str, failure: Failure, observer: Option<&Observer>) -> String {
-        let (what, is_for_client) = match self.entry {
-            Entry::Call(_) => (format!("the call `{name}`"), true),
-            Entry::Request(_) | Entry::Replied(..) | Entry::Failed(..) => {
-                (format!("the request `{name}`"), true)
-            }
-            Entry::Admit => ("`onAdmit`".into(), true),
-            _ => (format!("`{name}`"), false),
-        };
-        let line = format!("{what} failed: {}", failure.details);
-        observer.inspect(|observer| observer(&line));
-        let mut host = self.host();
-        if is_for_client || host.sender().is_some() {
-            host.log_details(&line);
-        }
-        if is_for_client { failure.public } else { failure.details }
+        report(*self.host(), self.entry, name, failure, observer)
+    }
+
+    /// The same for a run that was abandoned, which may have been at any instruction, with the host still borrowed.
+    pub fn report_abandoned(self, name: &str, failure: Failure, observer: Option<&Observer>) -> String {
+        report(self.host.into_inner(), self.entry, name, failure, observer)
     }
 
     fn pay(&self, steps: i64) -> JsResult<()> {
@@ -337,6 +329,30 @@ impl<'a> Run<'a> {
             self.convert.row(&table.shape, row.id.key(), &row.cells)
         }))
     }
+}
+
+/// Reports a run of the export `name` that failed in any way but `ctx.reject`, and returns its rejection.
+///
+/// A rejection that goes to a client, or to a message's sender, is logged here. The shard logs all others.
+fn report(
+    host: &mut dyn Host,
+    entry: Entry,
+    name: &str,
+    failure: Failure,
+    observer: Option<&Observer>,
+) -> String {
+    let (what, is_for_client) = match entry {
+        Entry::Call(_) => (format!("the call `{name}`"), true),
+        Entry::Request(_) | Entry::Replied(..) | Entry::Failed(..) => (format!("the request `{name}`"), true),
+        Entry::Admit => ("`onAdmit`".into(), true),
+        _ => (format!("`{name}`"), false),
+    };
+    let line = format!("{what} failed: {}", failure.details);
+    observer.inspect(|observer| observer(&line));
+    if is_for_client || host.sender().is_some() {
+        host.log_details(&line);
+    }
+    if is_for_client { failure.public } else { failure.details }
 }
 
 fn get(run: &Run, args: &Args) -> JsResult {

@@ -27,6 +27,8 @@ pub(crate) struct Shape {
     pub key: Option<Name>,
     fields: Vec<(Name, Field)>,
     all: ColumnSet,
+    /// The fields whose values could not be packed. A publish refuses them, but earlier releases did not.
+    unstorable: ColumnSet,
     /// For the fields that are structs, enums or lists of them.
     layouts: Vec<(ColumnId, Layout)>,
     /// These are a variant's fields, so an object of them also has the variant's name.
@@ -46,7 +48,8 @@ impl Shape {
                 .iter()
                 .map(|field| Ok((name(&field.name)?, field.clone())))
                 .collect::<JsResult<_>>()?,
-            all: fields.iter().fold(ColumnSet::NONE, |set, field| set | ColumnSet::of(field.id)),
+            all: set_of(fields.iter()),
+            unstorable: set_of(fields.iter().filter(|field| !field.kind.is_storable())),
             layouts: fields
                 .iter()
                 .filter_map(|field| Some(Layout::new(cx, title, field).transpose()?.map(|it| (field.id, it))))
@@ -75,6 +78,10 @@ impl Shape {
     }
 }
 
+fn set_of<'a>(fields: impl Iterator<Item = &'a Field>) -> ColumnSet {
+    fields.fold(ColumnSet::NONE, |set, field| set | ColumnSet::of(field.id))
+}
+
 pub(crate) struct Converter {
     pub cx: Cx,
     /// The run's latest error whose message a caller may see: one from `fail`, or one that the game threw.
@@ -90,17 +97,20 @@ pub(crate) struct Converter {
     tag: Name,
     /// The class and the prototype of `{}`.
     plain: (qjs::JSClassID, Option<JsObject>),
+    /// Release 0.1 read an object's own properties, and ignored any that it inherits.
+    ignores_inherited: bool,
     _specimens: Vec<JsObject>,
 }
 
 impl Converter {
-    pub fn new(cx: &Cx) -> JsResult<Self> {
+    pub fn new(cx: &Cx, ignores_inherited: bool) -> JsResult<Self> {
         let name = |name| Atom::from_str(cx.clone(), name);
         let empty = Object::new(cx.clone())?;
         Ok(Self {
             plain: (class_of(&empty), empty.get_prototype()),
             _specimens: specimens(cx, ["x", "y"].into_iter())?,
             cx: cx.clone(),
+            ignores_inherited,
             vetted: Cell::new(None),
             items: Scratch::default(),
             fields: Scratch::default(),
@@ -247,7 +257,7 @@ impl Converter {
         };
         let values: Values =
             self.fields.collect(object.keys().filter_map(|name| name.and_then(&mut read).transpose()))?;
-        if object.get_prototype() != self.plain.1 {
+        if object.get_prototype() != self.plain.1 && !self.ignores_inherited {
             // A getter of its class, or a field that it inherits, is not among an object's own keys.
             let unread =
                 shape.fields.iter().filter(|(_, field)| values.iter().all(|(id, _)| *id != field.id));
@@ -285,6 +295,10 @@ impl Converter {
     pub fn field(&self, shape: &Shape, field: &Field, value: &Js) -> JsResult<Value> {
         let read = match shape.layout(field) {
             _ if value.is_null() => Some(Value::Null),
+            _ if shape.unstorable.contains(field.id) => {
+                return self
+                    .fail(&format!("`{}` of `{}` nests too deeply to be stored", field.name, shape.title));
+            }
             Some(layout) => self.compound(layout, &field.kind, value)?,
             None => self.typed(&field.kind, value)?,
         };

@@ -16,7 +16,7 @@ const FIELDS_LIMIT: usize = 64;
 #[derive(Default)]
 pub(crate) struct Declared {
     pub schema: Schema,
-    pub handlers: Vec<(String, Vec<Field>)>,
+    pub handlers: Vec<Handler>,
     /// The names under which the hooks are exported.
     pub connect: Option<String>,
     pub disconnect: Option<String>,
@@ -26,6 +26,15 @@ pub(crate) struct Declared {
     pub signatures: Signatures,
     pub exact_defaults: Vec<ExactDefault>,
     tick_numbers: FastSet<Number>,
+}
+
+/// A handler or a request. A schema does not list them.
+pub(crate) struct Handler {
+    pub name: String,
+    pub params: Vec<Field>,
+    pub is_request: bool,
+    /// Which of `replied` and `returned` it has.
+    pub parts: Vec<String>,
 }
 
 /// A game that is already published must keep loading, even if a later version of zonedb would refuse it.
@@ -50,6 +59,8 @@ struct Export {
     reach: Option<i32>,
     #[serde(default)]
     is_shared: bool,
+    #[serde(default)]
+    parts: Vec<String>,
 }
 
 /// How declarations refer to one another, since they have no names until they are exported.
@@ -90,6 +101,9 @@ pub(crate) struct FieldSpec {
     /// Also true for a default that JSON cannot hold.
     #[serde(default)]
     has_default: bool,
+    /// It is a list, and its item was given `.optional()`, `.default()` or `.indexed()`.
+    #[serde(default)]
+    has_item_options: bool,
 }
 
 #[derive(Deserialize)]
@@ -190,10 +204,11 @@ impl Declared {
                 self.signatures.fix_address(&call, schema)?;
                 schema.calls.push(call);
             }
-            Spec::Handler(specs) => self.handlers.push((name, by_id(params(Role::Handler, specs)?))),
-            Spec::Request(specs) => {
-                self.handlers.push((name, by_id(params(Role::Handler, specs)?)));
-                if !schema.extensions.contains(&Extension::Requests) {
+            Spec::Handler(specs) | Spec::Request(specs) => {
+                let (params, is_request) =
+                    (by_id(params(Role::Handler, specs)?), matches!(export.spec, Spec::Request(_)));
+                self.handlers.push(Handler { name, params, is_request, parts: export.parts.clone() });
+                if is_request && !schema.extensions.contains(&Extension::Requests) {
                     schema.extensions.push(Extension::Requests);
                 }
             }
@@ -327,6 +342,12 @@ pub(crate) fn field(
 ) -> Result<Field, String> {
     let kind = kind(&format!("{owner}.{}", spec.name), &spec.kind, signatures, reading)?;
     let wrong = || format!("the default of `{}` must be {}", spec.name, crate::convert::expected(&kind));
+    if spec.has_item_options && reading.purpose == Purpose::Publish {
+        return Err(format!(
+            "the items of `{}` cannot be .optional() or .indexed(), or have a .default(): remove that, or say it of the list",
+            spec.name
+        ));
+    }
     let default = spec.default.as_ref().and_then(|json| constant(json, &kind, reading.purpose));
     if default.is_none() && spec.has_default && reading.purpose == Purpose::Publish {
         return Err(wrong());
@@ -354,6 +375,7 @@ fn kind(path: &str, spec: &Kind, signatures: &mut Signatures, reading: &Reading)
 
 pub(crate) fn constant(json: &Json, kind: &Type, purpose: Purpose) -> Option<Value> {
     let value = match kind {
+        _ if !kind.is_storable() => return None,
         Type::Bool => Value::Bool(json.as_bool()?),
         Type::Int { .. } | Type::Key => Value::Int(json.as_i64()?),
         Type::Float => Value::Float(json.as_f64()?),

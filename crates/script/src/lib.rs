@@ -27,6 +27,7 @@ mod rounding;
 mod runtime;
 mod shared;
 mod signatures;
+mod soundness;
 mod sources;
 mod stateless;
 mod strip;
@@ -77,12 +78,23 @@ pub fn compile(sources: &Sources, previous: Option<&Game>) -> Result<Game, Strin
         rounding::keep_column_defaults(&mut declared, &previous.schema);
     }
     may_follow(&previous.schema, &declared.schema)?;
+    soundness::check(&declared, &previous.schema)?;
+    introduce_handlers(&mut declared, previous);
     let lineage = Lineage { signatures: declared.signatures, ..lineage };
     let mut packed = postcard::to_extend(&lineage, packed).expect("a lineage is plain data");
     if !sources.links.is_empty() {
         packed = postcard::to_extend(&sources.links, packed).expect("links are plain data");
     }
     Ok(Game { schema: declared.schema, program: packed.into() })
+}
+
+/// A handler's newest name is the one that was added last, even if some earlier game had it too.
+fn introduce_handlers(declared: &mut declare::Declared, previous: &Game) {
+    let Some(Ok((_, old))) = (declared.handlers.len() > 1).then(|| start(previous)) else { return };
+    for handler in declared.handlers.iter().filter(|new| old.handlers.iter().all(|old| old.name != new.name))
+    {
+        declared.signatures.introduce_handler(&handler.name);
+    }
 }
 
 fn lineage_of(game: &Game) -> Lineage {
@@ -98,10 +110,10 @@ fn lineage_of(game: &Game) -> Lineage {
 pub fn broken_handlers(old: &Game, new: &Game) -> Vec<(String, String)> {
     // There is nothing to compare with before the first game, or if another version of zonedb compiled it.
     let (Ok((_, old)), Ok((_, new))) = (start(old), start(new)) else { return Vec::new() };
-    let check = |(name, params): (String, Vec<_>)| {
-        let next = new.handlers.iter().find(|(other, _)| *other == name);
-        let why = migrate::handler_may_follow(&params, next.map(|(_, params)| &params[..])).err()?;
-        Some((name, why))
+    let check = |old: declare::Handler| {
+        let why =
+            migrate::handler_may_follow(&old, new.handlers.iter().find(|new| new.name == old.name)).err()?;
+        Some((old.name, why))
     };
     old.handlers.into_iter().filter_map(check).collect()
 }

@@ -1,6 +1,7 @@
 //! Whether one schema may follow another. Rows are never rewritten, so every row that was valid must
 //! stay valid and keep its meaning. The same goes for the arguments of messages and timers that are under way.
 
+use crate::declare::Handler;
 use zonedb_model::schema::{Field, Schema, Table, Type};
 use zonedb_model::{ColumnId, Value};
 
@@ -35,6 +36,12 @@ fn stale(name: &str) -> String {
 }
 
 fn table_may_follow(old: &Table, new: &Table) -> Result<(), String> {
+    if old.key_name != new.key_name {
+        return Err(format!(
+            "the key of `{}` is renamed from `{}` to `{}`, and clients hold rows under the old name: keep it",
+            old.name, old.key_name, new.key_name
+        ));
+    }
     for column in &old.columns {
         let name = format!("{}.{}", old.name, column.name);
         match new.column_named(&column.name) {
@@ -75,9 +82,20 @@ fn column_may_follow(name: &str, old: &Field, new: &Field) -> Result<(), String>
     Ok(())
 }
 
-/// A parameter keeps its number wherever it is declared, so parameters are matched by name.
-pub(crate) fn handler_may_follow(old: &[Field], new: Option<&[Field]>) -> Result<(), String> {
+/// Whether `new` can take the messages, replies and timers of `old` that are under way.
+pub(crate) fn handler_may_follow(old: &Handler, new: Option<&Handler>) -> Result<(), String> {
     let new = new.ok_or("it is gone")?;
+    if old.is_request && !new.is_request {
+        return Err("it is no longer a request".into());
+    }
+    if let Some(part) = old.parts.iter().find(|part| !new.parts.contains(part)) {
+        return Err(format!("its .{part}() is gone"));
+    }
+    params_may_follow(&old.params, &new.params)
+}
+
+/// A parameter keeps its number wherever it is declared, so parameters are matched by name.
+fn params_may_follow(old: &[Field], new: &[Field]) -> Result<(), String> {
     for old in old {
         let name = &old.name;
         let new = new.iter().find(|new| new.name == *name);

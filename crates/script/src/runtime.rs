@@ -6,7 +6,7 @@ use crate::convert::{Converter, Shape};
 use crate::declare::Declared;
 use crate::engine::{Engine, Js, JsObject, JsResult};
 use crate::failure::Failure;
-use crate::signatures::{Role, Signatures};
+use crate::signatures::{Role, Signatures, renumber};
 use crate::watchdog::Watchdog;
 use rquickjs::Function;
 use std::cmp::Reverse;
@@ -63,6 +63,7 @@ pub(crate) struct BoundTable {
 pub(crate) struct Routine {
     pub export: Js,
     pub params: Shape,
+    fields: Vec<Field>,
     /// For a handler that is exported more than once, as after a rename: the other names that its timers may have.
     pub other_names: Vec<String>,
     run: Function<'static>,
@@ -142,10 +143,15 @@ impl Logic for Runtime {
             };
             (result, engine.rewind.as_ref().is_none_or(|rewind| rewind.call::<_, ()>(()).is_ok()))
         };
-        let (result, is_rewound) =
-            run.current(|| engine.guarded(RUN_STEPS, watchdog.as_mut(), attempt)).map_err(|abandoned| {
-                report(Failure::public(abandoned.explain(&format!("`{}`", routine.params.title))))
-            })?;
+        let ended = run.current(|| engine.guarded(RUN_STEPS, watchdog.as_mut(), attempt));
+        let (result, is_rewound) = ended.map_err(|abandoned| {
+            let name = &routine.params.title;
+            run.report_abandoned(
+                name,
+                Failure::public(abandoned.explain(&format!("`{name}`"))),
+                observer.as_ref(),
+            )
+        })?;
         // Whatever a run leaves is garbage. Restoring is quicker than collecting much of it, and frees the pages.
         if !is_rewound || engine.heap.arena.growth_bytes() > HEAP_BYTES / 2 {
             // SAFETY: the run is over, and has kept no values.
@@ -154,13 +160,16 @@ impl Logic for Runtime {
         result
     }
 
-    fn handler_name(&self, name: &str) -> HandlerName {
+    fn handler_name(&self, name: &str, args: &Cells) -> HandlerName {
         let handlers = &self.bindings.handlers;
         let Some(named) = handlers.iter().position(|handler| handler.params.title == name) else {
             return HandlerName::Gone;
         };
         let newer = handlers[..named].iter().find(|handler| handler.export == handlers[named].export);
-        newer.map_or(HandlerName::Current, |newer| HandlerName::Replaced(newer.params.title.clone()))
+        newer.map_or(HandlerName::Current, |newer| {
+            let args = renumber(args, &handlers[named].fields, &newer.fields);
+            args.map_or(HandlerName::Gone, |args| HandlerName::Replaced(newer.params.title.clone(), args))
+        })
     }
 }
 
@@ -176,6 +185,7 @@ impl Bindings {
                 is_ordered: export.contains_key("isOrdered")?,
                 export: export.into_value(),
                 params: Shape::new(cx, name, None, params)?,
+                fields: params.to_vec(),
                 other_names: Vec::new(),
                 run,
                 undo,
@@ -190,13 +200,13 @@ impl Bindings {
             Ok(BoundTable { export, table: table.clone(), shape, is_shared })
         };
         let hook = |name: &Option<String>| name.as_ref().map(|name| routine(name, &[])).transpose();
-        let handlers = declared.handlers.iter().map(|(name, params)| routine(name, params));
+        let handlers = declared.handlers.iter().map(|handler| routine(&handler.name, &handler.params));
         let calls =
             schema.calls.iter().map(|call| Ok((call.name.clone(), routine(&call.name, &call.params)?)));
         let ticks = schema.ticks().map(|tick| Ok((tick.name.clone(), routine(&tick.name, &[])?)));
         let tables: Vec<_> = schema.tables.iter().map(table).collect::<JsResult<_>>()?;
         Ok(Self {
-            convert: Converter::new(cx)?,
+            convert: Converter::new(cx, engine.is_from_first_release())?,
             budget: engine.budget.clone(),
             table_indexes: tables.iter().map(|bound| bound.export.clone()).zip(0..).collect(),
             tables,

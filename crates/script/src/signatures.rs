@@ -11,14 +11,14 @@
 use crate::program;
 use serde::{Deserialize, Serialize};
 use zonedb_model::planted::Bug;
-use zonedb_model::schema::{CallDef, Field, Game, Schema};
-use zonedb_model::{ColumnId, VariantId};
+use zonedb_model::schema::{CallDef, Field, Game, Schema, Type};
+use zonedb_model::{Cells, ColumnId, Value, VariantId};
 
 /// Arguments have one bit for each parameter number, in a 64-bit word.
 const NUMBERS_LIMIT: usize = 64;
 
 /// The parameter numbers and call addresses of a game and of all the games that were published before it.
-/// They are listed in the order in which they were first declared.
+/// They are listed in the order in which they were first declared, but a handler that returns goes to the end.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Signatures(Vec<Signature>);
 
@@ -131,7 +131,14 @@ impl Signatures {
         ))
     }
 
-    /// Rises with the order in which names were first declared.
+    /// Makes this the newest name of a handler.
+    pub(crate) fn introduce_handler(&mut self, name: &str) {
+        if let Some(index) = self.position(Role::Handler, name) {
+            self.0[index..].rotate_left(1);
+        }
+    }
+
+    /// Rises with the order in which names were introduced.
     pub(crate) fn position(&self, role: Role, name: &str) -> Option<usize> {
         self.0.iter().position(|signature| signature.role == role && signature.name == name)
     }
@@ -143,6 +150,32 @@ impl Signatures {
         });
         &mut self.0[index]
     }
+}
+
+/// Packs arguments again for another name of their handler, which has its own numbers for parameters and their fields.
+/// `None` if one of them is no longer declared.
+pub(crate) fn renumber(cells: &Cells, old: &[Field], new: &[Field]) -> Option<Cells> {
+    let cell = |(id, value)| {
+        let old = old.iter().find(|field| field.id == id)?;
+        let new = new.iter().find(|field| field.name == old.name)?;
+        Some((new.id, renumber_value(value, old.kind.item(), new.kind.item())?))
+    };
+    cells.view().iter().map(cell).collect::<Option<Vec<_>>>().map(Cells::new)
+}
+
+fn renumber_value(value: Value, old: &Type, new: &Type) -> Option<Value> {
+    Some(match (value, old, new) {
+        (Value::List(items), ..) => {
+            Value::List(items.into_iter().map(|item| renumber_value(item, old, new)).collect::<Option<_>>()?)
+        }
+        (Value::Struct(cells), Type::Struct(old), Type::Struct(new)) => {
+            Value::Struct(renumber(&cells, &old.fields, &new.fields)?)
+        }
+        (Value::Variant(id, cells), Type::Enum(old), Type::Enum(new)) => {
+            Value::Variant(id, renumber(&cells, &old.variant(id)?.fields, &new.variant(id)?.fields)?)
+        }
+        (value, ..) => value,
+    })
 }
 
 impl Address {

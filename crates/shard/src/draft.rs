@@ -267,7 +267,10 @@ impl<'a> Draft<'a> {
     }
 
     fn post(&mut self, to: RowId, handler: &str, args: Cells, leg: Leg) -> Result<(), String> {
-        self.check_addressee(to.table())?;
+        // An event goes to a zone, whose row only borrows a table's number.
+        if !handler.starts_with(Letter::EVENT_PREFIX) {
+            self.check_addressee(to.table())?;
+        }
         let index = self.effects.letters.len();
         if index >= LETTERS_PER_TRANSACTION {
             return Err(format!("a transaction may send at most {LETTERS_PER_TRANSACTION} messages"));

@@ -117,7 +117,7 @@ impl Transaction<'_> {
         let mut timers = self.writer.agenda.timers(self.state, row).to_vec();
         let timer = timers.remove(0);
         let (entry, scene) = (Entry::Handler(&timer.handler), Scene { row, ..Scene::default() });
-        let name = timer.repeat_micros.map(|_| context.logic.handler_name(&timer.handler));
+        let name = timer.repeat_micros.map(|_| context.logic.handler_name(&timer.handler, &timer.args));
         if let (Some(micros), Some(HandlerName::Current)) = (timer.repeat_micros, &name) {
             // Times that have passed meanwhile are skipped, so a late timer does not fire in a burst.
             let (delay, interval) = (self.wall - timer.due, Duration::from_micros(micros));
@@ -152,10 +152,10 @@ impl Transaction<'_> {
     /// Otherwise the old name could never be removed, and a timer that has lost its handler would fail for ever.
     fn retire_repeating(&mut self, row: RowId, timer: &Timer, name: HandlerName, timers: &mut Vec<Timer>) {
         self.timer_requests.push((row, TimerRequest::Cancel { handler: timer.handler.clone() }));
-        if let (HandlerName::Replaced(handler), Some(interval_micros)) = (name, timer.repeat_micros) {
+        if let (HandlerName::Replaced(handler, args), Some(interval_micros)) = (name, timer.repeat_micros) {
             let due = self.wall + Duration::from_micros(interval_micros);
             timers.retain(|other| other.handler != handler);
-            insert_timer(timers, Timer { handler: handler.clone(), due, ..timer.clone() });
+            insert_timer(timers, Timer { handler: handler.clone(), due, args, ..timer.clone() });
             self.timer_requests.push((row, TimerRequest::Repeat { handler, interval_micros }));
         }
     }

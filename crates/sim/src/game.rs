@@ -98,8 +98,8 @@ impl Logic for Shared {
         self.0.borrow_mut().run(entry, args, host)
     }
 
-    fn handler_name(&self, name: &str) -> HandlerName {
-        self.0.borrow().handler_name(name)
+    fn handler_name(&self, name: &str, args: &Cells) -> HandlerName {
+        self.0.borrow().handler_name(name, args)
     }
 }
 

@@ -97,7 +97,7 @@ impl Rig {
             nodes: BTreeMap::from([(NODE, Member::new("node", "machine", Holds::Both))]),
             gateways: gateways.map(|id| (id, GatewayEntry::from(id.0.to_string()))).collect(),
             directory: placement.clone(),
-            placements: vec![placement; grid.zone_count()],
+            placements: vec![placement; grid.zone_count() + usize::from(!schema.shared_tables().is_empty())],
             regions: served().map(|(zone, gateway)| (zone, vec![Share { gateway, weight: 1 }])).collect(),
             game_version: self.map_version,
             game: Game { schema, ..Game::default() }.into(),

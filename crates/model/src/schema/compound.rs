@@ -4,7 +4,7 @@
 
 use super::{Field, Schema, Type};
 use crate::query::QueryDef;
-use crate::{Cells, VariantId};
+use crate::{Cells, Value, VariantId};
 use serde::{Deserialize, Serialize};
 
 /// A type whose value has several named fields.
@@ -70,6 +70,23 @@ impl Type {
     /// Whether this is a struct, an enum or a list of them.
     pub fn is_compound(&self) -> bool {
         matches!(self.item(), Self::Struct(_) | Self::Enum(_))
+    }
+
+    /// Whether its values can be packed: no list holds lists, and they nest no deeper than `Value::DEPTH_LIMIT`.
+    pub fn is_storable(&self) -> bool {
+        self.nests_within(Value::DEPTH_LIMIT)
+    }
+
+    fn nests_within(&self, depth: u32) -> bool {
+        let all_fit = |fields: &[Field]| fields.iter().all(|field| field.kind.nests_within(depth - 1));
+        match self {
+            Self::List(item) => depth > 0 && !matches!(**item, Self::List(_)) && item.nests_within(depth - 1),
+            Self::Struct(declared) => depth > 0 && all_fit(&declared.fields),
+            Self::Enum(choices) => {
+                depth > 0 && choices.variants.iter().all(|variant| all_fit(&variant.fields))
+            }
+            _ => true,
+        }
     }
 
     /// Whether its values have fields. Two such values can mean the same and still be packed differently, because a field

@@ -38,8 +38,8 @@ impl Layout {
 }
 
 impl Converter {
-    /// A node whose game is a moment old can meet a row that the next game wrote. If the old code were given only the
-    /// part of a value that it knows, it could write that back and lose the rest. So the run fails instead.
+    /// Shards keep a later game's values from an earlier one. If old code were given only the part of a value that it
+    /// knows, it could write that back and lose the rest. So the run fails instead, should that ever happen.
     pub(super) fn compound_to_js(&self, layout: &Layout, value: Value) -> JsResult {
         let converted = match (layout, value) {
             (_, Value::List(items)) => {

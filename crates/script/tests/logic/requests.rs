@@ -46,7 +46,8 @@ fn requests_and_handlers_are_not_mistaken_for_each_other() {
 #[test]
 fn only_a_game_with_requests_needs_the_second_protocol_and_a_request_cannot_be_dropped() {
     let old = compile(GAME, None).unwrap();
-    let new = compile("export const note = handler({}, () => {}).ordered();", Some(&old)).unwrap();
+    let new = compile("export const note = handler({}, () => {}).returned(() => {}).ordered();", Some(&old))
+        .unwrap();
     assert!(old.schema.version_2_feature().is_some() && new.schema.version_2_feature().is_none());
     let broken = zonedb_script::broken_handlers(&old, &new);
     assert_eq!(Vec::from_iter(broken.iter().map(|(name, _)| &name[..])), ["bare", "whole", "secret"]);

@@ -73,7 +73,7 @@ fn it_runs_by_the_rules_under_which_it_was_published() {
         ("globalThis.hurt = new Function('n', 'return n + 2')", "hurt(3)"),
         ("", "ctx.insert(hero, Object.assign(Object.create({ level: 2 }), { at: { x: 1, y: 1 } })) && 5"),
     ] {
-        let room = format!("globalThis.{}", "x".repeat(constant.len()));
+        let room = format!("globalThis.{}", "x".repeat(constant.len() + 1));
         let text = format!("{room}; export const go = call(hero, {{}}, (ctx) => {use_it});");
         let mut game =
             crate::soundness::with_code_changed(crate::compile(&text, None).unwrap(), &room, constant);

@@ -5,6 +5,7 @@ mod call_records;
 mod calls;
 mod exchanges;
 mod game;
+mod hostile;
 mod leases;
 mod moves;
 mod properties;

@@ -18,9 +18,8 @@ export const account = table({ id: t.key() });
 export const join = call(hero, { at: t.point() }, (ctx, { at }) => { ctx.insert(hero, { id: ctx.caller, at }); });
 export const quit = call(hero, {}, (ctx) => ctx.delete(hero, ctx.caller));
 export const respawn = call(hero, {}, (ctx) => {
-  const { at } = ctx.get(hero, ctx.caller);
   ctx.delete(hero, ctx.caller);
-  ctx.insert(hero, { id: ctx.caller, at });
+  ctx.insert(hero, { id: ctx.caller, at: { x: 0.5, y: 0.5 } });
 });
 export const poke = handler({}, (ctx) => ctx.log(ctx.get(hero, ctx.key).mood));
 export const write = call(hero, { to: t.key() }, (ctx, { to }) => ctx.send(hero, to, poke));

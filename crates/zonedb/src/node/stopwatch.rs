@@ -43,7 +43,7 @@ impl Logic for Stopwatch {
         self.last_run_time
     }
 
-    fn handler_name(&self, name: &str) -> HandlerName {
-        self.logic.handler_name(name)
+    fn handler_name(&self, name: &str, args: &Cells) -> HandlerName {
+        self.logic.handler_name(name, args)
     }
 }

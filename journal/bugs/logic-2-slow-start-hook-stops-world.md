@@ -1,0 +1,23 @@
+# logic-2: A start hook that ran out of time stopped the whole world
+
+**Status:** fixed
+
+## How it showed
+
+On 256 zones and three nodes, a publish added an `onZoneStart` whose loop could not finish. Every call was then refused, and no publish or restart helped.
+
+## Cause
+
+Start hooks were outside the scheduler. A node ran the hook for 85 zones in one turn, which took 21 s, and lost its elections. Each new writer did the same.
+
+## Fix
+
+A hook's first try waits for the node's next turn once the turn's time for scripts is used, and the zone's other logic waits for that try. Later tries also wait for the hook's debt, like any tick, and nothing waits for them. A call to a zone brings its first try forward.
+
+## Test
+
+`start_hooks_that_run_out_of_time_take_turns_and_hold_no_zone_up_for_long`.
+
+## Cost
+
+A zone's timers and messages wait until its hook has had its first turn.
