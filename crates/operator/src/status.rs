@@ -245,3 +245,45 @@ impl Operator {
         orders.map(ask).collect::<JoinSet<_>>().join_all().await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_model::map::{Holds, Member, Placement, World};
+    use zonedb_model::{Grid, HistoryId, ReplicaId};
+
+    #[test]
+    fn a_node_that_has_not_loaded_the_game_is_not_ready() {
+        let (id, replica, grid) = (NodeId(1), ReplicaId(1), Grid { columns: 1, rows: 1, zone_mm: 1000 });
+        let placement =
+            Placement { replicas: vec![(replica, id)], leaving: vec![], writer: id, newest: replica };
+        let map = Arc::new(Map {
+            version: 1,
+            world: World { history: HistoryId(1), grid, replicas: 1, retention: Duration::ZERO },
+            nodes: [(id, Member::new("node", "machine", Holds::Both))].into(),
+            gateways: BTreeMap::new(),
+            directory: placement.clone(),
+            placements: vec![placement],
+            regions: BTreeMap::new(),
+            game_version: 2,
+            game: Arc::default(),
+        });
+        let writer = |group| ReplicaReport {
+            group,
+            role: Role::Writer,
+            term: 1,
+            position: Position(1),
+            voters: vec![replica],
+            dead_letters: 0,
+            stall: None,
+            tick_troubles: vec![],
+        };
+        let unreadiness = |game_version| {
+            let replicas = vec![writer(Group::Directory), writer(ShardId(0).into())];
+            let report = NodeReport { id, game_version, replicas, ..NodeReport::default() };
+            Status::new(map.clone(), [(id, report)].into(), None).unreadiness()
+        };
+        assert!(unreadiness(1).is_some_and(|why| why.contains("has not loaded version 2")));
+        assert_eq!(unreadiness(2), None);
+    }
+}

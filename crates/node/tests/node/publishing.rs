@@ -170,3 +170,41 @@ fn a_node_that_fails_to_load_a_game_tries_again() {
     assert_eq!(report.game_version, 2);
     rig.finish();
 }
+
+#[test]
+fn a_node_takes_no_copy_of_the_shared_tables_that_a_later_game_may_have_written() {
+    let mut rig = Rig::new(Shape { nodes: 6, columns: 6, ..Shape::default() });
+    let map = |rig: &Rig, node: usize| rig.hosts[node].node.as_ref().unwrap().map().unwrap().clone();
+    let publish = |rig: &mut Rig, more: &str| {
+        let source = format!(
+            "import {{ shared }} from 'zonedb'; {DRIFTMERE} export const ware = shared({{ id: t.key() }}); {more}"
+        );
+        let keeper = map(rig, 0).directory.writer.0 as usize;
+        let Map { game, game_version: replacing, .. } = map(rig, keeper);
+        let game = zonedb_script::compile(&Sources::single(&source), Some(&game)).unwrap().into();
+        rig.order(keeper, Order::Directory(DirectoryOrder::Publish { game, replacing }));
+        rig.run(ms(3000));
+        map(rig, keeper)
+    };
+    let version = |rig: &mut Rig, node| match rig.order(node, Order::Status) {
+        Response::Report(report) => report.shared_version,
+        other => panic!("{other:?}"),
+    };
+    let first = publish(&mut rig, "");
+    let shard = first.shared_shard().unwrap();
+    let writer = first.placement(shard).writer;
+    let is_apart = |node: &NodeId| *node != writer && first.directory.nodes().all(|keeper| keeper != *node);
+    let (writer, laggard) =
+        (writer.0 as usize, first.nodes.keys().copied().find(is_apart).unwrap().0 as usize);
+    rig.hosts[laggard].gets_no_maps = true;
+    publish(&mut rig, NEWS);
+
+    let upload = shared::Upload { job: 1, base: Position(0), index: 0, is_last: true, edits: Vec::new() };
+    rig.ask(writer, Message::Request(Request { ticket: 0, shard, awaiting: None, ask: Ask::Upload(upload) }));
+    rig.run(ms(3000));
+    assert!(version(&mut rig, writer) > Some(Position(0)));
+    assert_eq!(version(&mut rig, laggard), Some(Position(0)));
+    rig.hosts[laggard].gets_no_maps = false;
+    rig.run(ms(3000));
+    assert_eq!(version(&mut rig, laggard), version(&mut rig, writer));
+}
