@@ -145,10 +145,13 @@ impl Key {
     /// A loaded key is below this, which leaves its shard a billion more to mint.
     pub const LOADED_LIMIT: u64 = Self::LIMIT - (ShardId::LIMIT as u64) * (1 << 30);
 
+    /// How many keys a shard can mint. The one after those is that of [`RowId::of_zone`].
+    pub const MINTED_MAX: u64 = (Self::LIMIT - Self::FIRST_MINTED) / ShardId::LIMIT as u64 - 1;
+
+    /// `count` must be below [`Key::MINTED_MAX`].
     pub fn minted(shard: ShardId, count: u64) -> Self {
-        let key = Self::FIRST_MINTED + count * ShardId::LIMIT as u64 + u64::from(shard.0);
-        assert!(key < Self::LIMIT, "shard {shard} has minted all its keys");
-        Self(key)
+        assert!(count < Self::MINTED_MAX, "shard {shard} has minted all its keys");
+        Self(Self::FIRST_MINTED + count * ShardId::LIMIT as u64 + u64::from(shard.0))
     }
 
     /// How many keys `shard` has minted before this one, if this is one that it mints.

@@ -16,6 +16,9 @@ pub enum HandlerName {
     Gone,
 }
 
+/// How the rejection of a run ends that has used up its processor time.
+pub const OUT_OF_TIME: &str = "this takes too long for one transaction: is there an endless loop?";
+
 /// A loaded game. One serves all the shards of a node, so it keeps nothing between runs.
 pub trait Logic {
     /// On `Err` the shard undoes whatever the run did, and the text is the rejection. A call's is sent to its caller, so it
@@ -25,6 +28,11 @@ pub trait Logic {
     /// Whether the game still uses this name for a handler. `args` were packed for that name.
     fn handler_name(&self, _name: &str, _args: &Cells) -> HandlerName {
         HandlerName::Current
+    }
+
+    /// Whether the game has this handler, and the handler can be given these arguments.
+    fn accepts(&self, _handler: &str, _args: &Cells) -> bool {
+        true
     }
 
     /// The processor time that the last run took, or zero if runs are not timed. This is how a core learns it.

@@ -60,6 +60,16 @@ pub enum Bug {
     TakeClaimsOfAnyGame,
     /// A tick never runs again in a zone once it has thrown there, until the zone has another writer.
     EndTickAtException,
+    /// The limits that refuse a call refuse a reply, a returned message or a timer too.
+    LimitCompletingSteps,
+    /// Logic runs on a large owner before its rows have followed it.
+    ShowOwnerBeforeItsRows,
+    /// The rows that a late pass has run in a period are run in it again by the next pass.
+    TickAgainAfterLatePass,
+    /// A tick remembers only the last period in which it has taken effect.
+    ForgetEarlierPeriods,
+    /// A search over a border finds a row in transit although it has read the zone in which the row has arrived.
+    SeeRowInTransitAfterArrival,
     /// A new writer runs a tick in a period in which the last writer has run it.
     RepeatTickAfterFailover,
     /// A new writer runs its zone's start hooks again.
@@ -104,7 +114,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 49] = [
+    pub const ALL: [Self; 54] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -136,6 +146,11 @@ impl Bug {
         Self::RunOlderGame,
         Self::TakeClaimsOfAnyGame,
         Self::EndTickAtException,
+        Self::LimitCompletingSteps,
+        Self::ShowOwnerBeforeItsRows,
+        Self::TickAgainAfterLatePass,
+        Self::ForgetEarlierPeriods,
+        Self::SeeRowInTransitAfterArrival,
         Self::RepeatTickAfterFailover,
         Self::StartZoneAgain,
         Self::ShowNeighboursUncommitted,

@@ -185,6 +185,10 @@ impl Logic for Scheduler {
         self.is_slice_used() || work == Work::Background && self.yielding.contains(&shard)
     }
 
+    fn accepts(&self, handler: &str, args: &Cells) -> bool {
+        self.logic.accepts(handler, args)
+    }
+
     fn handler_name(&self, name: &str, args: &Cells) -> HandlerName {
         self.logic.handler_name(name, args)
     }

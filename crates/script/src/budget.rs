@@ -44,7 +44,7 @@ impl Spent {
         match self {
             Self::Steps => "this takes too many steps for one transaction: is there an endless loop?",
             Self::Memory => "this takes too much memory for one transaction",
-            Self::Time => "this takes too long for one transaction: is there an endless loop?",
+            Self::Time => zonedb_model::logic::OUT_OF_TIME,
         }
     }
 }

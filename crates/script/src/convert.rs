@@ -69,6 +69,12 @@ impl Shape {
         })
     }
 
+    /// Whether `Converter::arguments` takes these.
+    pub fn admits(&self, cells: &Cells) -> bool {
+        (cells.view().columns() & !self.all).is_empty()
+            && self.values(cells).all(|(_, field, value)| field.admits(&value))
+    }
+
     fn layout(&self, field: &Field) -> Option<&Layout> {
         self.layouts.iter().find(|(id, _)| *id == field.id).map(|(_, layout)| layout)
     }

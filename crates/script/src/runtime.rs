@@ -160,6 +160,10 @@ impl Logic for Runtime {
         result
     }
 
+    fn accepts(&self, handler: &str, args: &Cells) -> bool {
+        self.bindings.handlers.iter().any(|it| it.params.title == handler && it.params.admits(args))
+    }
+
     fn handler_name(&self, name: &str, args: &Cells) -> HandlerName {
         let handlers = &self.bindings.handlers;
         let Some(named) = handlers.iter().position(|handler| handler.params.title == name) else {

@@ -2,19 +2,21 @@
 
 use crate::leases::{Gateways, check_leases};
 use crate::limits::{BATCH_BYTES, CHORES_PER_TICK, ROWS_PER_PRUNING};
-use crate::mail::Errand;
+use crate::mail::{Content, Errand};
+use crate::moves::Plan;
 use crate::parked;
 use crate::shard::{Context, Writer};
 use crate::state::{Note, State};
 use crate::ticks::run_ticks;
+use crate::timers::review_timers;
 use crate::transaction::Transaction;
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
-use zonedb_model::{RowId, Timestamp, rare};
+use zonedb_model::{CallId, RowId, Timestamp, rare};
 
 pub fn next_deadline(state: &State, writer: &Writer, wall: Timestamp) -> Option<Timestamp> {
     let errand = state.books.errands.front().map(|_| Timestamp(0));
-    let timer = writer.agenda.first().map(|(due, _)| due);
+    let timer = writer.agenda.next_deadline(wall);
     let leases = (!state.books.leases.is_empty()).then_some(writer.lease_watch.next_check(wall));
     let parked = (!state.books.parked.is_empty()).then(|| writer.detours.next_deadline(wall));
     [errand, timer, writer.ticks.next_deadline(wall), leases, parked].into_iter().flatten().min()
@@ -24,6 +26,7 @@ pub fn tick(state: &mut State, writer: &mut Writer, context: &mut Context, gatew
     // Leases come first, since a timer may send a row that has just arrived on its way again.
     check_leases(state, writer, context, gateways);
     parked::tend(state, writer, context);
+    review_timers(state, writer, context.wall);
     if !writer.ticks_go_first {
         run_errands_and_timers(state, writer, context);
     }
@@ -84,14 +87,24 @@ impl Transaction<'_> {
         self.note(Note::ErrandDone);
         let cause = match errand {
             Errand::Letter(letter) => self.deliver(context, letter),
-            Errand::Chase { rows, origin } => {
-                self.carry_out(self.plan_chase(rows, *origin), context.schema);
-                if self.txn.changes.is_empty() { Cause::Upkeep } else { Cause::Arrival { origin: *origin } }
+            Errand::Chase { rows, origin } => self.send_on(context, self.plan_chase(rows, *origin), *origin),
+            Errand::Follow { rows, to, origin } => {
+                self.send_on(context, self.plan_follow(rows, *to, *origin), *origin)
+            }
+            Errand::Followed { owner, to } => {
+                self.stop_withholding(*owner);
+                to.iter().for_each(|to| self.post(*to, Content::Came(*owner)));
+                Cause::Upkeep
             }
             Errand::ApplyUpload { index } => self.apply_upload(context.schema, *index),
             Errand::Delete { owner, rows } => self.delete_owned(context, *owner, rows),
         };
         self.finish(cause);
+    }
+
+    fn send_on(&mut self, context: &Context, plan: Plan, origin: Option<CallId>) -> Cause {
+        self.carry_out(plan, context.schema);
+        if self.txn.changes.is_empty() { Cause::Upkeep } else { Cause::Arrival { origin } }
     }
 
     /// Pruning rides on other transactions, so an idle shard logs nothing.

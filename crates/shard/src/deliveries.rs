@@ -35,6 +35,14 @@ impl Transaction<'_> {
                 papers.iter().for_each(|papers| self.take_over(papers));
                 Cause::Upkeep
             }
+            Content::Coming(owner) => {
+                self.withhold(*owner);
+                Cause::Upkeep
+            }
+            Content::Came(owner) => {
+                self.stop_withholding(*owner);
+                Cause::Upkeep
+            }
         };
         self.finish(cause);
     }
@@ -88,6 +96,7 @@ impl Transaction<'_> {
                 Fate::Forwarded
             }
             (Leg::Sent, None) if self.take_event(context.schema, letter) => Fate::Handled,
+            (_, None) if self.awaits_withheld_row(letter) => self.hold(letter),
             (Leg::Sent | Leg::Returned { .. } | Leg::ReturnedWithoutReason, None) => {
                 self.take_message(context, letter)
             }
@@ -98,6 +107,14 @@ impl Transaction<'_> {
             (Leg::OrderedClosed { last }, None) => self.take_close(letter, *last),
         };
         Cause::Message { letter: letter.clone(), fate }
+    }
+
+    /// Once too many are waiting, a message that can be sent back does not wait.
+    fn awaits_withheld_row(&self, letter: &Letter) -> bool {
+        let has_room = || self.state.books.parked.bytes() < self.writer.limits.runaway_bytes();
+        self.state.is_withheld(letter.addressee())
+            && letter.leg.runs_logic()
+            && (letter.is_returning() || has_room())
     }
 
     /// Runs a message's handler, or the handler's `.returned()` if the message has come back.
@@ -113,6 +130,7 @@ impl Transaction<'_> {
             return self.send_back(letter, format!("there is no row with the key {}", scene.row.key()));
         }
         match self.run(context, entry, &letter.args, scene) {
+            _ if self.is_blocked && letter.is_returning() => return self.hold(letter),
             Ok((_, plan)) => self.carry_out(plan, context.schema),
             Err(reason) => return self.send_back(letter, reason),
         }

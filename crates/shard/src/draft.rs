@@ -5,8 +5,8 @@
 
 use crate::index::{SortKey, owner_of};
 use crate::limits::{
-    BYTES_PER_TRANSACTION, HANDLER_NAME_BYTES, LETTERS_PER_TRANSACTION, LINES_WAITING, RUNAWAY_QUEUE_FACTOR,
-    TIMERS_PER_ROW, WRITES_PER_TRANSACTION, shorten,
+    BYTES_PER_TRANSACTION, HANDLER_NAME_BYTES, LETTERS_PER_TRANSACTION, LINES_WAITING, TIMERS_PER_ROW,
+    WRITES_PER_TRANSACTION, shorten,
 };
 use crate::shard::Writer;
 use crate::shared::SharedTables;
@@ -84,6 +84,12 @@ pub struct Draft<'a> {
     bytes: usize,
     /// How many of the writes only delete a row along with its owner. They do not count towards the limit.
     cascaded: usize,
+    /// What the owners that it has deleted along with their rows had owned.
+    cascaded_bytes: usize,
+    /// Whether the run completes what an earlier transaction has begun. See `completing`.
+    pub is_completing: bool,
+    /// Whether the run has met an obstacle that will pass, so that it had better be made later.
+    pub is_blocked: bool,
     pub claims: Option<&'a Claims>,
     /// The position of each neighbour whose rows the logic has searched.
     pub neighbours_read: Frontier,
@@ -110,6 +116,9 @@ impl<'a> Draft<'a> {
             scene,
             bytes: 0,
             cascaded: 0,
+            cascaded_bytes: 0,
+            is_completing: false,
+            is_blocked: false,
             claims: None,
             neighbours_read: Frontier::default(),
             shared: None,
@@ -127,11 +136,12 @@ impl<'a> Draft<'a> {
         self.effects.writes.get(&id).map_or_else(|| self.unwritten(id), Option::as_ref)
     }
 
-    /// A row as it was before this run, unless the run has deleted its owner.
+    /// A row as it was before this run, unless the run has deleted its owner or the row is withheld.
     fn unwritten(&self, id: RowId) -> Option<&Cells> {
         let emptied = &self.effects.emptied;
         let is_deleted = |cells| owner_of(cells).is_some_and(|owner| emptied.contains(&owner));
-        self.state.rows.get(&id).filter(|cells| emptied.is_empty() || !is_deleted(cells))
+        let cells = self.state.rows.get(&id).filter(|_| !self.state.is_withheld(id));
+        cells.filter(|cells| emptied.is_empty() || !is_deleted(cells))
     }
 
     fn existing(&self, id: RowId) -> Result<&Cells, String> {
@@ -224,7 +234,11 @@ impl<'a> Draft<'a> {
 
     /// Only one shard at a time may create a row under a chosen key: the shard in which calls to that row run.
     /// It is the shard that held the row when this transaction began or, if there was no row, the key's home.
-    fn check_chosen(&self, id: RowId) -> Result<(), String> {
+    fn check_chosen(&mut self, id: RowId) -> Result<(), String> {
+        if self.state.is_withheld(id) {
+            self.is_blocked = true;
+            return Err(format!("{} is still being moved or deleted", self.name(id)));
+        }
         let is_elsewhere = self.state.route(id).is_some()
             || Bug::RespawnOnlyAtHome.is_planted() && !self.state.is_home_of(id);
         if self.cells(id).is_some() || is_elsewhere && self.state.is_home_of(id) {
@@ -275,8 +289,30 @@ impl<'a> Draft<'a> {
         if index >= LETTERS_PER_TRANSACTION {
             return Err(format!("a transaction may send at most {LETTERS_PER_TRANSACTION} messages"));
         }
+        match self.check_room(to, handler, &leg) {
+            Err(_) if self.is_completing => self.is_blocked = true,
+            result => result?,
+        }
+        self.spend_on_handler(handler, &args)?;
+        self.effects.letters.push(Letter {
+            id: self.state.letter_id(index as u16),
+            from: self.scene.row,
+            to,
+            handler: handler.to_owned(),
+            args,
+            origin: self.scene.origin,
+            leg,
+        });
+        Ok(())
+    }
+
+    /// Fails while earlier messages stand in this one's way.
+    fn check_room(&self, to: RowId, handler: &str, leg: &Leg) -> Result<(), String> {
+        if let Leg::Ordered { .. } = leg {
+            self.state.check_ordered(self.scene.row, to)?;
+        }
         let queued = self.state.queued_bytes(self.state.first_hop(to, self.wall));
-        let runaway = self.writer.limits.queue_bytes.max(1 << 20).saturating_mul(RUNAWAY_QUEUE_FACTOR);
+        let runaway = self.writer.limits.runaway_bytes();
         if queued >= runaway {
             return Err(format!(
                 "{queued} bytes of messages are waiting already on the way to {}",
@@ -290,16 +326,6 @@ impl<'a> Draft<'a> {
                  an operator must clear them with `zonedb dead-letters --clear`"
             ));
         }
-        self.spend_on_handler(handler, &args)?;
-        self.effects.letters.push(Letter {
-            id: self.state.letter_id(index as u16),
-            from: self.scene.row,
-            to,
-            handler: handler.to_owned(),
-            args,
-            origin: self.scene.origin,
-            leg,
-        });
         Ok(())
     }
 
@@ -367,8 +393,8 @@ impl Host for Draft<'_> {
     }
 
     fn owned_by(&self, table: TableId, owner: RowId) -> Vec<Row> {
-        let named =
-            (!self.effects.emptied.contains(&owner)).then(|| self.writer.indexes.owned_by(self.state, owner));
+        let is_hidden = self.effects.emptied.contains(&owner) || self.state.is_withheld(owner);
+        let named = (!is_hidden).then(|| self.writer.indexes.owned_by(self.state, owner, table..=table));
         self.select(named.into_iter().flatten(), |id, cells| {
             id.table() == table && owner_of(cells) == Some(owner)
         })
@@ -436,7 +462,11 @@ impl Host for Draft<'_> {
         let declared = self.table(table)?;
         self.check_writable(table)?;
         let Some(key) = key else {
-            let key = Key::minted(self.state.id, self.state.books.minted + self.effects.minted);
+            let count = self.state.books.minted + self.effects.minted;
+            if count >= Key::MINTED_MAX {
+                return Err("this zone has no keys left for new rows: choose the row's key".into());
+            }
+            let key = Key::minted(self.state.id, count);
             self.write(RowId::new(table, key), cells)?;
             self.effects.minted += 1;
             return Ok(key);
@@ -486,7 +516,7 @@ impl Host for Draft<'_> {
         if self.effects.writes.len() - self.cascaded >= WRITES_PER_TRANSACTION {
             return Err(format!("a transaction may write at most {WRITES_PER_TRANSACTION} rows"));
         }
-        if self.writer.is_large_owner(self.state, id) {
+        if !self.writer.takes_rows_along(self.state, id, self.is_completing, &mut self.cascaded_bytes) {
             self.effects.emptied.insert(id);
         }
         let (schema, written) = (self.schema, self.effects.writes.len());
@@ -513,7 +543,6 @@ impl Host for Draft<'_> {
     }
 
     fn send_in_order(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String> {
-        self.state.check_ordered(self.scene.row, to)?;
         self.post(to, handler, args, Leg::Ordered { after: None })
     }
 
@@ -550,10 +579,11 @@ impl Host for Draft<'_> {
     }
 
     fn cancel_timer(&mut self, on: RowId, handler: &str) -> Result<(), String> {
+        self.check_writable(on.table())?;
         if self.cells(on).is_some() {
             self.timers(on).retain(|timer| timer.handler != handler);
             self.record_timer_request(on, TimerRequest::Cancel { handler: handler.to_owned() });
-        } else if self.state.route(on).is_some() {
+        } else if self.state.route(on).is_some() || self.state.is_withheld(on) {
             let remedy = "send it a message whose handler cancels the timer";
             return Err(format!("{} is not in this shard, and nor are its timers: {remedy}", self.name(on)));
         }

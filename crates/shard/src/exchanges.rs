@@ -44,7 +44,8 @@ impl Transaction<'_> {
         let Letter { from, to, handler, args, .. } = letter.clone();
         let mut waiting = waiting.clone();
         waiting.requests.push(OpenRequest { from, to, handler, args });
-        match self.step(context, Entry::Request(&letter.handler), letter, &waiting) {
+        let run = self.run(context, Entry::Request(&letter.handler), &letter.args, Scene::of(letter));
+        match run.and_then(|run| self.step(context, run, letter, &waiting)) {
             Ok(Some(value)) => self.resolve(letter, waiting, Ok(value)),
             Ok(None) => {}
             Err(reason) => return self.send_back(letter, reason),
@@ -64,7 +65,11 @@ impl Transaction<'_> {
             Ok(value) => Entry::Replied(&letter.handler, value),
             Err(reason) => Entry::Failed(&letter.handler, reason),
         };
-        let (result, fate) = match self.step(context, entry, letter, waiting) {
+        let run = self.run(context, entry, &letter.args, Scene::of(letter));
+        if self.is_blocked {
+            return self.hold(letter);
+        }
+        let (result, fate) = match run.and_then(|run| self.step(context, run, letter, waiting)) {
             Ok(None) => return Fate::Handled,
             Ok(Some(value)) => (reply.clone().and(Ok(value)), Fate::Handled),
             // The other side has committed its part, so an operator must be able to see what was not done here.
@@ -74,15 +79,14 @@ impl Transaction<'_> {
         fate
     }
 
-    /// Runs one function of an exchange. Returns its result, or `None` if it has asked and the exchange goes on.
+    /// Carries out one run of an exchange. Returns its result, or `None` if it has asked and the exchange goes on.
     fn step(
         &mut self,
-        context: &mut Context,
-        entry: Entry,
+        context: &Context,
+        (value, mut plan): (Value, Plan),
         letter: &Letter,
         waiting: &Waiting,
     ) -> Result<Option<Value>, String> {
-        let (value, mut plan) = self.run(context, entry, &letter.args, Scene::of(letter))?;
         let has_asked = plan.request().map(|request| *request = waiting.clone()).is_some();
         if has_asked && waiting.requests.len() >= OPEN_REQUESTS_PER_EXCHANGE {
             return Err(format!(

@@ -6,8 +6,9 @@
 use crate::sizes::{owned_bytes, timer_bytes};
 use crate::state::State;
 use crate::timers::Timer;
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use zonedb_model::schema::Field;
 use zonedb_model::{Cells, ColumnId, FastMap, Place, Point, Rect, RowId, TableId, Value};
 
@@ -19,23 +20,43 @@ type Lazy<K, V> = RefCell<FastMap<K, V>>;
 #[derive(Default)]
 pub struct Indexes {
     by_table: Lazy<TableId, BTreeSet<RowId>>,
-    by_owner: OnceCell<Index<RowId>>,
+    /// By owner and then table, so that one table's rows do not slow a search for another's.
+    by_owner: OnceCell<Index<(RowId, TableId)>>,
     /// The sum of `owned_bytes` over the rows here that each owner has.
     owned_bytes: OnceCell<FastMap<RowId, usize>>,
     /// By the row and then the column of a square.
     by_square: Lazy<TableId, Index<(i32, i32)>>,
     by_column: Lazy<(TableId, ColumnId), (Field, Index<SortKey>)>,
+    builds: Cell<usize>,
 }
 
 impl Indexes {
+    /// How many indexes have been built so far.
+    pub fn builds(&self) -> usize {
+        self.builds.get()
+    }
+
+    /// The rows from which to build an index: those of one table, or all.
+    fn scan<'a>(&self, state: &'a State, table: Option<TableId>) -> impl Iterator<Item = (RowId, &'a Cells)> {
+        self.builds.update(|builds| builds + 1);
+        let rows = state.rows.iter().map(|(&id, cells)| (id, cells));
+        rows.filter(move |(id, _)| table.is_none_or(|table| id.table() == table))
+    }
+
     /// All the rows of a table, in order.
     pub fn of_table(&self, state: &State, table: TableId) -> Vec<RowId> {
-        let build = || state.rows.keys().copied().filter(|id| id.table() == table).collect();
+        let build = || self.scan(state, Some(table)).map(|(id, _)| id).collect();
         self.by_table.borrow_mut().entry(table).or_insert_with(build).iter().copied().collect()
     }
 
-    pub fn owned_by(&self, state: &State, owner: RowId) -> impl Iterator<Item = RowId> {
-        self.by_owner.get_or_init(|| Index::build(state, None, owner_of)).range(owner, owner)
+    pub fn owned_by(
+        &self,
+        state: &State,
+        owner: RowId,
+        tables: RangeInclusive<TableId>,
+    ) -> impl Iterator<Item = RowId> {
+        let index = self.by_owner.get_or_init(|| Index::build(self.scan(state, None), owner_and_table));
+        index.range((owner, *tables.start()), (owner, *tables.end()))
     }
 
     /// What the rows here that `owner` has count as, for `Limits::owned_bytes`.
@@ -64,7 +85,7 @@ impl Indexes {
     /// The rows in `area`, and some near it.
     pub fn around(&self, state: &State, table: TableId, area: Rect) -> Vec<RowId> {
         let mut indexes = self.by_square.borrow_mut();
-        let build = || Index::build(state, Some(table), |cells| square_of(state, cells));
+        let build = || Index::build(self.scan(state, Some(table)), |_, cells| square_of(state, cells));
         let index = indexes.entry(table).or_insert_with(build);
         let zone = state.grid.area(state.id);
         let (min, max) = (square(state, zone.nearest(area.min)), square(state, zone.nearest(area.max)));
@@ -82,7 +103,8 @@ impl Indexes {
         let mut indexes = self.by_column.borrow_mut();
         // A newly published game may have given the column another default.
         if indexes.get(&(table, field.id)).is_none_or(|(built_for, _)| built_for != field) {
-            let index = Index::build(state, Some(table), |cells| Some(SortKey::of(&field.read(cells))));
+            let index =
+                Index::build(self.scan(state, Some(table)), |_, cells| Some(SortKey::of(&field.read(cells))));
             indexes.insert((table, field.id), (field.clone(), index));
         }
         indexes[&(table, field.id)].1.range(min, max).collect()
@@ -95,7 +117,8 @@ impl Indexes {
             _ = if new.is_some() { rows.insert(id) } else { rows.remove(&id) };
         }
         if let Some(index) = self.by_owner.get_mut() {
-            index.update(id, old.and_then(owner_of), new.and_then(owner_of));
+            let key = |cells| owner_and_table(id, cells);
+            index.update(id, old.and_then(key), new.and_then(key));
         }
         if let Some(totals) = self.owned_bytes.get_mut() {
             let counted = |cells| Some((owner_of(cells)?, owned_bytes(cells, state.timers_of(id))));
@@ -123,6 +146,10 @@ pub fn owner_of(cells: &Cells) -> Option<RowId> {
     if let Place::With(owner) = cells.place() { Some(owner) } else { None }
 }
 
+fn owner_and_table(id: RowId, cells: &Cells) -> Option<(RowId, TableId)> {
+    Some((owner_of(cells)?, id.table()))
+}
+
 fn recount(totals: &mut FastMap<RowId, usize>, owner: RowId, removed: usize, added: usize) {
     let total = totals.entry(owner).or_default();
     *total = *total + added - removed;
@@ -143,9 +170,11 @@ fn square(state: &State, point: Point) -> (i32, i32) {
 struct Index<K>(BTreeSet<(K, RowId)>);
 
 impl<K: Ord> Index<K> {
-    fn build(state: &State, table: Option<TableId>, key: impl Fn(&Cells) -> Option<K>) -> Self {
-        let rows = state.rows.iter().filter(|(id, _)| table.is_none_or(|table| id.table() == table));
-        Self(rows.filter_map(|(&id, cells)| Some((key(cells)?, id))).collect())
+    fn build<'a>(
+        rows: impl Iterator<Item = (RowId, &'a Cells)>,
+        key: impl Fn(RowId, &Cells) -> Option<K>,
+    ) -> Self {
+        Self(rows.filter_map(|(id, cells)| Some((key(id, cells)?, id))).collect())
     }
 
     fn range(&self, min: K, max: K) -> impl Iterator<Item = RowId> {

@@ -4,26 +4,44 @@
 //! own. A row that owns more than `Limits::carried_bytes` therefore moves or is deleted alone, and its rows follow
 //! in later transactions of bounded size.
 //!
-//! After a move they chase their owner, as gifts to an owner who has just left do. After a deletion the shard runs no
-//! logic and takes no rows until they are gone, so the game never sees a deletion that is half done.
+//! Meanwhile the owner and its rows are *withheld* in each shard that has some of them. The game's logic does not find
+//! them there, as if they were still in transit or deleted already, and whatever is addressed to them waits. So logic
+//! never sees the move or the deletion half done, and the rest of the zone runs on.
 
 use crate::draft::Effects;
 use crate::index::owner_of;
 use crate::limits::FOLLOWING_STEPS;
-use crate::mail::Errand;
+use crate::mail::{Content, Errand};
 use crate::shard::{Context, Writer};
 use crate::sizes::owned_bytes;
 use crate::state::{Note, State};
 use crate::transaction::Transaction;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
-use zonedb_model::{CallId, RowId, rare};
+use zonedb_model::planted::Bug;
+use zonedb_model::{CallId, RowId, ShardId, rare};
 
 impl State {
-    /// Whether the rows of a deleted owner are still being deleted.
+    /// The deleted owner whose rows are being deleted now, if there is one.
+    pub fn deleted_owner(&self) -> Option<RowId> {
+        if let Errand::Delete { owner, .. } = **self.books.errands.front()? { Some(owner) } else { None }
+    }
+
+    /// Whether a deletion is under way that an earlier release began, without withholding its rows.
     pub fn is_deleting(&self) -> bool {
-        matches!(self.books.errands.front().map(|errand| &**errand), Some(Errand::Delete { .. }))
+        self.deleted_owner().is_some_and(|owner| !self.books.withheld.contains_key(&owner))
+    }
+
+    /// Whether this is a large owner that is being moved or deleted, or one of its rows.
+    #[inline]
+    pub fn is_withheld(&self, row: RowId) -> bool {
+        let withheld = &self.books.withheld;
+        let owner = || self.rows.get(&row).and_then(owner_of);
+        !withheld.is_empty()
+            && (withheld.contains_key(&row) || owner().is_some_and(|owner| withheld.contains_key(&owner)))
+            && !Bug::ShowOwnerBeforeItsRows.is_planted()
     }
 }
 
@@ -35,50 +53,109 @@ impl Context<'_> {
 }
 
 impl Writer {
-    /// Whether this row owns too much to take along when it moves or is deleted.
-    pub fn is_large_owner(&self, state: &State, owner: RowId) -> bool {
-        self.indexes.bytes_owned_by(state, owner) > self.limits.carried_bytes
+    /// Whether a transaction moves or deletes this owner's rows along with it. `taken` counts the bytes of those that it
+    /// takes along. Too many of them cannot reject a completing step, so they make its further owners count as large.
+    pub fn takes_rows_along(
+        &self,
+        state: &State,
+        owner: RowId,
+        is_completing: bool,
+        taken: &mut usize,
+    ) -> bool {
+        let bytes = self.indexes.bytes_owned_by(state, owner) + if is_completing { *taken } else { 0 };
+        let fits = bytes <= self.limits.carried_bytes;
+        if fits {
+            *taken = bytes;
+        }
+        fits
     }
+}
+
+/// A large owner's rows, in groups that one transaction can take.
+#[derive(Default)]
+struct Steps {
+    groups: Vec<Vec<RowId>>,
+    /// How many more bytes the last group may have.
+    room: usize,
 }
 
 impl Transaction<'_> {
     /// Plans the errands that delete or send on the rows of the large owners that these effects delete or move.
-    pub fn plan_following(&self, effects: &Effects, moved: &[RowId], origin: Option<CallId>) -> Vec<Errand> {
-        let deletions = effects.emptied.iter().flat_map(|&owner| {
-            self.steps(effects, owner).into_iter().map(move |rows| Errand::Delete { owner, rows })
-        });
-        let chases = moved.iter().flat_map(|&owner| self.steps(effects, owner));
-        deletions.chain(chases.map(|rows| Errand::Chase { rows, origin })).collect()
+    pub fn plan_following(
+        &self,
+        effects: &Effects,
+        moved: &BTreeMap<RowId, ShardId>,
+        origin: Option<CallId>,
+    ) -> Vec<Errand> {
+        let mut errands = Vec::new();
+        for (owner, Steps { groups, .. }) in self.steps(effects, effects.emptied.iter().chain(moved.keys())) {
+            let to = moved.get(&owner).copied();
+            if let Some(to) = to {
+                errands.extend(groups.into_iter().map(|rows| Errand::Follow { rows, to, origin }));
+                errands.push(Errand::Followed { owner, to: Some(to) });
+            } else {
+                // Each of these is put before the last.
+                errands.push(Errand::Followed { owner, to });
+                errands.extend(groups.into_iter().map(|rows| Errand::Delete { owner, rows }));
+            }
+        }
+        errands
     }
 
-    /// Divides the owner's rows that the effects do not write into groups that one transaction can take.
-    fn steps(&self, effects: &Effects, owner: RowId) -> Vec<Vec<RowId>> {
+    /// Divides up the rows of these owners that the effects do not write.
+    fn steps<'a>(
+        &self,
+        effects: &Effects,
+        owners: impl Iterator<Item = &'a RowId>,
+    ) -> BTreeMap<RowId, Steps> {
         let (state, step_bytes) = (&*self.state, self.writer.limits.carried_bytes / FOLLOWING_STEPS);
-        let (mut steps, mut room) = (Vec::<Vec<_>>::new(), 0usize);
+        let mut steps: BTreeMap<_, _> = owners.map(|&owner| (owner, Steps::default())).collect();
+        if steps.is_empty() {
+            return steps;
+        }
         // One pass over the rows is several times faster than building the index of owners, which a new writer lacks.
-        let owned = state.rows.iter().filter(|(_, cells)| owner_of(cells) == Some(owner));
-        for (&id, cells) in owned.filter(|(id, _)| !effects.writes.contains_key(id)) {
-            match steps.last_mut() {
-                Some(step) if room > 0 => step.push(id),
+        for (&id, cells) in state.rows.iter().filter(|(id, _)| !effects.writes.contains_key(id)) {
+            let Some(Steps { groups, room }) = owner_of(cells).and_then(|it| steps.get_mut(&it)) else {
+                continue;
+            };
+            match groups.last_mut() {
+                Some(group) if *room > 0 => group.push(id),
                 _ => {
-                    steps.push(vec![id]);
-                    room = step_bytes;
+                    groups.push(vec![id]);
+                    *room = step_bytes;
                 }
             }
-            room = room.saturating_sub(owned_bytes(cells, state.timers_of(id)));
+            *room = room.saturating_sub(owned_bytes(cells, state.timers_of(id)));
         }
         steps
     }
 
-    /// Queues an errand of `plan_following`. A deletion goes before all other errands, since they wait for it.
+    /// Queues an errand of `plan_following`. A deletion goes before all others, which could carry its rows away.
     pub fn queue_following(&mut self, errand: Errand) {
-        if matches!(errand, Errand::Delete { .. }) {
+        if let Errand::Followed { owner, to } = errand {
+            self.withhold(owner);
+            to.into_iter().for_each(|to| self.post(to, Content::Coming(owner)));
+        }
+        if matches!(errand, Errand::Delete { .. } | Errand::Followed { to: None, .. }) {
             rare!("shard: a large owner's rows are deleted after it");
             self.note(Note::ErrandAddedFirst(Arc::new(errand)));
         } else {
             rare!("shard: a large owner's rows move after it");
             self.note(Note::ErrandAdded(Arc::new(errand)));
         }
+    }
+
+    /// Withholds an owner and its rows. They are counted, since a key's next row can come while its last is deleted.
+    pub fn withhold(&mut self, owner: RowId) {
+        let count = self.state.books.withheld.get(&owner).map_or(1, |count| count + 1);
+        self.note(Note::Withheld(owner, Some(count)));
+    }
+
+    /// Undoes one `withhold`.
+    pub fn stop_withholding(&mut self, owner: RowId) {
+        let count = self.state.books.withheld.get(&owner).map(|count| count - 1).filter(|count| *count > 0);
+        self.note(Note::Withheld(owner, count));
+        self.writer.detours.review_soon();
     }
 
     /// Runs an [`Errand::Delete`].

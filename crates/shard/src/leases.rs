@@ -302,6 +302,8 @@ pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Contex
     for _ in 0..CHORES_PER_TICK {
         let may_run = |_: &mut RowId| !context.must_wait(state, Entry::Disconnect);
         let Some(row) = writer.lease_watch.due.pop_front_if(may_run) else { break };
-        Transaction::new(state, writer, wall).review_leases(context, row, gateways);
+        if !state.is_withheld(row) {
+            Transaction::new(state, writer, wall).review_leases(context, row, gateways);
+        }
     }
 }

@@ -21,7 +21,8 @@ pub struct Limits {
     pub call_bytes_per_caller: usize,
     /// One transaction sends no more than this of call records along with its rows. It archives the rest.
     pub carried_call_bytes: usize,
-    /// A write that would make one row own more than this is rejected. Rows that arrive are never refused.
+    /// A write that would make one row own more than this is rejected. Rows that arrive are never refused, and
+    /// nor are those of a completing step.
     pub owned_bytes: usize,
     /// A row that owns more than this, counted in the same way, moves or is deleted alone. Its rows follow in later
     /// transactions.
@@ -54,8 +55,14 @@ impl Default for Limits {
     }
 }
 
-/// At this many times `queue_bytes`, sending fails in handlers too: they are feeding on each other.
-pub const RUNAWAY_QUEUE_FACTOR: usize = 64;
+impl Limits {
+    /// Sending fails in handlers too once a queue is this long: they are feeding on each other.
+    pub(crate) fn runaway_bytes(&self) -> usize {
+        self.queue_bytes.max(1 << 20).saturating_mul(RUNAWAY_QUEUE_FACTOR)
+    }
+}
+
+const RUNAWAY_QUEUE_FACTOR: usize = 64;
 
 /// An operator is given dead letters until there are this many bytes of them.
 pub const DEAD_LETTER_PAGE_BYTES: usize = 128 << 10;

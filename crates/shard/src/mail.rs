@@ -36,6 +36,10 @@ pub enum Content {
     Notices(Vec<(RowId, u64)>),
     /// To their home: these rows were deleted at the sender.
     Obituaries(Vec<Papers>),
+    /// This large owner is about to come, and its rows will follow it.
+    Coming(RowId),
+    /// All the rows of this large owner have come.
+    Came(RowId),
 }
 
 impl Envelope {
@@ -106,7 +110,7 @@ pub enum Reception {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Errand {
     Letter(Letter),
-    /// These rows came for an owner who had gone, or were too many to go along with it.
+    /// These rows came for an owner who had gone.
     Chase {
         rows: Vec<RowId>,
         origin: Option<CallId>,
@@ -119,6 +123,17 @@ pub enum Errand {
     /// Applies this staged part of an upload to the shared tables.
     ApplyUpload {
         index: u32,
+    },
+    /// These rows were too many to go along with their owner, which waits for them in the shard `to`.
+    Follow {
+        rows: Vec<RowId>,
+        to: ShardId,
+        origin: Option<CallId>,
+    },
+    /// Comes after the last step that has deleted a large owner's rows, or sent them to the shard `to`.
+    Followed {
+        owner: RowId,
+        to: Option<ShardId>,
     },
 }
 
@@ -139,8 +154,10 @@ impl Weighed for Arc<Errand> {
         OVERHEAD_BYTES
             + match &**self {
                 Errand::Letter(letter) => letter.variable_bytes(),
-                Errand::Chase { rows, .. } | Errand::Delete { rows, .. } => size_of_val(&rows[..]),
-                Errand::ApplyUpload { .. } => 0,
+                Errand::Chase { rows, .. } | Errand::Delete { rows, .. } | Errand::Follow { rows, .. } => {
+                    size_of_val(&rows[..])
+                }
+                Errand::ApplyUpload { .. } | Errand::Followed { .. } => 0,
             }
     }
 }

@@ -17,7 +17,7 @@ use zonedb_model::leg::{Leg, Waiting};
 use zonedb_model::log::{Change, Transit};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::{CallId, Cells, Place, Row, RowId, ShardId, Timestamp, rare};
+use zonedb_model::{CallId, Cells, Place, Row, RowId, ShardId, TableId, Timestamp, rare};
 
 /// An older pointer may be the start of a long walk, so the key's home is the better first guess.
 const POINTER_FRESH_FOR: Duration = Duration::from_secs(5);
@@ -79,21 +79,32 @@ impl State {
 
 impl Transaction<'_> {
     /// Fails if the effects go beyond a limit on size.
-    pub fn plan(&self, mut effects: Effects, origin: Option<CallId>) -> Result<Plan, String> {
-        self.check_owners(&effects)?;
-        let (mut departures, mut large_owners) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    pub fn plan(
+        &self,
+        mut effects: Effects,
+        origin: Option<CallId>,
+        is_completing: bool,
+    ) -> Result<Plan, String> {
+        if !is_completing {
+            self.check_owners(&effects)?;
+        }
+        let (mut departures, mut large_owners) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        let mut carried_bytes = 0;
         for (&id, cells) in &effects.writes {
             let Some(cells) = cells else { continue };
             let to = self.destination(&effects, id, cells);
             if to != self.state.id {
                 let bundle = departures.entry(to).or_default();
                 bundle.push(Row { id, cells: cells.clone() });
-                if !self.writer.is_large_owner(self.state, id) {
-                    let unwritten = |owned: &RowId| !effects.writes.contains_key(owned);
-                    let owned = self.writer.indexes.owned_by(self.state, id).filter(unwritten);
-                    bundle.extend(owned.map(|id| Row { id, cells: self.state.rows[&id].clone() }));
-                } else if !effects.emptied.contains(&id) {
-                    large_owners.push(id);
+                if effects.emptied.contains(&id) {
+                    continue;
+                }
+                if self.writer.takes_rows_along(self.state, id, is_completing, &mut carried_bytes) {
+                    let owned = self.writer.indexes.owned_by(self.state, id, TableId(0)..=TableId(u16::MAX));
+                    let unwritten = owned.filter(|owned| !effects.writes.contains_key(owned));
+                    bundle.extend(unwritten.map(|id| Row { id, cells: self.state.rows[&id].clone() }));
+                } else {
+                    large_owners.insert(id, to);
                 }
             }
         }
@@ -102,8 +113,8 @@ impl Transaction<'_> {
             effects.writes.remove(&row.id);
         }
         // A move logs each row three times.
-        let later = large_owners.iter().map(|&id| 3 * self.writer.indexes.bytes_owned_by(self.state, id));
-        let moved_bytes = self.measure(&effects, &departures)? + later.sum::<usize>();
+        let later = large_owners.keys().map(|&id| 3 * self.writer.indexes.bytes_owned_by(self.state, id));
+        let moved_bytes = self.measure(&effects, &departures, is_completing)? + later.sum::<usize>();
         Ok(Plan { effects, departures, following, origin, moved_bytes })
     }
 
@@ -116,6 +127,13 @@ impl Transaction<'_> {
             }
         }
         Plan { departures, origin, ..Plan::default() }
+    }
+
+    /// Plans to send rows to the shard that their owner has gone to, but for those that have chased it already.
+    pub fn plan_follow(&self, rows: &[RowId], to: ShardId, origin: Option<CallId>) -> Plan {
+        let here = |&id: &RowId| Some(Row { id, cells: self.state.rows.get(&id)?.clone() });
+        let rows = Some(rows.iter().filter_map(here).collect::<Vec<_>>()).filter(|rows| !rows.is_empty());
+        Plan { departures: rows.map(|rows| (to, rows)).into_iter().collect(), origin, ..Plan::default() }
     }
 
     /// If this row is here and its owner is not: where to look for the owner. A row whose owner does not
@@ -170,12 +188,13 @@ impl Transaction<'_> {
         for (home, papers) in obituaries {
             self.post(home, Content::Obituaries(papers));
         }
+        // The destination must hear that a large owner is coming before it comes.
+        plan.following.into_iter().for_each(|errand| self.queue_following(errand));
         for (to, rows) in plan.departures {
             let rows = rows.into_iter().map(|row| self.depart(row, to, schema)).collect();
             self.post(to, Content::Bundle { rows, origin: plan.origin });
         }
         self.txn.changes.extend(events.into_iter().map(Change::Emit));
-        plan.following.into_iter().for_each(|errand| self.queue_following(errand));
         for letter in letters {
             let via = self.state.first_hop(letter.to, self.wall);
             self.send(letter, via);

@@ -13,11 +13,12 @@
 use crate::limits::UNACKNOWLEDGED_ORDERED_MESSAGES;
 use crate::mail::Errand;
 use crate::shard::Context;
-use crate::state::{Books, Note, State};
+use crate::state::{Books, Note, State, Undo};
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use zonedb_model::codec::Malformed;
 use zonedb_model::leg::Leg;
 use zonedb_model::log::{Fate, Letter, LetterId};
 use zonedb_model::planted::Bug;
@@ -63,6 +64,14 @@ impl Books {
             self.orders.remove(&row);
         }
         old
+    }
+
+    /// Makes an errand of an early message. The log does not repeat the message, since a row that moves may have any
+    /// number of them.
+    pub(crate) fn release_early(&mut self, row: RowId, slot: Slot) -> Result<Undo, Malformed> {
+        let Some(Entry::Early(letter)) = self.put_order(row, slot, None) else { return Err(Malformed) };
+        self.errands.push(Arc::new(Errand::Letter(Letter::clone(&letter))));
+        Ok(Undo::EarlyReleased(row, slot, letter))
     }
 }
 
@@ -155,10 +164,10 @@ impl Transaction<'_> {
 
     /// If the slot holds an early message, queues that to be delivered again and returns true.
     fn release(&mut self, row: RowId, slot: Slot) -> bool {
-        let Some(Entry::Early(letter)) = self.state.order(row, slot) else { return false };
-        let errand = Errand::Letter(Letter::clone(letter));
-        self.note(Note::Order(row, slot, None));
-        self.note(Note::ErrandAdded(Arc::new(errand)));
-        true
+        let is_early = matches!(self.state.order(row, slot), Some(Entry::Early(_)));
+        if is_early {
+            self.note(Note::EarlyReleased(row, slot));
+        }
+        is_early
     }
 }

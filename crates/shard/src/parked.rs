@@ -1,4 +1,4 @@
-//! Messages whose next hop is a shard that has stopped.
+//! Messages that cannot go on yet, mostly because their next hop is a shard that has stopped.
 //!
 //! A message that has been put in the queue to a shard cannot be taken back, since that shard may have taken it
 //! already. Most messages first go to the home of their row's key, so a stopped home would hold up messages to
@@ -6,6 +6,8 @@
 //! asks the other nodes for the row. The log shows a message that the shard sent to itself and later forwarded.
 //!
 //! What a writer hears of stopped shards and of rows is only a hint. A wrong one costs time and nothing else.
+//!
+//! A message also waits here while its row is withheld (see `large_owners`) or its run is blocked (see `completing`).
 
 use crate::limits::{CHORES_PER_TICK, PARKED_ROWS};
 use crate::shard::{Context, Writer};
@@ -32,6 +34,10 @@ pub struct Parked {
 impl Parked {
     pub fn is_empty(&self) -> bool {
         self.letters.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// Adds a message at one end of its row's queue.
@@ -79,6 +85,11 @@ impl Detours {
         self.stopped.binary_search(&shard).is_ok()
     }
 
+    /// Has every parked message looked at again at once.
+    pub fn review_soon(&mut self) {
+        self.last_review = Timestamp(0);
+    }
+
     /// Takes the answer to a search.
     pub fn on_found(&mut self, parked: &Parked, found: &[(RowId, ShardId)]) {
         let awaited = found.iter().filter(|(row, _)| parked.letters.contains_key(row));
@@ -109,6 +120,15 @@ impl Transaction<'_> {
         true
     }
 
+    /// Parks a message that has reached its row's shard, until the next review at least.
+    pub fn hold(&mut self, letter: &Letter) -> Fate {
+        rare!("shard: message held in its row's shard");
+        self.writer.detours.ready.remove(&letter.addressee());
+        self.note(Note::Parked(Arc::new(letter.clone())));
+        self.record_held(letter);
+        Fate::Forwarded
+    }
+
     /// Sends a row's oldest parked message to the shard in which the row was found, or else the usual way.
     fn unpark(mut self, context: &mut Context, letter: &Letter, found_in: Option<ShardId>) {
         let row = letter.addressee();
@@ -136,6 +156,7 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
         for &row in state.books.parked.letters.keys() {
             match state.route(row) {
                 Some(via) if detours.is_stopped(via) => detours.wanted.push(row),
+                None if state.is_withheld(row) => {}
                 _ => _ = detours.ready.entry(row).or_default(),
             }
         }

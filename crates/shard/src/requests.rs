@@ -22,7 +22,7 @@ use zonedb_model::{Position, RowId, Value, codec, rare};
 impl Transaction<'_> {
     pub fn serve(self, context: &mut Context, request: &Request) -> Held {
         let row = match &request.ask {
-            Ask::Load(_) if self.state.is_deleting() || self.state.is_applying_upload() => {
+            Ask::Load(_) if self.state.deleted_owner().is_some() || self.state.is_applying_upload() => {
                 return self.reply(Err(Decline::Overloaded));
             }
             Ask::Load(load) => return self.load(context.schema, load),
@@ -39,6 +39,7 @@ impl Transaction<'_> {
         }
         match &request.ask {
             Ask::Call(call) => self.call(context, call),
+            Ask::Presence(_) if self.state.is_withheld(row) => self.reply(Err(Decline::Early)),
             Ask::Presence(presence) => self.presence(context, presence),
             Ask::Locate(_)
             | Ask::SearchArchives(_)
@@ -86,6 +87,9 @@ impl Transaction<'_> {
         let search_here = || books.search_archives(call.row, call.id, call.born);
         if let Some(result) = calls.screen(call, limits, self.state.id, search_here) {
             return self.reply(result);
+        }
+        if self.state.is_withheld(call.row) {
+            return self.reply(Err(Decline::Early));
         }
         if let Some(arrival) = call.arrival.as_ref().filter(|arrival| arrival.row == call.row)
             && !books.leases.get(&call.row).is_some_and(Leases::is_online)
@@ -217,6 +221,6 @@ impl Transaction<'_> {
             }
         }
         let effects = draft.effects;
-        self.plan(effects, None)
+        self.plan(effects, None, false)
     }
 }

@@ -440,7 +440,7 @@ impl Shard {
     /// Writer: makes the next update for this neighbour a snapshot. A neighbour gets no updates before its first.
     pub fn send_border_snapshot(&mut self, to: ShardId) {
         let (state, writer) = self.writing();
-        writer.borders.iter_mut().for_each(|borders| borders.send_snapshot(to, state.position));
+        writer.borders.iter_mut().for_each(|borders| borders.send_snapshot(to, state));
     }
 
     /// Writer: what has committed near its borders since the last updates. Heartbeats are taken `even_if_empty`.

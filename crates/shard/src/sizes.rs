@@ -7,6 +7,8 @@
 //!    this row owns. So the rule never leaves a row that cannot be deleted or moved, even one that is over the first.
 //!    That row is bounded too: beyond `Limits::carried_bytes` its rows follow it in later transactions.
 //! 3. One caller's large moves out of a shard are limited to a rate.
+//!
+//! The first two do not refuse a completing step (see `completing`).
 
 use crate::draft::Effects;
 use crate::index::owner_of;
@@ -92,6 +94,7 @@ impl Transaction<'_> {
         &self,
         effects: &Effects,
         departures: &BTreeMap<ShardId, Vec<Row>>,
+        is_completing: bool,
     ) -> Result<usize, String> {
         let (state, limit) = (&*self.state, self.writer.limits.transaction_bytes);
         let old_bytes = |id: RowId| state.rows.get(&id).map_or(0, length);
@@ -129,7 +132,7 @@ impl Transaction<'_> {
             let mut families = FastMap::<RowId, usize>::default();
             deleted.chain(moved).for_each(|(owner, bytes)| *families.entry(owner).or_default() += bytes);
             let largest = families.into_values().max().unwrap_or(0);
-            if total - largest > limit || total > TRANSACTION_BYTES_MAX {
+            if total - largest > limit && !is_completing || total > TRANSACTION_BYTES_MAX {
                 rare!("shard: transaction rejected for its size");
                 return Err(format!(
                     "this transaction would add {total} bytes to the log, with the old values of its rows and all \

@@ -13,6 +13,7 @@ use crate::papers::{Pointer, Trail};
 use crate::parked::Parked;
 use crate::sessions::Earlier;
 use crate::shared::UploadProgress;
+use crate::tick_past::Past;
 use crate::ticks::LastRun;
 use crate::timers::Timer;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,7 @@ use zonedb_model::codec::{self, Malformed};
 use zonedb_model::log::{Batch, Change, DeadLetter, Letter, LetterId, LoneUpdate, Receipt, Txn};
 use zonedb_model::request::Outcome;
 use zonedb_model::shared::{RowEdit, Version};
+use zonedb_model::ticks::Interval;
 use zonedb_model::{
     Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Sieve, Stamp, Timestamp,
 };
@@ -88,6 +90,12 @@ pub struct Books {
     /// The parts of that upload that have not been applied, by their indexes.
     #[serde(skip)]
     pub staged: FastMap<u32, Arc<[RowEdit]>>,
+    /// The large owners that are being moved or deleted, each with the number of those that are under way.
+    #[serde(skip)]
+    pub withheld: FastMap<RowId, u32>,
+    /// For each of `ticks`, by its index: the periods of its earlier runs.
+    #[serde(skip)]
+    pub tick_pasts: FastMap<usize, Past>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -144,6 +152,12 @@ pub enum Note {
     Upload(Option<UploadProgress>),
     /// The part of an upload that has this index.
     Staged(u32, Option<Arc<[RowEdit]>>),
+    Withheld(RowId, Option<u32>),
+    /// The early ordered message in this slot becomes the last errand.
+    EarlyReleased(RowId, Slot),
+    TickPast(usize, Option<Past>),
+    /// The period of the last run of the tick at this index, which has this length, joins its past.
+    TickPeriodOver(usize, Interval),
 }
 
 /// How to take back one step. They are applied last first.
@@ -175,6 +189,7 @@ pub enum Undo {
     ArchiveExpired(RowId, Archive),
     ZoneStarted,
     FirstTickRun,
+    EarlyReleased(RowId, Slot, Arc<Letter>),
 }
 
 impl State {
@@ -317,6 +332,10 @@ impl State {
             Undo::ErrandAdded => books.errands.undo_push(),
             Undo::ErrandAddedFirst => books.errands.undo_push_first(),
             Undo::ErrandDone(errand) => books.errands.undo_pop(errand),
+            Undo::EarlyReleased(row, slot, letter) => {
+                books.errands.undo_push();
+                books.put_order(row, slot, Some(ordering::Entry::Early(letter)));
+            }
             Undo::Loaded => _ = books.loads.pop_back(),
             Undo::LoadForgotten(index, loaded) => books.loads.insert(index, loaded),
             Undo::Parked(row) => _ = books.parked.take(row, VecDeque::pop_back),
@@ -350,6 +369,8 @@ impl Books {
         );
         notes.extend(self.upload.map(|upload| Note::Upload(Some(upload))));
         notes.extend(self.staged.iter().map(|(index, part)| Note::Staged(*index, Some(part.clone()))));
+        notes.extend(self.withheld.iter().map(|(owner, count)| Note::Withheld(*owner, Some(*count))));
+        notes.extend(self.tick_pasts.iter().map(|(index, past)| Note::TickPast(*index, Some(past.clone()))));
         notes
     }
 
@@ -371,6 +392,10 @@ impl Books {
             }
             Note::Upload(upload) => Undo::Note(Note::Upload(replace(&mut self.upload, upload))),
             Note::Staged(index, part) => Undo::Note(Note::Staged(index, put(&mut self.staged, index, part))),
+            Note::Withheld(row, new) => Undo::Note(Note::Withheld(row, put(&mut self.withheld, row, new))),
+            Note::EarlyReleased(row, slot) => self.release_early(row, slot)?,
+            Note::TickPast(at, new) => Undo::Note(Note::TickPast(at, put(&mut self.tick_pasts, at, new))),
+            Note::TickPeriodOver(index, interval) => self.end_tick_period(index, interval)?,
             Note::Posted(envelope) => {
                 let to = envelope.to;
                 self.outbox.entry(to).or_default().push(envelope);

@@ -6,6 +6,9 @@
 //!
 //! A tick of each row makes a transaction for each. One row's exception therefore holds up no other row, and calls are
 //! served in the middle of a pass.
+//!
+//! A run belongs to the period in which it is made. If a pass goes on into a later period, the next pass begins as soon as
+//! it ends, and leaves out the rows that have had their turn in that period.
 
 use crate::draft::Scene;
 use crate::limits::{CHORES_PER_TICK, START_RETRY};
@@ -16,6 +19,7 @@ use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::mem::replace;
+use std::time::Duration;
 use zonedb_model::codec::Malformed;
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
@@ -56,23 +60,30 @@ struct Tick {
     interval: Interval,
     /// The table over whose rows it passes, unless it runs once for the zone.
     table: Option<TableId>,
-    /// The start of the last period in which this writer began a pass.
+    /// The start of the last period in which this writer began or continued a pass.
     period: Option<Timestamp>,
     pass: Pass,
 }
 
-/// The runs of one tick in one period.
+/// One round of a tick over its rows.
 #[derive(Default)]
 struct Pass {
     /// The rows that have yet to run, in descending order.
     rows: Vec<RowId>,
-    /// The milliseconds since the period of the previous pass, as the function's argument.
-    elapsed: Cells,
+    /// The periods in which it has run its rows.
+    turns: Turns,
+    /// The same, for the previous pass.
+    previous: Turns,
+    /// The time since the period of the last row's previous turn, and the same as the function's argument.
+    elapsed: (Duration, Cells),
     /// When it last made progress.
     advanced: Timestamp,
-    /// Its index in `Books::ticks`, once one of its runs has changed something.
+    /// Its index in `Books::ticks`, once one of its runs in this period has changed something.
     record: Option<usize>,
 }
+
+/// Each period of a pass, with the row from which on the pass was in it. In ascending order.
+type Turns = Vec<(RowId, Timestamp)>;
 
 impl Ticks {
     /// Makes the schedule for a game. The ticks that it has kept from the last one carry on.
@@ -135,6 +146,8 @@ impl Tick {
         let next = |ran| ran + self.interval.duration();
         match self.period {
             _ if !self.pass.rows.is_empty() => self.pass.advanced.min(wall),
+            // The pass went on into this period, and its first rows have yet to have their turn in it.
+            _ if self.pass.turns.len() > 1 => wall,
             Some(ran) if ran <= next(self.interval.period_at(wall)) => next(ran),
             _ => wall,
         }
@@ -142,26 +155,77 @@ impl Tick {
 
     /// Lists the rows to run in the period that contains `wall`, but for those that an earlier writer has run.
     fn begin_pass(&mut self, state: &State, writer: &mut Writer, wall: Timestamp) {
-        let (period, interval) = (self.interval.period_at(wall), self.interval.duration());
-        let previous = self.period.replace(period).filter(|previous| *previous < period);
-        if let Some(previous) = previous {
-            writer.tick_health.on_begun(&self.name, wall - (previous + interval), interval, wall);
+        let (mut period, interval) = (self.interval.period_at(wall), self.interval.duration());
+        if self.pass.turns.len() > 1 {
+            // A clock that has gone back a little must not start this pass in a period that the last one has left.
+            period = self.period.filter(|ran| covers(*ran, period, self.interval)).unwrap_or(period);
+        }
+        let previous = std::mem::take(&mut self.pass.turns);
+        if let Some(&(_, began)) = previous.first().filter(|(_, began)| *began < period) {
+            writer.tick_health.on_begun(&self.name, wall - (began + interval), interval, wall);
         }
         let mut rows = match self.table {
             Some(table) => writer.indexes.of_table(state, table),
             None => vec![RowId::of_zone(state.id)],
         };
-        let last = state.books.ticks.iter().find(|last| last.name == self.name);
-        if let Some(last) = last.filter(|last| covers(last.period, period, self.interval))
-            && !Bug::RepeatTickAfterFailover.is_planted()
+        if self.period.replace(period) != Some(period)
+            && let Some(last) = self.last_row_run(state, period)
         {
             rare!("shard: a tick's period was begun by an earlier writer");
-            rows.retain(|row| last.period == period && *row > last.row);
+            rows.retain(|row| *row > last);
+            if state.books.ticks.iter().any(|last| last.name == self.name && last.period > period + interval)
+            {
+                let why = "it waits, because the clock has gone back to periods in which it has run".into();
+                writer.tick_health.on_ended::<()>(&self.name, Err(why), interval, wall);
+            }
         }
         rows.reverse();
-        let elapsed = previous.map_or(interval, |previous| period - previous).as_millis() as i64;
-        self.pass =
-            Pass { rows, elapsed: Cells::numbered([Value::Int(elapsed)]), advanced: wall, record: None };
+        let turns = vec![(RowId::default(), period)];
+        self.pass = Pass { rows, turns, previous, advanced: wall, ..Pass::default() };
+    }
+
+    /// If the tick has taken effect in this period: the row up to which it must not run again.
+    fn last_row_run(&self, state: &State, period: Timestamp) -> Option<RowId> {
+        let index = state.books.ticks.iter().position(|last| last.name == self.name)?;
+        let (last, past) = (&state.books.ticks[index], state.books.tick_pasts.get(&index));
+        if Bug::RepeatTickAfterFailover.is_planted() {
+            return None;
+        }
+        if past.is_some_and(|past| past.has(period, self.interval)) && !Bug::ForgetEarlierPeriods.is_planted()
+        {
+            return Some(RowId::LAST);
+        }
+        let row = if last.period == period { last.row } else { RowId::LAST };
+        covers(last.period, period, self.interval).then_some(row)
+    }
+
+    /// Takes the pass's next row, and works out the time that its run stands for.
+    fn next_row(&mut self, state: &State, wall: Timestamp) -> Option<RowId> {
+        let (row, mut period) = (self.pass.rows.pop()?, self.period?);
+        if wall >= period + self.interval.duration() {
+            rare!("shard: a pass went on into a later period");
+            period = self.interval.period_at(wall);
+            (self.period, self.pass.record) = (Some(period), None);
+            if self.last_row_run(state, period).is_some() {
+                self.pass = Pass { turns: vec![(RowId::default(), period)], ..Pass::default() };
+                return None;
+            }
+            self.pass.turns.push((row, period));
+        }
+        let pass = &mut self.pass;
+        let before = pass.previous[..pass.previous.partition_point(|(from, _)| *from <= row)].last();
+        let elapsed = match before {
+            Some(&(_, before)) if before == period && !Bug::TickAgainAfterLatePass.is_planted() => {
+                pass.rows.clear();
+                return None;
+            }
+            Some(&(_, before)) if before < period => period - before,
+            _ => self.interval.duration(),
+        };
+        if pass.elapsed.0 != elapsed {
+            pass.elapsed = (elapsed, Cells::numbered([Value::Int(elapsed.as_millis() as i64)]));
+        }
+        Some(row)
     }
 
     /// Makes a bounded number of the runs that are due. Returns how many.
@@ -180,8 +244,9 @@ impl Tick {
                     .filter_map(|row| state.rows.get(row))
                     .for_each(|cells| prefetch(cells.view().bytes()));
             }
-            let is_here = |row: &RowId| self.table.is_none() || state.rows.contains_key(row);
-            if let Some(row) = self.pass.rows.pop().filter(is_here) {
+            let is_here =
+                |row: &RowId| row.is_zone() || state.rows.contains_key(row) && !state.is_withheld(*row);
+            if let Some(row) = self.next_row(state, context.wall).filter(is_here) {
                 // The clock may have been set back since the pass began, and no run comes before its period.
                 let wall = self.period.map_or(context.wall, |period| period.max(context.wall));
                 Transaction::new(state, writer, wall).run_tick(context, self, row);
@@ -249,7 +314,7 @@ impl Transaction<'_> {
 
     fn run_tick(mut self, context: &mut Context, tick: &mut Tick, row: RowId) {
         let Tick { name, interval, pass, .. } = tick;
-        let result = self.run(context, Entry::Tick(name), &pass.elapsed, Scene { row, ..Scene::default() });
+        let result = self.run(context, Entry::Tick(name), &pass.elapsed.1, Scene { row, ..Scene::default() });
         let plan = self
             .writer
             .tick_health
@@ -263,6 +328,10 @@ impl Transaction<'_> {
         if let Some(index) = pass.record {
             self.note(Note::TickContinued(index, row));
         } else {
+            let is_over = |last: &LastRun| last.name == *name && (last.period != period || last.row >= row);
+            if let Some(index) = self.state.books.ticks.iter().position(is_over) {
+                self.note(Note::TickPeriodOver(index, *interval));
+            }
             self.note(Note::TickRan(LastRun { name: name.clone(), period, row }));
             pass.record = self.state.books.ticks.iter().position(|last| last.name == *name);
         }
@@ -281,6 +350,13 @@ impl Books {
                 Undo::FirstTickRun
             }
         }
+    }
+
+    pub(crate) fn end_tick_period(&mut self, index: usize, interval: Interval) -> Result<Undo, Malformed> {
+        let (period, before) =
+            (self.ticks.get(index).ok_or(Malformed)?.period, self.tick_pasts.get(&index).cloned());
+        self.tick_pasts.entry(index).or_default().add(period, interval);
+        Ok(Undo::Note(Note::TickPast(index, before)))
     }
 
     pub(crate) fn continue_tick(&mut self, index: usize, row: RowId) -> Result<Undo, Malformed> {

@@ -3,18 +3,28 @@
 //! A repeating timer is set for its next time before its handler runs, so a handler that fails cannot end it. If the run
 //! changes nothing, only the writer's agenda moves on and nothing is logged. The next writer then finds the timer
 //! overdue, and fires it once.
+//!
+//! A repeating timer that is due much more than its interval from now was set by a clock that was ahead, or is seen by
+//! one that is behind. If that is still so an interval later, the timer is set again from the present time.
 
 use crate::draft::Scene;
-use crate::shard::Context;
+use crate::limits::CHORES_PER_TICK;
+use crate::shard::{Context, Writer};
 use crate::state::State;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use zonedb_model::log::{Cause, TimerRequest};
+use zonedb_model::leg::Leg;
+use zonedb_model::log::{Cause, Letter, TimerRequest};
 use zonedb_model::logic::{Entry, HandlerName};
 use zonedb_model::planted::Bug;
-use zonedb_model::{Cells, FastMap, RowId, Timestamp};
+use zonedb_model::{Cells, FastMap, FastSet, RowId, Timestamp, rare};
+
+/// How far clocks may differ before one of them counts as wrong.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
+/// A timer whose row is withheld or whose run is blocked is tried again after this long.
+const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Timer {
@@ -23,6 +33,14 @@ pub struct Timer {
     pub args: Cells,
     /// For a timer that repeats: its interval in microseconds.
     pub repeat_micros: Option<u64>,
+}
+
+impl Timer {
+    /// Its interval, if it repeats and is due much later than one interval from `wall`.
+    fn outrun_interval(&self, wall: Timestamp) -> Option<Duration> {
+        let interval = Duration::from_micros(self.repeat_micros?);
+        (self.due - wall > interval + CLOCK_TOLERANCE).then_some(interval)
+    }
 }
 
 /// A timer is encoded as its handler, time and arguments, as it was before timers could repeat. In one that repeats, the
@@ -71,6 +89,7 @@ pub fn insert_timer(timers: &mut Vec<Timer>, timer: Timer) {
 }
 
 /// The order in which a writer fires its timers.
+#[derive(Default)]
 pub struct Agenda {
     /// Each row that has timers, by the first that is due.
     queue: BTreeSet<(Timestamp, RowId)>,
@@ -78,12 +97,69 @@ pub struct Agenda {
     unlogged: FastMap<RowId, Vec<Timer>>,
     /// When this writer first fired a repeating timer. One that was due before then may well have fired on time.
     began: Option<Timestamp>,
+    /// The rows that have a later place in the queue than their first timer's time.
+    put_off: FastMap<RowId, Timestamp>,
+    /// The repeating timers that are due too late, by their rows and times, and when to look at each again.
+    doubted: FastSet<(RowId, Timestamp)>,
+    reviews: BTreeSet<(Timestamp, RowId, Timestamp)>,
+    /// No timer was set by a later reading of the clock.
+    latest_reading: Timestamp,
 }
 
 impl Agenda {
     pub fn of(state: &State) -> Self {
         let firsts = state.books.timers.iter().filter_map(|(&row, timers)| Some((timers.first()?.due, row)));
-        Self { queue: firsts.collect(), unlogged: FastMap::default(), began: None }
+        let latest_reading = Timestamp(if state.books.timers.is_empty() { 0 } else { u64::MAX });
+        Self { queue: firsts.collect(), latest_reading, ..Self::default() }
+    }
+
+    /// When there is next a timer to fire or to review. It is at once if the clock has been set back.
+    pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
+        let due = self.first()?.0;
+        let review =
+            if self.has_clock_gone_back(wall) { Some(wall) } else { self.reviews.first().map(|it| it.0) };
+        Some(review.map_or(due, |review| review.min(due)))
+    }
+
+    fn has_clock_gone_back(&self, wall: Timestamp) -> bool {
+        self.latest_reading - wall > CLOCK_TOLERANCE
+    }
+
+    /// Takes note of the repeating timers among a row's that are due too late.
+    #[inline]
+    pub fn watch(&mut self, row: RowId, timers: &[Timer], wall: Timestamp) {
+        self.latest_reading = self.latest_reading.max(wall);
+        for timer in timers {
+            if let Some(interval) = timer.outrun_interval(wall)
+                && self.doubted.insert((row, timer.due))
+            {
+                self.reviews.insert((wall + interval, row, timer.due));
+            }
+        }
+    }
+
+    /// Works out again all that rests on earlier readings, if the clock has been set back.
+    fn follow_clock(&mut self, state: &State, wall: Timestamp) {
+        if self.has_clock_gone_back(wall) {
+            (self.doubted, self.reviews, self.latest_reading) = Default::default();
+            for &row in state.books.timers.keys() {
+                let timers = self.timers(state, row).to_vec();
+                self.watch(row, &timers, wall);
+                if self.put_off.contains_key(&row) {
+                    self.replace_unlogged(state, row, timers);
+                }
+            }
+        }
+        self.latest_reading = self.latest_reading.max(wall);
+    }
+
+    /// Gives a row these timers again, and lets them all wait for a while.
+    fn put_off(&mut self, state: &State, row: RowId, timers: Vec<Timer>, wall: Timestamp) {
+        rare!("shard: a timer was put off");
+        self.replace(state, row, &[]);
+        self.unlogged.insert(row, timers);
+        self.put_off.insert(row, wall + RETRY_AFTER);
+        self.queue.insert((wall + RETRY_AFTER, row));
     }
 
     /// The time and the row of the timer that is due first.
@@ -99,9 +175,9 @@ impl Agenda {
     /// Call it just before the books are given `timers` for this row.
     pub fn replace(&mut self, state: &State, row: RowId, timers: &[Timer]) {
         if let Some(due) = self.timers(state, row).first().map(|timer| timer.due) {
-            self.queue.remove(&(due, row));
-            self.unlogged.remove(&row);
+            self.queue.remove(&(self.put_off.remove(&row).unwrap_or(due), row));
         }
+        self.unlogged.remove(&row);
         self.queue.extend(timers.first().map(|timer| (timer.due, row)));
     }
 
@@ -111,11 +187,46 @@ impl Agenda {
     }
 }
 
+/// Sets a bounded number of the repeating timers again that have been due too late for a whole interval.
+pub fn review_timers(state: &mut State, writer: &mut Writer, wall: Timestamp) {
+    writer.agenda.follow_clock(state, wall);
+    for _ in 0..CHORES_PER_TICK {
+        let Some(&(at, row, due)) = writer.agenda.reviews.first().filter(|(at, ..)| *at <= wall) else {
+            break;
+        };
+        writer.agenda.reviews.remove(&(at, row, due));
+        writer.agenda.doubted.remove(&(row, due));
+        Transaction::new(state, writer, wall).bring_forward(row, due);
+    }
+}
+
 impl Transaction<'_> {
-    /// Fires the first of a row's timers. It has fired even if its handler fails.
+    /// Sets a row's timers for the time `due` again, if they repeat and are still due too late.
+    fn bring_forward(mut self, row: RowId, due: Timestamp) {
+        let mut timers = Vec::new();
+        for mut timer in self.writer.agenda.timers(self.state, row).to_vec() {
+            if let Some(interval) = timer.outrun_interval(self.wall).filter(|_| timer.due == due) {
+                let (handler, interval_micros) = (timer.handler.clone(), interval.as_micros() as u64);
+                self.timer_requests.push((row, TimerRequest::Repeat { handler, interval_micros }));
+                timer.due = self.wall + interval;
+            }
+            insert_timer(&mut timers, timer);
+        }
+        if !self.timer_requests.is_empty() {
+            rare!("shard: a repeating timer was brought forward");
+            self.writer.agenda.replace_unlogged(self.state, row, timers.clone());
+            self.set_timers(row, timers);
+            self.finish(Cause::Upkeep);
+        }
+    }
+
+    /// Fires the first of a row's timers, unless that has to wait. It has fired even if its handler throws.
     pub fn fire_timer(mut self, context: &mut Context, row: RowId) {
-        let mut timers = self.writer.agenda.timers(self.state, row).to_vec();
-        let timer = timers.remove(0);
+        let before = self.writer.agenda.timers(self.state, row).to_vec();
+        if self.state.is_withheld(row) {
+            return self.writer.agenda.put_off(self.state, row, before, self.wall);
+        }
+        let (timer, mut timers) = (before[0].clone(), before[1..].to_vec());
         let (entry, scene) = (Entry::Handler(&timer.handler), Scene { row, ..Scene::default() });
         let name = timer.repeat_micros.map(|_| context.logic.handler_name(&timer.handler, &timer.args));
         if let (Some(micros), Some(HandlerName::Current)) = (timer.repeat_micros, &name) {
@@ -128,6 +239,9 @@ impl Transaction<'_> {
                 self.writer.tick_health.on_begun(&timer.handler, delay, interval, self.wall);
             }
             let result = self.run(context, entry, &timer.args, scene);
+            if self.is_blocked {
+                return self.writer.agenda.put_off(self.state, row, before, self.wall);
+            }
             let result = self.writer.tick_health.on_ended(&timer.handler, result, interval, self.wall);
             let Some((_, plan)) = result.filter(|(_, plan)| !plan.changes_nothing(self.state)) else {
                 return;
@@ -138,14 +252,32 @@ impl Transaction<'_> {
             if let Some(name) = name {
                 self.retire_repeating(row, &timer, name, &mut timers);
             }
-            self.set_timers(row, timers);
+            self.writer.agenda.replace_unlogged(self.state, row, timers.clone());
             if Bug::SkipOneTimerInTwenty.is_planted() && self.position().0.is_multiple_of(20) {
+                self.set_timers(row, timers);
                 self.finish(Cause::Upkeep);
                 return;
             }
-            self.run_unasked(context, entry, &timer.args, scene);
+            let result = self.run(context, entry, &timer.args, scene);
+            if self.is_blocked {
+                return self.writer.agenda.put_off(self.state, row, before, self.wall);
+            }
+            self.set_timers(row, timers);
+            match result {
+                Ok((_, plan)) => self.carry_out(plan, context.schema),
+                Err(reason) if !context.logic.accepts(&timer.handler, &timer.args) => {
+                    self.bury_timer(row, &timer, reason)
+                }
+                Err(reason) => self.log_failure(entry, row, &reason),
+            }
         }
         self.finish(Cause::Timer { row, handler: timer.handler });
+    }
+
+    /// Keeps a timer that the game no longer has a handler for as a dead letter from its row to itself.
+    fn bury_timer(&mut self, row: RowId, timer: &Timer, reason: String) {
+        let (id, Timer { handler, args, .. }) = (self.state.letter_id(u16::MAX), timer.clone());
+        self.bury(&Letter { id, from: row, to: row, handler, args, origin: None, leg: Leg::Sent }, reason);
     }
 
     /// Ends a repeating timer whose handler's name is out of date, and sets it again if there is a newer name.

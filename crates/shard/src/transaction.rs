@@ -15,7 +15,7 @@ use std::sync::Arc;
 use zonedb_model::access::Claims;
 use zonedb_model::borders::Search;
 use zonedb_model::log::{Cause, Letter, Need, Receipt, Sent, Story, TimerRequest, Txn};
-use zonedb_model::logic::{Entry, without_numbers};
+use zonedb_model::logic::{Entry, OUT_OF_TIME, without_numbers};
 use zonedb_model::shared::Version;
 use zonedb_model::{Cells, Frontier, Key, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value};
 
@@ -38,6 +38,8 @@ pub struct Transaction<'a> {
     pub shared_version: Option<Version>,
     /// For a step of an exchange: the player who began that, and the size of the tail before this step.
     pub payer: Option<(Key, usize)>,
+    /// Its run has met an obstacle that will pass. A completing step then waits, whatever the run's result.
+    pub is_blocked: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -56,6 +58,7 @@ impl<'a> Transaction<'a> {
             searches: Vec::new(),
             shared_version: None,
             payer: None,
+            is_blocked: false,
         }
     }
 
@@ -76,14 +79,38 @@ impl<'a> Transaction<'a> {
         args: &Cells,
         scene: Scene,
     ) -> Result<(Value, Plan), String> {
+        if self.state.is_withheld(scene.row) {
+            return Err("its row is still being moved or deleted".into());
+        }
         // Counting a large shard's rows could use up the time of the first run that deletes one.
         self.writer.indexes.bytes_owned_by(self.state, scene.row);
+        loop {
+            let (builds, lines) = (self.writer.indexes.builds(), self.writer.lines.len());
+            match self.attempt(context, entry, args, scene) {
+                // An index is built when a run first needs it, and that time is not the run's own.
+                Err(why) if why.ends_with(OUT_OF_TIME) && self.writer.indexes.builds() > builds => {
+                    self.writer.lines.truncate(lines)
+                }
+                result => return result,
+            }
+        }
+    }
+
+    fn attempt(
+        &mut self,
+        context: &mut Context,
+        entry: Entry,
+        args: &Cells,
+        scene: Scene,
+    ) -> Result<(Value, Plan), String> {
         let version = context.shared.map(|copy| copy.version());
         version.inspect(|version| self.follow(version.stamp));
         let mut draft = Draft::new(self.state, self.writer, context.schema, self.wall, scene);
         draft.claims = self.claims.as_deref();
         draft.shared = context.shared;
+        draft.is_completing = scene.is_completing(entry);
         let value = context.logic.run(entry, args, &mut draft);
+        self.is_blocked = draft.is_blocked;
         // A rejection, too, may rest on what the run has read.
         if let Some(version) = version.filter(|_| draft.has_read_shared.get()) {
             self.reads.set(draft.state.grid.shared_shard(), version.position);
@@ -101,7 +128,7 @@ impl<'a> Transaction<'a> {
         }
         draft.neighbours_read.iter().for_each(|(shard, position)| self.reads.set(shard, position));
         self.searches.append(&mut draft.searches);
-        let plan = self.plan(effects, scene.origin);
+        let plan = self.plan(effects, scene.origin, scene.is_completing(entry));
         Ok((value, plan.map_err(|details| self.rejection_for(entry, details))?))
     }
 
@@ -120,8 +147,12 @@ impl<'a> Transaction<'a> {
     pub fn run_unasked(&mut self, context: &mut Context, entry: Entry, args: &Cells, scene: Scene) {
         match self.run(context, entry, args, scene) {
             Ok((_, plan)) => self.carry_out(plan, context.schema),
-            Err(reason) => self.writer.log(format!("{entry:?} failed on key {}: {reason}", scene.row.key())),
+            Err(reason) => self.log_failure(entry, scene.row, &reason),
         }
+    }
+
+    pub fn log_failure(&mut self, entry: Entry, row: RowId, reason: &str) {
+        self.writer.log(format!("{entry:?} failed on key {}: {reason}", row.key()));
     }
 
     pub fn note(&mut self, note: Note) {
@@ -142,6 +173,7 @@ impl<'a> Transaction<'a> {
         if old != timers {
             self.writer.indexes.update_timers(self.state, row, old, &timers);
             self.writer.agenda.replace(self.state, row, &timers);
+            self.writer.agenda.watch(row, &timers, self.wall);
             self.note(Note::Timers(row, Some(timers).filter(|timers| !timers.is_empty())));
         }
     }
@@ -216,7 +248,7 @@ impl<'a> Transaction<'a> {
             writer.tail.announce_ack(state.inbox[&receipt.from]);
         }
         if let Some(borders) = &mut writer.borders {
-            borders.observe(state, &txn.changes);
+            borders.observe(state, &txn);
         }
         writer.tail.append(state, &txn, &Story { time: wall, cause, sent, timers, reads, searches });
         if let Some((caller, before)) = payer {

@@ -98,6 +98,10 @@ impl Logic for Shared {
         self.0.borrow_mut().run(entry, args, host)
     }
 
+    fn accepts(&self, handler: &str, args: &Cells) -> bool {
+        self.0.borrow().accepts(handler, args)
+    }
+
     fn handler_name(&self, name: &str, args: &Cells) -> HandlerName {
         self.0.borrow().handler_name(name, args)
     }

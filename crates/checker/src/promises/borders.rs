@@ -3,11 +3,13 @@
 use super::logs::Transaction;
 use crate::truth::{Held, Timeline};
 use crate::{Promise, Verdict};
+use std::collections::BTreeSet;
 use zonedb_model::borders::{Search, checksum};
-use zonedb_model::{Position, Rect, Row};
+use zonedb_model::{Position, Rect, Row, RowId};
 
 /// T3. A search over a border finds the rows of the neighbours that it read, as they were at the committed positions that
-/// it logged, with the rows in transit from those zones and from its own. It finds each row once, at its newest.
+/// it logged, with the rows in transit from those zones and from its own. It finds each row once, at its newest,
+/// and only if that version is in its circle. A row is not in transit if its arrival is in a position that was read.
 pub fn t3_borders(transaction: &Transaction, verdict: &mut Verdict) {
     for search in &transaction.story.searches {
         match rows_in_view(transaction, search) {
@@ -27,36 +29,52 @@ fn rows_in_view(transaction: &Transaction, search: &Search) -> Option<Vec<Row>> 
     let Transaction { history, timeline: own, story, .. } = transaction;
     let (grid, before) = (history.setting.grid, transaction.position.previous());
     let square = Rect::around(search.centre, search.radius_mm);
-    let area = square.within(grid.area(own.shard).grown(search.reach_mm));
-    let mut found = standing(own, before, area, search);
+    let in_reach = grid.area(own.shard).grown(search.reach_mm);
+    let mut read = vec![(*own, before)];
     for shard in grid.shards_in(square) {
         let Some(position) = story.reads.get(shard) else { continue };
-        let timeline = history.timeline(shard).filter(|it| (it.base..=it.last()).contains(&position))?;
-        found.extend(standing(timeline, position, area, search));
+        read.push((
+            history.timeline(shard).filter(|it| (it.base..=it.last()).contains(&position))?,
+            position,
+        ));
     }
-    found.retain(|Held { timeline, version }| {
-        let has_arrived = |(to, seq)| to == own.shard && seq <= own.reached(timeline.shard, before);
-        own.resident(version.id, before).is_none() && !version.bound().is_some_and(has_arrived)
-    });
-    found.sort_by_key(|held| (held.version.id, std::cmp::Reverse(held.stamp())));
-    let is_tied =
-        |pair: &[Held]| (pair[0].version.id, pair[0].stamp()) == (pair[1].version.id, pair[1].stamp());
-    if found.windows(2).any(is_tied) {
-        // Both are from starting snapshots, which do not say which is the newer.
-        return None;
+    let (mut ids, area) = (BTreeSet::new(), square.within(in_reach));
+    for &(timeline, position) in &read {
+        let in_transit = timeline.in_transit(position).filter(|version| version.id.table() == search.table);
+        ids.extend(in_transit.map(|version| version.id));
+        timeline
+            .plots
+            .within(search.table, position, area, |index, _| _ = ids.insert(timeline.version(index).id));
     }
-    found.dedup_by_key(|held| held.version.id);
-    Some(found.iter().map(|held| Row { id: held.version.id, cells: held.version.cells.clone() }).collect())
+    let is_in_circle = |point| search.centre.distance_squared(point) <= (search.radius_mm as u64).pow(2);
+    let mut rows = Vec::new();
+    for id in ids.into_iter().filter(|id| own.resident(*id, before).is_none()) {
+        let versions = versions_within(&read, id, in_reach);
+        if matches!(&versions[..], [one, other, ..] if one.stamp() == other.stamp()) {
+            // Both are from starting snapshots, which do not say which is the newer.
+            return None;
+        }
+        let Some(Held { timeline, version }) = versions.first() else { continue };
+        let has_arrived = |(to, seq)| {
+            read.iter()
+                .any(|(there, position)| there.shard == to && seq <= there.reached(timeline.shard, *position))
+        };
+        if version.point().is_some_and(is_in_circle) && !version.bound().is_some_and(has_arrived) {
+            rows.push(Row { id, cells: version.cells.clone() });
+        }
+    }
+    Some(rows)
 }
 
-/// The versions in a search's circle and in `area` that a shard held, or had in transit, at a position.
-fn standing<'a>(timeline: &'a Timeline, position: Position, area: Rect, search: &Search) -> Vec<Held<'a>> {
-    let mut versions: Vec<_> = timeline.in_transit(position).collect();
-    timeline.plots.within(search.table, position, area, |index, _| versions.push(timeline.version(index)));
-    versions.retain(|version| {
-        let is_in_circle = |point| search.centre.distance_squared(point) <= (search.radius_mm as u64).pow(2);
-        version.id.table() == search.table
-            && version.point().is_some_and(|point| area.contains(point) && is_in_circle(point))
-    });
-    versions.into_iter().map(|version| Held { timeline, version }).collect()
+/// A row's versions in `area` that some shards held, or had in transit, at some positions. The newest is first.
+fn versions_within<'a>(read: &[(&'a Timeline, Position)], id: RowId, area: Rect) -> Vec<Held<'a>> {
+    let mut versions = Vec::new();
+    for &(timeline, position) in read {
+        let in_transit = timeline.in_transit(position).filter(|version| version.id == id);
+        let held = in_transit.chain(timeline.resident(id, position));
+        let within = held.filter(|version| version.point().is_some_and(|point| area.contains(point)));
+        versions.extend(within.map(|version| Held { timeline, version }));
+    }
+    versions.sort_by_key(|held| std::cmp::Reverse(held.stamp()));
+    versions
 }

@@ -5,6 +5,7 @@
 
 use super::logs::Transaction;
 use crate::{Promise, Verdict};
+use std::ops::Range;
 use zonedb_model::log::Cause;
 use zonedb_model::ticks::TickRun;
 use zonedb_model::{FastMap, FastSet, RowId, Timestamp};
@@ -12,8 +13,10 @@ use zonedb_model::{FastMap, FastSet, RowId, Timestamp};
 /// What one shard's log has shown so far.
 #[derive(Default)]
 pub struct Runs {
-    /// For each tick: the period and the row of its last run.
-    last: FastMap<String, (Timestamp, RowId)>,
+    /// For each tick: the period and the row of its last run, and whether that was of the period's second pass.
+    last: FastMap<String, (Timestamp, RowId, bool)>,
+    /// For each tick, interval and row: the spans of time that the periods of its runs cover.
+    periods: FastMap<(String, u64, RowId), Vec<Range<Timestamp>>>,
     started: FastSet<String>,
 }
 
@@ -34,13 +37,28 @@ pub fn t1_ticks(transaction: &Transaction, runs: &mut Runs, verdict: &mut Verdic
     {
         broken("ran for a row that its shard did not hold");
     }
-    // A pass goes through the rows in order. A period that is more than one interval back comes from a corrected clock.
-    if let Some(last) = runs.last.insert(name.clone(), (period, *row))
-        && (period, *row) <= last
-        && last.0 <= period + interval.duration()
-    {
-        broken("ran twice in one period, or went back to an earlier one");
+    // A run counts for the period in which the game saw it run, whichever period it claims.
+    let period = interval.period_at(transaction.story.time);
+    let (spans, end) =
+        (runs.periods.entry((name.clone(), interval.0, *row)).or_default(), period + interval.duration());
+    if spans.iter().any(|span| span.contains(&period)) {
+        broken("ran twice in one period");
     }
+    match spans.last_mut() {
+        Some(span) if span.end == period => span.end = end,
+        _ => spans.push(period..end),
+    }
+    // A pass goes through the rows in order, and a period has at most the end of one and the beginning of the next.
+    // A period that is more than one interval back comes from a corrected clock.
+    let mut is_second = false;
+    if let Some(&(last_period, last_row, was_second)) = runs.last.get(name) {
+        let begins_again = period == last_period && *row <= last_row;
+        if begins_again && was_second || period < last_period && last_period <= end {
+            broken("ran twice in one period, or went back to an earlier one");
+        }
+        is_second = begins_again || was_second && period == last_period;
+    }
+    runs.last.insert(name.clone(), (period, *row, is_second));
 }
 
 /// T2. A start hook succeeds at most once in a zone.

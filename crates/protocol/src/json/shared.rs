@@ -1,15 +1,44 @@
 //! The file in which a designer keeps the rows of shared tables.
 
 use super::new_row;
+use serde::de::{self, Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::{Map, Value as Json};
 use std::collections::BTreeMap;
 use zonedb_model::schema::Schema;
 use zonedb_model::shared::Contents;
 use zonedb_model::{Key, RowId};
 
+/// The rows of each table, by its name. A plain map would keep only the last list of a table that is named twice.
+#[derive(Default)]
+struct Tables(BTreeMap<String, Vec<Map<String, Json>>>);
+
+impl<'de> Deserialize<'de> for Tables {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Tables {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a map")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut entries: A) -> Result<Self, A::Error> {
+        while let Some(name) = entries.next_key::<String>()? {
+            if self.0.contains_key(&name) {
+                return Err(de::Error::custom(format!("the table `{name}` is named twice")));
+            }
+            self.0.insert(name, entries.next_value()?);
+        }
+        Ok(self)
+    }
+}
+
 /// Reads an object with a list of rows for each of some shared tables. The error names the table and the row.
 pub fn shared_contents(schema: &Schema, text: &str) -> Result<Contents, String> {
-    let tables: BTreeMap<String, Vec<Map<String, Json>>> = serde_json::from_str(text).map_err(|error| {
+    let Tables(tables) = serde_json::from_str(text).map_err(|error| {
         format!(r#"{error}. Write it like {{ "itemKind": [{{ "id": 1, "name": "sword" }}] }}"#)
     })?;
     let mut contents = Contents::default();
@@ -29,4 +58,15 @@ pub fn shared_contents(schema: &Schema, text: &str) -> Result<Contents, String> 
         }
     }
     Ok(contents)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_names_a_table_twice_is_refused() {
+        let error = shared_contents(&Schema::default(), r#"{ "ware": [], "ware": [] }"#).err().unwrap();
+        assert!(error.contains("`ware` is named twice"), "{error}");
+    }
 }

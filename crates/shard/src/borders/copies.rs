@@ -1,7 +1,7 @@
 //! Copies of one shard's rows, indexed by where they are.
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use zonedb_model::{Cells, FastMap, Place, Point, Rect, RowId, Seq, ShardId, TableId};
 
 /// Names a row as its shard holds it, or as it is in one envelope from that shard.
@@ -38,8 +38,10 @@ fn square(table: TableId, point: Point, reach: i32) -> Square {
 
 #[derive(Default)]
 pub struct Copies {
-    rows: FastMap<Slot, RowCopy>,
+    rows: BTreeMap<Slot, RowCopy>,
     by_square: BTreeSet<(Square, Slot)>,
+    /// By source: an envelope that the shard has taken. No later one has brought it a row that is visible across borders.
+    pub received: FastMap<ShardId, Seq>,
 }
 
 impl Copies {
@@ -47,11 +49,21 @@ impl Copies {
     pub fn set(&mut self, slot: Slot, copy: Option<RowCopy>, reach: i32) {
         let entry = |copy: &RowCopy| Some((square(slot.id.table(), copy.point()?, reach), slot));
         let new = copy.as_ref().and_then(entry);
-        let old = crate::state::put(&mut self.rows, slot, copy).as_ref().and_then(entry);
+        let old = match copy {
+            Some(copy) => self.rows.insert(slot, copy),
+            None => self.rows.remove(&slot),
+        };
+        let old = old.as_ref().and_then(entry);
         if old != new {
             old.map(|old| self.by_square.remove(&old));
             self.by_square.extend(new);
         }
+    }
+
+    /// All the copies of one row.
+    pub fn of(&self, id: RowId) -> impl Iterator<Item = (Slot, &RowCopy)> {
+        let from_first = self.rows.range(Slot { id, transit: None }..);
+        from_first.take_while(move |(slot, _)| slot.id == id).map(|(slot, copy)| (*slot, copy))
     }
 
     /// The copies of a table's rows in `area`, and some near it.

@@ -6,6 +6,7 @@
 //!
 //! Rows in transit count as their source's until they are released, so a row that crosses a border does not vanish
 //! meanwhile. It can then be in two copies for a moment, and the one that has made more journeys is the newer.
+//! Updates also say which envelopes have arrived, since the newer version may be out of reach or deleted.
 
 mod copies;
 mod outbound;
@@ -16,7 +17,7 @@ pub use outbound::BorderUpdate;
 use crate::state::State;
 use copies::{Copies, RowCopy, Slot};
 use outbound::Outbound;
-use zonedb_model::log::{Change, Transit};
+use zonedb_model::log::{Change, Receipt, Transit, Txn};
 use zonedb_model::schema::Schema;
 use zonedb_model::{FastMap, Position, Rect, RowId, Seq, ShardId, TableId, rare};
 
@@ -83,7 +84,12 @@ impl Borders {
     }
 
     /// Follows the transaction that has just brought `state` to its position.
-    pub fn observe(&mut self, state: &State, changes: &[Change]) {
+    pub fn observe(&mut self, state: &State, Txn { changes, received, .. }: &Txn) {
+        let is_visible =
+            |change: &Change| matches!(change, Change::Arrive(row) if self.reach(row.id.table()).is_some());
+        if let Some(Receipt { from, seq }) = received.filter(|_| changes.iter().any(is_visible)) {
+            self.neighbours.iter_mut().for_each(|it| it.outbound.push_receipt(state.position, from, seq));
+        }
         for change in changes {
             match change {
                 Change::Depart { transit, .. } => {
@@ -130,13 +136,16 @@ impl Borders {
     }
 
     /// Makes the next update for this neighbour a snapshot. A neighbour is sent nothing before its first.
-    pub fn send_snapshot(&mut self, to: ShardId, position: Position) {
+    pub fn send_snapshot(&mut self, to: ShardId, state: &State) {
         let Some(neighbour) = self.neighbours.iter_mut().find(|it| it.id == to) else { return };
         let is_near = |(slot, copy): &(&Slot, &RowCopy)| {
             reach_of(&self.reaches, slot.id.table()).is_some_and(|mm| copy.is_in(neighbour.area.grown(mm)))
         };
         let rows = self.shown.iter().filter(is_near).map(|(slot, copy)| (*slot, copy.clone()));
-        neighbour.outbound = Outbound::from_snapshot(position, rows);
+        neighbour.outbound = Outbound::from_snapshot(state.position, rows);
+        for from in state.grid.shards_in(neighbour.area.grown(1)) {
+            neighbour.outbound.push_receipt(state.position, from, state.received(from));
+        }
     }
 
     /// The updates that have committed. With `even_if_empty`, each neighbour that has had its snapshot gets one.
@@ -149,7 +158,7 @@ impl Borders {
         let (from, game_version) = (state.id, state.books.game_version);
         let update = |neighbour: &mut Neighbour| {
             let (after, rows) = neighbour.outbound.take(committed, even_if_empty)?;
-            let reaches = self.reaches.clone();
+            let (reaches, received) = (self.reaches.clone(), neighbour.outbound.take_receipts(committed));
             Some(BorderUpdate {
                 from,
                 to: neighbour.id,
@@ -158,6 +167,7 @@ impl Borders {
                 after,
                 position: committed,
                 rows,
+                received,
             })
         };
         self.neighbours.iter_mut().filter_map(update).collect()
@@ -183,6 +193,7 @@ impl Borders {
         }
         let (position, copies) = copies.get_or_insert_default();
         *position = update.position;
+        copies.received.extend(update.received);
         for (slot, copy) in update.rows {
             if let Some(reach) = reach_of(&self.reaches, slot.id.table()) {
                 copies.set(slot, copy, reach);

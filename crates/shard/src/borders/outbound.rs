@@ -5,7 +5,7 @@ use super::copies::{RowCopy, Slot};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Position, ShardId};
+use zonedb_model::{Position, Seq, ShardId};
 
 /// A row's new value, or `None` if it is no longer within reach.
 type Edit = (Slot, Option<RowCopy>);
@@ -24,6 +24,8 @@ pub struct BorderUpdate {
     pub(super) after: Option<Position>,
     pub(super) position: Position,
     pub(super) rows: Vec<Edit>,
+    /// The envelopes by which rows have arrived, each as its source and its number.
+    pub(super) received: Vec<(ShardId, Seq)>,
 }
 
 impl BorderUpdate {
@@ -39,6 +41,8 @@ pub struct Outbound {
     stage: Stage,
     /// In order, each with the position at which it is true.
     edits: VecDeque<(Position, Edit)>,
+    /// In the same way.
+    receipts: VecDeque<(Position, (ShardId, Seq))>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -55,7 +59,19 @@ enum Stage {
 impl Outbound {
     pub fn from_snapshot(position: Position, rows: impl Iterator<Item = (Slot, RowCopy)>) -> Self {
         let edits = rows.map(|(slot, copy)| (position, (slot, Some(copy)))).collect();
-        Self { stage: Stage::Snapshot(position), edits }
+        Self { stage: Stage::Snapshot(position), edits, receipts: VecDeque::new() }
+    }
+
+    pub fn push_receipt(&mut self, position: Position, from: ShardId, seq: Seq) {
+        if self.stage != Stage::Idle {
+            self.receipts.push_back((position, (from, seq)));
+        }
+    }
+
+    /// The receipts that go with an update for `committed`.
+    pub fn take_receipts(&mut self, committed: Position) -> Vec<(ShardId, Seq)> {
+        let count = self.receipts.partition_point(|(position, _)| *position <= committed);
+        self.receipts.drain(..count).map(|(_, receipt)| receipt).collect()
     }
 
     pub fn push(&mut self, position: Position, slot: Slot, copy: Option<RowCopy>) {

@@ -1,11 +1,12 @@
 //! Finds the rows in a circle that a shard does not hold itself.
 
+use super::copies::{Copies, RowCopy};
 use super::{Borders, reach_of};
 use crate::state::State;
 use std::cmp::Reverse;
 use zonedb_model::borders::{Search, checksum};
 use zonedb_model::planted::Bug;
-use zonedb_model::{Frontier, Point, Rect, Row, TableId};
+use zonedb_model::{Frontier, Point, Rect, Row, RowId, ShardId, TableId};
 
 impl Borders {
     /// How far this table is visible across borders, in millimetres.
@@ -13,7 +14,7 @@ impl Borders {
         reach_of(&self.reaches, table)
     }
 
-    /// Returns the newest copy of each row in the circle, but for the rows that this shard holds.
+    /// Returns each row whose newest copy is in the circle, but for the rows that this shard holds.
     /// The neighbours that it reads go in `reads`, and the search goes in `searches` if it reads any.
     pub fn search(
         &self,
@@ -34,24 +35,33 @@ impl Borders {
                 sources.push((neighbour.id, copies));
             }
         }
-        let mut found = Vec::new();
-        for &(source, copies) in &sources {
-            found.extend(copies.around(table, area, reach_mm).filter(|(slot, copy)| {
-                let has_arrived = |(to, seq)| to == state.id && seq <= state.received(source);
-                copy.point().is_some_and(|point| point.distance_squared(centre) <= (radius_mm as u64).pow(2))
-                    && !slot.transit.is_some_and(has_arrived)
-                    && !state.rows.contains_key(&slot.id)
-            }));
-        }
-        found.sort_unstable_by_key(|(slot, copy)| (slot.id, Reverse(copy.hops), slot.transit));
+        let is_in_circle = |copy: &RowCopy| {
+            copy.point().is_some_and(|point| point.distance_squared(centre) <= (radius_mm as u64).pow(2))
+        };
+        let near = sources.iter().flat_map(|(_, copies)| copies.around(table, area, reach_mm));
+        let mut ids: Vec<_> = near.filter(|(_, copy)| is_in_circle(copy)).map(|(slot, _)| slot.id).collect();
+        ids.sort_unstable();
         if !Bug::SeeCrossingRowTwice.is_planted() {
-            found.dedup_by_key(|(slot, _)| slot.id);
+            ids.dedup();
         }
-        let rows: Vec<_> =
-            found.into_iter().map(|(slot, copy)| Row { id: slot.id, cells: copy.cells.clone() }).collect();
+        let found = ids.into_iter().filter_map(|id| Some((id, newest(state, &sources, id)?)));
+        let found = found.filter(|(_, copy)| is_in_circle(copy));
+        let rows: Vec<_> = found.map(|(id, copy)| Row { id, cells: copy.cells.clone() }).collect();
         if sources.len() > 1 {
             searches.push(Search { table, centre, radius_mm, reach_mm, found: checksum(&rows) });
         }
         rows
     }
+}
+
+/// A row's newest copy, unless it is known to be out of date: the row is here, or has arrived since it was copied in transit.
+fn newest<'a>(state: &State, sources: &[(ShardId, &'a Copies)], id: RowId) -> Option<&'a RowCopy> {
+    let all = sources.iter().flat_map(|&(source, copies)| copies.of(id).map(move |copy| (source, copy)));
+    let (source, (slot, copy)) = all.min_by_key(|(_, (slot, copy))| (Reverse(copy.hops), slot.transit))?;
+    let has_arrived = |(to, seq)| {
+        let read = sources.iter().find(|it| it.0 == to && !Bug::SeeRowInTransitAfterArrival.is_planted());
+        let received = read.and_then(|(_, copies)| copies.received.get(&source).copied());
+        Some(seq) <= if to == state.id { Some(state.received(source)) } else { received }
+    };
+    (!state.rows.contains_key(&id) && !slot.transit.is_some_and(has_arrived)).then_some(copy)
 }

@@ -136,3 +136,31 @@ fn misuse_names_the_line_and_the_remedy() {
     let error = zonedb_script::compile(&zonedb_script::Sources::single(unplaced), None).unwrap_err();
     assert!(error.contains("index.ts:1: only a table with a t.position()"), "{error}");
 }
+
+#[test]
+fn a_search_does_not_find_an_older_version_of_a_row_whose_newer_one_is_out_of_its_circle() {
+    for (name, args) in [("move", vec![point(1290, 500)]), ("move", vec![point(1900, 500)]), ("quit", vec![])]
+    {
+        let (mut world, [watcher, walker]) = world([900, 990]);
+        run(&mut world, A, walker, "move", &[point(1010, 500)]);
+        world.commit(A);
+        world.carry(A, B);
+        run(&mut world, B, walker, name, &args);
+        exchange(&mut world);
+        assert_eq!(look(&mut world, A, watcher), [900, 1010], "the arrival has not committed");
+        world.commit(B);
+        exchange(&mut world);
+        assert_eq!(look(&mut world, A, watcher), [900], "{name} {args:?}");
+        world.zone(B).writer.send_border_snapshot(A);
+        exchange(&mut world);
+        assert_eq!(look(&mut world, A, watcher), [900], "{name} {args:?}");
+    }
+}
+
+#[test]
+fn a_search_does_not_find_a_stale_copy_of_a_row_that_has_come_and_gone_again() {
+    let (mut world, [watcher, walker]) = world([900, 1010]);
+    world.call(walker, "move", &[point(990, 500)]).unwrap();
+    run(&mut world, A, walker, "move", &[point(1290, 500)]);
+    assert_eq!(look(&mut world, A, watcher), [900]);
+}

@@ -3,6 +3,7 @@
 mod borders;
 mod call_records;
 mod calls;
+mod completing;
 mod exchanges;
 mod game;
 mod hostile;

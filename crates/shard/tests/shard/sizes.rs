@@ -80,7 +80,8 @@ fn no_transaction_grows_with_what_gifts_have_made_a_row_own() {
 }
 
 #[test]
-fn a_new_writer_finishes_a_large_deletion_before_any_call_runs_or_any_gift_arrives() {
+fn a_new_writer_finishes_a_large_deletion_before_its_key_is_used_again_and_spares_a_gift_that_came_meanwhile()
+{
     let (mut world, key, giver) = with_a_large_owner();
     let gift = world.new_call(giver, "make", &[owner(key)]);
     let [quit, join] = [world.new_call(key, "quit", &[]), world.new_call(key, "join", &[middle(A)])];
@@ -95,7 +96,7 @@ fn a_new_writer_finishes_a_large_deletion_before_any_call_runs_or_any_gift_arriv
     world.carry(B, A);
     assert_eq!(world.ask(A, Ask::Call(join.clone())), Err(Decline::Early));
     world.commit(A);
-    assert_eq!(items_in(&world, A), left);
+    assert_eq!(items_in(&world, A), left + 1);
     world.settle();
     world.send(&join);
     assert_eq!(items_in(&world, A), 1, "only the late gift is left");

@@ -261,3 +261,103 @@ fn a_start_hook_runs_and_its_event_crosses_a_border_although_the_first_table_is_
         SHARDS.len()
     );
 }
+
+/// Each run adds its `elapsed`, and a million if the row has run in that second before.
+const SLOW_HERD: &str = "export const herd = onZoneStart((ctx) => {
+      if (ctx.zone.column === 0) for (let n = 0; n < 300; n++) ctx.insert(sheep, { at: ctx.zone.centre });
+    });
+    export const sheep = table({ id: t.key(), at: t.position(), count: t.int().default(0), second: t.int().default(0) });
+    export const graze = everyRow(sheep, 1000, (ctx, row, elapsed) => {
+      const second = Math.floor(ctx.now / 1000);
+      ctx.update(sheep, row.id, { second, count: row.count + elapsed + (second === row.second ? 1e6 : 0) });
+    });";
+
+#[test]
+fn a_pass_that_ends_in_a_later_period_runs_no_row_twice_in_it_and_loses_no_time() {
+    let mut world = world(SLOW_HERD);
+    world.settle();
+    pass(&mut world, 1000);
+    // A writer makes 128 runs at a time, so these passes take over a period, and one is stalled as well.
+    for millis in [1000, 2300, 0, 0, 0, 0, 700, 500, 500, 500, 500, 500, 500, 500] {
+        world.wall = world.wall + Duration::from_millis(millis);
+        world.tick(A);
+    }
+    world.settle();
+    pass(&mut world, 1000);
+    assert_eq!(counts(&world, A), [10_000; 300]);
+}
+
+#[test]
+fn a_new_writer_runs_no_row_again_that_a_late_pass_has_run_in_this_period() {
+    for slices in 1..5 {
+        let mut world = world(SLOW_HERD);
+        world.tick(A);
+        world.wall = world.wall + Duration::from_millis(2300);
+        (0..slices).for_each(|_| world.tick(A));
+        world.commit(A);
+        (0..2).for_each(|_| world.fail_over(A));
+        world.settle();
+        assert!(counts(&world, A).iter().all(|count| *count < 1_000_000), "after {slices} slices");
+    }
+}
+
+const DAY_MICROS: u64 = 86_400_000_000;
+
+#[test]
+fn no_period_runs_again_whichever_way_the_clock_jumps() {
+    let mut world = world("export const pay = everyRow(thing, 86400000, (ctx, { id }) => add(ctx, id, 1));");
+    world.settle();
+    world.join(A, A);
+    let today = world.wall.0 + 100 * DAY_MICROS;
+    let history = (0..100).step_by(2).map(|day| day - 100);
+    let mut paid = Vec::new();
+    for (index, day) in history.skip(1).chain([0, 7, 0, 7, 0, 30, 0, 1, 2, -2, 3, 7, 8, 30, 31]).enumerate() {
+        world.wall.0 = today.saturating_add_signed(day * DAY_MICROS as i64);
+        if index % 3 == 0 {
+            (0..2).for_each(|_| world.fail_over(A));
+        }
+        world.settle();
+        if !paid.contains(&day) {
+            paid.push(day);
+        }
+        assert_eq!(counts(&world, A), [paid.len() as i64], "on day {day}");
+    }
+}
+
+const PULSE: &str = "export const beat = handler({}, (ctx) => add(ctx, ctx.key, 1));
+    export const begin = call(thing, { ms: t.u32() }, (ctx, { ms }) => ctx.setInterval(thing, ctx.key, beat, ms));";
+
+#[test]
+fn a_repeating_timer_goes_on_after_a_clock_that_was_ahead_has_been_corrected() {
+    for then in ["nothing", "failover", "move"] {
+        let mut world = world(PULSE);
+        let key = world.join(A, A);
+        world.call(key, "begin", &[Value::Int(1000)]).unwrap();
+        pass(&mut world, DAY_MICROS / 1000);
+        if then == "move" {
+            let call = world.new_call(key, "move", &[middle(B)]);
+            world.ask(A, Ask::Call(call)).unwrap();
+        }
+        world.wall.0 -= DAY_MICROS;
+        if then == "failover" {
+            world.fail_over(A);
+        }
+        world.settle();
+        world.wait(10);
+        assert_eq!(int(&world.find(player(key)).unwrap().1, COUNT), 10, "after {then}");
+    }
+}
+
+#[test]
+fn a_clock_that_is_behind_for_a_moment_makes_no_repeating_timer_fire() {
+    let mut world = world(PULSE);
+    let key = world.join(A, A);
+    world.call(key, "begin", &[Value::Int(60_000)]).unwrap();
+    world.wall.0 -= DAY_MICROS;
+    world.wait(2);
+    world.wall.0 += DAY_MICROS;
+    world.wait(57);
+    assert_eq!(counts(&world, A), [0]);
+    world.wait(1);
+    assert_eq!(counts(&world, A), [1]);
+}

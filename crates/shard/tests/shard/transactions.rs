@@ -133,3 +133,29 @@ fn a_part_of_a_load_that_was_rejected_is_judged_afresh_when_it_is_sent_again() {
     assert_eq!([PLAYER, ITEM, ITEM].map(&mut is_committed), [false, true, true]);
     assert_eq!(world.rows().len(), 1);
 }
+
+#[test]
+fn a_shard_that_has_minted_its_last_key_rejects_inserts_and_runs_on() {
+    let (mut world, shard) = (World::default(), SHARDS[0]);
+    let key = world.join(shard, shard);
+    world.zone(shard).writer.step_down();
+    let zone = world.zone(shard);
+    [&mut zone.writer, &mut zone.follower].into_iter().for_each(|it| it.skip_keys((1 << 38) - 2));
+    world.fail_over(shard);
+    let mut make = || world.call(key, "make", &[middle(shard)]);
+    let results = [make(), make(), make()];
+    assert!(results[0].is_ok() && results[1] == results[2], "{results:?}");
+    assert!(results[2].as_ref().unwrap_err().contains("has no keys left"));
+    world.call(key, "mark", &[]).unwrap();
+}
+
+#[test]
+fn a_zone_cannot_cancel_a_timer_of_a_shared_table() {
+    let source = r#"import { call, handler, shared, t, table } from "zonedb";
+        export const player = table({ id: t.key() });
+        export const sale = shared({ id: t.key() });
+        export const end = handler({}, () => {});
+        export const stop = call(player, {}, (ctx) => ctx.cancelTimer(sale, ctx.key, end));"#;
+    let error = World::running(source).call(1, "stop", &[]).unwrap_err();
+    assert!(error.contains("is a shared table"), "{error}");
+}

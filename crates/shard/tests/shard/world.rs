@@ -113,9 +113,13 @@ impl World {
 
     /// A world whose game is this TypeScript. Its clock starts at a whole hour.
     pub fn running(source: &str) -> Self {
+        Self::running_within(Limits::default(), source)
+    }
+
+    pub fn running_within(limits: Limits, source: &str) -> Self {
         let game = zonedb_script::compile(&zonedb_script::Sources::single(source), None).unwrap();
         let (logic, wall) = (zonedb_script::load(&game).unwrap(), Timestamp(500_000 * 3_600_000_000));
-        Self { schema: game.schema, logic, wall, ..Self::default() }
+        Self { schema: game.schema, logic, wall, ..Self::new(limits) }
     }
 
     /// From now on, every writer that is given an input has this game.

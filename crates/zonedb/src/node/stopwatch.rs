@@ -43,6 +43,10 @@ impl Logic for Stopwatch {
         self.last_run_time
     }
 
+    fn accepts(&self, handler: &str, args: &Cells) -> bool {
+        self.logic.accepts(handler, args)
+    }
+
     fn handler_name(&self, name: &str, args: &Cells) -> HandlerName {
         self.logic.handler_name(name, args)
     }

@@ -1,0 +1,68 @@
+//! The periods in which a tick has taken effect in a zone, so that it runs in none of them again, however the clock jumps.
+
+use serde::{Deserialize, Serialize};
+use zonedb_model::Timestamp;
+use zonedb_model::ticks::Interval;
+
+/// A tick that seldom takes effect makes a span each time. Beyond this many, two are joined with the time between them.
+const SPANS_MAX: usize = 64;
+
+/// Spans of time that include every such period. Each includes its start and not its end.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Past {
+    /// In ascending order. No two touch.
+    spans: Vec<(Timestamp, Timestamp)>,
+}
+
+impl Past {
+    /// Whether a recorded period begins within this one, or may. The game may have changed the interval since.
+    pub fn has(&self, period: Timestamp, interval: Interval) -> bool {
+        self.spans.iter().any(|&(start, end)| start < period + interval.duration() && period < end)
+    }
+
+    /// Records a period.
+    pub fn add(&mut self, period: Timestamp, interval: Interval) {
+        // The span ends just after the period's start, so that it bars no later period of a shorter interval.
+        let (mut start, mut end) = (period, Timestamp(period.0.saturating_add(1)));
+        self.spans.retain(|&(from, to)| {
+            let is_apart = to + interval.duration() <= start || end + interval.duration() <= from;
+            if !is_apart {
+                (start, end) = (start.min(from), end.max(to));
+            }
+            is_apart
+        });
+        self.spans.insert(self.spans.partition_point(|span| span.0 < start), (start, end));
+        if self.spans.len() > SPANS_MAX {
+            self.close_a_gap(period);
+        }
+    }
+
+    /// Closes the gap that the clock is least likely to come to: one that is behind `now` if there is any, and the
+    /// shortest for its distance from `now`. So the gap that a clock has just jumped over stays open.
+    fn close_a_gap(&mut self, now: Timestamp) {
+        let worth = |index: &usize| {
+            let (from, to) = (self.spans[*index].1, self.spans[*index + 1].0);
+            let distance = (now - from).max(to - now).as_micros().max(1);
+            (to > now, ((to - from).as_micros() << 32) / distance)
+        };
+        let index = (0..self.spans.len() - 1).min_by_key(worth).expect("there are many spans");
+        self.spans[index].1 = self.spans.remove(index + 1).1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_past_has_every_period_and_leaves_open_the_time_that_a_clock_has_jumped_over() {
+        let (interval, second) = (Interval(1000), |count: u64| Timestamp(count * 1_000_000));
+        let seldom = (0..500).map(|day| day * 86_400);
+        let (now, jump) = (499 * 86_400, 3600);
+        let periods: Vec<_> = seldom.chain((0..100).map(|run| now + jump + 3 * run)).map(second).collect();
+        let mut past = Past::default();
+        periods.iter().for_each(|period| past.add(*period, interval));
+        assert!(past.spans.len() <= SPANS_MAX && periods.iter().all(|period| past.has(*period, interval)));
+        assert!((now + 1..now + jump).all(|count| !past.has(second(count), interval)));
+    }
+}
