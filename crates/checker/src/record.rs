@@ -56,6 +56,8 @@ pub struct Setting {
     /// For a run that is checked in parts: the shards whose logs this part audits. Each shard must be
     /// audited by exactly one part. `None` is all that are here.
     pub audited: Option<Vec<ShardId>>,
+    /// For C4, in a run whose owners are too large for one transaction: an owner of more rows than this goes alone.
+    pub carried_rows: Option<usize>,
 }
 
 impl Setting {
@@ -83,6 +85,7 @@ impl Setting {
             patience: None,
             memory_peak_and_limit_bytes: None,
             audited: None,
+            carried_rows: None,
         }
     }
 

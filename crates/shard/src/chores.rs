@@ -118,6 +118,7 @@ impl Transaction<'_> {
             self.prune_sessions();
             self.prune_archives();
             self.prune_exchanges();
+            self.prune_turns();
             self.writer.move_budgets.prune(self.wall);
         }
     }

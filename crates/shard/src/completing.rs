@@ -4,8 +4,8 @@
 //! never the state that others have brought the zone into.
 //!
 //! - The limits on what a row owns and on the size of a transaction do not apply to it.
-//! - Where another run would fail for a full queue, it is *blocked*. It then takes no effect, and is made again later.
-//!   A hook cannot wait, since its lease has changed already, and goes past the queue's limit.
+//! - Where another run would fail for a full queue or for the rate of large moves, it is *blocked*. It then takes no effect, and is made again later.
+//!   A hook cannot wait, since its lease has changed already, and goes past those limits.
 
 use crate::draft::Scene;
 use zonedb_model::logic::Entry;

@@ -109,12 +109,13 @@ impl Transaction<'_> {
         Cause::Message { letter: letter.clone(), fate }
     }
 
-    /// Once too many are waiting, a message that can be sent back does not wait.
     fn awaits_withheld_row(&self, letter: &Letter) -> bool {
-        let has_room = || self.state.books.parked.bytes() < self.writer.limits.runaway_bytes();
-        self.state.is_withheld(letter.addressee())
-            && letter.leg.runs_logic()
-            && (letter.is_returning() || has_room())
+        self.state.is_withheld(letter.addressee()) && letter.leg.runs_logic() && self.may_hold(letter)
+    }
+
+    /// Once too many are waiting, a message that can be sent back does not wait.
+    fn may_hold(&self, letter: &Letter) -> bool {
+        letter.is_returning() || self.state.books.parked.bytes() < self.writer.limits.runaway_bytes()
     }
 
     /// Runs a message's handler, or the handler's `.returned()` if the message has come back.
@@ -129,8 +130,10 @@ impl Transaction<'_> {
         if !(self.state.rows.contains_key(&scene.row) || letter.is_returning() && scene.row.is_zone()) {
             return self.send_back(letter, format!("there is no row with the key {}", scene.row.key()));
         }
+        // An ordered message counts as taken by now.
+        let may_wait = !matches!(letter.leg, Leg::Ordered { .. }) && self.may_hold(letter);
         match self.run(context, entry, &letter.args, scene) {
-            _ if self.is_blocked && letter.is_returning() => return self.hold(letter),
+            _ if self.is_blocked && may_wait => return self.hold(letter),
             Ok((_, plan)) => self.carry_out(plan, context.schema),
             Err(reason) => return self.send_back(letter, reason),
         }

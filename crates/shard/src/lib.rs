@@ -45,6 +45,7 @@ mod state;
 mod tail;
 mod tick_health;
 mod tick_past;
+mod tick_turns;
 mod ticks;
 mod timers;
 mod transaction;

@@ -143,7 +143,7 @@ impl Transaction<'_> {
         self.state.route(owner)
     }
 
-    fn destination(&self, effects: &Effects, id: RowId, cells: &Cells) -> ShardId {
+    pub fn destination(&self, effects: &Effects, id: RowId, cells: &Cells) -> ShardId {
         let grid = self.state.grid;
         match cells.place() {
             Place::At(point) => grid.shard_at(point).expect("the draft checked the point"),
@@ -232,7 +232,9 @@ impl Transaction<'_> {
         let (id, cells) = (row.id, row.cells.clone());
         let old = self.put_row(id, None);
         self.txn.changes.push(Change::Depart { transit: Transit { row, to, seq: self.next_seq(to) }, old });
-        (cells, self.hand_over(id, to, schema))
+        let mut papers = self.hand_over(id, to, schema);
+        self.add_turns(id, &mut papers.extras.order, schema);
+        (cells, papers)
     }
 
     /// Takes a key's papers out of the books for the next envelope to `to`, and leaves a pointer.

@@ -14,6 +14,7 @@ use crate::limits::UNACKNOWLEDGED_ORDERED_MESSAGES;
 use crate::mail::Errand;
 use crate::shard::Context;
 use crate::state::{Books, Note, State, Undo};
+use crate::tick_turns::Turn;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -36,6 +37,8 @@ pub enum Slot {
     From(RowId),
     /// For the `Entry::Early` that waits for this message.
     After(LetterId),
+    /// For `Entry::Turns`.
+    Turns,
 }
 
 /// One fact about a row's ordered messages.
@@ -50,6 +53,8 @@ pub enum Entry {
     },
     /// The log shows it as a message that the shard has sent to itself. It does not travel with its row.
     Early(Arc<Letter>),
+    /// This one orders ticks and not messages: see `tick_turns`.
+    Turns(Vec<Turn>),
 }
 
 impl Books {
@@ -76,7 +81,7 @@ impl Books {
 }
 
 impl State {
-    fn order(&self, row: RowId, slot: Slot) -> Option<&Entry> {
+    pub(crate) fn order(&self, row: RowId, slot: Slot) -> Option<&Entry> {
         self.books.orders.get(&row)?.get(&slot)
     }
 

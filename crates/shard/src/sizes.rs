@@ -6,7 +6,7 @@
 //! 2. A transaction may take `Limits::transaction_bytes`, beside one row that it deletes or moves with all that
 //!    this row owns. So the rule never leaves a row that cannot be deleted or moved, even one that is over the first.
 //!    That row is bounded too: beyond `Limits::carried_bytes` its rows follow it in later transactions.
-//! 3. One caller's large moves out of a shard are limited to a rate.
+//! 3. One caller's large moves out of a shard are limited to a rate. Those that no call makes count as the moving row's.
 //!
 //! The first two do not refuse a completing step (see `completing`).
 
@@ -89,6 +89,18 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// The rows that these effects move out of the shard and that count as large, with about what each adds to the log.
+    pub fn large_moves(&self, effects: &Effects) -> Vec<(Key, usize)> {
+        let written = effects.writes.iter().filter_map(|(&id, cells)| Some((id, cells.as_ref()?)));
+        let leaving = written.filter(|(id, cells)| self.destination(effects, *id, cells) != self.state.id);
+        let sized = leaving.map(|(id, cells)| {
+            let owned = self.writer.indexes.bytes_owned_by(self.state, id);
+            // A move logs each row three times.
+            (id.key(), 3 * (length(cells) + owned) + timer_bytes(self.state.timers_of(id)))
+        });
+        sized.filter(|(_, bytes)| *bytes >= LARGE_MOVE_BYTES).collect()
+    }
+
     /// Fails if a plan would add too much to the log. Otherwise it returns how many bytes its departures add.
     pub fn measure(
         &self,
@@ -144,7 +156,7 @@ impl Transaction<'_> {
     }
 }
 
-/// How much each caller's large moves out of this shard have lately added to the log. Without it, a player who owns
+/// How much each caller's or row's large moves out of this shard have lately added to the log. Without it, a player who owns
 /// megabytes could fill the log by stepping to and fro over a border.
 #[derive(Default)]
 pub struct MoveBudgets {
@@ -163,6 +175,11 @@ impl MoveBudgets {
             self.spent.insert(caller, (owed + bytes, wall));
         }
         owed < MOVE_BURST_BYTES
+    }
+
+    /// Whether `spend` would refuse a large move.
+    pub fn is_used_up(&self, key: Key, wall: Timestamp) -> bool {
+        self.spent.get(&key).is_some_and(|spent| still_owed(*spent, wall) >= MOVE_BURST_BYTES)
     }
 
     /// Drops the callers who owe nothing.

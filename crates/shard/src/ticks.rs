@@ -249,7 +249,9 @@ impl Tick {
             if let Some(row) = self.next_row(state, context.wall).filter(is_here) {
                 // The clock may have been set back since the pass began, and no run comes before its period.
                 let wall = self.period.map_or(context.wall, |period| period.max(context.wall));
-                Transaction::new(state, writer, wall).run_tick(context, self, row);
+                if !state.had_turn_elsewhere(row, &self.name, self.interval.period_at(wall)) {
+                    Transaction::new(state, writer, wall).run_tick(context, self, row);
+                }
             }
         }
         CHORES_PER_TICK
@@ -350,6 +352,14 @@ impl Books {
                 Undo::FirstTickRun
             }
         }
+    }
+
+    /// The last period in which a run of this tick for this row may have taken effect here.
+    pub(crate) fn last_turn(&self, name: &str, interval: Interval, row: RowId) -> Option<Timestamp> {
+        let index = self.ticks.iter().position(|last| last.name == name)?;
+        let (last, past) = (&self.ticks[index], self.tick_pasts.get(&index));
+        let has_had_turn = row <= last.row || past.is_some_and(|past| past.has(last.period, interval));
+        Some(Timestamp(last.period.0.saturating_sub(if has_had_turn { 0 } else { interval.0 * 1000 })))
     }
 
     pub(crate) fn end_tick_period(&mut self, index: usize, interval: Interval) -> Result<Undo, Malformed> {

@@ -128,7 +128,20 @@ impl<'a> Transaction<'a> {
         }
         draft.neighbours_read.iter().for_each(|(shard, position)| self.reads.set(shard, position));
         self.searches.append(&mut draft.searches);
+        // A call's moves are charged to its caller. A hook cannot wait.
+        let moves = if let Entry::Call(_) = entry { Vec::new() } else { self.large_moves(&effects) };
+        if moves.iter().any(|(key, _)| self.writer.move_budgets.is_used_up(*key, self.wall))
+            && !matches!(entry, Entry::Connect | Entry::Disconnect)
+        {
+            self.is_blocked = true;
+            return Err("it moves a row that owns much and has lately left this zone too often".into());
+        }
         let plan = self.plan(effects, scene.origin, scene.is_completing(entry));
+        if plan.is_ok() && !self.is_blocked {
+            moves
+                .into_iter()
+                .for_each(|(key, bytes)| _ = self.writer.move_budgets.spend(key, bytes, self.wall));
+        }
         Ok((value, plan.map_err(|details| self.rejection_for(entry, details))?))
     }
 

@@ -3,6 +3,7 @@
 //! It stands outside the faults: what a node sends it arrives at once. So whatever any replica has ever
 //! called committed is on record, and is compared with what every other has.
 
+use crate::hoarding::HoardTally;
 use crate::network::node_id;
 use crate::scenario::Scenario;
 use crate::sharing::PriceTally;
@@ -29,6 +30,7 @@ pub struct Auditor {
     /// The rows with minted keys that have been created, oldest first. Bots use them to predict the next keys.
     pub minted: Vec<RowId>,
     pub ticks: TickTally,
+    pub hoards: HoardTally,
     pub prices: PriceTally,
     shared_shard: ShardId,
 }
@@ -52,6 +54,7 @@ impl Auditor {
             under_way: 0,
             minted: Vec::new(),
             ticks: TickTally::default(),
+            hoards: HoardTally::default(),
             prices: PriceTally::default(),
             shared_shard: scenario.grid.shared_shard(),
         }
@@ -97,6 +100,7 @@ impl Auditor {
         }
         for (txn, story) in batch.txns().flatten().zip(batch.stories().flatten()) {
             self.ticks.record(shard, &story);
+            self.hoards.record(&story);
             self.prices.record(shard, self.shared_shard, &txn, &story);
             self.under_way +=
                 story.sent.len() as i64 - i64::from(matches!(story.cause, Cause::Message { .. }));

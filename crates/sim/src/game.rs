@@ -20,6 +20,8 @@ pub enum Edition {
     Evolving(u8),
     /// The extended game with `ticking.ts`: ticks, repeating timers, a start hook and seeing over borders.
     Ticking,
+    /// The extended game with `hoarding.ts`: rows that own too much to take along, and ask while they move.
+    Hoarding,
     /// The extended game with `guarded.ts`: roles, an `onAdmit` hook, kicks and bans.
     Guarded,
     /// The extended game with `sharing.ts`: a shared table.
@@ -48,6 +50,11 @@ impl Edition {
             LazyLock::new(|| sources(&(extended() + include_str!("sharing.ts"))).map(compile));
         if self == Self::Sharing {
             return &SHARING[usize::from(version.is_multiple_of(2))];
+        }
+        static HOARDING: LazyLock<[Arc<Game>; 2]> =
+            LazyLock::new(|| sources(&(extended() + include_str!("hoarding.ts"))).map(compile));
+        if self == Self::Hoarding {
+            return &HOARDING[usize::from(version.is_multiple_of(2))];
         }
         if self == Self::Ticking {
             return &TICKING[usize::from(version.is_multiple_of(2))];

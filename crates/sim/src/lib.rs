@@ -32,6 +32,7 @@ mod edges;
 mod faults;
 mod game;
 mod gateways;
+mod hoarding;
 mod network;
 mod nodes;
 mod operator;

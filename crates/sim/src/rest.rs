@@ -148,6 +148,7 @@ impl Sim {
             return Err("the operator has not been answered".into());
         }
         self.ticks_have_finished()?;
+        self.hoards_are_whole()?;
         if matches!(self.phase, Phase::Healed { since } if !self.backup_has_passed(since)) {
             return Err("the backup has no moment since the faults ended".into());
         }

@@ -32,6 +32,8 @@ pub enum Focus {
     Moves,
     /// The game has ticks, repeating timers and a start hook, and sees over borders.
     Ticks,
+    /// Rows own more than the limits allow, and move or are deleted in steps while replies are on their way to them.
+    Owners,
     /// The world is backed up under faults. It is then restored, and runs on under new ones. No seed draws this.
     Backup,
     /// Some sessions have a role, with which they kick and ban players.
@@ -120,6 +122,7 @@ impl Scenario {
             Some(Focus::Publishes) => Edition::Evolving(dice.roll(0..SEQUENCES)),
             Some(Focus::Growth) => Edition::Evolving(GROWING),
             Some(Focus::Ticks) => Edition::Ticking,
+            Some(Focus::Owners) => Edition::Hoarding,
             Some(Focus::Kicks) => Edition::Guarded,
             Some(Focus::Shared | Focus::SharedOutage) => Edition::Sharing,
             Some(Focus::PowerCuts) => Edition::Driftmere,
@@ -228,6 +231,10 @@ impl Scenario {
                     ambushes_commits: true,
                     ..churning
                 };
+            }
+            Focus::Owners => {
+                let (limits, rows) = (&mut self.limits.shard, crate::hoarding::CARRIED_ROWS);
+                (limits.owned_bytes, limits.carried_bytes) = ((rows - 4) * 512, rows * 512);
             }
             Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),
             Focus::Kicks => self.deeds.push((Deed::Expel, 1)),

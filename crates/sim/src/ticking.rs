@@ -4,7 +4,7 @@ use crate::game::Edition;
 use crate::sim::Sim;
 use std::collections::BTreeMap;
 use zonedb_model::log::{Cause, Story};
-use zonedb_model::{Frontier, ShardId};
+use zonedb_model::{Frontier, RowId, ShardId, Timestamp};
 
 /// How many runs of each function change something, for each zone that the world has.
 const RUNS_A_ZONE: [(&str, usize); 5] =
@@ -16,10 +16,20 @@ pub struct TickTally {
     runs: BTreeMap<String, usize>,
     /// The neighbours that each zone read when the number of towers that it sees last changed.
     in_sight: BTreeMap<ShardId, Frontier>,
+    /// The zone that has run each tick for each row in each period.
+    turns: BTreeMap<(String, RowId, Timestamp), ShardId>,
+    run_twice: Option<String>,
 }
 
 impl TickTally {
     pub fn record(&mut self, shard: ShardId, story: &Story) {
+        if let Cause::Tick(run) = &story.cause
+            && let Some(other) =
+                self.turns.insert((run.name.clone(), run.row, run.interval.period_at(story.time)), shard)
+            && other != shard
+        {
+            self.run_twice = Some(format!("zones {other} and {shard} both made {run:?} (T1)"));
+        }
         let name = match &story.cause {
             Cause::Tick(run) => &run.name,
             Cause::ZoneStart { name } | Cause::Timer { handler: name, .. } => name,
@@ -39,10 +49,10 @@ impl Sim {
             return Ok(());
         }
         let (grid, tally) = (self.scenario.grid, &self.auditor.ticks);
+        tally.run_twice.clone().filter(|_| !self.scenario.has_wrong_clocks()).map_or(Ok(()), Err)?;
         for (name, each) in RUNS_A_ZONE {
             let (runs, wanted) = (tally.runs.get(name).copied().unwrap_or(0), each * grid.zone_count());
-            // A timer that was set by a clock that was hours ahead is not due for hours.
-            if runs < wanted && !(name == "howl" && self.scenario.has_wrong_clocks()) {
+            if runs < wanted {
                 return Err(format!("`{name}` has stopped after {runs} of its {wanted} runs (T1, T2)"));
             }
         }

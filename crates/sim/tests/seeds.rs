@@ -89,6 +89,18 @@ fn ticks_and_searches_over_borders_pass() {
 }
 
 #[test]
+fn owners_that_move_and_are_deleted_in_steps_pass() {
+    let summary = all_pass_with(Some(Focus::Owners), &Vec::from_iter(1..=40));
+    for path in [
+        "shard: a large owner's rows move after it",
+        "shard: a large owner's rows are deleted after it",
+        "shard: message held in its row's shard",
+    ] {
+        assert!(summary.rare[path].0 > 0, "{summary}");
+    }
+}
+
+#[test]
 fn shared_tables_pass() {
     let summary = all_pass_with(Some(Focus::Shared), &Vec::from_iter(1..=100));
     for path in [
@@ -372,6 +384,31 @@ fn it_finds_a_tick_that_an_exception_ends() {
 #[test]
 fn it_finds_a_tick_that_runs_twice_in_a_period() {
     is_found_with(Some(Focus::Ticks), Bug::RepeatTickAfterFailover, &["ran twice in one period"]);
+}
+
+#[test]
+fn it_finds_a_late_pass_whose_rows_run_again_in_the_same_period() {
+    is_found_with(Some(Focus::Ticks), Bug::TickAgainAfterLatePass, &["ran twice in one period"]);
+}
+
+#[test]
+fn it_finds_a_period_that_runs_again_after_the_clock_has_jumped() {
+    is_found_with(Some(Focus::Ticks), Bug::ForgetEarlierPeriods, &["ran twice in one period"]);
+}
+
+#[test]
+fn it_finds_a_search_that_sees_a_row_in_transit_after_its_arrival() {
+    is_found_with(Some(Focus::Ticks), Bug::SeeRowInTransitAfterArrival, &["did not find just these rows"]);
+}
+
+#[test]
+fn it_finds_a_limit_that_fails_a_reply() {
+    is_found_with(Some(Focus::Owners), Bug::LimitCompletingSteps, &["a row may own at most"]);
+}
+
+#[test]
+fn it_finds_a_reply_that_overtakes_its_owners_rows() {
+    is_found_with(Some(Focus::Owners), Bug::ShowOwnerBeforeItsRows, &["it has not all its coins"]);
 }
 
 #[test]

@@ -121,8 +121,10 @@ pub fn c4_whole(transaction: &Transaction, verdict: &mut Verdict) {
         let (Change::Delete(row) | Change::Depart { transit: Transit { row, .. }, .. }) = change else {
             continue;
         };
-        let mut possessions = transaction.timeline.owned_by(row.id);
-        if let Some(left) = possessions.find(|version| version.is_resident_at(transaction.position)) {
+        let possessions = transaction.timeline.owned_by(row.id);
+        let mut left = possessions.filter(|version| version.is_resident_at(transaction.position));
+        let (first, carried) = (left.next(), transaction.history.setting.carried_rows);
+        if let Some(left) = first.filter(|_| carried.is_none_or(|most| left.count() < most)) {
             verdict.add(transaction.breaks(Promise::C4, "its owner went without it").row(left.id));
         }
     }

@@ -314,3 +314,32 @@ fn the_ordered_messages_that_wait_for_a_row_do_not_add_their_size_to_its_move() 
     world.settle();
     assert_eq!(count(&world, listener), 100);
 }
+
+#[test]
+fn a_row_that_owns_megabytes_cannot_fill_the_log_whatever_moves_it_to_and_fro() {
+    let cross = "const { at } = ctx.get(player, ctx.key); add(ctx, 1); ctx.update(player, ctx.key, { at: { x: 2 - at.x, y: at.y } });";
+    for (again, more) in [
+        ("ctx.setTimer(player, ctx.key, ring, 1000);", ""),
+        ("ctx.send(player, ctx.key, ring);", ""),
+        (
+            "",
+            "export const walk = everyRow(player, 1000, (ctx, { count }) => { if (count > 0) complete(ctx); });",
+        ),
+    ] {
+        let book = "export const book = table({ id: t.key(), at: t.owner(player), text: t.string() });
+            export const write = call(player, {}, (ctx) => {
+              for (let n = 0; n < 20; n++) ctx.insert(book, { at: { owner: ctx.key }, text: 'x'.repeat(60000) });
+            });";
+        let mut world = world(Limits::default(), &format!("{cross}{again}"), &format!("{book}{more}"));
+        let key = world.join(A, A);
+        (0..10).for_each(|_| _ = world.call(key, "write", &[]).unwrap());
+        world.call(key, "arm", &[]).unwrap();
+        // Each step is 36 MB of log, and each zone allows 64 MiB and then 1 MiB a second.
+        world.wait(20);
+        let steps = count(&world, key);
+        assert!((4..=6).contains(&steps), "{steps} steps by {again}{more}");
+        world.wall = world.wall + Duration::from_secs(40);
+        world.wait(2);
+        assert!(count(&world, key) > steps, "it has stopped for good");
+    }
+}

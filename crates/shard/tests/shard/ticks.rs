@@ -361,3 +361,30 @@ fn a_clock_that_is_behind_for_a_moment_makes_no_repeating_timer_fire() {
     world.wait(1);
     assert_eq!(counts(&world, A), [1]);
 }
+
+#[test]
+fn a_row_that_crosses_a_border_is_not_run_again_by_a_zone_that_is_out_of_step() {
+    let mut world = world("export const beat = everyRow(thing, 1000, (ctx, { id }) => add(ctx, id, 1));");
+    world.settle();
+    let key = world.join(A, A);
+    for _ in 0..3 {
+        world.wall = world.wall + Duration::from_secs(1);
+        world.tick(A);
+    }
+    let call = world.new_call(key, "move", &[middle(B)]);
+    world.ask(A, Ask::Call(call)).unwrap();
+    // The other zone's clock is two periods behind.
+    world.wall.0 -= 2_000_000;
+    world.carry(A, B);
+    world.commit(B);
+    (0..2).for_each(|_| world.fail_over(B));
+    world.settle();
+    world.wait(2);
+    assert_eq!(counts(&world, B), [3]);
+    world.wait(40);
+    assert_eq!(counts(&world, B), [43]);
+    assert!(
+        format!("{:?}", world.zone(B).writer.image()).contains("orders: {}"),
+        "the row's turns are kept for ever"
+    );
+}

@@ -35,7 +35,8 @@ macro_rules! deeds {
             }
 
             pub fn is_in(self, edition: Edition) -> bool {
-                let edition = if matches!(edition, Edition::Ticking | Edition::Sharing) { Extended } else { edition };
+                let is_extended = matches!(edition, Edition::Ticking | Edition::Sharing | Edition::Hoarding);
+                let edition = if is_extended { Extended } else { edition };
                 match self {
                     $(Self::$deed => matches!(edition, $editions),)*
                 }
