@@ -40,7 +40,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - A client that resumes after its player has left a guild and joined it again gets the guild's events from the time in between, because a frame compares the aiming column only at its two ends.
   To see it, call `goOffline()` on a query with `.ownedBy(guild, q.row(player, q.caller).guild)`, change the column and change it back with an event between the two, and call `goOnline()`.
 - `zonedb test` never ends if a test loops without waiting, as in `for (;;);`. The TypeScript client refuses a struct that leaves out an optional field with a name such as `valueOf`.
-  `t.list(t.int().optional())` drops the `.optional()` without a word, and a file for `zonedb share` that names a table twice keeps only the second list.
+  `t.list(t.int().optional())` drops the `.optional()` without a word.
 - A disk that something other than the log fills waits for an operator ([log-and-sync.md](log-and-sync.md#a-full-disk)).
 - One run of a script can hold its node's thread for about 270 ms ([stopping-scripts.md](stopping-scripts.md#not-covered)).
 - A gateway shares its time among identities, but some work is still done in one go, such as copying one very large snapshot ([gateway-isolation.md](gateway-isolation.md#not-covered)).

@@ -50,10 +50,9 @@ owners too, because that version had no limit. The options were weighed by reaso
 The rule is in `crates/shard/src/large_owners.rs`. It applies above 40 MiB, a quarter more than the limit on writes, so that a few gifts to a full owner change nothing.
 Each later transaction takes a thirty-second of that, or at most 2,560 rows, and the node's bound on uncommitted bytes paces them.
 
-- **A move** needed nothing new. The rows that stay behind get the errand that gifts get when their owner has just left, and gateways already follow such rows.
-- **A deletion** must not be seen half done: a run could hand on an item for which the deleting run had already paid. Hiding the remaining rows would have touched every
-  read, timer and insert. Instead the shard runs no logic and takes no envelope until they are gone. That reuses the wait of a throttled function. The errands are in the
-  shard's durable state, so a new writer finishes them. The node's heartbeats and its other zones go on meanwhile.
+Logic must see neither half done: a run could hand on an item for which the deleting run had already paid, and a reply could miss the items that it is to release. So the owner and its rows are
+*withheld* from logic until the last step, and what is addressed to them waits ([logic-6](bugs/logic-6-reply-overtakes-a-large-owners-rows.md)). The errands and the marks are in the shard's durable
+state, so a new writer finishes them. At first a move hid nothing, and a deletion stopped all the zone's logic, which two players could use to [stop a zone](bugs/access-16-deleting-a-large-owner-stops-its-zone.md).
 
 **A folder of `1f32755`.** That release made an owner of 1,250,000 rows, and a development build of the new code opened its folders, on a shared host with a load of about 30.
 The first version listed the rows from the writer's index of owners. Each new writer had to build that index first, and the move's call ended unknown after 88 elections,
@@ -67,4 +66,4 @@ The deletion was answered in 0.7 s and done within 6 s, with none. Each figure i
 - What a row can be given is still unbounded, like the number of rows in a zone. The transaction that moves or deletes it lists the ids of all its rows, and a writer's
   index of owners is built in one pass. Both take time in proportion to the number of rows. At 1,250,000 rows that can cost an election. The largest owners in the tests have 250,000 rows and 140 MB.
 - A run that calls `ownedBy` on such an owner can run out of time. Moving and deleting do not need that call.
-- The checker still demands that an owner's rows go in its transaction, since no workload and no seed makes an owner of 40 MiB.
+- Subscribers see the steps ([logic-131](bugs/logic-131-subscribers-see-a-large-owners-steps.md)). The checker demands that an owner's rows go in its transaction, except under the simulator's `--focus owners`.

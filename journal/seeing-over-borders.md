@@ -25,6 +25,7 @@ The heartbeats of an idle world of 1,024 zones raised the use of its three nodes
 
 A row that crosses a border is in neither zone for two commits. If copies had only resident rows, a wolf would lose its prey at every border. So a zone's rows include those in transit from it, and a writer
 sends its update before the acknowledgement that lets the source release the row. A row can then be in two copies at once. Its trail already counts its journeys, so the copy with more is the newer.
+The newer may be out of reach or deleted, so updates also say which envelopes have arrived ([promises-4](bugs/promises-4-search-finds-an-older-version.md)).
 
 ## What is logged
 

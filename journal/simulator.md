@@ -88,6 +88,7 @@ nothing checked it, while the independent audit found one bug in leases after an
 | Edges, their links and their faults ([simulating-edges.md](simulating-edges.md)) | `edges.rs`, `--focus moves` |
 | Two processes with one node id | `twins.rs` |
 | Ticks, repeating timers, start hooks and searches over borders ([ticks.md](ticks.md)) | `ticking.rs`, only with `--focus ticks` |
+| Owners that are over the limits, and move or are deleted in steps while replies are under way ([large-transactions.md](large-transactions.md)) | `hoarding.rs`, only with `--focus owners` |
 | Shared tables, and streams that resume while their shard is stopped ([shared-tables.md](shared-tables.md)) | `sharing.rs` and `outages.rs`, with `--focus shared` and `--focus shared-outage` |
 | Disks that hang or fill up as a move commits, and power cuts after it ([changing-members.md](changing-members.md)) | `ambush.rs`, only with `--focus power-cuts` |
 | More sessions of one player than a row has leases | `--focus sessions` |

@@ -20,6 +20,7 @@ The record costs about 6 bytes a run. A new writer uses it to finish a pass over
 A clock that is set back needs a rule. If a tick always waited for the recorded period to pass, a clock that had been an hour ahead would freeze the world for an hour.
 If it never waited, two writers whose clocks differ by a second would both run a daily tick at midnight. So a tick waits only if the recorded period is at most one interval ahead.
 That needs no constant, and it gives a slow tick a large tolerance, where running twice is costly, and a fast tick a small one, where stopping is.
+That rule alone repeated periods, so a zone now also remembers the spans of time in which each tick has taken effect, and skips those ([hooks-4](bugs/hooks-4-clock-jump-repeats-a-period.md)).
 
 Repeating timers keep their next time in the row's papers, because they travel. An idle run moves that time on only in the writer's agenda, and the next run that changes something logs it.
 
@@ -73,7 +74,7 @@ Seeds draw this game only under that focus, so that the stored seeds keep their 
 
 ## Not covered
 
-- A row that is in transit as a pass begins misses that period. It can run twice in one period if its two zones are out of step.
+- A row that is in transit as a pass begins misses that period. It can run twice in one period only if its two zones' clocks are over ten seconds apart.
 - A tick that a failover has skipped is not counted as late, because the new writer cannot tell it from one that was idle.
 - Nothing limits what ticks add to the log. At about 75 bytes a step, 10,000 NPCs add 7.5 MB a second, and a zone whose retained log reaches 2 GiB declines calls.
 - A search in a run looks at every row that the run has written, so an `everyZone` that searches and writes for each of thousands of rows takes quadratic time.

@@ -120,7 +120,7 @@ impl Source {
         }
         for (name, why) in zonedb_script::broken_handlers(&map.game, &game) {
             eprintln!(
-                "Messages and timers under way may be lost on `{name}`: {why}. `zonedb publish` would refuse this."
+                "Messages and timers under way may become dead letters at `{name}`: {why}. `zonedb publish` would refuse this."
             );
         }
         Ok(Some(operator.publish(game, map.game_version).await?))

@@ -42,7 +42,7 @@ fn check_handlers(old: &Game, new: &Game, allowed: &[String]) -> Result<(), Stri
     let broken = zonedb_script::broken_handlers(old, new);
     let Some((name, why)) = broken.iter().find(|(name, _)| !allowed.contains(name)) else { return Ok(()) };
     Err(format!(
-        "messages and timers that are under way may be lost on the handler `{name}`: {why}. Keep it as it was, and \
+        "messages and timers that are under way may become dead letters at the handler `{name}`: {why}. Keep it as it was, and \
          add another. Once nothing sends to it and its timers have fired, publish with --break-handlers {name}"
     ))
 }

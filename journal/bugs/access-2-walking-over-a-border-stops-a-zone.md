@@ -1,0 +1,26 @@
+# access-2 = logic-14: A player who owns megabytes stops a zone by walking over a border, if a tick or timer moves it
+
+**Status:** partly fixed
+
+## How it showed
+
+Two guests of Wolfmarch grew two zones' logs to 4.1 GiB in 30 s, after which every call there was refused.
+
+## Cause
+
+The rate of large moves was charged only to calls.
+
+## Fix
+
+A move that no call makes is charged to the row that moves. Beyond the rate a timer or a message waits, a request goes back, and a tick's run fails.
+
+What is left: a hook's move is never held back, so a game that moves players in `onConnect` allows one large move for each reconnection. A game that moves all its players in one `everyZone` loses
+that run for everybody while one of them is over the rate. And the rate is for each row, so a player who can move many large rows gets it for each.
+
+## Test
+
+In `crates/shard/tests/shard/completing.rs`: `a_row_that_owns_megabytes_cannot_fill_the_log_whatever_moves_it_to_and_fro`.
+
+## Cost
+
+A row that has been given 32 MiB can leave a given zone about once in 100 s, whatever moves it.

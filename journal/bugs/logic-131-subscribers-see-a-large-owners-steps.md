@@ -1,0 +1,24 @@
+# logic-131: Subscribers see the move or deletion of an owner of over 40 MiB in steps
+
+**Status:** open
+
+## How it showed
+
+The owner goes first. Until the last step, a subscriber sees rows whose owner is deleted, and a new subscription finds only the rows that have arrived. That is an exception to C4 and R4.
+
+## Cause
+
+Nothing bounds what a row can be given, and a transaction has a bound. Gateways know nothing of which rows are withheld.
+
+## Fix
+
+None has been built. [logic-6](logic-6-reply-overtakes-a-large-owners-rows.md) hides the steps from the game's logic only. For a move, the feed could name the source of a withheld owner, and a query of that owner could keep the source in its frontier.
+For a deletion, mirrors could drop an owner's rows at the owner's deletion. Both change what a frame holds, and the checker with it.
+
+## Test
+
+None yet. `--focus owners` of the simulator makes such owners, and its check of C4 excuses them (`Setting::carried_rows`).
+
+## Cost
+
+None.

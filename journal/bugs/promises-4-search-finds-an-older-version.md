@@ -1,0 +1,24 @@
+# promises-4 = logic-27 = checks-14: `ctx.nearby` finds an older version of a row although it has read the newer
+
+**Status:** fixed
+
+## How it showed
+
+A row landed in the circle and stepped out again. The search read the step, and returned the row where it had landed.
+
+## Cause
+
+Copies were tested against the circle before the versions of one row were compared. The checker did the same.
+
+## Fix
+
+Both take each row's newest version first. That is not enough if the newer version is out of reach or deleted, so border updates also say which envelopes have arrived, and a copy in transit whose arrival has been read is dropped.
+
+## Test
+
+In `crates/shard/tests/shard/borders.rs`: `a_search_does_not_find_an_older_version_of_a_row_whose_newer_one_is_out_of_its_circle` and `a_search_does_not_find_a_stale_copy_of_a_row_that_has_come_and_gone_again`.
+In the simulator: `it_finds_a_search_that_sees_a_row_in_transit_after_its_arrival`.
+
+## Cost
+
+Border updates between servers have a new field. A search looks each row up in each neighbour that it reads.
