@@ -27,3 +27,12 @@ export const plunder = request({}, () => {}).replied((ctx) => {
   for (let count = 0; count < 4; count++) ctx.insert(coin, { at: { owner: ctx.key } });
   ctx.update(dragon, ctx.key, { coins: found.coins + 4 });
 });
+
+// One zone has more crows than a writer runs at a time, so a pass over them can go on into a later period.
+export const crow = table({ id: t.key(), at: t.position(), caws: t.u8().default(0) });
+
+export const roost = onZoneStart((ctx) => {
+  if (ctx.zone.column + ctx.zone.row === 0) for (let count = 0; count < 200; count++) ctx.insert(crow, { at: ctx.zone.centre });
+});
+
+export const caw = everyRow(crow, 100, (ctx, { id, caws }) => ctx.update(crow, id, { caws: Math.min(caws + 1, 15) }));

@@ -388,7 +388,7 @@ fn it_finds_a_tick_that_runs_twice_in_a_period() {
 
 #[test]
 fn it_finds_a_late_pass_whose_rows_run_again_in_the_same_period() {
-    is_found_with(Some(Focus::Ticks), Bug::TickAgainAfterLatePass, &["ran twice in one period"]);
+    is_found_with(Some(Focus::Owners), Bug::TickAgainAfterLatePass, &["ran twice in one period"]);
 }
 
 #[test]
