@@ -73,6 +73,8 @@ pub struct Router {
     serial: u64,
     next_forgetting: Moment,
     next_search: Moment,
+    /// When each client that has rows to search for last had its turn.
+    search_turns: FastMap<ClientId, Moment>,
     finished: VecDeque<Finished>,
     bytes: usize,
 }
@@ -173,6 +175,7 @@ impl Router {
             serial: 0,
             next_forgetting: Moment(0),
             next_search: Moment(0),
+            search_turns: FastMap::default(),
             finished: VecDeque::new(),
             bytes: 0,
         }

@@ -53,3 +53,45 @@ fn the_largest_token_fits_in_a_json_hello_and_nothing_else_there_may_be_large() 
     assert!(decode("token").is_ok());
     assert!(decode("credential").is_err());
 }
+
+#[test]
+fn a_json_frame_with_a_large_token_is_written_in_slices_and_keeps_no_floor_outside_the_world() {
+    let args = Cells::numbered([Value::Bytes(vec![7; 60_001])]);
+    let token = hello_with((1..=63).map(|id| subscription(id, args.clone())).collect()).token;
+    let known = Known { history: HistoryId(1), game_version: 1 };
+    let everywhere: Frontier = (0..=u16::MAX).map(|shard| (ShardId(shard), Position(1))).collect();
+    let mut bytes = codec::encode(&(Some(known), everywhere, &token));
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    let take_up = |text: &str| {
+        let (mut translator, hello) =
+            (json::Translator::new(SessionId(1)), serde_json::json!({ "type": "hello", "token": text }));
+        let Ok(ClientMessage::Hello(hello)) =
+            translator.decode(hello.to_string().as_bytes(), None, Timestamp(0))
+        else {
+            panic!("the token is good")
+        };
+        (translator, hello)
+    };
+    let (mut translator, _) = take_up(&base64::prelude::BASE64_URL_SAFE_NO_PAD.encode(bytes));
+    let welcome = Welcome {
+        caller: Key(1),
+        credential: None,
+        history: known.history,
+        grid: Grid { columns: 2, rows: 2, zone_mm: 64_000 },
+        time: Timestamp(0),
+        game_version: 1,
+        schema: Some(Default::default()),
+    };
+    translator.encode(&ServerMessage::Welcome(welcome.into()), &Default::default(), &mut Vec::new());
+
+    let mut frame = translator.begin_long_frame(&Frame::default()).expect("its token makes it long");
+    let (mut text, mut is_whole) = (Vec::new(), false);
+    while !is_whole {
+        let before = text.len();
+        is_whole = frame.write_slice(&mut text);
+        assert!(text.len() - before < 128 << 10);
+    }
+    let frame: serde_json::Value = serde_json::from_slice(&text).unwrap();
+    let (_, hello) = take_up(frame["token"].as_str().unwrap());
+    assert!(hello.token == token && hello.floors.len() == 5);
+}

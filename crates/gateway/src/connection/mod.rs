@@ -25,7 +25,7 @@ const IDLE_AFTER: Duration = PING_EVERY.saturating_mul(6);
 const SEARCHES_AT_ONCE: usize = 32;
 
 /// The core's own name for a connection. Unlike the driver's, it is never used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId {
     pub slot: u32,
     pub serial: u32,

@@ -6,9 +6,10 @@
 //! row. No answer means nothing at all, so a row is never taken to be absent because its home has stopped.
 
 use super::{Dispatch, Router};
+use crate::connection::ClientId;
 use crate::context::Context;
 use std::time::Duration;
-use zonedb_model::{Message, Moment, RowId, ShardId, rare};
+use zonedb_model::{FastSet, Message, Moment, RowId, ShardId, rare};
 
 /// Most failovers are over by then, and a call still has a second left before it is refused.
 const SEARCH_AFTER: Duration = Duration::from_millis(500);
@@ -31,6 +32,7 @@ impl Router {
                 route.searched,
                 route.answered,
                 dispatch.row,
+                dispatch.client,
             ))
         };
         let waiting = self.dispatches.values().filter(|it| it.previous.is_none() && is_old(it.began));
@@ -38,8 +40,7 @@ impl Router {
         // Rows take turns. One that was answered lately is most likely in the stopped shard itself, so it waits.
         let mut lost: Vec<_> = waiting.filter_map(lost).collect();
         lost.sort_unstable();
-        lost.dedup();
-        let rows: Vec<_> = lost.into_iter().take(ROWS_A_ROUND).map(|(.., row)| row).collect();
+        let rows = self.choose_rows(now, lost.into_iter().map(|(.., row, client)| (row, client)).collect());
         if rows.is_empty() {
             return;
         }
@@ -49,6 +50,22 @@ impl Router {
         for &node in cx.cluster.map().into_iter().flat_map(|map| map.nodes.keys()) {
             cx.effects.send(node, Message::FindRows(rows.clone()));
         }
+    }
+
+    /// Chooses a round's rows among those that are `lost`, which are in order of their claim.
+    ///
+    /// A client can name new rows faster than they are asked for, and each new one has the first claim. So half of a
+    /// round goes to the clients by turns, one row each.
+    fn choose_rows(&mut self, now: Moment, lost: Vec<(RowId, ClientId)>) -> Vec<RowId> {
+        let mut clients = FastSet::default();
+        let mut firsts: Vec<_> = lost.iter().filter(|(_, client)| clients.insert(*client)).collect();
+        self.search_turns.retain(|client, _| clients.contains(client));
+        firsts.sort_by_key(|(_, client)| self.search_turns.get(client).copied());
+        firsts.truncate(ROWS_A_ROUND / 2);
+        self.search_turns.extend(firsts.iter().map(|(_, client)| (*client, now)));
+        let mut chosen = FastSet::default();
+        let rows = firsts.into_iter().chain(&lost).map(|(row, _)| *row);
+        rows.filter(|row| chosen.insert(*row)).take(ROWS_A_ROUND).collect()
     }
 
     /// Takes a node's answer to a search. The next attempt for each row goes where it was found.

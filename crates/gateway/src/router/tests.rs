@@ -174,3 +174,29 @@ fn the_wait_for_an_exchange_is_never_refused_and_ends_as_unknown() {
         assert!(cx.now - began > AWAIT_FOR, "{decline:?}");
     }
 }
+
+#[test]
+fn a_client_that_names_new_rows_all_the_time_keeps_no_other_clients_row_from_being_searched_for() {
+    let mut cx = crate::testing::context();
+    let mut map = cx.map().clone();
+    map.nodes.insert(NodeId(1), Member::new("", "", Holds::Both));
+    assert!(cx.cluster.on_map(MapUpdate::Whole(Map { version: 2, ..map }.into())));
+    let mut router = Router::new(cx.map().world.grid);
+    let locate = |cx: &mut Context, router: &mut Router, slot, key| {
+        let row = RowId::new(TableId(0), Key(key));
+        router.start(cx, ClientId { slot, serial: 1 }, row, Ask::Locate(row));
+        row
+    };
+    let mut honest: BTreeSet<_> =
+        (1..=40).map(|slot| locate(&mut cx, &mut router, slot, (1 << 50) + slot as u64)).collect();
+    for round in 0..8 {
+        (0..100).for_each(|key| _ = locate(&mut cx, &mut router, 0, round * 100 + key));
+        cx.now = cx.now + Duration::from_millis(100);
+        router.search(&mut cx);
+        for effect in cx.effects.0.drain(..) {
+            let Effect::Send(_, Message::FindRows(rows)) = effect else { continue };
+            honest.retain(|row| !rows.contains(row));
+        }
+    }
+    assert_eq!(honest, BTreeSet::new());
+}

@@ -1,6 +1,6 @@
 //! The text of a long frame, written a slice at a time so that it does not hold up a server's other clients.
 
-use super::ShownOp;
+use super::{BookmarkText, ShownOp};
 use crate::{Ops, Section};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,6 +12,8 @@ pub const SLICE_BYTES: usize = 8 << 10;
 /// What is left to write of one frame. [`Translator::begin_long_frame`](super::Translator::begin_long_frame) makes it.
 pub struct LongFrame {
     schema: Arc<Schema>,
+    /// It comes before the sections, and is `None` once it has been written.
+    token: Option<BookmarkText>,
     /// Each with the name of its query.
     sections: VecDeque<(Section, Option<String>)>,
     /// The text that comes before the next op or section.
@@ -21,20 +23,31 @@ pub struct LongFrame {
 }
 
 impl LongFrame {
-    /// `head` is the text of the frame without its sections.
+    /// `head` is the text of the frame without its token and its sections.
     pub(super) fn new(
         mut head: Vec<u8>,
+        token: BookmarkText,
         sections: VecDeque<(Section, Option<String>)>,
         schema: Arc<Schema>,
     ) -> Self {
         assert_eq!(head.pop(), Some(b'}'), "a frame is an object");
-        head.extend(br#","sections":["#);
-        Self { schema, sections, pending: head, is_in_section: false }
+        head.extend(br#","token":""#);
+        Self { schema, token: Some(token), sections, pending: head, is_in_section: false }
     }
 
     /// Appends the next part of the text, which is valid UTF-8 by itself. Returns whether that was the last.
     pub fn write_slice(&mut self, out: &mut Vec<u8>) -> bool {
         out.append(&mut self.pending);
+        if let Some(token) = &mut self.token {
+            let mut text = String::new();
+            let is_whole = token.write_slice(&mut text);
+            out.extend(text.as_bytes());
+            if !is_whole {
+                return false;
+            }
+            out.extend(br#"","sections":["#);
+            self.token = None;
+        }
         let Some((Section { subscription, fresh, ops }, query)) = self.sections.front_mut() else {
             out.extend(b"]}");
             return true;
@@ -59,8 +72,9 @@ impl LongFrame {
         false
     }
 
-    /// The bytes of packed rows that are left.
+    /// The bytes of packed rows and of the token that are left.
     pub fn held_bytes(&self) -> usize {
-        self.sections.iter().map(|(section, _)| section.ops.0.len()).sum()
+        let ops = self.sections.iter().map(|(section, _)| section.ops.0.len());
+        ops.chain(self.token.as_ref().map(BookmarkText::held_bytes)).sum()
     }
 }

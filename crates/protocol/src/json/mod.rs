@@ -3,6 +3,7 @@
 //! The gateway does the bookkeeping that a binary client does for itself: it keeps a [`Translator`] for
 //! each such connection, and puts a whole token in each frame as one string.
 
+mod bookmark;
 mod fields;
 mod incoming;
 mod long_frame;
@@ -20,13 +21,11 @@ pub use show::{ShownOp, row_to_json, table_name, value_to_json};
 pub use typed::field_value_to_json;
 
 use crate::{Frame, Known, Subscription, SubscriptionId, Token};
-use base64::Engine;
-use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use serde::{Deserialize, Serialize};
+use bookmark::{Bookmark, BookmarkText};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use zonedb_model::schema::Schema;
-use zonedb_model::{Frontier, SessionId, Timestamp, codec};
+use zonedb_model::{Frontier, SessionId, Timestamp};
 
 /// The WebSocket subprotocol of the newest version.
 pub const SUBPROTOCOL: &str = "zonedb.v2.json";
@@ -49,28 +48,6 @@ pub struct Translator {
 
 type Begun = bool;
 
-/// What a JSON token holds. A checksum follows it, since the seal does not cover the floors.
-#[derive(Serialize, Deserialize)]
-struct Bookmark {
-    known: Option<Known>,
-    floors: Frontier,
-    token: Option<Token>,
-}
-
-impl Bookmark {
-    fn parse(text: &str) -> Option<Self> {
-        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
-        let (body, checksum) = bytes.split_last_chunk()?;
-        (crc32fast::hash(body).to_le_bytes() == *checksum).then(|| codec::decode(body).ok())?
-    }
-
-    fn text(&self) -> String {
-        let mut bytes = codec::encode(self);
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        BASE64_URL_SAFE_NO_PAD.encode(bytes)
-    }
-}
-
 impl Translator {
     pub fn new(session: SessionId) -> Self {
         Self {
@@ -84,7 +61,7 @@ impl Translator {
     }
 
     /// Takes note of a frame, and returns the token that goes on from it.
-    fn token_after(&mut self, frame: &Frame) -> String {
+    fn token_after(&mut self, frame: &Frame) -> BookmarkText {
         if frame.reset.is_some() {
             self.subscriptions.values_mut().for_each(|(_, begun)| *begun = false);
         }
@@ -104,6 +81,6 @@ impl Translator {
         });
         let mut floors = self.seen.clone();
         floors.retain(|shard| token.is_none() || !frame.frontier.contains(shard));
-        Bookmark { known: self.known, floors, token }.text()
+        BookmarkText::new(Bookmark { known: self.known, floors, token })
     }
 }

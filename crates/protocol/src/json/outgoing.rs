@@ -21,7 +21,11 @@ impl Translator {
         let told = self.schema.clone();
         let schema = told.as_deref().unwrap_or(schema);
         let (kind, body) = match message {
-            ServerMessage::Frame(frame) => return write("frame", self.frame(frame, schema), out),
+            ServerMessage::Frame(frame) => {
+                let mut json = self.frame(frame, schema);
+                json.token = Some(self.token_after(frame).into_string());
+                return write("frame", json, out);
+            }
             ServerMessage::Answer { number, answer } => {
                 let mut json = answer_to_json(answer, schema);
                 json["number"] = json!(number);
@@ -47,14 +51,16 @@ impl Translator {
 
     /// Use it in place of `encode` for a frame. It returns `None`, and takes no note of the frame, if that is short.
     pub fn begin_long_frame(&mut self, frame: &Frame) -> Option<LongFrame> {
-        let is_long = frame.sections.iter().map(|section| section.ops.0.len()).sum::<usize>() > SLICE_BYTES;
+        let ops = frame.sections.iter().map(|section| section.ops.0.len());
+        let arguments = self.subscriptions.values().map(|(it, _)| it.args.view().bytes().len());
+        let is_long = ops.chain(arguments).sum::<usize>() > SLICE_BYTES;
         let schema = self.schema.as_ref().filter(|_| is_long)?.clone();
         let query = |id| Some(self.subscriptions.get(&id)?.0.query.clone());
         let sections =
             frame.sections.iter().map(|section| (section.clone(), query(section.subscription))).collect();
         let mut head = Vec::new();
         write("frame", JsonFrame { sections: None, ..self.frame(frame, &schema) }, &mut head);
-        Some(LongFrame::new(head, sections, schema))
+        Some(LongFrame::new(head, self.token_after(frame), sections, schema))
     }
 
     fn welcome(&mut self, welcome: &Welcome, schema: &Schema) -> Json {
@@ -63,6 +69,7 @@ impl Translator {
         if before.is_some_and(|before| before.history != *history) {
             self.seen = Frontier::default();
         }
+        self.seen.retain(|shard| shard <= grid.shared_shard());
         json!({
             "caller": caller,
             "credential": credential,
@@ -74,7 +81,8 @@ impl Translator {
         })
     }
 
-    fn frame<'a>(&mut self, frame: &'a Frame, schema: &'a Schema) -> JsonFrame<'a> {
+    /// Without its token.
+    fn frame<'a>(&self, frame: &'a Frame, schema: &'a Schema) -> JsonFrame<'a> {
         let query = |id| schema.query_named(&self.subscriptions.get(&id)?.0.query);
         let sections = frame.sections.iter().map(|section| JsonSection {
             subscription: section.subscription,
@@ -91,7 +99,7 @@ impl Translator {
             left: frontier_to_json(&frame.left),
             sections: Some(sections.collect()),
             ended: &frame.ended,
-            token: self.token_after(frame),
+            token: None,
         }
     }
 }
@@ -114,7 +122,8 @@ struct JsonFrame<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     sections: Option<Vec<JsonSection<'a>>>,
     ended: &'a [SubscriptionId],
-    token: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token: Option<String>,
 }
 
 #[derive(Serialize)]

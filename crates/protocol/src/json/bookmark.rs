@@ -1,0 +1,80 @@
+//! A JSON client's token: everything that it needs in order to resume, as one string.
+
+use super::long_frame::SLICE_BYTES;
+use crate::{Known, Subscription, Token};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use serde::Deserialize;
+use zonedb_model::{Frontier, codec};
+
+/// What a JSON token holds. A checksum follows it, since the seal does not cover the floors.
+#[derive(Deserialize)]
+pub struct Bookmark {
+    pub known: Option<Known>,
+    pub floors: Frontier,
+    pub token: Option<Token>,
+}
+
+impl Bookmark {
+    pub fn parse(text: &str) -> Option<Self> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+        let (body, checksum) = bytes.split_last_chunk()?;
+        (crc32fast::hash(body).to_le_bytes() == *checksum).then(|| codec::decode(body).ok())?
+    }
+}
+
+/// What is left to write of a bookmark's text. It has the arguments of every subscription, which may take megabytes.
+pub struct BookmarkText {
+    /// Encoded, and not yet written in base64.
+    pending: Vec<u8>,
+    subscriptions: std::vec::IntoIter<Subscription>,
+    /// What follows the subscriptions, before the checksum.
+    tail: Vec<u8>,
+    /// Of all that has left `pending`.
+    checksum: crc32fast::Hasher,
+}
+
+impl BookmarkText {
+    pub fn new(Bookmark { known, floors, token }: Bookmark) -> Self {
+        let count = token.as_ref().map(|token| token.subscriptions.len());
+        let (subscriptions, tail) = token
+            .map(|Token { subscriptions, frontier, seal }| (subscriptions, codec::encode(&(frontier, seal))))
+            .unwrap_or_default();
+        let pending = codec::encode(&(known, floors, count));
+        Self { pending, subscriptions: subscriptions.into_iter(), tail, checksum: Default::default() }
+    }
+
+    /// Appends the next part of the text. Returns whether that was the last.
+    pub fn write_slice(&mut self, out: &mut String) -> bool {
+        while self.pending.len() < SLICE_BYTES
+            && let Some(subscription) = self.subscriptions.next()
+        {
+            codec::append(&subscription, &mut self.pending);
+        }
+        let is_last = self.subscriptions.len() == 0;
+        if is_last {
+            self.pending.append(&mut self.tail);
+        }
+        // Base64 turns three bytes into four, so only the last slice may have a remainder.
+        let rest =
+            self.pending.split_off(self.pending.len() - if is_last { 0 } else { self.pending.len() % 3 });
+        let mut bytes = std::mem::replace(&mut self.pending, rest);
+        self.checksum.update(&bytes);
+        if is_last {
+            bytes.extend(self.checksum.clone().finalize().to_le_bytes());
+        }
+        BASE64_URL_SAFE_NO_PAD.encode_string(bytes, out);
+        is_last
+    }
+
+    pub fn into_string(mut self) -> String {
+        let mut text = String::new();
+        while !self.write_slice(&mut text) {}
+        text
+    }
+
+    /// About how much memory it takes, besides the arguments, which it shares.
+    pub fn held_bytes(&self) -> usize {
+        self.pending.len() + self.tail.len() + size_of_val(self.subscriptions.as_slice())
+    }
+}
