@@ -134,7 +134,7 @@ pub struct CheckpointJob {
 }
 
 impl CheckpointJob {
-    pub(crate) fn new(group: GroupId, encode: impl FnOnce() -> Bytes + Send + 'static) -> Self {
+    pub fn new(group: GroupId, encode: impl FnOnce() -> Bytes + Send + 'static) -> Self {
         Self { group, encode: Box::new(encode) }
     }
 

@@ -107,6 +107,42 @@ fn nodes_that_all_restart_with_nearly_full_disks_still_trim_their_logs() {
     rig.finish();
 }
 
+/// Its disk says that less is committed than it holds, and the leader's log has since grown beyond its own.
+#[test]
+fn a_follower_that_restarts_with_a_nearly_full_disk_learns_that_its_entries_have_committed() {
+    let mut rig = Rig::new(Shape { columns: 1, retention: ms(5000), ..Shape::default() });
+    let [_, follower, _] = rig.cast();
+    rig.run(ms(2900));
+    rig.hosts[follower].crash();
+    rig.run(ms(500));
+    rig.restart(follower);
+    rig.hosts[follower].node.as_mut().unwrap().set_cramped(rig.now, true);
+    rig.run(ms(100));
+    let before = rig.metrics(follower).log_bytes;
+    rig.until("its log is trimmed", ms(60_000), |rig| rig.metrics(follower).log_bytes < before / 50);
+    rig.hosts[follower].node.as_mut().unwrap().set_cramped(rig.now, false);
+    rig.finish();
+}
+
+/// No disk says that the last entries are committed. Only a new leader's first entry can show it.
+#[test]
+fn nodes_that_all_restart_with_nearly_full_disks_commit_and_trim_what_they_all_hold() {
+    let mut rig = Rig::new(Shape { columns: 1, retention: ms(5000), ..Shape::default() });
+    rig.run(ms(2900));
+    rig.players.active = false;
+    rig.run(ms(20));
+    for node in 0..3 {
+        rig.restart(node);
+        rig.hosts[node].node.as_mut().unwrap().set_cramped(rig.now, true);
+    }
+    rig.run(ms(100));
+    let before = rig.total(|metrics| metrics.log_bytes);
+    rig.until("the logs are trimmed", ms(60_000), |rig| rig.total(|metrics| metrics.log_bytes) < before / 50);
+    (0..3).for_each(|node| rig.hosts[node].node.as_mut().unwrap().set_cramped(rig.now, false));
+    rig.players.active = true;
+    rig.finish();
+}
+
 /// What committed just before the restart may not have reached any reader yet.
 #[test]
 fn a_replica_that_cannot_serve_feeds_keeps_its_log_for_the_readers_that_wait() {

@@ -2,10 +2,12 @@
 
 use super::Medium;
 use super::folder::place_aside;
-use super::label::Label;
-use super::medium::make_folder;
+use super::label::{LABEL_BYTES, Label};
+use super::manifest::damage;
+use super::medium::{if_found, make_folder};
 use bytes::Bytes;
 use std::collections::BTreeMap;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 use zonedb_node::{GroupId, Recovered};
@@ -32,8 +34,18 @@ struct Expected {
 impl Checkpoints {
     /// Adds every checkpoint to `recovered`.
     pub fn open(data: &Path, medium: &Medium, recovered: &mut Recovered) -> io::Result<Self> {
+        Self::open_again(data, medium, recovered, &[])
+    }
+
+    /// Fails, and marks them as damaged, if any of the checkpoints that can be written again from memory have been lost.
+    pub fn open_again(
+        data: &Path,
+        medium: &Medium,
+        recovered: &mut Recovered,
+        in_memory: &[GroupId],
+    ) -> io::Result<Self> {
         let folder = make_folder(data.join(FOLDER))?;
-        let mut inventory = Inventory::default();
+        let (mut inventory, mut unusable) = (Inventory::default(), Vec::new());
         for entry in fs::read_dir(&folder)? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == "tmp") {
@@ -47,16 +59,18 @@ impl Checkpoints {
                     inventory.expect(id, file.first_chunk().copied(), checkpoint.len());
                 }
                 Err(why) => {
-                    tracing::error!("the checkpoint of {id} {why}: it will be copied from other nodes");
                     group.corrupt = true;
-                    // It stays here too, so that a crash before the core has cleared the group changes nothing.
-                    // A link takes no room, and a full disk is no reason not to start.
-                    let _ = place_aside(data)
-                        .and_then(|aside| fs::hard_link(&path, aside.join(id.0.to_string())));
+                    unusable.push((id, path, why));
                 }
             }
         }
-        *medium.checkpoints() = inventory;
+        medium.checkpoints().replace_by(inventory, in_memory)?;
+        for (id, path, why) in unusable {
+            tracing::error!("the checkpoint of {id} {why}: it will be copied from other nodes");
+            // It stays here too, so that a crash before the core has cleared the group changes nothing.
+            // A link takes no room, and a full disk is no reason not to start.
+            let _ = place_aside(data).and_then(|aside| fs::hard_link(&path, aside.join(id.0.to_string())));
+        }
         Ok(Self { folder, medium: medium.clone() })
     }
 
@@ -77,13 +91,20 @@ impl Checkpoints {
     pub fn remove(&self, group: GroupId) -> io::Result<()> {
         self.medium.checkpoints().0.remove(&group);
         let path = self.path(group);
-        if path.exists() { self.medium.remove(&path) } else { Ok(()) }
+        if path.try_exists()? { self.medium.remove(&path) } else { Ok(()) }
     }
 
-    /// Whether the group should have a checkpoint, and that is missing or known to be damaged.
-    pub fn is_lost(&self, group: GroupId) -> bool {
-        let is_damaged = self.medium.checkpoints().0.get(&group).map(|expected| expected.is_damaged);
-        is_damaged.is_some_and(|is_damaged| is_damaged || !self.path(group).exists())
+    /// Whether the group should have a checkpoint, and that is missing, not the last one, or known to be damaged.
+    pub fn is_lost(&self, group: GroupId) -> io::Result<bool> {
+        let label = match self.medium.checkpoints().0.get(&group) {
+            None => return Ok(false),
+            Some(expected) if expected.is_damaged => return Ok(true),
+            Some(expected) => expected.label,
+        };
+        let Some(file) = if_found(fs::File::open(self.path(group)))? else { return Ok(true) };
+        let mut found = Vec::new();
+        file.take(LABEL_BYTES as u64).read_to_end(&mut found)?;
+        Ok(label.is_some_and(|label| found != label))
     }
 
     /// Where the group's checkpoint is kept.
@@ -92,11 +113,13 @@ impl Checkpoints {
     }
 
     /// The groups that have a file now, in order.
-    pub fn present(&self) -> Vec<GroupId> {
-        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        let mut groups: Vec<_> = entries.filter_map(|entry| group_of(entry.file_name().as_ref())).collect();
+    pub fn present(&self) -> io::Result<Vec<GroupId>> {
+        let mut groups = Vec::new();
+        for entry in if_found(fs::read_dir(&self.folder))?.into_iter().flatten() {
+            groups.extend(group_of(entry?.file_name().as_ref()));
+        }
         groups.sort_unstable();
-        groups
+        Ok(groups)
     }
 }
 
@@ -121,6 +144,22 @@ impl Inventory {
     /// The size of the largest checkpoint.
     pub fn largest_bytes(&self) -> u64 {
         self.0.values().map(|expected| expected.bytes).max().unwrap_or_default()
+    }
+
+    fn replace_by(&mut self, found: Self, in_memory: &[GroupId]) -> io::Result<()> {
+        let mut lost = Vec::new();
+        for group in in_memory.iter().filter(|group| !found.0.contains_key(group)) {
+            if let Some(expected) = self.0.get_mut(group) {
+                tracing::error!("the checkpoint of {group} is damaged: it will be written again from memory");
+                expected.is_damaged = true;
+                lost.push(group);
+            }
+        }
+        if !lost.is_empty() {
+            return Err(damage(format!("{} checkpoints are damaged", lost.len())));
+        }
+        *self = found;
+        Ok(())
     }
 
     fn expect(&mut self, group: GroupId, label: Option<Label>, bytes: usize) {

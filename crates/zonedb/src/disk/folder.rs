@@ -10,14 +10,14 @@
 //! ```
 
 use super::label::Owner;
-use super::medium::make_folder;
+use super::medium::{if_found, make_folder, sync_ancestors, sync_folder};
 use super::relabel::relabel;
+use super::sums::file_id;
 use super::{Medium, log, manifest};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use zonedb_model::{HistoryId, NodeId};
@@ -79,7 +79,8 @@ impl Folder {
     /// original's from now on. So it is given a new disk number, and the two cannot use each other's files.
     pub fn claim(path: &Path, wanted: Option<NodeId>, default: NodeId, address: &str) -> Result<Self> {
         let lock = Self::lock(path)?;
-        let (stored, log_owner) = (read_identity(path)?, manifest::owner(&path.join(log::FOLDER)));
+        let stored = read_identity(path)?;
+        let log_owner = manifest::owner(&path.join(log::FOLDER)).with_context(|| cannot_read(path))?;
         let is_stored = stored.is_some();
         let identity = match stored {
             Some(identity) => identity,
@@ -107,7 +108,9 @@ impl Folder {
     }
 
     fn prepare(&mut self, is_stored: bool, address: &str) -> io::Result<()> {
+        self.medium.set_lock(file_id(&self.lock.metadata()?));
         if !is_stored {
+            sync_ancestors(&self.path)?;
             self.store(self.identity.clone())?;
         }
         self.finish_relabelling()?;
@@ -213,11 +216,21 @@ impl Folder {
         self.store(identity)
     }
 
-    /// Makes the lock and the identity file again, after they were deleted or damaged under a running node.
+    /// Makes the lock and the identity file again, after they were deleted or damaged under a running node. Another
+    /// folder's identity is set aside, since it may belong with files that somebody is putting back.
     pub fn restore(&mut self) -> Result<()> {
-        let held = self.lock.metadata()?.ino();
-        if !fs::metadata(self.path.join(LOCK)).is_ok_and(|found| found.ino() == held) {
+        if !holds_lock(&self.path, &self.medium)? {
             self.lock = Self::lock(&self.path)?;
+            self.medium.set_lock(file_id(&self.lock.metadata()?));
+        }
+        if find_identity(&self.path)?.is_some_and(|found| !found.owner().is(self.identity.owner())) {
+            let aside = place_aside(&self.path)?;
+            tracing::error!(
+                "{IDENTITY} belongs to another data folder: setting it aside in {}",
+                aside.display()
+            );
+            fs::hard_link(self.path.join(IDENTITY), aside.join(IDENTITY))?;
+            sync_folder(&aside)?;
         }
         Ok(self.store(self.identity.clone())?)
     }
@@ -269,8 +282,9 @@ fn find_owner(path: &Path, log_owner: Option<Owner>, node: NodeId) -> Result<Own
         );
         return Ok(owner);
     }
+    let names = if_found(manifest::log_files(&path.join(log::FOLDER))).with_context(|| cannot_read(path))?;
     ensure!(
-        manifest::log_files(&path.join(log::FOLDER)).unwrap_or_default().is_empty(),
+        names.unwrap_or_default().is_empty(),
         "{} has a log but no {IDENTITY}: put that file back, or move the folder away, and the node will copy its \
          data from others",
         path.display()
@@ -278,28 +292,47 @@ fn find_owner(path: &Path, log_owner: Option<Owner>, node: NodeId) -> Result<Own
     Ok(Owner { node, disk: new_disk(), cluster: None })
 }
 
-/// Whether the folder still has its lock, and an intact identity file that names `owner`.
-pub(super) fn is_claimed_by(folder: &Path, owner: Owner) -> bool {
-    let identity = read_identity(folder).ok().flatten();
-    identity.is_some_and(|identity| identity.owner().is(owner)) && folder.join(LOCK).exists()
+/// Whether the folder still has this process's lock, and an intact identity file that names the medium's owner.
+pub(super) fn is_claimed_by(folder: &Path, medium: &Medium) -> io::Result<bool> {
+    let is_named = find_identity(folder)?.is_some_and(|identity| identity.owner().is(medium.owner()));
+    Ok(is_named && holds_lock(folder, medium)?)
 }
 
-/// A place for what was found corrupt in this second.
+fn holds_lock(folder: &Path, medium: &Medium) -> io::Result<bool> {
+    Ok(if_found(fs::metadata(folder.join(LOCK)))?.is_some_and(|found| Some(file_id(&found)) == medium.lock()))
+}
+
+/// A new, empty place for what was found corrupt.
 pub(super) fn place_aside(folder: &Path) -> io::Result<PathBuf> {
     let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let names = std::iter::once(seconds.to_string()).chain((2..).map(|count| format!("{seconds}-{count}")));
-    // One place cannot hold two logs.
-    let mut places = names.map(|name| folder.join("corrupt").join(name));
-    let is_free =
-        |place: &PathBuf| [log::FOLDER, super::checkpoints::FOLDER].iter().all(|it| !place.join(it).exists());
-    make_folder(places.find(is_free).expect("there is no end to the names"))
+    let (corrupt, mut count) = (make_folder(folder.join("corrupt"))?, 1);
+    let mut place = corrupt.join(seconds.to_string());
+    while place.try_exists()? {
+        count += 1;
+        place = corrupt.join(format!("{seconds}-{count}"));
+    }
+    make_folder(place)
+}
+
+fn cannot_read(folder: &Path) -> String {
+    format!("cannot read {}: see that its disk works, and start the node again", folder.display())
 }
 
 fn checksum_line(text: &str) -> String {
     format!("checksum = \"{:08x}\"\n", crc32fast::hash(text.as_bytes()))
 }
 
+/// The folder's identity, if that is there and intact.
+fn find_identity(folder: &Path) -> io::Result<Option<Identity>> {
+    Ok(if_found(fs::read(folder.join(IDENTITY)))?.and_then(|bytes| parse_identity(folder, bytes).ok()))
+}
+
 fn read_identity(folder: &Path) -> Result<Option<Identity>> {
+    let bytes = if_found(fs::read(folder.join(IDENTITY))).with_context(|| cannot_read(folder))?;
+    bytes.map(|bytes| parse_identity(folder, bytes)).transpose()
+}
+
+fn parse_identity(folder: &Path, bytes: Vec<u8>) -> Result<Identity> {
     let path = folder.join(IDENTITY);
     let damaged = || {
         format!(
@@ -307,10 +340,7 @@ fn read_identity(folder: &Path) -> Result<Option<Identity>> {
             path.display()
         )
     };
-    let text = match fs::read_to_string(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        other => other.with_context(damaged)?,
-    };
+    let text = String::from_utf8(bytes).with_context(damaged)?;
     if let Some(end) = text.rfind("checksum = ") {
         ensure!(text[end..] == checksum_line(&text[..end]), damaged());
     }
@@ -331,8 +361,8 @@ fn read_identity(folder: &Path) -> Result<Option<Identity>> {
     if format == OLDEST_FORMAT {
         let IdentityOfFormat2 { node, cluster, .. } = toml::from_str(&text).with_context(damaged)?;
         // No node has this address, so the folder is given a disk number and labels like one that has moved.
-        return Ok(Some(Identity::new(Owner { node, disk: UNLABELLED, cluster }, "")));
+        return Ok(Identity::new(Owner { node, disk: UNLABELLED, cluster }, ""));
     }
     ensure!(text.contains("checksum = "), damaged());
-    toml::from_str(&text).map(Some).with_context(damaged)
+    toml::from_str(&text).with_context(damaged)
 }

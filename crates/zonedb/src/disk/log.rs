@@ -1,13 +1,14 @@
 //! The shared log, on raft-engine: each sync is one checksummed batch, which a crash leaves whole or absent.
 //!
-//! raft-engine cuts its newest file at the first batch that is damaged, torn or not. That makes an older
-//! disk of this one, which every start suspects anyway.
+//! raft-engine would cut its newest files at the first batch that it cannot read. So [`super::tail`] decides beforehand
+//! where they end, and raft-engine is allowed to cut nothing.
 
-use super::Medium;
 use super::label::LABEL_BYTES;
 use super::log_files::LogFiles;
-use super::manifest;
-use super::medium::{ROOM_BYTES_MIN, forget_cached, make_folder, sync_folder};
+use super::manifest::{self, Lengths};
+use super::medium::{make_folder, sync_folder};
+use super::purger::Purger;
+use super::{Medium, tail};
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Config, Error, LogBatch, MessageExt, ReadableSize, Result};
 use std::collections::HashMap;
@@ -21,10 +22,6 @@ use zonedb_node::{DiskOp, GroupId, Recovered, RecoveredGroup};
 pub const FOLDER: &str = "log";
 /// raft-engine begins a new file once the last is this long.
 pub const FILE_BYTES: u64 = 16 << 20;
-/// A log is left alone until it is twice this long.
-const KEPT_BYTES_MIN: usize = 48 << 20;
-/// Asked to purge this often, raft-engine copies the older records of each group that has one in the log's oldest fifth.
-const ASKS_TO_COPY: usize = 10;
 /// A file begins with its label and raft-engine's header, whose last eight bytes are an alignment. Ours is always 0.
 pub const HEADER_BYTES: usize = LABEL_BYTES + 69;
 
@@ -35,8 +32,10 @@ const INCARNATIONS: &[u8] = b"incarnations";
 const STATE: &[u8] = b"state";
 /// No record is below this. raft-engine may forget a trim of records that it has rewritten.
 const TRIM_POINT: &[u8] = b"floor";
+/// See [`tail::seal`].
+const SEAL: &[u8] = b"seal";
 
-type Engine = raft_engine::Engine<LogFiles>;
+pub type Engine = raft_engine::Engine<LogFiles>;
 
 /// raft-engine wants a protobuf message. Only the index and the data are used.
 struct Record;
@@ -59,15 +58,26 @@ pub struct Log {
 
 impl Log {
     pub fn open(folder: &Path, medium: &Medium) -> Result<(Self, Recovered)> {
+        Self::open_again(folder, medium, &Lengths::new())
+    }
+
+    /// A log that lacks any of what has been `synced` is damaged. An attempt in which a call failed never finds damage.
+    pub fn open_again(folder: &Path, medium: &Medium, synced: &Lengths) -> Result<(Self, Recovered)> {
+        let opened = Self::recover(folder, medium, synced);
+        medium.check()?;
+        opened
+    }
+
+    fn recover(folder: &Path, medium: &Medium, synced: &Lengths) -> Result<(Self, Recovered)> {
         let folder = make_folder(folder.join(FOLDER))?;
-        let files = LogFiles::open(&folder, medium)?;
+        let files = LogFiles::open(&folder, medium, synced)?;
         mend_alignments(&folder)?;
         let config = Config {
             dir: folder.to_string_lossy().into_owned(),
             recovery_threads: 1,
             batch_compression_threshold: ReadableSize(0),
-            target_file_size: ReadableSize(FILE_BYTES),
-            purge_threshold: ReadableSize(FILE_BYTES),
+            target_file_size: ReadableSize(medium.scaled(FILE_BYTES)),
+            purge_threshold: ReadableSize(medium.scaled(FILE_BYTES)),
             // It counts copied records, not their bytes, and a few large dead ones may lie among many small live ones.
             purge_rewrite_garbage_ratio: 0.0,
             enable_log_recycle: false,
@@ -85,7 +95,6 @@ impl Log {
         // raft-engine caches a block for each thread, by file number, even from one engine to the next.
         let recovered = std::thread::scope(|scope| scope.spawn(|| log.read()).join());
         let recovered = recovered.expect("reading does not panic")?;
-        medium.check()?;
         Ok((log, recovered))
     }
 
@@ -119,6 +128,9 @@ impl Log {
 
     /// Makes all that was staged durable.
     pub fn sync(&mut self) -> Result<()> {
+        if !self.batch.is_empty() {
+            self.batch.put(NODE, SEAL.to_vec(), tail::seal(self.medium.owner()))?;
+        }
         self.engine.write(&mut self.batch, true)?;
         Ok(self.medium.check()?)
     }
@@ -128,14 +140,13 @@ impl Log {
         self.files.is_cramped()
     }
 
+    /// They outlast the log, and keep no file open.
+    pub fn files(&self) -> LogFiles {
+        self.files.clone()
+    }
+
     pub fn purger(&self) -> Purger {
-        Purger {
-            engine: self.engine.clone(),
-            files: self.files.clone(),
-            medium: self.medium.clone(),
-            kept_bytes: 0,
-            forgotten: Vec::new(),
-        }
+        Purger::new(self.engine.clone(), self.files(), self.medium.clone())
     }
 
     fn set_trim_point(&mut self, group: GroupId, point: u64) -> Result<()> {
@@ -176,81 +187,11 @@ impl Log {
             }
             Err(error @ Error::Io(_)) => return Err(error),
             Err(error) => {
-                tracing::error!("the log of {id} is corrupt ({error}): it will be copied from other nodes");
+                tracing::error!("the log of {id} is corrupt ({error})");
                 group.corrupt = true;
             }
         }
         Ok(())
-    }
-}
-
-/// Deletes old log files, once it has copied the little that is still wanted of them.
-pub struct Purger {
-    engine: Arc<Engine>,
-    files: LogFiles,
-    medium: Medium,
-    kept_bytes: usize,
-    /// The files that are out of the kernel's cache.
-    forgotten: Vec<Arc<Path>>,
-}
-
-impl Purger {
-    /// Every tenth time that it is asked, raft-engine copies the old records of busy groups, although they
-    /// will be trimmed soon. Asking only when the log has doubled finds them trimmed already.
-    /// A cramped log will never double, so it is asked once half of it is no longer wanted.
-    pub fn purge(&mut self, wanted_bytes: usize) -> Result<()> {
-        let used = self.engine.get_used_size();
-        if used > self.kept_bytes.max(KEPT_BYTES_MIN) * 2 || wanted_bytes < used / 2 && self.is_cramped() {
-            self.shrink_towards(wanted_bytes)?;
-        }
-        self.forget_full_files();
-        self.files.repair_manifest()?;
-        Ok(self.medium.check()?)
-    }
-
-    /// A slow group may not be worth a checkpoint for hours, and its oldest record holds every file after it.
-    /// So while a third of the log is not wanted, raft-engine is pressed to copy such records. It copies before
-    /// it deletes, so there must be room for all that is wanted. It may copy into the reserve only if all of that fits.
-    /// Otherwise the purge waits for more of the log to expire, since a copy that ran out of room would free nothing.
-    fn shrink_towards(&mut self, wanted_bytes: usize) -> Result<()> {
-        let enough = (2 * KEPT_BYTES_MIN).max(wanted_bytes.saturating_add(wanted_bytes / 2));
-        let (mut least, mut in_vain) = (usize::MAX, 0);
-        loop {
-            let fits = self.room().saturating_sub(ROOM_BYTES_MIN as u64 / 2) > wanted_bytes as u64;
-            if !fits && self.room() < self.files.reserve() + ROOM_BYTES_MIN as u64 {
-                return Ok(());
-            }
-            self.files.allow_copying_into_reserve(fits);
-            self.engine.purge_expired_files()?;
-            self.kept_bytes = self.engine.get_used_size();
-            in_vain = if self.kept_bytes < least { 0 } else { in_vain + 1 };
-            least = least.min(self.kept_bytes);
-            if self.kept_bytes <= enough || in_vain == ASKS_TO_COPY || self.room() / 2 <= wanted_bytes as u64
-            {
-                return Ok(());
-            }
-        }
-    }
-
-    fn room(&self) -> u64 {
-        self.files.room()
-    }
-
-    /// Whether the log has nearly filled the disk.
-    pub fn is_cramped(&self) -> bool {
-        self.files.is_cramped()
-    }
-
-    /// They are hardly read, and would take as much memory again as the log that the node keeps.
-    fn forget_full_files(&mut self) {
-        let mut full: Vec<_> = self.medium.sums().into_iter().map(|(path, _)| path).collect();
-        // Each of raft-engine's two queues numbers its files, and writes to the last.
-        full.sort_by(|a, b| (a.extension(), a).cmp(&(b.extension(), b)));
-        let is_followed = |pair: &&[Arc<Path>]| pair[0].extension() == pair[1].extension();
-        full = full.windows(2).filter(is_followed).map(|pair| pair[0].clone()).collect();
-        let fresh = full.iter().filter(|path| !self.forgotten.contains(path));
-        fresh.filter_map(|path| fs::File::open(path).ok()).for_each(|file| forget_cached(&file));
-        self.forgotten = full;
     }
 }
 
@@ -262,9 +203,12 @@ fn mend_alignments(folder: &Path) -> io::Result<()> {
     for name in manifest::log_files(folder)? {
         let file = fs::File::options().read(true).write(true).open(folder.join(name))?;
         let (mut words, offset) = ([[0; 8]; 2], HEADER_BYTES as u64 - 8);
-        let is_read = file.read_exact_at(words.as_flattened_mut(), offset - 8).is_ok();
+        match file.read_exact_at(words.as_flattened_mut(), offset - 8) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => continue,
+            other => other?,
+        }
         let [version, alignment] = words.map(u64::from_be_bytes);
-        if is_read && version == 2 && alignment != 0 {
+        if version == 2 && alignment != 0 {
             file.write_all_at(&[0; 8], offset)?;
         }
     }

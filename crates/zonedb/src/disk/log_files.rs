@@ -3,18 +3,19 @@
 //! It puts a label before each file, which raft-engine does not see. It keeps the manifest in step with the files that
 //! are made and deleted. And it refuses a write that would take the room which the log needs in order to shrink again.
 
-use super::Medium;
-use super::label::LABEL_BYTES;
+use super::label::{LABEL_BYTES, Owner};
 use super::log::FILE_BYTES;
-use super::manifest::{self, APPENDED, Lengths, MANIFEST};
-use super::medium::{self, ROOM_BYTES_MIN, sync_folder};
+use super::manifest::{self, APPENDED, COPIED, Lengths, MANIFEST};
+use super::medium::{self, if_found, sync_folder};
+use super::{Medium, tail};
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use std::collections::BTreeMap;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
+use zonedb_model::codec;
 
 /// The room on the disk is measured each time that this much has been written to the log.
 pub const MEASURE_EVERY_BYTES: usize = 1 << 20;
@@ -30,7 +31,8 @@ struct Shared {
     listing: Mutex<Listing>,
     file_count: AtomicU64,
     unmeasured_bytes: AtomicUsize,
-    may_copy_into_reserve: AtomicBool,
+    /// The room that a purge must leave, if that is less than the reserve.
+    copy_floor: AtomicU64,
 }
 
 struct Listing {
@@ -40,35 +42,85 @@ struct Listing {
     durable: BTreeMap<String, Arc<AtomicU64>>,
 }
 
+impl Listing {
+    fn synced(&self) -> Lengths {
+        self.durable.iter().map(|(name, length)| (name.clone(), length.load(Relaxed))).collect()
+    }
+}
+
 impl LogFiles {
-    /// Checks the files in `folder` against their manifest, or begins a new log if there is neither.
-    pub fn open(folder: &Path, medium: &Medium) -> io::Result<Self> {
+    /// Checks the files in `folder` against their manifest, or begins a new log if there is neither. `synced` is what this
+    /// process knows that it has synced there. What a crash has torn is cut off, and all the rest is made durable.
+    pub fn open(folder: &Path, medium: &Medium, synced: &Lengths) -> io::Result<Self> {
         let stored = manifest::verify(folder, medium.owner())?.unwrap_or_default();
-        manifest::delete_unlisted(folder, medium, &stored)?;
-        let durable =
-            stored.iter().map(|(name, length)| (name.clone(), Arc::new((*length).into()))).collect();
+        let mut lengths = stored.clone();
+        for (name, &synced) in synced.iter().filter(|(_, synced)| **synced > 0) {
+            let length =
+                lengths.get_mut(name).ok_or_else(|| manifest::damage(format!("{name} is missing")))?;
+            *length = synced.max(*length);
+        }
+        manifest::clear_unlisted(folder, medium, &stored)?;
+        for kind in [APPENDED, COPIED] {
+            if let Some((name, length)) = lengths.iter_mut().rfind(|(name, _)| name.ends_with(kind)) {
+                *length = tail::settle(&folder.join(name), medium, *length)?;
+            }
+        }
+        let durable = lengths.into_iter().map(|(name, length)| (name, Arc::new(length.into()))).collect();
         let files = Self(Arc::new(Shared {
             medium: medium.clone(),
             folder: folder.to_owned(),
             file_count: (stored.len() as u64).into(),
             listing: Mutex::new(Listing { stored, durable }),
             unmeasured_bytes: 0.into(),
-            may_copy_into_reserve: false.into(),
+            copy_floor: u64::MAX.into(),
         }));
-        files.repair_manifest()?;
+        if files.listing().stored.is_empty() {
+            files.record_lengths()?;
+        }
         Ok(files)
     }
 
-    /// Writes the manifest again unless the disk holds exactly what it should.
+    /// How much of each file has been synced.
+    pub fn synced(&self) -> Lengths {
+        self.listing().synced()
+    }
+
+    /// Puts that in the manifest, so that no start takes damage to any of it for a torn write.
+    pub fn record_lengths(&self) -> io::Result<()> {
+        self.store_manifest(&mut self.listing())
+    }
+
+    /// Writes the manifest again if it is missing or damaged.
     pub fn repair_manifest(&self) -> io::Result<()> {
         let (Shared { medium, folder, .. }, listing) = (&*self.0, self.listing());
         let (path, bytes) =
             (folder.join(MANIFEST), manifest::encode(folder, medium.owner(), &listing.stored));
-        if std::fs::read(&path).is_ok_and(|found| found == bytes) {
-            Ok(())
-        } else {
+        let is_wrong = if_found(std::fs::read(&path)).is_ok_and(|found| found.is_none_or(|it| it != bytes));
+        if is_wrong && self.check_manifest(&listing).is_ok() {
             medium.replace(&path, &[&bytes])
+        } else {
+            Ok(())
         }
+    }
+
+    /// Fails if the manifest is an intact one that this log did not write. Somebody has then put other files here, which
+    /// must not be written over.
+    fn check_manifest(&self, listing: &Listing) -> io::Result<()> {
+        let Shared { medium, folder, .. } = &*self.0;
+        medium.check()?;
+        let path = folder.join(MANIFEST);
+        let file = std::fs::read(&path).unwrap_or_default();
+        match Owner::read(&path, &file) {
+            Some((owner, body)) if !medium.owner().is(owner) || body != codec::encode(&listing.stored) => {
+                Err(self.note_damage("its manifest has been replaced by another".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn note_damage(&self, why: String) -> io::Error {
+        self.0.medium.note_log_damage(&why);
+        manifest::damage(why)
     }
 
     /// The free space on the disk, in bytes.
@@ -87,37 +139,34 @@ impl LogFiles {
         self.room() < self.reserve() + self.margin() || self.0.medium.seems_cramped()
     }
 
-    /// Says whether all that a purge may copy is known to fit on the disk.
-    pub fn allow_copying_into_reserve(&self, is_allowed: bool) {
-        self.0.may_copy_into_reserve.store(is_allowed, Relaxed);
+    /// Lets a purge copy into the reserve, until only this many bytes are free.
+    pub fn set_copy_floor(&self, bytes: u64) {
+        self.0.copy_floor.store(bytes, Relaxed);
     }
 
     /// It goes by the log's own size, so that a small log is not stopped for what others have filled.
     fn margin(&self) -> u64 {
-        self.0.file_count.load(Relaxed) * FILE_BYTES / 8 + ROOM_BYTES_MIN as u64
+        self.0.file_count.load(Relaxed) * self.0.medium.scaled(FILE_BYTES) / 8 + self.0.medium.least_room()
     }
 
     fn check_room(&self, bytes: usize, is_copy: bool) -> io::Result<()> {
-        if self.0.unmeasured_bytes.fetch_add(bytes, Relaxed) + bytes < MEASURE_EVERY_BYTES {
+        let unmeasured = self.0.unmeasured_bytes.fetch_add(bytes, Relaxed) + bytes;
+        if (unmeasured as u64) < self.0.medium.scaled(MEASURE_EVERY_BYTES as u64) {
             return Ok(());
         }
         self.0.unmeasured_bytes.store(0, Relaxed);
-        if is_copy && self.0.may_copy_into_reserve.load(Relaxed)
-            || self.room() >= self.reserve() + bytes as u64
-        {
+        let floor = if is_copy { self.0.copy_floor.load(Relaxed) } else { u64::MAX };
+        if self.room() >= floor.min(self.reserve()) + bytes as u64 {
             return Ok(());
         }
-        Err(io::Error::other(self.0.medium.fail("the log has grown to the end of the room that it may use")))
+        let why = "the log has grown to the end of the room that it may use";
+        Err(io::Error::other(self.0.medium.fail(io::ErrorKind::StorageFull, why)))
     }
 
-    /// The newest appended file is listed with no length. Its end may be torn, and cutting it only makes an older disk.
     fn store_manifest(&self, listing: &mut Listing) -> io::Result<()> {
         let Shared { medium, folder, file_count, .. } = &*self.0;
-        let mut lengths: Lengths =
-            listing.durable.iter().map(|(name, length)| (name.clone(), length.load(Relaxed))).collect();
-        if let Some((_, length)) = lengths.iter_mut().rfind(|(name, _)| name.ends_with(APPENDED)) {
-            *length = 0;
-        }
+        self.check_manifest(listing)?;
+        let lengths = listing.synced();
         medium.replace(&folder.join(MANIFEST), &[&manifest::encode(folder, medium.owner(), &lengths)])?;
         file_count.store(lengths.len() as u64, Relaxed);
         listing.stored = lengths;
@@ -126,9 +175,8 @@ impl LogFiles {
 
     fn wrap(&self, path: &Path, inner: Arc<medium::File>, listing: &mut Listing) -> File {
         let name = name_of(path);
-        let least = listing.stored.get(&name).copied().unwrap_or_default();
         let durable = listing.durable.entry(name.clone()).or_default().clone();
-        File { files: self.clone(), is_copy: !name.ends_with(APPENDED), name, inner, least, durable }
+        File { files: self.clone(), is_copy: !name.ends_with(APPENDED), name, inner, durable }
     }
 
     fn listing(&self) -> MutexGuard<'_, Listing> {
@@ -147,6 +195,9 @@ impl FileSystem for LogFiles {
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<File> {
         let (medium, path) = (&self.0.medium, path.as_ref());
+        if path.try_exists()? {
+            return Err(self.note_damage(format!("{} is there before the log has made it", name_of(path))));
+        }
         let inner = Arc::new(medium.create(path)?);
         medium.new_writer(inner.clone())?.write_all(&medium.owner().label(path, &[]))?;
         inner.sync()?;
@@ -191,15 +242,13 @@ pub struct File {
     name: String,
     is_copy: bool,
     inner: Arc<medium::File>,
-    /// The length that the manifest gave it when it was opened.
-    least: u64,
     durable: Arc<AtomicU64>,
 }
 
 impl Handle for File {
-    /// Recovery cuts a file where it takes its end to be torn. What the manifest says was durable cannot be torn.
+    /// Recovery cuts a file where it takes its end to be torn. What was durable cannot be torn.
     fn truncate(&self, length: usize) -> io::Result<()> {
-        if (length as u64) < self.least {
+        if (length as u64) < self.durable.load(Relaxed) {
             return Err(manifest::damage(format!("{} cannot be read past byte {length}", self.name)));
         }
         self.inner.truncate(length + LABEL_BYTES)
@@ -209,11 +258,12 @@ impl Handle for File {
         Ok(self.inner.file_size()?.saturating_sub(LABEL_BYTES))
     }
 
-    /// If the sync fails, the length is too high. But then the medium refuses to write another manifest.
     fn sync(&self) -> io::Result<()> {
         let written = self.inner.written_bytes().saturating_sub(LABEL_BYTES as u64);
         self.inner.sync()?;
-        self.durable.store(written, Relaxed);
+        if self.files.0.medium.check().is_ok() {
+            self.durable.store(written, Relaxed);
+        }
         Ok(())
     }
 }
@@ -250,7 +300,9 @@ impl Seek for Cursor {
 }
 
 impl WriteExt for Cursor {
+    /// raft-engine does this as it closes a file, over which somebody may have copied a longer one.
     fn truncate(&mut self, length: usize) -> io::Result<()> {
+        self.file.files.check_manifest(&self.file.files.listing())?;
         self.inner.truncate(length + LABEL_BYTES)
     }
 

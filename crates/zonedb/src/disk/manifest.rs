@@ -4,10 +4,14 @@
 //! in silence or panics at the hole. The manifest lets a start notice that first.
 //!
 //! A file is listed before any batch is written to it, and taken off the list before it is deleted. So a crash can
-//! leave an unlisted file, which is not part of the log, but never a listed one that is missing.
+//! leave an unlisted file, which is not part of the log, but never a listed one that is missing. Only such a file is
+//! deleted at a start. Any other that is not listed has been put there by somebody, and is set aside.
 
 use super::Medium;
+use super::folder::place_aside;
 use super::label::{LABEL_BYTES, Owner};
+use super::log::HEADER_BYTES;
+use super::medium::{if_found, sync_folder};
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind, Read};
@@ -36,9 +40,9 @@ pub fn encode(folder: &Path, owner: Owner, lengths: &Lengths) -> Vec<u8> {
 }
 
 /// Who wrote the log in `folder`, if its manifest is there and intact.
-pub fn owner(folder: &Path) -> Option<Owner> {
+pub fn owner(folder: &Path) -> io::Result<Option<Owner>> {
     let path = folder.join(MANIFEST);
-    Some(Owner::read(&path, &fs::read(&path).ok()?)?.0)
+    Ok(if_found(fs::read(&path))?.and_then(|file| Some(Owner::read(&path, &file)?.0)))
 }
 
 /// Reads the manifest, and checks each listed file's label and length. Returns `None` if there is no log at all.
@@ -46,7 +50,7 @@ pub fn verify(folder: &Path, owner: Owner) -> io::Result<Option<Lengths>> {
     let path = folder.join(MANIFEST);
     let file = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            let is_empty = !folder.exists() || log_files(folder)?.is_empty();
+            let is_empty = if_found(log_files(folder))?.is_none_or(|names| names.is_empty());
             return if is_empty { Ok(None) } else { Err(damage("its manifest is missing".into())) };
         }
         other => other?,
@@ -71,13 +75,40 @@ pub fn verify(folder: &Path, owner: Owner) -> io::Result<Option<Lengths>> {
     Ok(Some(lengths))
 }
 
-/// Deletes the log files that the manifest does not list.
-pub fn delete_unlisted(folder: &Path, medium: &Medium, lengths: &Lengths) -> io::Result<()> {
+/// Takes the log files that the manifest does not list out of `folder`.
+pub fn clear_unlisted(folder: &Path, medium: &Medium, lengths: &Lengths) -> io::Result<()> {
+    let mut unlisted = Vec::new();
     for name in log_files(folder)?.into_iter().filter(|name| !lengths.contains_key(name)) {
-        tracing::warn!("deleting {name}, which is not part of this node's log");
-        medium.remove(&folder.join(name))?;
+        let has_batches = fs::metadata(folder.join(&name))?.len() > HEADER_BYTES as u64;
+        if has_batches && of_the_same_kind(lengths, &name).all(|listed| *listed < name) {
+            return Err(damage(format!("{name} is newer than its manifest")));
+        }
+        unlisted.push((name, has_batches));
+    }
+    let is_alone = unlisted.iter().filter(|(_, has_batches)| *has_batches).count() == 1;
+    for (name, has_batches) in &unlisted {
+        let next = of_the_same_kind(lengths, name).next().and_then(|first| number_of(first));
+        let was_purged = is_alone && number_of(name).map(|number| number + 1) == next;
+        if was_purged || !has_batches {
+            tracing::warn!("deleting {name}, which is not part of this node's log");
+            medium.remove(&folder.join(name))?;
+        } else {
+            let aside = place_aside(&folder.join(".."))?;
+            tracing::error!("{name} is not part of this node's log: setting it aside in {}", aside.display());
+            fs::rename(folder.join(name), aside.join(name))?;
+            sync_folder(&aside)?;
+        }
     }
     Ok(())
+}
+
+fn of_the_same_kind<'a>(lengths: &'a Lengths, name: &'a str) -> impl Iterator<Item = &'a String> {
+    lengths.keys().filter(move |listed| listed.ends_with(APPENDED) == name.ends_with(APPENDED))
+}
+
+/// raft-engine numbers each kind of file without gaps.
+pub fn number_of(name: &str) -> Option<u64> {
+    name.split_once('.')?.0.parse().ok()
 }
 
 /// The names of the log files that are in `folder`, in order.

@@ -1,7 +1,7 @@
 //! The files under the log and the checkpoints: every change to them passes through here.
 //!
 //! It keeps the log's [`Sum`]s. It makes the first error final, so that nothing is written or deleted on the strength
-//! of a write that failed. And it knows which bytes are not synced yet, so that it can really drop them:
+//! of a read or a write that failed. And it knows which bytes are not synced yet, so that it can really drop them:
 //! after a failed sync, and when a test cuts the power. Files are only ever appended to or cut short.
 //!
 //! A file or folder that somebody has deleted is not an error here. The node would have to restart from its disk, and
@@ -9,7 +9,7 @@
 
 use super::checkpoints::Inventory;
 use super::label::Owner;
-use super::sums::Sum;
+use super::sums::{FileId, Sum, file_id};
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use std::collections::HashMap;
 use std::fs::{self, OpenOptions};
@@ -19,8 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
 use std::time::{Duration, Instant};
 
-/// A disk counts as working again once it takes this much.
-pub(super) const ROOM_BYTES_MIN: usize = 8 << 20;
+const ROOM_BYTES_MIN: u64 = 8 << 20;
 
 #[derive(Clone, Default)]
 pub struct Medium {
@@ -33,9 +32,15 @@ pub struct Medium {
 #[derive(Default)]
 struct State {
     owner: Owner,
-    failure: Option<String>,
-    /// Where the unsynced bytes of each file begin.
-    unsynced: HashMap<Arc<Path>, u64>,
+    /// The lock that the process holds on the folder.
+    lock: Option<FileId>,
+    failure: Option<(io::ErrorKind, String)>,
+    /// The log's files are known not to hold what was written to them.
+    is_log_damaged: bool,
+    /// How many times that has come to be known.
+    log_damage_count: u64,
+    /// Where the unsynced bytes of each file begin. Its name may have passed to another file by the time they are dropped.
+    unsynced: HashMap<Arc<Path>, (Arc<fs::File>, u64)>,
     /// Of the log's files, for as long as each is open.
     sums: HashMap<Arc<Path>, Weak<Mutex<Sum>>>,
     full: bool,
@@ -43,6 +48,8 @@ struct State {
     /// A folder, and the bytes that may be stored under it.
     quota: Option<(PathBuf, u64)>,
     sync_delay: Duration,
+    /// The log's sizes and pauses are halved this many times.
+    halvings: u32,
 }
 
 impl Medium {
@@ -59,6 +66,51 @@ impl Medium {
 
     pub(super) fn set_owner(&self, owner: Owner) {
         self.state().owner = owner;
+    }
+
+    pub(super) fn lock(&self) -> Option<FileId> {
+        self.state().lock
+    }
+
+    pub(super) fn set_lock(&self, lock: FileId) {
+        self.state().lock = Some(lock);
+    }
+
+    /// Lets a test go through many files and purges with little data.
+    #[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+    pub(super) fn scale_down(&self, halvings: u32) {
+        self.state().halvings = halvings;
+    }
+
+    /// Returns `amount`, unless a test has scaled the medium down.
+    pub(super) fn scaled(&self, amount: u64) -> u64 {
+        amount >> self.state().halvings
+    }
+
+    /// A disk counts as working again once it takes this many bytes.
+    pub(super) fn least_room(&self) -> u64 {
+        self.scaled(ROOM_BYTES_MIN)
+    }
+
+    /// Records that the log must be written again. Unlike a failure, this does not stop any write.
+    pub(super) fn note_log_damage(&self, why: &str) {
+        let mut state = self.state();
+        if !std::mem::replace(&mut state.is_log_damaged, true) {
+            state.log_damage_count += 1;
+            tracing::error!("the log is damaged ({why}): it will be written again from memory");
+        }
+    }
+
+    pub(super) fn forget_log_damage(&self) {
+        self.state().is_log_damaged = false;
+    }
+
+    pub(super) fn is_log_damaged(&self) -> bool {
+        self.state().is_log_damaged
+    }
+
+    pub(super) fn log_damage_count(&self) -> u64 {
+        self.state().log_damage_count
     }
 
     pub(super) fn checkpoints(&self) -> MutexGuard<'_, Inventory> {
@@ -111,12 +163,16 @@ impl Medium {
     }
 
     /// Returns the first failure, which may be an earlier one.
-    pub(super) fn fail(&self, why: &str) -> String {
-        self.state().failure.get_or_insert_with(|| why.to_owned()).clone()
+    pub(super) fn fail(&self, kind: io::ErrorKind, why: &str) -> String {
+        self.state().failure.get_or_insert_with(|| (kind, why.to_owned())).1.clone()
     }
 
     pub(super) fn check(&self) -> io::Result<()> {
-        self.state().failure.clone().map_or(Ok(()), |why| Err(io::Error::other(why)))
+        self.state().failure.clone().map_or(Ok(()), |(_, why)| Err(io::Error::other(why)))
+    }
+
+    pub(super) fn has_failed_for_want_of_room(&self) -> bool {
+        matches!(self.state().failure, Some((io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded, _)))
     }
 
     pub(super) fn sums(&self) -> Vec<(Arc<Path>, Weak<Mutex<Sum>>)> {
@@ -125,11 +181,29 @@ impl Medium {
 
     /// Forgets the failure if there is room again. Nobody may be using the files.
     pub(super) fn recover(&self, folder: &Path) -> io::Result<()> {
+        self.forget_failure()?;
+        let probe = folder.join("probe.tmp");
+        let written = self.write_whole(&probe, &[&vec![1; self.least_room() as usize]]);
+        written.and(fs::remove_file(probe))
+    }
+
+    /// Nobody may be using the files.
+    pub(super) fn forget_failure(&self) -> io::Result<()> {
         self.drop_unsynced()?;
         self.state().failure = None;
-        let probe = folder.join("probe.tmp");
-        let written = self.write_whole(&probe, &[&vec![1; ROOM_BYTES_MIN]]);
-        written.and(fs::remove_file(probe))
+        Ok(())
+    }
+
+    /// Writes `bytes`, which were read from the file at `offset`, to the same place, ends the file after them, and syncs it.
+    /// That they could be read, even after a sync, does not make them durable: if an earlier process's sync failed, Linux
+    /// keeps their pages in its cache, and no later sync writes them.
+    pub(super) fn write_again(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.change(|| {
+            let file = OpenOptions::new().write(true).open(path)?;
+            file.write_all_at(bytes, offset)?;
+            file.set_len(offset + bytes.len() as u64)?;
+            file.sync_data()
+        })
     }
 
     /// After a crash the file is as it was, or has all the parts.
@@ -151,7 +225,8 @@ impl Medium {
     }
 
     fn write_whole(&self, path: &Path, parts: &[&[u8]]) -> io::Result<()> {
-        let file = File { medium: self.clone(), path: path.into(), file: self.create_file(path)?, sum: None };
+        let file =
+            File { medium: self.clone(), path: path.into(), file: self.create_file(path)?.into(), sum: None };
         let mut cursor = Cursor { file: file.into(), offset: 0 };
         parts.iter().try_for_each(|part| cursor.write_all(part))?;
         cursor.file.sync()?;
@@ -170,9 +245,7 @@ impl Medium {
 
     fn drop_unsynced(&self) -> io::Result<()> {
         let mut state = self.state();
-        for (path, &length) in state.unsynced.iter().filter(|(path, _)| path.exists()) {
-            OpenOptions::new().write(true).open(path)?.set_len(length)?;
-        }
+        state.unsynced.values().try_for_each(|(file, length)| file.set_len(*length))?;
         state.unsynced.clear();
         Ok(())
     }
@@ -186,7 +259,11 @@ impl Medium {
             (_, true) => Err(io::Error::from_raw_os_error(libc::ENOSPC)),
             _ => change(),
         };
-        result.inspect_err(|error| drop(self.fail(&error.to_string())))
+        self.fail_on_error(result)
+    }
+
+    fn fail_on_error<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        result.inspect_err(|error| drop(self.fail(error.kind(), &error.to_string())))
     }
 
     fn create_file(&self, path: &Path) -> io::Result<fs::File> {
@@ -200,15 +277,26 @@ impl Medium {
     }
 
     fn log_file(&self, path: &Path, file: fs::File) -> io::Result<File> {
-        let sum = Arc::new(Mutex::new(Sum::read(&file, file.metadata()?.len(), drop)?));
+        let metadata = file.metadata()?;
+        let mut sum = Sum::read(&file, metadata.len(), drop)?;
+        sum.file = file_id(&metadata);
+        let sum = Arc::new(Mutex::new(sum));
         let sums = &mut self.state().sums;
         sums.retain(|_, sum| sum.strong_count() > 0);
         sums.insert(path.into(), Arc::downgrade(&sum));
-        Ok(File { medium: self.clone(), path: path.into(), file, sum: Some(sum) })
+        Ok(File { medium: self.clone(), path: path.into(), file: file.into(), sum: Some(sum) })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder of this lock panics")
+    }
+}
+
+/// Gives `None` for a file that does not exist. Any other error says nothing about the file, and is passed on.
+pub(super) fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
     }
 }
 
@@ -233,10 +321,27 @@ pub(super) fn sync_folder(folder: &Path) -> io::Result<()> {
 
 /// Makes a folder that will still be there after a power cut.
 pub(super) fn make_folder(folder: PathBuf) -> io::Result<PathBuf> {
+    let has_parent = folder.parent().map_or(Ok(true), Path::try_exists)?;
     fs::create_dir_all(&folder)?;
     sync_folder(&folder)?;
     sync_folder(&folder.join(".."))?;
+    if !has_parent {
+        sync_ancestors(&folder)?;
+    }
     Ok(folder)
+}
+
+/// Syncs each folder above `folder` in which this process, or an earlier one, may have made the next.
+pub(super) fn sync_ancestors(folder: &Path) -> io::Result<()> {
+    let device = fs::metadata(folder)?.dev();
+    for ancestor in fs::canonicalize(folder)?.ancestors().skip(1) {
+        match fs::File::open(ancestor) {
+            Ok(ancestor) if ancestor.metadata()?.dev() == device => ancestor.sync_all()?,
+            Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
+            _ => break,
+        }
+    }
+    Ok(())
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {
@@ -279,7 +384,7 @@ impl FileSystem for Medium {
 pub struct File {
     medium: Medium,
     path: Arc<Path>,
-    file: fs::File,
+    file: Arc<fs::File>,
     /// A checkpoint has none, since it holds its own.
     sum: Option<Arc<Mutex<Sum>>>,
 }
@@ -306,7 +411,7 @@ impl Handle for File {
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        Ok(self.file.metadata()?.len() as usize)
+        Ok(self.medium.fail_on_error(self.file.metadata())?.len() as usize)
     }
 
     /// It never fails, because raft-engine would panic. Whoever relies on it asks `Medium::check`.
@@ -329,10 +434,14 @@ impl Read for Cursor {
     /// raft-engine takes a short read for the end of the file.
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut filled = 0;
-        while let count @ 1.. = self.file.file.read_at(&mut buffer[filled..], self.offset)? {
-            filled += count;
-            self.offset += count as u64;
+        while filled < buffer.len() {
+            match self.file.file.read_at(&mut buffer[filled..], self.offset + filled as u64) {
+                Ok(0) => break,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                result => filled += self.file.medium.fail_on_error(result)?,
+            }
         }
+        self.offset += filled as u64;
         Ok(filled)
     }
 }
@@ -344,7 +453,7 @@ impl Write for Cursor {
             if bytes.len() as u64 > medium.room_in_quota() {
                 return Err(io::Error::from_raw_os_error(libc::ENOSPC));
             }
-            medium.state().unsynced.entry(path.clone()).or_insert(self.offset);
+            medium.state().unsynced.entry(path.clone()).or_insert_with(|| (file.clone(), self.offset));
             file.write_all_at(bytes, self.offset)?;
             let Some(mut sum) = self.file.sum() else { return Ok(()) };
             sum.resize(file, self.offset).map(|()| sum.extend(bytes))

@@ -6,8 +6,13 @@
 //!
 //! After the first error nothing more is written or reported. A failed sync cannot be tried again, since
 //! the kernel may have dropped the pages: the only way on is to [`Disk::reopen`] and read what is there.
+//!
+//! One rule holds throughout. An error is never evidence about a file's contents, recovery never cuts or deletes what was
+//! synced, and what cannot be understood is set aside and reported.
 
 mod checkpoints;
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+mod fault_tests;
 mod folder;
 mod label;
 mod log;
@@ -16,15 +21,19 @@ mod log_files;
 mod loss_tests;
 mod manifest;
 mod medium;
+mod purger;
 mod relabel;
+mod repair;
 mod rewrite;
 mod scrub;
 mod sums;
+mod tail;
 #[cfg(test)]
 mod tests;
 
 pub use folder::Folder;
 pub use medium::Medium;
+pub use repair::{Memory, is_blank};
 pub use scrub::Scrubber;
 
 use crate::threads;
@@ -32,10 +41,13 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use checkpoints::Checkpoints;
 use log::Log;
+use log_files::LogFiles;
+use purger::Purger;
+use repair::Repair;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -48,7 +60,7 @@ const SYNC_BYTES_MAX: usize = 16 << 20;
 /// Shorter than the loop's, since a sync wakes several times and computes little.
 const LOG_SLICE: Duration = Duration::from_micros(200);
 const PURGE_EVERY: Duration = Duration::from_secs(1);
-const REOPEN_EVERY: Duration = Duration::from_millis(250);
+const REOPEN_EVERY_MICROS: u64 = 250_000;
 
 pub enum Report {
     /// This write and all before it.
@@ -61,49 +73,9 @@ pub enum Report {
     Failed(String),
 }
 
-/// All that a core holds, in the form in which it is stored.
-#[derive(Default)]
-pub struct Memory {
-    /// What would put the same in an empty log.
-    pub log: Vec<DiskOp>,
-    /// One for each group. Only those whose files are lost are encoded.
-    pub checkpoints: Vec<CheckpointJob>,
-    /// The scrubber has found damage in the log, which the manifest alone may not show.
-    pub is_log_damaged: bool,
-}
-
-/// Writes the files that a disk has lost from [`Memory`], which may be their only copy. A failed attempt uses none of it up.
-struct Repair {
-    memory: Memory,
-    /// The lost checkpoints that have been encoded, and are not yet stored.
-    encoded: Vec<(GroupId, Bytes)>,
-}
-
-impl Repair {
-    /// The checkpoints come first, because a trimmed log is of no use without them.
-    fn attempt(&mut self, folder: &Path, medium: &Medium) -> Result<()> {
-        let (checkpoints, memory) = (Checkpoints::resume(folder, medium), &mut self.memory);
-        let mut lost = memory.checkpoints.extract_if(.., |job| checkpoints.is_lost(job.group));
-        while let Some((group, bytes)) =
-            self.encoded.pop().or_else(|| lost.next().map(|job| (job.group, job.encode())))
-        {
-            checkpoints.replace(group, &bytes).inspect_err(|_| self.encoded.push((group, bytes.clone())))?;
-        }
-        if memory.is_log_damaged || !has_whole_log(folder, medium) {
-            rewrite::replace_log(folder, medium, &memory.log)?;
-            memory.is_log_damaged = false;
-        }
-        Ok(())
-    }
-}
-
-fn has_whole_log(folder: &Path, medium: &Medium) -> bool {
-    matches!(manifest::verify(&folder.join(log::FOLDER), medium.owner()), Ok(Some(_)))
-}
-
-/// Whether a start would find a file missing, or one that is known to be damaged. It reads no file's contents.
+/// Whether a start might find a file missing, or one that is known to be damaged. It reads no file's contents.
 pub fn has_lost_files(folder: &Path, medium: &Medium) -> bool {
-    !has_whole_log(folder, medium) || !medium.checkpoints().damaged().is_empty()
+    !repair::has_whole_log(folder, medium).unwrap_or(false) || !medium.checkpoints().damaged().is_empty()
 }
 
 enum Chore {
@@ -122,6 +94,8 @@ pub struct Disk {
 #[derive(Clone)]
 struct Shared {
     medium: Medium,
+    /// Those of the log that was last opened.
+    files: Arc<Mutex<LogFiles>>,
     reports: UnboundedSender<Report>,
     backlog_bytes: Arc<AtomicUsize>,
     /// How much of the log has yet to be trimmed.
@@ -134,25 +108,26 @@ impl Disk {
     /// It blocks while it reads everything. What fails its checks is set aside.
     pub fn open(folder: &Path, medium: &Medium) -> Result<(Self, Recovered)> {
         rewrite::settle(folder)?;
-        if medium.owner().cluster.is_some() && !folder.join(log::FOLDER).join(manifest::MANIFEST).exists() {
+        if medium.owner().cluster.is_some()
+            && !folder.join(log::FOLDER).join(manifest::MANIFEST).try_exists()?
+        {
             tracing::error!(
                 "the log is missing, though this node had joined a cluster: copying from other nodes"
             );
         }
-        let (log, mut recovered) = match Log::open(folder, medium) {
-            Err(error) if let Some(why) = as_damage(&error) => {
-                set_all_aside(folder, &why)?;
-                Log::open(folder, medium)?
-            }
-            other => other.context("cannot open the log")?,
-        };
+        let (log, mut recovered) = open_or_set_aside(folder, medium)?;
         let checkpoints =
             Checkpoints::open(folder, medium, &mut recovered).context("cannot read checkpoints")?;
+        Ok((Self::start(log, checkpoints, medium)?, recovered))
+    }
+
+    fn start(log: Log, checkpoints: Checkpoints, medium: &Medium) -> Result<Self> {
         let (writes, write_queue) = mpsc::channel();
         let (chores, chore_queue) = mpsc::channel();
         let (reporter, reports) = unbounded_channel();
         let shared = Shared {
             medium: medium.clone(),
+            files: Arc::new(log.files().into()),
             reports: reporter,
             backlog_bytes: Arc::default(),
             wanted_bytes: Arc::new(usize::MAX.into()),
@@ -161,7 +136,7 @@ impl Disk {
         // The core must know before it takes its first write.
         shared.report_room(|| log.is_cramped());
         let threads = shared.start_threads((log, write_queue), (checkpoints, chore_queue))?.into();
-        Ok((Self { writes, chores, reports, shared, threads }, recovered))
+        Ok(Self { writes, chores, reports, shared, threads })
     }
 
     /// Replaces a damaged log, and any lost checkpoint, while the core runs on. `memory` must hold just what the writes so
@@ -174,8 +149,11 @@ impl Disk {
         let spawned = self.shared.spawn("repair", move |shared| {
             join(old_threads);
             shared.medium.check()?;
-            Repair { memory, encoded: Vec::new() }.attempt(&folder, &shared.medium)?;
-            let (log, _) = Log::open(&folder, &shared.medium)?;
+            let mut repair = Repair::new(&folder, &shared.medium, memory, shared.files().synced());
+            repair.write_lost_files()?;
+            let (log, _) = repair.open_log()?;
+            drop(repair);
+            *shared.files() = log.files();
             shared.report(Report::Repaired);
             let checkpoints = Checkpoints::resume(&folder, &shared.medium);
             join(shared.start_threads((log, write_queue), (checkpoints, chore_queue))?);
@@ -190,13 +168,14 @@ impl Disk {
     /// After a failure, or before the process ends. It blocks until the disk works again. Whatever the disk has lost by then is
     /// written again from `memory` before anything is read, however many attempts that takes.
     pub fn reopen(self, folder: &Path, memory: Memory) -> (Self, Recovered) {
-        let (medium, mut repair) = (self.shared.medium.clone(), Repair { memory, encoded: Vec::new() });
-        let mut has_complained = false;
+        let (medium, files) = (self.shared.medium.clone(), self.shared.files.clone());
         self.close();
+        let synced = files.lock().expect("no holder of this lock panics").synced();
+        let (mut repair, mut has_complained) = (Repair::new(folder, &medium, memory, synced), false);
         loop {
-            std::thread::sleep(REOPEN_EVERY);
+            std::thread::sleep(Duration::from_micros(medium.scaled(REOPEN_EVERY_MICROS)));
             let opened = medium.recover(folder).map_err(Into::into).and_then(|()| {
-                repair.attempt(folder, &medium).inspect_err(|error| {
+                repair.write_lost_files().inspect_err(|error| {
                     if !std::mem::replace(&mut has_complained, true) {
                         tracing::error!(
                             "cannot yet repair the disk from memory ({error:#}): make room, and do not kill \
@@ -204,13 +183,22 @@ impl Disk {
                         );
                     }
                 })?;
-                Self::open(folder, &medium)
+                let (log, mut recovered) = repair.open_log()?;
+                let checkpoints = repair.open_checkpoints(&mut recovered)?;
+                Ok::<_, anyhow::Error>((Self::start(log, checkpoints, &medium)?, recovered))
             });
             match opened {
                 Ok(opened) => return opened,
                 Err(error) => tracing::debug!("the disk still fails: {error:#}"),
             }
         }
+    }
+
+    /// For a process that is about to end. The job records how much of the log is synced, so that the next start cannot take
+    /// damage to its last batch for a torn write. It blocks, and may be left unfinished.
+    pub fn record_lengths(&self) -> impl FnOnce() + Send + use<> {
+        let files = self.shared.files().clone();
+        move || drop(files.record_lengths())
     }
 
     /// It blocks until what was asked for is done.
@@ -278,6 +266,10 @@ impl Shared {
         Ok(std::thread::Builder::new().name(name.to_owned()).spawn(run)?)
     }
 
+    fn files(&self) -> MutexGuard<'_, LogFiles> {
+        self.files.lock().expect("no holder of this lock panics")
+    }
+
     fn report(&self, report: Report) {
         let _ = self.reports.send(report);
     }
@@ -292,7 +284,7 @@ impl Shared {
     }
 
     fn fail(&self, why: &str) {
-        self.report(Report::Failed(self.medium.fail(why)));
+        self.report(Report::Failed(self.medium.fail(std::io::ErrorKind::Other, why)));
     }
 }
 
@@ -323,7 +315,7 @@ fn keep_log(mut log: Log, queue: &mpsc::Receiver<Write>, shared: &Shared) -> Res
 
 fn do_chores(
     checkpoints: &Checkpoints,
-    mut purger: log::Purger,
+    mut purger: Purger,
     queue: &mpsc::Receiver<Chore>,
     shared: &Shared,
 ) -> Result<()> {
@@ -355,6 +347,17 @@ fn as_damage(error: &raft_engine::Error) -> Option<String> {
     }
 }
 
+fn open_or_set_aside(folder: &Path, medium: &Medium) -> Result<(Log, Recovered)> {
+    match Log::open(folder, medium) {
+        Err(error) if let Some(why) = as_damage(&error) => {
+            set_all_aside(folder, &why)?;
+            medium.forget_log_damage();
+            Ok(Log::open(folder, medium)?)
+        }
+        other => other.context("cannot open the log"),
+    }
+}
+
 /// Nobody can tell what a damaged log held, so the node starts as if with a new disk. The checkpoints
 /// go first: a crash in between finds the damage again.
 fn set_all_aside(folder: &Path, why: &str) -> Result<()> {
@@ -363,8 +366,9 @@ fn set_all_aside(folder: &Path, why: &str) -> Result<()> {
         "the log is corrupt ({why}): setting it aside in {}, to copy from other nodes",
         aside.display()
     );
-    for name in [checkpoints::FOLDER, log::FOLDER].into_iter().filter(|name| folder.join(name).exists()) {
-        std::fs::rename(folder.join(name), aside.join(name))?;
+    for name in [checkpoints::FOLDER, log::FOLDER] {
+        medium::if_found(std::fs::rename(folder.join(name), aside.join(name)))?;
+        medium::sync_folder(&aside)?;
         medium::sync_folder(folder)?;
     }
     Ok(())

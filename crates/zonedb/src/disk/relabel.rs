@@ -7,7 +7,8 @@
 use super::checkpoints::Checkpoints;
 use super::label::{LABEL_BYTES, Owner};
 use super::manifest::{self, APPENDED, COPIED, Lengths, MANIFEST};
-use super::{Medium, log, rewrite};
+use super::medium::if_found;
+use super::{Medium, log, rewrite, tail};
 use std::path::Path;
 use std::{fs, io};
 use zonedb_node::GroupId;
@@ -17,7 +18,7 @@ pub fn relabel(data: &Path, from: Option<Owner>, to: Owner) -> io::Result<()> {
     rewrite::settle(data)?;
     let medium = Medium::of(to);
     let checkpoints = Checkpoints::resume(data, &medium);
-    for group in checkpoints.present() {
+    for group in checkpoints.present()? {
         let path = checkpoints.path(group);
         let file = fs::read(&path)?;
         if let Some(body) =
@@ -27,7 +28,7 @@ pub fn relabel(data: &Path, from: Option<Owner>, to: Owner) -> io::Result<()> {
         }
     }
     let folder = data.join(log::FOLDER);
-    if folder.exists() { relabel_log(&folder, from, &medium) } else { Ok(()) }
+    if folder.try_exists()? { relabel_log(&folder, from, &medium) } else { Ok(()) }
 }
 
 fn relabel_log(folder: &Path, from: Option<Owner>, medium: &Medium) -> io::Result<()> {
@@ -44,7 +45,7 @@ fn relabel_log(folder: &Path, from: Option<Owner>, medium: &Medium) -> io::Resul
         medium.replace(&path, &[&to.label(&path, &[]), body])?;
     }
     let path = folder.join(MANIFEST);
-    match (from, fs::read(&path).ok()) {
+    match (from, if_found(fs::read(&path))?) {
         (None, None) if !names.is_empty() => {
             medium.replace(&path, &[&manifest::encode(folder, to, &infer_lengths(folder, &names)?)])
         }
@@ -68,7 +69,11 @@ fn infer_lengths(folder: &Path, names: &[String]) -> io::Result<Lengths> {
             lengths.insert(name.clone(), length.max(full));
             lengths.insert(format!("{:016}.{extension}", number + 1), 0);
         }
-        lengths.extend(numbered.last().map(|(_, name)| ((*name).clone(), 0)));
+        if let Some((_, name)) = numbered.last() {
+            // Files may have been deleted on the strength of any of the copies.
+            let copies = if extension == COPIED { fs::read(folder.join(name))? } else { Vec::new() };
+            lengths.insert((*name).clone(), tail::end_of_intact_batches(name, &copies));
+        }
     }
     Ok(lengths)
 }

@@ -1,13 +1,13 @@
 //! Replaces a damaged log with one that is written from memory.
 //!
 //! The new log is made whole in a folder of its own before the old one is moved aside. So if there is no log in
-//! its place, the new one is whole, and otherwise it may not be. If the disk has room for only one of the two, the
-//! damaged one's files are deleted first.
+//! its place, the new one is whole, and otherwise it may not be.
 
 use super::folder::place_aside;
 use super::log::{FOLDER, Log};
-use super::medium::{ROOM_BYTES_MIN, make_folder, stored_bytes, sync_folder};
-use super::{Medium, SYNC_BYTES_MAX, manifest, weight_of};
+use super::manifest::{self, Lengths};
+use super::medium::{make_folder, stored_bytes, sync_folder};
+use super::{Medium, SYNC_BYTES_MAX, weight_of};
 use anyhow::Result;
 use std::path::Path;
 use std::{fs, io};
@@ -15,55 +15,65 @@ use zonedb_node::DiskOp;
 
 pub const WORKSHOP: &str = "rewritten";
 
-pub fn replace_log(folder: &Path, medium: &Medium, ops: &[DiskOp]) -> Result<()> {
+/// Returns how much of each new file has been synced.
+pub fn replace_log(folder: &Path, medium: &Medium, ops: &[DiskOp]) -> Result<Lengths> {
+    settle(folder)?;
     // What is left of a deleted log marks the new one as unfinished.
     make_folder(folder.join(FOLDER))?;
-    make_room(folder, medium, ops.iter().map(weight_of).sum::<usize>() as u64)?;
     // A half-written log may be what has filled the disk, and a full disk is never opened again.
-    write_beside(folder, medium, ops).inspect_err(|_| drop(settle(folder)))?;
-    if folder.join(FOLDER).exists() {
-        fs::rename(folder.join(FOLDER), place_aside(folder)?.join(FOLDER))?;
+    let synced = write_beside(folder, medium, ops).inspect_err(|_| drop(settle(folder)))?;
+    if folder.join(FOLDER).try_exists()? {
+        let aside = place_aside(folder)?;
+        fs::rename(folder.join(FOLDER), aside.join(FOLDER))?;
+        sync_folder(&aside)?;
     }
-    Ok(settle(folder)?)
+    settle(folder)?;
+    Ok(synced)
 }
 
-/// Deletes the damaged log's files, if a new log of `bytes` might not fit beside them and may well fit without them.
-/// A disk that its log has filled is just where somebody deletes a log file, and then does so on every node.
-fn make_room(folder: &Path, medium: &Medium, bytes: u64) -> io::Result<()> {
-    let (old, room) = (folder.join(FOLDER), medium.room(folder));
+/// Whether a log of `ops` might not fit beside the old one, and may well fit in its place.
+pub fn fits_only_in_place(folder: &Path, medium: &Medium, ops: &[DiskOp]) -> bool {
+    let (bytes, room) = (ops.iter().map(weight_of).sum::<usize>() as u64, medium.room(folder));
     // This is more than a log of that size needs in order not to count as cramped.
-    let ample = bytes + bytes / 2 + 3 * ROOM_BYTES_MIN as u64 + medium.checkpoints().largest_bytes();
-    if room < ample && room + stored_bytes(&old) > bytes {
-        tracing::warn!("deleting the damaged log, because the disk has no room for a new one beside it");
-        manifest::log_files(&old)?.iter().try_for_each(|name| medium.remove(&old.join(name)))?;
-    }
-    Ok(())
+    let ample = bytes + bytes / 2 + 3 * medium.least_room() + medium.checkpoints().largest_bytes();
+    room < ample && room.saturating_add(stored_bytes(&folder.join(FOLDER))) > bytes
 }
 
-fn write_beside(folder: &Path, medium: &Medium, ops: &[DiskOp]) -> Result<()> {
+/// A disk that its log has filled is just where somebody deletes a log file, and then does so on every node.
+pub fn delete_damaged_log(folder: &Path, medium: &Medium) -> io::Result<()> {
+    tracing::warn!("deleting the damaged log, because the disk has no room for a new one beside it");
+    let old = folder.join(FOLDER);
+    manifest::log_files(&old)?.iter().try_for_each(|name| medium.remove(&old.join(name)))
+}
+
+fn write_beside(folder: &Path, medium: &Medium, ops: &[DiskOp]) -> Result<Lengths> {
     let (mut log, _) = Log::open(&make_folder(folder.join(WORKSHOP))?, medium)?;
     let mut unsynced = 0;
     for op in ops {
         unsynced += weight_of(op);
         log.stage(op.clone())?;
-        if unsynced >= SYNC_BYTES_MAX {
+        if unsynced as u64 >= medium.scaled(SYNC_BYTES_MAX as u64) {
             unsynced = 0;
             log.sync()?;
         }
     }
-    Ok(log.sync()?)
+    log.sync()?;
+    let files = log.files();
+    drop(log);
+    files.record_lengths()?;
+    Ok(files.synced())
 }
 
 /// Finishes a replacement, or forgets one that was cut short.
 pub fn settle(folder: &Path) -> io::Result<()> {
     let (workshop, place) = (folder.join(WORKSHOP), folder.join(FOLDER));
-    if !workshop.exists() {
+    if !workshop.try_exists()? {
         return Ok(());
     }
-    if !place.exists() && workshop.join(FOLDER).exists() {
+    if !place.try_exists()? && workshop.join(FOLDER).try_exists()? {
         fs::rename(workshop.join(FOLDER), place)?;
-        sync_folder(folder)?;
     }
+    sync_folder(folder)?;
     fs::remove_dir_all(workshop)?;
     sync_folder(folder)
 }

@@ -7,7 +7,7 @@
 use super::checkpoints::Checkpoints;
 use super::label::Label;
 use super::medium::forget_cached;
-use super::sums::Sum;
+use super::sums::{Sum, file_id};
 use super::{Medium, folder};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -78,7 +78,7 @@ impl Scrubber {
 
     /// Whether a file that the log still uses is damaged or missing.
     pub fn is_log_damaged(&self) -> bool {
-        !self.findings.damaged_logs().is_empty()
+        !self.findings.damaged_logs().is_empty() || self.findings.medium.is_log_damaged()
     }
 
     /// Whether the identity file or the lock has been found damaged or missing since the last call.
@@ -88,30 +88,34 @@ impl Scrubber {
 
     /// How many times a damaged or missing file has been found.
     pub fn found(&self) -> u64 {
-        self.findings.count.load(Relaxed)
+        self.findings.count.load(Relaxed) + self.findings.medium.log_damage_count()
     }
 }
 
 impl Findings {
     fn check_presence(&self) {
-        let (expected, present) = (self.labels(), self.checkpoints.present());
+        let (expected, present) = (self.labels(), self.checkpoints.present().unwrap_or_default());
         for (group, label) in expected {
-            if present.binary_search(&group).is_err() && !self.checkpoints.path(group).exists() {
+            if present.binary_search(&group).is_err()
+                && fs::metadata(self.checkpoints.path(group)).is_err_and(|error| is_missing(&error))
+            {
                 self.report_checkpoint(group, label, "is missing");
             }
         }
         for (path, sum) in self.medium.sums() {
             // It looks twice, since recovery may have cut the file short in the meantime.
-            let is_short = || {
+            let is_lost = || {
                 let Some(written) = copy(&sum) else { return false };
-                fs::metadata(&path)
-                    .map_or_else(|error| is_missing(&error), |found| found.len() < written.length)
+                fs::metadata(&path).map_or_else(
+                    |error| is_missing(&error),
+                    |found| found.len() < written.length || file_id(&found) != written.file,
+                )
             };
-            if !self.damaged_logs().iter().any(|known| known.ptr_eq(&sum)) && is_short() && is_short() {
-                self.report_log(&path, sum, "is missing or has been cut short");
+            if !self.damaged_logs().iter().any(|known| known.ptr_eq(&sum)) && is_lost() && is_lost() {
+                self.report_log(&path, sum, "is missing, cut short or replaced by another file");
             }
         }
-        if !folder::is_claimed_by(&self.data, self.medium.owner())
+        if folder::is_claimed_by(&self.data, &self.medium).is_ok_and(|is_claimed| !is_claimed)
             && !self.is_identity_damaged.swap(true, Relaxed)
         {
             self.report(&self.data, "has lost its identity.toml or its lock");

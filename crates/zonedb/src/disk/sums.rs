@@ -4,16 +4,25 @@
 //! knowledge of the format. Damage that a file had when it was opened is part of its sum: recovery has dealt with that.
 
 use crc32fast::Hasher;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 const CHUNK_BYTES: u64 = 256 << 10;
+
+/// A device and an inode. They tell an open file from a copy that has taken its name.
+pub type FileId = (u64, u64);
+
+pub fn file_id(metadata: &Metadata) -> FileId {
+    (metadata.dev(), metadata.ino())
+}
 
 /// Of a file's first `length` bytes.
 #[derive(Clone, Default)]
 pub struct Sum {
     pub length: u64,
+    /// The file that is being written.
+    pub file: FileId,
     hasher: Hasher,
 }
 
@@ -33,7 +42,7 @@ impl Sum {
     /// Makes it the sum of the first `length` bytes, which it nearly always is.
     pub fn resize(&mut self, file: &File, length: u64) -> io::Result<()> {
         if length != self.length {
-            *self = Self::read(file, length, drop)?;
+            *self = Self { file: self.file, ..Self::read(file, length, drop)? };
         }
         Ok(())
     }

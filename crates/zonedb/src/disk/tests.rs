@@ -10,9 +10,9 @@ use std::fs;
 use std::io::Write as _;
 use std::path::PathBuf;
 
-type Contents = (Option<Bytes>, BTreeMap<GroupId, (Option<Bytes>, u64, Vec<Bytes>)>);
+pub type Contents = (Option<Bytes>, BTreeMap<GroupId, (Option<Bytes>, u64, Vec<Bytes>)>);
 
-fn contents(recovered: &Recovered) -> Contents {
+pub fn contents(recovered: &Recovered) -> Contents {
     let held =
         recovered.groups.iter().filter(|(_, group)| group.state.is_some() || !group.records.is_empty());
     let groups = held.map(|(&id, group)| {
@@ -71,7 +71,7 @@ pub fn log_files(folder: &Path) -> Vec<PathBuf> {
     files_of_kind(folder, manifest::APPENDED)
 }
 
-fn files_of_kind(folder: &Path, extension: &str) -> Vec<PathBuf> {
+pub fn files_of_kind(folder: &Path, extension: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder.join(log::FOLDER)).unwrap().map(|entry| entry.unwrap().path());
     let mut files: Vec<_> = paths.filter(|path| path.extension().is_some_and(|it| it == extension)).collect();
     files.sort();

@@ -8,7 +8,7 @@ use super::watchdog::WatchedNet;
 use super::welcome::Welcome;
 use crate::access::Access;
 use crate::clock::Clock;
-use crate::disk::{Disk, Folder, Medium, Memory, Report, Scrubber, has_lost_files};
+use crate::disk::{Disk, Folder, Medium, Memory, Report, Scrubber, has_lost_files, is_blank};
 use crate::logging::one_line;
 use crate::monitor::Monitor;
 use crate::signals::Stop;
@@ -42,6 +42,8 @@ const REPAIRS_AT_ONCE: usize = 64;
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(10);
 /// Its last messages get this long to leave. Closing a socket with unread input would destroy them.
 const LINGER: Duration = Duration::from_millis(100);
+/// A disk that has hung must not keep the process from ending.
+const RECORD_LENGTHS_WITHIN: Duration = Duration::from_secs(2);
 const ALREADY_FOUNDED: &str = "this node already belongs to a cluster, which was founded before. If `zonedb status` finds none, \
     the node has lost its log or was cut off while it was founded: start the cluster's other nodes, or empty its folder";
 
@@ -189,6 +191,7 @@ impl Driver {
         };
         let _ = tokio::time::timeout(LINGER, linger).await;
         self.repair_before_exit(&mut stop, &mut switches).await?;
+        self.record_lengths().await;
         tracing::info!("stopped");
         Ok(None)
     }
@@ -196,6 +199,9 @@ impl Driver {
     /// Memory may hold the only copy of what the disk has lost, so the process does not end until that is stored again.
     async fn repair_before_exit(&mut self, stop: &mut Stop, switches: &mut Switches) -> Result<()> {
         self.scrubber.check_presence();
+        if self.holds_nothing() && self.scrubber.damaged_checkpoints().is_empty() {
+            return Ok(());
+        }
         if self.is_log_damaged() || has_lost_files(self.folder.path(), &self.medium) {
             tracing::warn!(
                 "writing damaged or missing files again from memory before stopping, which waits for room if it must"
@@ -211,6 +217,22 @@ impl Driver {
         }
         self.mend_identity();
         Ok(())
+    }
+
+    async fn record_lengths(&self) {
+        let (Storage::Working(disk) | Storage::Reopened(disk, _)) = &self.storage else { return };
+        let (job, (done, finished)) = (disk.record_lengths(), tokio::sync::oneshot::channel());
+        // The runtime would wait for a blocking task of its own.
+        let _ = std::thread::Builder::new().name("manifest".into()).spawn(move || {
+            job();
+            done.send(())
+        });
+        let _ = tokio::time::timeout(RECORD_LENGTHS_WITHIN, finished).await;
+    }
+
+    /// Such a node has nothing to write again. If its files change, somebody may be putting back the ones that it lost.
+    fn holds_nothing(&self) -> bool {
+        self.node.map().is_none() && is_blank(&self.node.transcribe())
     }
 
     /// Returns when the core next has something to do.
@@ -369,6 +391,9 @@ impl Driver {
         self.monitor.set_ready(match self.node.map() {
             _ if self.stop_by.is_some() => Err("stopping"),
             _ if !disk_works => Err("the disk is full or has failed"),
+            None if self.node.is_damaged() && self.holds_nothing() => {
+                Err("its files were changed or deleted while it held no data: restart it")
+            }
             _ if self.node.is_damaged() => {
                 Err("files on the disk are damaged or missing, and not yet repaired")
             }
@@ -413,7 +438,7 @@ impl Driver {
             if self.stop_by.is_none() {
                 self.begin_reopening();
             }
-        } else if is_log_damaged && !self.is_repairing_log {
+        } else if is_log_damaged && !self.is_repairing_log && !self.holds_nothing() {
             self.begin_repair();
         }
     }
@@ -439,7 +464,8 @@ impl Driver {
     }
 
     fn mend_identity(&mut self) {
-        if self.scrubber.take_identity_damage()
+        if !self.holds_nothing()
+            && self.scrubber.take_identity_damage()
             && let Err(error) = self.folder.restore()
         {
             tracing::error!("cannot write the folder's identity again: {error:#}");

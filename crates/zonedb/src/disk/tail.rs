@@ -1,0 +1,160 @@
+//! Decides where each of the log's two newest files ends, before raft-engine reads them.
+//!
+//! Nothing is cut that is known to have been synced. Beyond that:
+//!
+//! - A purge syncs its copies only now and then, so a power cut can tear any of them. No file is deleted on the strength
+//!   of copies that the manifest does not cover. So these end at the first that is not intact, and the originals count.
+//! - Each appended batch is synced before the next is written, so only the last can be torn. One that cannot be read and
+//!   is followed by another is damage.
+//!
+//! raft-engine stores a batch as follows. Offsets in this file do not count the label.
+//!
+//! ```text
+//! length    7 bytes, of the whole batch, and 1 that says how the records are compressed
+//! index at  8 bytes
+//! records   with their checksum, if there are any
+//! index     with the small values, and a checksum that is mixed with the file's number
+//! ```
+
+use super::Medium;
+use super::label::{LABEL_BYTES, Owner};
+use super::log::HEADER_BYTES;
+use super::manifest::{APPENDED, damage, number_of};
+use std::path::Path;
+use std::{fs, io};
+
+const MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
+const FRAME_BYTES: usize = 16;
+const CHECKSUM_BYTES: usize = 4;
+/// Bounds the search for a later batch in a file that has no seals.
+const CANDIDATES_MAX: usize = 1000;
+
+/// The last value in each appended batch. No player knows it. So unlike anything else that looks like a batch, it cannot
+/// be part of the records of a torn one.
+pub fn seal(owner: Owner) -> Vec<u8> {
+    [&b"end:"[..], &owner.disk.to_le_bytes()].concat()
+}
+
+/// Cuts what is torn off the file, of which `synced` bytes are known to be durable. Makes the rest durable, and returns
+/// its length.
+pub fn settle(path: &Path, medium: &Medium, synced: u64) -> io::Result<u64> {
+    let (name, whole) = (path.file_name().unwrap_or_default().to_string_lossy(), fs::read(path)?);
+    let (file, synced) = (File::new(&name, whole.get(LABEL_BYTES..).unwrap_or_default()), synced as usize);
+    if synced > file.bytes.len() || synced > 0 && file.first == 0 {
+        return Err(damage(format!("{name} has been cut short, or has lost its header")));
+    }
+    let end = match name.ends_with(APPENDED) {
+        true => file.end_of_appends(synced),
+        false => {
+            file.batches(synced).take_while(Batch::is_intact).last().map_or(file.start(synced), |it| it.end)
+        }
+    };
+    if name.ends_with(APPENDED) && file.goes_on_after(end, &seal(medium.owner())) {
+        return Err(damage(format!("{name} cannot be read past byte {end}, though later batches follow")));
+    }
+    if file.bytes[end..].iter().any(|byte| *byte != 0) {
+        tracing::warn!("{name} ends in a write that was not finished: cutting it off at byte {end}");
+    }
+    if file.bytes.len() > synced {
+        medium.write_again(path, (LABEL_BYTES + synced) as u64, &file.bytes[synced..end])?;
+    }
+    Ok(end as u64)
+}
+
+/// Where the last intact batch of a labelled file ends, as far as its frames can be followed.
+pub fn end_of_intact_batches(name: &str, whole: &[u8]) -> u64 {
+    let file = File::new(name, whole.get(LABEL_BYTES..).unwrap_or_default());
+    file.batches(0).filter(Batch::is_intact).last().map_or(0, |batch| batch.end as u64)
+}
+
+struct File<'a> {
+    bytes: &'a [u8],
+    /// Where the first batch begins, or 0 if the file's header cannot be read.
+    first: usize,
+    /// What each index's checksum is mixed with.
+    signature: u32,
+}
+
+/// A batch whose frame and index are intact.
+struct Batch<'a> {
+    start: usize,
+    end: usize,
+    records: &'a [u8],
+}
+
+impl Batch<'_> {
+    fn is_intact(&self) -> bool {
+        self.records.is_empty() || is_checked(self.records, 0)
+    }
+}
+
+impl<'a> File<'a> {
+    fn new(name: &str, bytes: &'a [u8]) -> Self {
+        let (number, long) = (number_of(name).unwrap_or_default() as u32, HEADER_BYTES - LABEL_BYTES);
+        let (first, signature) = match bytes.strip_prefix(MAGIC).and_then(|rest| word(rest, 0)) {
+            Some(1) => (MAGIC.len() + 8, 0),
+            Some(2) if bytes.len() >= long => (long, number),
+            _ => (0, number),
+        };
+        Self { bytes, first, signature }
+    }
+
+    fn start(&self, synced: usize) -> usize {
+        synced.max(self.first)
+    }
+
+    fn batches(&self, synced: usize) -> impl Iterator<Item = Batch<'a>> {
+        std::iter::successors(self.batch_at(self.start(synced)), |batch| self.batch_at(batch.end))
+    }
+
+    /// Damaged records in an earlier batch than the last cost only the groups that they belong to.
+    fn end_of_appends(&self, synced: usize) -> usize {
+        let end = |last: Batch| if last.is_intact() { last.end } else { last.start };
+        self.batches(synced).last().map_or(self.start(synced), end)
+    }
+
+    /// Whether another batch was written after the one that should begin at `start`.
+    fn goes_on_after(&self, start: usize, seal: &[u8]) -> bool {
+        let seals_from = |from: usize| {
+            let found =
+                self.bytes[from..].windows(seal.len()).zip(from..).filter(|(bytes, _)| *bytes == seal);
+            found.map(|(_, at)| at + seal.len() + CHECKSUM_BYTES)
+        };
+        let mut ends = seals_from(start);
+        let (by_seal, by_frame) = (ends.next(), self.frame_at(start).map(|(_, end)| end));
+        if ends.next().is_some() || by_seal.into_iter().chain(by_frame).any(|at| self.batch_at(at).is_some())
+        {
+            return true;
+        }
+        // Release 0.2 and those before it wrote no seals.
+        let is_unsealed = (start > self.first || start == 0) && seals_from(0).next().is_none();
+        let frames = (start + 1..self.bytes.len()).filter(|at| self.frame_at(*at).is_some());
+        is_unsealed && frames.take(CANDIDATES_MAX).any(|at| self.batch_at(at).is_some())
+    }
+
+    /// Where the index begins and the batch ends, if the bytes at `start` could be a frame.
+    fn frame_at(&self, start: usize) -> Option<(usize, usize)> {
+        let (first, index) = (word(self.bytes, start)?, word(self.bytes, start + 8)?);
+        let (length, is_uncompressed) = (first >> 8, first as u8 == 0);
+        let fits =
+            (FRAME_BYTES as u64..length).contains(&index) && length <= (self.bytes.len() - start) as u64;
+        (is_uncompressed && fits).then(|| (start + index as usize, start + length as usize))
+    }
+
+    fn batch_at(&self, start: usize) -> Option<Batch<'a>> {
+        let (index, end) = self.frame_at(start)?;
+        let records = &self.bytes[start + FRAME_BYTES..index];
+        is_checked(&self.bytes[index..end], self.signature).then_some(Batch { start, end, records })
+    }
+}
+
+fn word(bytes: &[u8], at: usize) -> Option<u64> {
+    bytes.get(at..)?.first_chunk().copied().map(u64::from_be_bytes)
+}
+
+/// Whether `block` ends with the checksum of the rest.
+fn is_checked(block: &[u8], signature: u32) -> bool {
+    block.split_last_chunk().is_some_and(|(body, checksum)| {
+        !body.is_empty() && crc32fast::hash(body) ^ signature == u32::from_le_bytes(*checksum)
+    })
+}
