@@ -115,12 +115,15 @@ fn a_follower_that_restarts_with_a_nearly_full_disk_learns_that_its_entries_have
     rig.run(ms(2900));
     rig.hosts[follower].crash();
     rig.run(ms(500));
+    rig.players.active = false;
+    rig.run(ms(100));
     rig.restart(follower);
     rig.hosts[follower].node.as_mut().unwrap().set_cramped(rig.now, true);
     rig.run(ms(100));
     let before = rig.metrics(follower).log_bytes;
     rig.until("its log is trimmed", ms(60_000), |rig| rig.metrics(follower).log_bytes < before / 50);
     rig.hosts[follower].node.as_mut().unwrap().set_cramped(rig.now, false);
+    rig.players.active = true;
     rig.finish();
 }
 
