@@ -196,9 +196,19 @@ impl Replica {
         commit: u64,
         records: Vec<Bytes>,
     ) {
-        if node.writes.is_full(node.config.limits.unsynced_bytes) || node.writes.has_failed() {
+        // A nearly full disk gets room only by trimming, so it must go on learning what has committed. For that it still
+        // answers probes, and takes a new leader's first entry.
+        let takes_room =
+            || records.iter().any(|data| !matches!(record::decode(data), Ok((_, Payload::Empty))));
+        let is_full = node.writes.is_full(node.config.limits.unsynced_bytes);
+        if is_full && (takes_room() || !node.writes.is_cramped) || node.writes.has_failed() {
             self.follow(node, from, term);
             return rare!("node: an append was dropped for want of a disk");
+        }
+        if is_full && records.is_empty() && commit > after.index && self.log().holds(after) {
+            // An answer would only bring entries that it has no room for.
+            self.following.commit = self.following.commit.max(commit);
+            return self.on_commit(node, from, term, after);
         }
         let Some(entries) = entries_after(after, records) else { return };
         if (after.term == 0) != (after.index == 0) {

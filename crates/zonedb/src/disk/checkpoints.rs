@@ -46,13 +46,20 @@ impl Checkpoints {
     ) -> io::Result<Self> {
         let folder = make_folder(data.join(FOLDER))?;
         let (mut inventory, mut unusable) = (Inventory::default(), Vec::new());
+        let is_expected = |group| medium.checkpoints().0.contains_key(&group);
         for entry in fs::read_dir(&folder)? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == "tmp") {
                 fs::remove_file(&path)?;
             }
             let Some(id) = group_of(&path) else { continue };
-            let (group, file) = (recovered.groups.entry(id).or_default(), Bytes::from(fs::read(&path)?));
+            let file = match fs::read(&path) {
+                Err(error) if may_be_bad_sector(&error) && in_memory.contains(&id) && is_expected(id) => {
+                    continue;
+                }
+                other => Bytes::from(other?),
+            };
+            let group = recovered.groups.entry(id).or_default();
             match medium.owner().accept(&path, &file) {
                 Ok(checkpoint) => {
                     group.checkpoint = Some(file.slice_ref(checkpoint));
@@ -103,8 +110,10 @@ impl Checkpoints {
         };
         let Some(file) = if_found(fs::File::open(self.path(group)))? else { return Ok(true) };
         let mut found = Vec::new();
-        file.take(LABEL_BYTES as u64).read_to_end(&mut found)?;
-        Ok(label.is_some_and(|label| found != label))
+        match file.take(LABEL_BYTES as u64).read_to_end(&mut found) {
+            Err(error) if may_be_bad_sector(&error) => Ok(true),
+            other => other.map(|_| label.is_some_and(|label| found != label)),
+        }
     }
 
     /// Where the group's checkpoint is kept.
@@ -165,6 +174,11 @@ impl Inventory {
     fn expect(&mut self, group: GroupId, label: Option<Label>, bytes: usize) {
         self.0.insert(group, Expected { label, bytes: bytes as u64, is_damaged: false });
     }
+}
+
+/// Such a checkpoint may be sound. But it is replaced in one step, so writing it again from memory loses nothing.
+fn may_be_bad_sector(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::EIO)
 }
 
 fn group_of(path: &Path) -> Option<GroupId> {

@@ -56,7 +56,9 @@ impl Repair {
         self.write_lost_checkpoints()?;
         rewrite::settle(&self.folder)?;
         let is_damaged = self.memory.is_log_damaged || self.medium.is_log_damaged();
-        if !is_blank(&self.memory.log) && (is_damaged || !has_whole_log(&self.folder, &self.medium)?) {
+        if !is_blank(&self.memory.log)
+            && (is_damaged || has_whole_log(&self.folder, &self.medium).is_ok_and(|it| !it))
+        {
             self.replace_log()?;
         }
         self.memory.is_log_damaged = false;

@@ -155,6 +155,19 @@ fn a_log_with_a_sector_that_is_never_read_again_is_replaced_from_memory() {
 }
 
 #[test]
+fn so_is_such_a_checkpoint() {
+    let mut node = started();
+    // The label is read, and then the whole file. The new one has other sectors.
+    node.watch.set_faults(&[Fault { passes: 1, ..Fault::once(Call::Read, "checkpoints/1") }]);
+    let found = node.reopen(false);
+    let mut is_replaced = false;
+    node.watch.replay(|step, _| {
+        is_replaced |= matches!(step, Step::Rename(_, to) if to.ends_with("checkpoints/1"))
+    });
+    assert!(is_replaced && holds(&found, node.state()));
+}
+
+#[test]
 fn damage_that_a_reopening_finds_is_written_again_from_memory() {
     for part in ["log", "checkpoints"] {
         let mut node = started();
@@ -405,7 +418,7 @@ fn records_that_are_replaced_while_a_purge_copies_them_do_not_end_the_process() 
         released.recv().unwrap()
     });
     for _ in 0..10 {
-        let ops = vec![node.keep(BUSY, 0), node.draw_append(BUSY, 130_000)];
+        let ops = vec![node.keep(BUSY, 0), node.draw_append(BUSY, 140_000)];
         node.write(ops);
     }
     reached.recv().unwrap();
