@@ -32,6 +32,9 @@ const INCARNATIONS: &[u8] = b"incarnations";
 const STATE: &[u8] = b"state";
 /// No record is below this. raft-engine may forget a trim of records that it has rewritten.
 const TRIM_POINT: &[u8] = b"floor";
+/// The trim point of a group that has no records. Copies of records that were replaced may lie beyond its last, and only
+/// a later record would hide them.
+const ALL_TRIMMED: u64 = u64::MAX;
 /// See [`tail::seal`].
 const SEAL: &[u8] = b"seal";
 
@@ -54,6 +57,8 @@ pub struct Log {
     medium: Medium,
     batch: LogBatch,
     trim_points: HashMap<GroupId, u64>,
+    /// The index after each group's last record.
+    ends: HashMap<GroupId, u64>,
 }
 
 impl Log {
@@ -91,6 +96,7 @@ impl Log {
             medium: medium.clone(),
             batch: LogBatch::default(),
             trim_points: HashMap::new(),
+            ends: HashMap::new(),
         };
         // raft-engine caches a block for each thread, by file number, even from one engine to the next.
         let recovered = std::thread::scope(|scope| scope.spawn(|| log.read()).join());
@@ -104,19 +110,20 @@ impl Log {
                 if self.trim_points.get(&group).is_some_and(|&point| first < point) {
                     self.set_trim_point(group, first)?;
                 }
+                self.ends.insert(group, first + records.len() as u64);
                 let entries =
                     (first..).zip(records).map(|(index, data)| Entry { index, data, ..Entry::default() });
                 self.batch.add_entries::<Record>(number(group), &entries.collect::<Vec<_>>())
             }
             DiskOp::Trim { group, below } => {
                 self.batch.add_command(number(group), Command::Compact { index: below });
-                self.set_trim_point(
-                    group,
-                    below.max(self.trim_points.get(&group).copied().unwrap_or_default()),
-                )
+                let has_records = self.ends.get(&group).is_some_and(|&end| below < end);
+                let point = below.max(self.trim_points.get(&group).copied().unwrap_or_default());
+                self.set_trim_point(group, if has_records { point } else { ALL_TRIMMED })
             }
             DiskOp::Clear(group) => {
                 self.trim_points.remove(&group);
+                self.ends.remove(&group);
                 self.batch.add_command(number(group), Command::Clean);
                 Ok(())
             }
@@ -163,7 +170,9 @@ impl Log {
             let point =
                 self.engine.get(number(group), TRIM_POINT).and_then(|bytes| codec::decode(&bytes).ok());
             self.trim_points.extend(point.map(|point| (group, point)));
-            let index = point.unwrap_or_default();
+            let end = self.engine.last_index(number(group)).map_or(0, |last| last + 1);
+            self.ends.insert(group, end);
+            let index = point.unwrap_or_default().min(end);
             if self.engine.first_index(number(group)).is_some_and(|first| first < index) {
                 self.batch.add_command(number(group), Command::Compact { index });
             }

@@ -23,7 +23,7 @@ pub fn contents(recovered: &Recovered) -> Contents {
 }
 
 /// An operation that is allowed on `model`, made from arbitrary numbers.
-fn operation(model: &Recovered, (kind, group, number, bytes): (u8, u8, u8, Vec<u8>)) -> DiskOp {
+pub fn operation(model: &Recovered, (kind, group, number, bytes): (u8, u8, u8, Vec<u8>)) -> DiskOp {
     let group = [GroupId(0), GroupId(1), GroupId::DIRECTORY][usize::from(group % 3)];
     let held = model.groups.get(&group).filter(|held| !held.records.is_empty());
     let (first, count) = held.map_or((1, 40), |held| (held.first, held.records.len() as u64));

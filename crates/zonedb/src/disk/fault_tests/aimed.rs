@@ -426,3 +426,17 @@ fn records_that_are_replaced_while_a_purge_copies_them_do_not_end_the_process() 
     release.send(()).unwrap();
     assert_survives_a_power_cut(node);
 }
+
+/// A deposed leader's entries were copied by a purge. Fewer took their place, and those have all been trimmed.
+#[test]
+fn copied_records_that_were_replaced_do_not_come_back() {
+    let (mut node, group) = (new_node(), GroupId(9));
+    node.write(vec![DiskOp::Append { group, first: 1, records: vec!["old".into(); 20] }]);
+    node.purge();
+    node.write(vec![DiskOp::Append { group, first: 5, records: vec!["new".into(); 4] }]);
+    node.write(vec![DiskOp::Trim { group, below: 9 }]);
+    (0..2).for_each(|_| node.purge());
+    node.start();
+    node.write(vec![DiskOp::Append { group, first: 9, records: vec!["newer".into()] }]);
+    node.start();
+}

@@ -127,6 +127,23 @@ impl StandIn {
         }
     }
 
+    /// Fills enough files with records that are trimmed at once for a purge to delete those before them, and waits for it.
+    pub fn purge(&mut self) {
+        const FILLER: GroupId = GroupId(100);
+        for _ in 0..8 {
+            let ops = vec![
+                self.keep(FILLER, 0),
+                DiskOp::Append {
+                    group: FILLER,
+                    first: self.span(FILLER).1,
+                    records: vec![vec![1; 140_000].into()],
+                },
+            ];
+            self.write(ops);
+        }
+        (0..2).for_each(|_| self.checkpoint(FILLER, "rows".into()));
+    }
+
     pub fn write(&mut self, ops: Vec<DiskOp>) {
         let mut next = self.state().clone();
         ops.iter().for_each(|op| next.apply(op.clone()));

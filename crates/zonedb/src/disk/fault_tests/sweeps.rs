@@ -3,6 +3,7 @@
 use super::power::Platter;
 use super::stand_in::{BUSY, SLOW, StandIn, holds};
 use super::watch::{Call, Fault, Step};
+use crate::disk::tests::operation;
 use nix::errno::Errno;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -251,4 +252,26 @@ fn a_purge_on_a_cramped_disk_loses_nothing_to_a_failed_change() {
 #[test]
 fn an_interrupted_read_is_made_again() {
     RECOVERY_AND_PURGES.fail_each(&[Call::Read], Errno::EINTR, 1, false);
+}
+
+/// A few operations of any kind on small groups, between purges that copy their records and delete the files that held them.
+#[test]
+fn purges_neither_lose_records_nor_bring_any_back() {
+    for seed in 0..40 {
+        let (_name, mut node) = (Named(format!("seed {seed}")), (FIRST_START.begin)());
+        node.random = SmallRng::seed_from_u64(seed);
+        node.start();
+        for _ in 0..12 {
+            for _ in 0..node.random.random_range(1..12) {
+                let ((kind, group, number), bytes) = (node.random.random(), node.draw_bytes(8).into());
+                let op = operation(node.state(), (kind, group, number, bytes));
+                node.write(vec![op]);
+            }
+            node.purge();
+            if node.random.random() {
+                node.start();
+            }
+        }
+        node.start();
+    }
 }
