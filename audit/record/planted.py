@@ -1,0 +1,451 @@
+"""Spoils a record in one way at a time. The check must then report more breaches of the right promise than it did before."""
+
+import copy
+import itertools
+import json
+import multiprocessing
+
+from history import SHARED, Findings, History
+from parts import check_one
+
+PLANTS = []
+
+
+def plant(promise):
+    """A plant changes the record, and returns the part of the check that must notice: one of `PARTS` or a client's name."""
+    return lambda function: PLANTS.append((promise, function))
+
+
+def notes(record, wanted):
+    """Each wanted note from the second half of the faults, with its entry and a function that saves changes to it."""
+    middle = (record.times["playing"] + record.times["calm"]) / 2
+    for entry in record.log:
+        for change in entry["changes"] if middle < entry["time"] / 1e6 < record.times["calm"] else ():
+            if change["table"] == "note" and wanted(note := json.loads(change["columns"]["text"])):
+                yield note, entry, lambda note, change=change: change["columns"].update(text=json.dumps(note))
+
+
+def repeat_note(record, wanted):
+    note, entry, _ = next(notes(record, wanted))
+    entry["changes"].append({"op": "event", "table": "note", "key": 9, "columns": {"text": json.dumps(note)}})
+
+
+def drop_note(record, wanted):
+    _, _, save = next(notes(record, wanted))
+    save({"what": "nothing", "read": None})
+
+
+def sections(record, names, is_fresh=False):
+    """Each section of these queries that has ops, with its client and its frame."""
+    for client, events in record.clients.items():
+        asked = {}
+        for message in (event.get("m", {}) for event in events if event["t"] < record.times["quiet"]):
+            if message.get("type") == "subscribe":
+                asked[message["id"]] = message["query"]
+            for section in message.get("sections", ()):
+                if asked[section["subscription"]] in names and section["fresh"] == is_fresh and section["ops"] and not message["ended"]:
+                    yield client, message, section
+
+
+def ops(record, names, kind, is_fresh=False):
+    for client, _, section in sections(record, names, is_fresh):
+        yield from ((client, section["ops"], op) for op in section["ops"] if op["op"] == kind)
+
+
+def answers(record, wanted):
+    return (event["m"] for events in record.clients.values() for event in events if event.get("m", {}).get("type") == "answer" and wanted(event["m"]))
+
+
+@plant("C3")
+def a_committed_call_is_not_in_the_log(record):
+    entry = next(entry for entry in record.log if entry["cause"].get("name") == "join" and "committed" in entry["cause"])
+    entry["cause"] = {"kind": "upkeep"}
+    return "calls"
+
+
+@plant("C3")
+def a_row_is_lost_in_the_end(record):
+    record.picture.remove(next(line for line in record.picture if "row" in line))
+    return "logs"
+
+
+@plant("C2")
+def a_transaction_is_half_applied(record):
+    for entry in record.log:
+        for change in entry["changes"]:
+            if change["op"] == "update" and change["table"] == "player" and "ver" in change["columns"]:
+                entry["changes"].remove(change)
+                return "logs"
+
+
+@plant("C1")
+def a_refused_call_ran(record):
+    answer = next(answers(record, lambda answer: answer["outcome"] == "committed" and answer["number"] == 3))
+    del answer["shard"], answer["position"]
+    answer.update(outcome="refused", error={"code": "overloaded"})
+    return "calls"
+
+
+@plant("C5")
+def a_call_runs_twice(record):
+    first, second = itertools.islice((entry for entry in record.log if entry["cause"].get("name") == "act"), 2)
+    second["cause"] = first["cause"]
+    return "calls"
+
+
+@plant("C5")
+def a_sessions_calls_run_out_of_order(record):
+    sent = [event["m"] for event in record.clients["p1"] if event.get("m", {}).get("name") == "act"]
+    for one, other in itertools.pairwise(sent[:12]):
+        one["args"], other["args"] = other["args"], one["args"]
+    for answer in answers(record, lambda answer: "position" in answer):
+        answer.clear()  # So that only the order can be at fault.
+    return "calls"
+
+
+@plant("C7")
+def a_message_is_taken_twice(record):
+    return repeat_note(record, lambda note: note["what"] == "taken") or "logs"
+
+
+@plant("C7")
+def a_message_is_lost(record):
+    return drop_note(record, lambda note: note["what"] == "taken") or "logs"
+
+
+@plant("C7")
+def a_row_never_arrives(record):
+    entry = next(entry for entry in record.log if any(change["op"] == "arrive" for change in entry["changes"]))
+    entry["received"]["seq"] += 10**6
+    return "logs"
+
+
+@plant("C9")
+def a_timer_fires_twice(record):
+    return repeat_note(record, lambda note: note["what"] == "rang") or "logs"
+
+
+@plant("C9")
+def a_repeating_timer_fires_twice_for_one_time(record):
+    return repeat_note(record, lambda note: note["what"] == "beat") or "logs"
+
+
+@plant("C11")
+def a_reply_runs_twice(record):
+    return repeat_note(record, lambda note: note["what"] == "replied") or "calls"
+
+
+@plant("C11")
+def a_request_is_never_returned(record):
+    return drop_note(record, lambda note: note["what"] == "returned") or "calls"
+
+
+@plant("C11")
+def a_failed_exchange_is_answered_as_committed(record):
+    next(answers(record, lambda answer: answer["outcome"] == "failed"))["outcome"] = "committed"
+    return "calls"
+
+
+@plant("C12")
+def ordered_messages_overtake(record):
+    seen = {}
+    for note, _, save in notes(record, lambda note: note["what"] == "taken" and note["ordered"]):
+        if (line := (note["id"].split("/")[0], note["key"], note["born"])) in seen:
+            other, save_other = seen[line]
+            save(note | {"seq": other["seq"], "id": other["id"]}), save_other(other | {"seq": note["seq"], "id": note["id"]})
+            return "logs"
+        seen[line] = note, save
+
+
+@plant("T1")
+def a_tick_runs_twice_in_a_period(record):
+    return repeat_note(record, lambda note: note.get("id") == "pulse") or "logs"
+
+
+@plant("T1")
+def a_tick_stops(record):
+    for entry in record.log:
+        if entry["shard"] == 3 and entry["cause"].get("name") == "pulse" and entry["time"] / 1e6 > record.times["calm"]:
+            entry["changes"] = []
+    return "logs"
+
+
+@plant("T2")
+def a_start_hook_runs_twice(record):
+    entry = next(entry for entry in record.log if entry["cause"]["kind"] == "zone_start")
+    entry["changes"].append(entry["changes"][-1])
+    return "logs"
+
+
+@plant("T3")
+def a_search_misses_a_row(record):
+    note, _, save = next(notes(record, lambda note: note.get("found")))
+    return save(note | {"found": note["found"][1:]}) or "logs"
+
+
+@plant("D1")
+def a_run_sees_half_a_file(record):
+    note, _, save = next(notes(record, lambda note: note["read"]))
+    note["read"][0][1] -= 1
+    return save(note) or "logs"
+
+
+@plant("D2")
+def a_zone_goes_back_to_an_older_version(record):
+    _, entry, _ = next(notes(record, lambda note: note["read"]))
+    entry["reads"][str(SHARED)] = 1
+    return "logs"
+
+
+@plant("D3")
+def a_row_reaches_a_zone_with_an_older_version(record):
+    busiest = next(notes(record, lambda note: note["what"] == "call"))[1]["shard"]
+    for entry in record.log:
+        if entry["shard"] == busiest and str(SHARED) in entry.get("reads", {}):
+            entry["reads"][str(SHARED)] = 0
+    return "logs"
+
+
+@plant("S8")
+def an_event_is_logged_twice(record):
+    entry = next(entry for entry in record.log if any(change["table"] == "shout" for change in entry["changes"]))
+    entry["changes"].append(next(change for change in entry["changes"] if change["table"] == "shout"))
+    return "logs"
+
+
+@plant("S8")
+def an_event_is_not_heard(record):
+    client, all_ops, op = next(ops(record, ["bag"], "event"))
+    return all_ops.remove(op) or client
+
+
+@plant("S8")
+def an_event_is_heard_twice(record):
+    client, all_ops, op = next(ops(record, ["louder", "view"], "event"))
+    return all_ops.insert(all_ops.index(op), op) or client
+
+
+@plant("S2")
+def two_changes_are_merged(record):
+    for client, _, section in sections(record, ["bag", "view"]):
+        for one, other in itertools.pairwise(section["ops"]):
+            if one["op"] == other["op"] == "update" and (one["table"], one["key"]) == (other["table"], other["key"]):
+                other["row"] = one["row"] | other["row"]
+                return section["ops"].remove(one) or client
+
+
+@plant("S3")
+def a_change_comes_twice(record):
+    client, all_ops, op = next(ops(record, ["view"], "update"))
+    return all_ops.insert(all_ops.index(op), op) or client
+
+
+@plant("S1")
+def changes_come_out_of_order(record):
+    for client, _, section in sections(record, ["bag", "view"]):
+        if len({op.get("shard") for op in section["ops"]}) == 1 and len({op.get("position") for op in section["ops"]}) > 1:
+            return section["ops"].reverse() or client
+
+
+@plant("S5")
+def a_snapshot_lacks_an_acknowledged_write(record):
+    client, frame, _ = next(sections(record, ["bag"], is_fresh=True))
+    events = record.clients[client]
+    for index in reversed([index for index, event in enumerate(events) if event["k"] == "open"]):
+        for shard, position in frame["frontier"].items():
+            events.insert(index + 1, {"k": "get", "t": events[index]["t"], "m": {"type": "answer", "shard": int(shard), "position": position + 1}})
+    return client
+
+
+@plant("S6")
+def a_client_is_cut_without_cause(record):
+    client, frame, _ = next(sections(record, ["view"]))
+    frame["reset"] = "expired"
+    return client
+
+
+@plant("R1")
+def a_moved_row_is_shown_nowhere(record):
+    client, all_ops, op = next(ops(record, ["view"], "enter"))
+    return all_ops.remove(op) or client
+
+
+@plant("R2")
+def a_frontier_lacks_a_shard(record):
+    client, frame, _ = next(sections(record, ["louder", "leaders"]))
+    frame["left"], frame["frontier"] = frame["left"] | frame["frontier"], {}
+    return client
+
+
+@plant("R6")
+def a_limit_is_not_filled(record):
+    client, all_ops, op = next(ops(record, ["leaders"], "enter"))
+    return all_ops.remove(op) or client
+
+
+@plant("R7")
+def an_old_guilds_row_stays(record):
+    client, all_ops, op = next(ops(record, ["decrees", "roster"], "leave"))
+    return all_ops.remove(op) or client
+
+
+@plant("A1")
+def a_query_is_shown_without_its_role(record):
+    client, _, _ = next(sections(record, ["inspect"], is_fresh=True))
+    for event in record.clients[client]:
+        event["roles"] = []
+    return client
+
+
+@plant("A1")
+def a_call_commits_without_its_role(record):
+    for event in record.clients["master"]:
+        event["roles"] = []
+    return "calls"
+
+
+@plant("A2")
+def a_banned_player_is_welcomed(record):
+    for events in record.clients.values():
+        for index in reversed([index for index, event in enumerate(events) if event["k"] == "open"]):
+            for later in itertools.takewhile(lambda event: event["k"] != "close", events[index:]):
+                if later.get("m", {}).get("error", {}).get("code") == "forbidden" and later["m"]["type"] == "goodbye":
+                    events.insert(index + 1, {"k": "get", "t": events[index]["t"], "m": {"type": "welcome"}})
+                    break
+    return "calls" if record.setup["door"] else None
+
+
+@plant("A3")
+def a_kicked_connection_lives_on(record):
+    for client in ("p19", "p20", "p21", "p22", "p23", "p24"):
+        events = record.clients[client]
+        events[:] = [event for index, event in enumerate(events) if index == 0 or event["k"] not in ("open", "close")]
+        welcomes = [event for event in events if event.get("m", {}).get("type") == "welcome"]
+        events[:] = [event for event in events if event not in welcomes[1:]]
+    return "calls" if record.setup["door"] else None
+
+
+@plant("A4")
+def a_repeat_over_http_gets_another_answer(record):
+    fact = next(fact for fact in record.facts if fact["what"] == "http" and fact["status"] == 200 and fact["name"] == "grant")
+    record.facts.append(again := copy.deepcopy(fact))
+    again["answer"]["position"] += 1
+    return "calls"
+
+
+@plant("L1")
+def a_stream_stands_still(record):
+    client = next(sections(record, ["view", "bag", "leaders"]))[0]
+    events = record.clients[client]
+    events[:] = [event for event in events if event["t"] < record.times["calm"] or event["k"] == "end"]
+    return client
+
+
+def facts(record, what):
+    return (fact for fact in record.facts if fact["what"] == what)
+
+
+@plant("G5")
+def a_player_is_seen_off_between_two_calls(record):
+    if record.setup["hooks"]:
+        for note, _, save in itertools.islice(notes(record, lambda note: note["what"] == "taken" and note["table"] == "player"), 20):
+            save(note | {"what": "disconnect"})
+        record.skew = record.skew or 1  # So that only the check that needs no clock can notice.
+        return "calls"
+
+
+@plant("T1 (clock)")
+def a_tick_runs_again_for_an_earlier_period(record):
+    ticks = [entry for entry in record.log if entry["shard"] == 3 and entry["cause"].get("name") == "pulse"]
+    ticks[5]["time"], ticks[5]["cause"] = ticks[2]["time"], ticks[2]["cause"]
+    record.skew = record.skew or 1
+    return "logs"
+
+
+@plant("G13")
+def a_message_meets_an_older_game(record):
+    note, _, save = next(notes(record, lambda note: note["what"] == "taken" and "growth" in record.extras))
+    return save(note | {"edition": -1}) or "growth"
+
+
+@plant("A1 (claim)")
+def a_claim_is_missing(record):
+    note, _, save = next(notes(record, lambda note: "claim" in note))
+    return save(note | {"claim": None}) or "growth"
+
+
+@plant("G9")
+def a_call_meets_a_variant_that_its_game_lacks(record):
+    next(entry for entry in record.log if entry["cause"].get("name") == "grow")["cause"]["rejected"] = "no such variant"
+    return "growth"
+
+
+@plant("A7")
+def a_guest_becomes_another(record):
+    next(fact for fact in facts(record, "guest") if fact["was_rotated"] and "key" in fact)["key"] += 1
+    return "guests"
+
+
+@plant("A7")
+def a_guest_is_locked_out(record):
+    record.facts.insert(1, next(facts(record, "guest")) | {"error": {"code": "unauthorized"}})
+    return "guests"
+
+
+@plant("B1")
+def a_restore_loses_a_row(record):
+    picture = record.parts[next(facts(record, "restored"))["name"] + "-picture"]
+    return picture.remove(next(line for line in picture if "row" in line)) or "backups"
+
+
+@plant("B1")
+def a_restored_world_takes_a_message_again(record):
+    fact = next(facts(record, "restored"))
+    taken = (change for entry in record.log for change in entry["changes"] if '"taken"' in change["columns"].get("text", ""))
+    record.parts[fact["name"] + "-log"][0]["changes"].append(next(taken))
+    return "backups"
+
+
+@plant("B2")
+def a_moment_lacks_an_acknowledged_call(record):
+    next(facts(record, "restored"))["result"]["positions"] = [0] * (SHARED + 1)
+    return "backups"
+
+
+@plant("B3")
+def the_backup_stops(record):
+    del next(facts(record, "verified"))["report"]["moments"][2:]
+    return "backups"
+
+
+@plant("B4")
+def a_verified_moment_cannot_be_restored(record):
+    next(facts(record, "restored"))["result"] = None
+    return "backups"
+
+
+def count(promise, part):
+    findings = Findings()
+    history = History(spoilt, findings)
+    check_one(history, findings, part)
+    return findings.broken[promise]
+
+
+def try_one(index):
+    promise, function = PLANTS[index]
+    try:
+        part = function(spoilt)
+    except StopIteration:
+        part = None
+    return function.__name__.replace("_", " "), promise, part and bool(set(count(promise, part)) - set(before.broken.get(promise, ())))
+
+
+def try_all(record, findings, jobs):
+    """The names of the plants that were not found. Each has a process of its own, and so a copy of the record."""
+    global spoilt, before
+    spoilt, before = record, findings
+    with multiprocessing.get_context("fork").Pool(jobs, maxtasksperchild=1) as pool:
+        results = pool.map(try_one, range(len(PLANTS)), chunksize=1)
+    for name, promise, found in results:
+        print(f"planted, {'no place for it' if found is None else 'found' if found else 'MISSED'}: {name} ({promise})")
+    return [name for name, _, found in results if found is False]

@@ -1,0 +1,277 @@
+"""Holds every frame that one client got against the history."""
+
+import bisect
+import collections
+import math
+
+import queries
+from cluster import shunned
+from history import SHARED, present
+
+MARGIN = 0.3  # Seconds by which two transactions of different shards must differ to count as one after the other.
+Held = collections.namedtuple("Held", "frontier floors results state shunned", defaults=({}, {}, {}, None, None))
+
+
+def positions(frontier):
+    return {int(shard): position for shard, position in frontier.items()}
+
+
+class Stream:
+    def __init__(self, history, findings, name):
+        self.history, self.findings, self.name, self.seen = history, findings, name, findings.seen
+        self.answered, self.asked, self.listening_since, self.stalls = collections.defaultdict(dict), {}, 0, []
+
+    def fail(self, promise, evidence):
+        self.findings.fail(promise, f"clients/{self.name}.jsonl:{self.line}: {evidence}")
+
+    def excuse(self, exception, evidence):
+        self.findings.excuse(exception, f"clients/{self.name}.jsonl:{self.line}: {evidence}")
+
+    def check(self):
+        events = self.history.record.clients[self.name]
+        tokens = {event["resumes"]: None for event in events if event["k"] == "open"} | {None: Held()}
+        for self.line, event in enumerate(events, 1):
+            kind, message = event["k"], event.get("m", {})
+            kind = message.get("type", kind)
+            if "edition" in message:
+                self.shunned = shunned(self.history.record.setup, message["edition"])
+            if kind == "open":
+                self.opening, self.held, self.is_resuming = event, tokens[event["resumes"]], event["resumes"] is not None
+                self.waiting, self.leaving, self.failed, self.stalled, self.is_welcome = {}, set(), set(), [], False
+            elif kind == "subscribe":
+                self.asked[message["id"]] = message["query"], message["args"]
+                self.waiting[message["id"]] = dict(self.answered[self.opening["session"]])
+            elif kind == "unsubscribe":
+                self.leaving.add(message["id"])
+            elif kind == "answer" and "shard" in message:
+                answered = self.answered[self.opening["session"]]
+                answered[message["shard"]] = max(answered.get(message["shard"], 0), message["position"])
+            elif kind == "welcome":
+                if self.is_welcome or message["caller"] != self.opening["key"]:
+                    self.fail("P1", f"a second welcome, or one for another player: {message}")
+                self.is_welcome, self.listening_since = True, max(self.listening_since, event["t"])
+            elif kind == "deaf":
+                self.listening_since = max(self.listening_since, event["until"])
+            elif kind == "redirect":
+                self.fail("L4", "a redirect, though no server here redirects")
+            elif kind == "stalled":
+                self.stalls.append((event["t"], {*self.stalled, *message["shards"]}))
+                self.stalled = message["shards"]
+                self.seen["stalls"] += bool(self.stalled)
+            elif kind == "subscription_failed":
+                self.failed.add(message["id"])
+                is_right = self.lacks_role(message["id"]) and message["error"]["code"] == "unauthorized"
+                self.seen["queries refused for a role"] += is_right
+                is_right or self.fail("P3", f"an honest {self.asked[message['id']][0]} failed: {message}")
+            elif kind == "frame":
+                if not self.frame(message, event["t"]):
+                    return
+                if message["n"] in tokens:
+                    tokens[message["n"]] = self.held
+            elif kind == "end":
+                return self.finish(event)
+
+    def query(self, id):
+        return self.asked[id][0], queries.make(self.opening["key"], *self.asked[id], self.shunned)
+
+    def is_redefined(self, ids):
+        return self.held.shunned != self.shunned and any(self.asked[id][0] == "friends" for id in ids)
+
+    def lacks_role(self, id):
+        return self.asked[id][0] == "inspect" and "gm" not in self.opening["roles"]
+
+    def frame(self, frame, time):
+        history, held = self.history, self.held
+        start, frontier = held.frontier, positions(frame["frontier"])
+        end = positions(frame["left"]) | frontier
+        if beyond := [shard for shard in end if end[shard] > history.shards[shard].end]:
+            if time < history.record.times["picture"]:
+                self.fail("C2", f"the frame reaches {beyond[0]}:{end[beyond[0]]}, which the log never does")
+            return False
+        self.is_welcome or self.fail("P1", "a frame before the welcome")
+        for shard, position in end.items():
+            if position < max(start.get(shard, 0), held.floors.get(shard, 0)):
+                self.fail("S1", f"shard {shard} goes back to {position}, from {start.get(shard)} with the floor {held.floors.get(shard)}")
+            if behind := {other: at for other, at in history.shards[shard].needs[position].items() if end.get(other, at) < at}:
+                self.fail("R2", f"{shard}:{position} needs {behind}, and the frame ends at {end}")
+        results = {id: result for id, result in held.results.items() if id not in self.failed}
+        if frame["reset"]:
+            self.reset(frame, time)
+            self.waiting |= dict.fromkeys(results, {})
+            results = {}
+        elif self.is_redefined(results.keys() - set(frame["ended"])):
+            self.fail("S6", "a query that the game has redefined goes on without a reset")
+        elif results and start.keys() - end.keys():
+            self.fail("S1", f"the frame's end lacks the shards {start.keys() - end.keys()}")
+            end = start | end
+        state, sections = history.state(frontier), {section["subscription"]: section for section in frame["sections"]}
+        for id in sorted(results.keys() | sections.keys()):
+            section = sections.get(id, {"fresh": False, "ops": []})
+            if id in self.failed or section["fresh"] == (id in results) or (section["fresh"] and id not in self.waiting):
+                self.fail("P3", f"subscription {id} has a section that it should not have, or is wrongly fresh")
+                continue
+            if id in frame["ended"] and id not in sections:
+                continue
+            if self.lacks_role(id) and (section["ops"] or section["fresh"]):
+                self.fail("A1", f"subscription {id} requires a role that the connection lacks, and is shown {section['ops'][:1]}")
+            results[id], changes = self.apply(id, results.get(id, {}), section)
+            if id in frame["ended"]:
+                continue
+            if not section["fresh"]:
+                self.compare_changes(id, changes, state, frontier, end)
+                self.compare_passing_aims(id, changes, end)
+            self.compare_result(id, results[id], state, frontier, self.waiting.pop(id) if section["fresh"] else {})
+        self.compare_wait(frame, time, end)
+        for id in frame["ended"]:
+            id in self.leaving or self.fail("P3", f"subscription {id} was ended unasked")
+            results.pop(id, None)
+        if frame["reset"] and (late := held.results.keys() - results.keys() - self.failed - self.leaving):
+            names = {self.asked[id][0] for id in late}
+            (self.excuse("W2", f"the reset has no snapshot of {names}") if names <= {"dials", "shop", "catalogue"} else self.fail("S6", f"the reset has no snapshot of {names}"))
+        used = (history.shards[shard].entries[at].get("reads", {}).get(str(SHARED), 0) for shard, at in frontier.items() if at)
+        if SHARED in frontier and max(used, default=0) > frontier[SHARED]:
+            self.excuse("W3", f"a zone of {frontier} has used a version of the shared tables that the frame does not show")
+        if len({step.value["v"] for step in state["ware"].values()}) > 1 and any(self.asked[id][0] == "catalogue" for id in results):
+            self.excuse("W3", f"the catalogue shows part of one change from a file, at {SHARED}:{frontier[SHARED]}")
+        floors = {shard: max(held.floors.get(shard, 0), start.get(shard, 0), end.get(shard, 0)) for shard in {*held.floors, *start, *end}}
+        self.held = Held(frontier, floors, results, state, self.shunned)
+        self.seen["frames"] += 1
+        self.seen["frames through edges"] += self.opening["server"].startswith("edge")
+        self.seen["resumes"] += self.is_resuming and not frame["reset"]
+        self.is_resuming = False
+        return True
+
+    def compare_wait(self, frame, time, end):
+        """A stream may wait for seconds only for a shard that it touches, and must then be told (L3, P4)."""
+        ops = (op for section in frame["sections"] for op in section["ops"] if op.get("shard", SHARED) != SHARED and op["shard"] in self.held.frontier)
+        since = max(self.listening_since, min((self.history.committed_by(op["shard"], op["position"]) for op in ops), default=time))
+        if time - since < 4:
+            return
+        faults = [(server, fault) for server, began, healed, fault in self.history.record.faults if began < time and healed > since - 2]
+        if all(server.startswith("node") for server, _ in faults):
+            told = set(self.stalled).union(*(shards for at, shards in self.stalls if at > since))
+            self.seen["long waits of streams"] += 1
+            if not told & (end.keys() - {SHARED}):
+                self.excuse("W4", f"a committed change came {time - since:.1f} s late, at {end}. The client was told of stalls on {told}. Faults: {faults}")
+
+    def reset(self, frame, time):
+        self.seen[f"resets ({frame['reset']})"] += 1
+        shards, retention = self.history.shards, self.history.record.setup["retention"]
+        missed = [shards[shard].times[at + 1] for shard, at in self.held.frontier.items() if at < shards[shard].end]
+        behind = time - min(missed, default=time)
+        record = self.history.record
+        if any(fact["what"] == "rotated" and fact["t"] < time for fact in record.facts) and behind < retention - 0.5:
+            if not self.is_redefined(self.held.results):
+                return self.excuse("W16", f"the reset {frame['reset']}, {behind:.1f} s behind, after a new signing secret")
+        if frame["reset"] != "expired" and self.is_redefined(self.held.results):
+            return
+        if frame["reset"] == "bad_token" and any(map(self.lacks_role, self.held.results)):
+            if others := [self.asked[id][0] for id in self.held.results if not self.lacks_role(id)]:
+                self.fail("S6 (role)", f"{others} are cut, {behind:.1f} s behind, because another query has lost its role")
+        elif frame["reset"] != "expired" or behind < retention - 0.5 - 2 * self.history.record.skew:
+            self.fail("S6", f"the reset {frame['reset']} for an honest client that is {behind:.1f} s behind, of {retention}")
+
+    def apply(self, id, result, section):
+        """The new result, and the changes as (shard, position, op, row, the row afterwards)."""
+        result, changes, last, has_aimed = dict(result) if section["ops"] else result, [], {}, False
+        for op in section["ops"]:
+            kind, row = op["op"], (op["table"], op["key"])
+            cells = {name: value for name, value in op.get("row", {}).items() if name != "id"}
+            if kind != "event" and (row in result) == (kind in ("insert", "enter")):
+                self.fail("S3", f"{op} for a row that subscription {id} {'has' if row in result else 'lacks'}")
+            if kind in ("remove", "leave"):
+                result.pop(row, None)
+            elif kind != "event":
+                result[row] = present(result.get(row, {}) | cells)
+            if kind in ("enter", "leave"):
+                has_aimed = True
+                continue
+            if has_aimed or section["fresh"] or op["position"] < last.get(op["shard"], 0):
+                self.fail("S1", f"{op} is out of order in subscription {id}")
+            last[op["shard"]] = op["position"]
+            changes.append((op["shard"], op["position"], kind, row, cells if kind == "event" else result.get(row)))
+            self.seen["events heard" if kind == "event" else "changes"] += 1
+        return result, changes
+
+    def compare_changes(self, id, changes, state, frontier, end):
+        (name, selects), held, history = self.query(id), self.held, self.history
+        due, optional, empty, aimed = {}, set(), set(), False
+        for select in selects:
+            keys = select.named(held.state) & select.named(state)
+            steady = select.named_throughout(history, held.state, held.frontier, end) & keys if select.path else keys
+            aimed |= bool(select.path) and select.named(held.state) != steady
+            for key in [steady, *({key} for key in keys - steady)]:
+                for step, old, new in select.changes(history, held.state, held.frontier, end, key):
+                    if old != new:
+                        op = "event" if step.op == "event" else "insert" if old is None else "remove" if new is None else "update"
+                        due[change := (step.shard, step.position, op, step.row)] = new
+                        if key is not steady:
+                            optional.add(change)
+                    elif old is not None:
+                        empty.add((step.shard, step.position, "update", step.row))
+        self.seen["frames in which an aiming column changed"] += aimed
+        for *change, value in changes:
+            if (change := tuple(change)) in empty:
+                self.fail("S3 (empty update)", f"{name} {id} got {change}, which alters none of its columns")
+            elif change not in due:
+                self.fail("R7" if aimed else "S8" if change[2] == "event" else "S3", f"{name} {id} got {change}, which is not due")
+            elif due.pop(change) != value:
+                self.fail("S2", f"{name} {id} got {change} with the wrong value {value}")
+            elif change in optional and name in ("chat", "decrees") and not history.record.skew:
+                self.compare_access(name, change, end)
+        for change in due.keys() - optional:
+            self.fail("S8" if change[2] == "event" else "S2", f"{name} {id} did not get {change}, from {held.frontier} to {end}")
+
+    def compare_passing_aims(self, id, changes, end):
+        """The strong form of S8: an event is heard wherever the player clearly was, or whichever guild it was in, at that time."""
+        (name, args), held, history = self.asked[id], self.held, self.history
+        if name not in ("view", "decrees") or history.record.skew:
+            return
+        steps = queries.life(history, ("player", self.opening["key"]), held.state, end, held.frontier)
+        heard = {(shard, position) for shard, position, op, _, _ in changes if op == "event"}
+        for step, following in zip(steps, steps[1:]):
+            first, last = (bisect.bisect(history.event_times, time) for time in (step.time + MARGIN, following.time - MARGIN))
+            for event in history.events_by_time[first:last] if step.value else ():
+                if name == "view":
+                    is_due = event.row[0] == "shout" and math.dist(event.point, step.point) < args["radius"] * 1000
+                else:
+                    is_due = event.row[0] == "decree" and event.owner == ("guild", step.value.get("guild"))
+                is_passed = held.floors.get(event.shard, 0) < event.position <= end.get(event.shard, math.inf)
+                if is_due and is_passed and (event.shard, event.position) not in heard:
+                    self.fail("S8 (W9)", f"{name} {id} never heard the {event}, which it was aimed at since the {step}")
+
+    def compare_access(self, name, change, end):
+        """The strong form of R7: nothing of a guild from a time when the player was clearly out of it."""
+        me, time = self.held.state["player"][self.opening["key"]], self.history.shards[change[0]].times[change[1]]
+        steps = list(queries.onward(me, end))
+        around = [step for step in steps if step.time < time - 0.2][-1:] + [step for step in steps if abs(step.time - time) <= 0.2]
+        if all((step.value or {}).get("guild") != me.value["guild"] for step in around) and me.time < time - 0.2:
+            self.fail("R7 (W8)", f"{name} got {change}, from a time when the player was not in guild {me.value['guild']}")
+
+    def compare_result(self, id, result, state, frontier, answered):
+        name, selects = self.query(id)
+        true = {row: value for select in selects for row, value in select.result(state).items()}
+        if result != true:
+            wrong = {row: (result.get(row), true.get(row)) for row in result.keys() | true.keys() if result.get(row) != true.get(row)}
+            promise = "R7" if selects[0].path and not selects[0].limit else "R6" if selects[0].limit and name != "closest" else "R1"
+            self.fail(promise, f"{name} {id} differs at {frontier}, as (shown, true): {wrong}")
+        shards = set().union(*(select.shards(state) for select in selects))
+        if shards - frontier.keys():
+            self.fail("R2", f"{name} {id} touches {shards - frontier.keys()}, which {frontier} lacks")
+        for row in (row for select in selects for row in select.followed(state)):
+            if queries.is_lost(self.history, row, state, frontier):
+                self.fail("R4", f"{name} {id} follows {row}, which is nowhere at {frontier}")
+        if behind := [shard for shard in shards & frontier.keys() if frontier[shard] < answered.get(shard, 0)]:
+            self.fail("S5", f"the snapshot of {name} {id} at {frontier} is behind the answer at {behind[0]}:{answered[behind[0]]}")
+        self.seen["results"] += 1
+        self.seen["results at their limit"] += len(result) == selects[0].limit
+
+    def finish(self, event):
+        if not event["connected"] or self.stalled:
+            return self.fail("L1", f"long after the last fault the client has no connection, or is stalled on {self.stalled}")
+        for id in event["wanted"]:
+            if id not in self.held.results:
+                self.fail("L1", f"{self.asked[id][0]} {id} never got a result")
+        cut = self.history.cut(self.history.record.times["picture"] - 4)
+        if behind := {shard: at for shard, at in self.held.frontier.items() if at < cut[shard]}:
+            self.fail("L1", f"the stream never caught up: it stands at {behind}")
