@@ -317,11 +317,11 @@ async def cut_power_in_a_move(cluster, rng):
 
 
 def extra_faults(cluster, servers):
-    faults = {"growth": ["lag and publish"] * 6}
+    faults = {"growth": ["lag and publish"] * 12}
     if servers is cluster.nodes:
-        faults["moves"] = ["move and power"] * 10
-        faults["io"] = [f"flaky {when} {percent}" for when in ("start", "run") for percent in (1, 3, 10, 30)] * 2
-        faults["jumps"] = [f"clock_ahead {JUMP_SECONDS * 1000}"] * 10
+        faults["moves"] = ["move and power"] * 24
+        faults["io"] = [f"flaky {when} {percent}" for when in ("start", "run") for percent in (1, 3, 10, 30)] * 4
+        faults["jumps"] = [f"clock_ahead {JUMP_SECONDS * 1000}"] * 16
     return [fault for extra in cluster.extras for fault in faults.get(extra, ())]
 
 

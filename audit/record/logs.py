@@ -150,6 +150,7 @@ def hooks(history, findings):
     if not history.record.setup["hooks"]:
         return
     notes = (note for note in history.notes if note["what"] in ("connect", "disconnect"))
+    guests = {fact.get("key") for fact in history.record.facts if fact["what"] == "guest"}
     for key, line in grouped(notes, lambda note: note["key"]).items():
         if any("age" not in note for note in line[1:]) and history.record.skew:
             continue  # Some ran while the player had no row, and the clocks cannot order those.
@@ -159,7 +160,10 @@ def hooks(history, findings):
             if note["what"] != ("connect", "disconnect")[index % 2]:
                 findings.fail("C10", f"player {key} has a second {note['what']} at {place(note)}")
                 break
-        if line[-1]["what"] != "connect":
+        if key >= 2**51 and key not in guests:  # A new guest who hung up before its welcome.
+            if line[-1]["what"] == "connect" and line[-1]["time"] < history.record.times["calm"]:
+                findings.fail("G5", f"the guest {key} is long gone, and was never seen off")
+        elif line[-1]["what"] != "connect":
             findings.fail("G5", f"player {key} is connected at the end, and was last seen off at {place(line[-1])}")
 
 

@@ -12,7 +12,7 @@ PLANTS = []
 
 
 def plant(promise):
-    """A plant changes the record, and returns the part of the check that must notice: one of `PARTS` or a client's name."""
+    """A plant changes the record, and returns the part of the check that must notice: one of `PARTS`, a client's name or "every client"."""
     return lambda function: PLANTS.append((promise, function))
 
 
@@ -337,7 +337,7 @@ def a_repeat_over_http_gets_another_answer(record):
 def a_stream_stands_still(record):
     client = next(sections(record, ["view", "bag", "leaders"]))[0]
     events = record.clients[client]
-    events[:] = [event for event in events if event["t"] < record.times["calm"] or event["k"] == "end"]
+    events[:] = [event for event in events if event["t"] < record.times["calm"] or event["k"] in ("send", "end")]
     return client
 
 
@@ -352,6 +352,21 @@ def a_player_is_seen_off_between_two_calls(record):
             save(note | {"what": "disconnect"})
         record.skew = record.skew or 1  # So that only the check that needs no clock can notice.
         return "calls"
+
+
+@plant("S8 (W9)")
+def one_frame_passes_over_a_whole_journey(record):
+    """Drops most frames, so that each of the others leads over all the places and guilds of eight seconds."""
+    for events in record.clients.values():
+        kept, due, resumed = [], 0, {event.get("resumes") for event in events}
+        for event in events:
+            frame = event.get("m", {})
+            is_plain = frame.get("type") == "frame" and not (frame["reset"] or frame["ended"] or any(s["fresh"] for s in frame["sections"]))
+            if not is_plain or frame["n"] in resumed or event["t"] > due:
+                kept.append(event)
+                due = event["t"] + 8 if is_plain else due
+        events[:] = kept
+    return None if record.skew else "every client"
 
 
 @plant("T1 (clock)")
@@ -427,7 +442,8 @@ def a_verified_moment_cannot_be_restored(record):
 def count(promise, part):
     findings = Findings()
     history = History(spoilt, findings)
-    check_one(history, findings, part)
+    for each in spoilt.clients if part == "every client" else [part]:
+        check_one(history, findings, each)
     return findings.broken[promise]
 
 

@@ -9,7 +9,7 @@ from cluster import shunned
 from history import SHARED, present
 
 MARGIN = 0.3  # Seconds by which two transactions of different shards must differ to count as one after the other.
-Held = collections.namedtuple("Held", "frontier floors results state shunned", defaults=({}, {}, {}, None, None))
+Held = collections.namedtuple("Held", "frontier floors results state shunned edition", defaults=({}, {}, {}, None, None, None))
 
 
 def positions(frontier):
@@ -34,7 +34,7 @@ class Stream:
             kind, message = event["k"], event.get("m", {})
             kind = message.get("type", kind)
             if "edition" in message:
-                self.shunned = shunned(self.history.record.setup, message["edition"])
+                self.edition, self.shunned = message["edition"], shunned(self.history.record.setup, message["edition"])
             if kind == "open":
                 self.opening, self.held, self.is_resuming = event, tokens[event["resumes"]], event["resumes"] is not None
                 self.waiting, self.leaving, self.failed, self.stalled, self.is_welcome = {}, set(), set(), [], False
@@ -76,6 +76,11 @@ class Stream:
 
     def is_redefined(self, ids):
         return self.held.shunned != self.shunned and any(self.asked[id][0] == "friends" for id in ids)
+
+    def has_new_column(self):
+        """A query that shows all of a table's columns means something else once a publish has added one."""
+        shows_all = any(self.asked[id][0] in ("bag", "inspect") for id in self.held.results)
+        return "growth" in self.history.record.extras and self.held.edition != self.edition and shows_all
 
     def lacks_role(self, id):
         return self.asked[id][0] == "inspect" and "gm" not in self.opening["roles"]
@@ -134,7 +139,7 @@ class Stream:
         if len({step.value["v"] for step in state["ware"].values()}) > 1 and any(self.asked[id][0] == "catalogue" for id in results):
             self.excuse("W3", f"the catalogue shows part of one change from a file, at {SHARED}:{frontier[SHARED]}")
         floors = {shard: max(held.floors.get(shard, 0), start.get(shard, 0), end.get(shard, 0)) for shard in {*held.floors, *start, *end}}
-        self.held = Held(frontier, floors, results, state, self.shunned)
+        self.held = Held(frontier, floors, results, state, self.shunned, self.edition)
         self.seen["frames"] += 1
         self.seen["frames through edges"] += self.opening["server"].startswith("edge")
         self.seen["resumes"] += self.is_resuming and not frame["reset"]
@@ -159,12 +164,11 @@ class Stream:
         shards, retention = self.history.shards, self.history.record.setup["retention"]
         missed = [shards[shard].times[at + 1] for shard, at in self.held.frontier.items() if at < shards[shard].end]
         behind = time - min(missed, default=time)
-        record = self.history.record
-        if any(fact["what"] == "rotated" and fact["t"] < time for fact in record.facts) and behind < retention - 0.5:
-            if not self.is_redefined(self.held.results):
-                return self.excuse("W16", f"the reset {frame['reset']}, {behind:.1f} s behind, after a new signing secret")
-        if frame["reset"] != "expired" and self.is_redefined(self.held.results):
+        if frame["reset"] != "expired" and (self.is_redefined(self.held.results) or self.has_new_column()):
             return
+        is_rotated = any(fact["what"] == "rotated" and fact["t"] < time for fact in self.history.record.facts)
+        if is_rotated and frame["reset"] != "redefined" and behind < retention - 0.5:
+            return self.excuse("W16", f"the reset {frame['reset']}, {behind:.1f} s behind, after a new signing secret")
         if frame["reset"] == "bad_token" and any(map(self.lacks_role, self.held.results)):
             if others := [self.asked[id][0] for id in self.held.results if not self.lacks_role(id)]:
                 self.fail("S6 (role)", f"{others} are cut, {behind:.1f} s behind, because another query has lost its role")
