@@ -6,12 +6,13 @@ use crate::news::{Health, News, SILENT_AFTER};
 use crate::orders::{self, Verdict};
 use crate::placement::Placer;
 use crate::regions::Surveyor;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::command::Command;
 use zonedb_model::map::{Delta, Edit, GATEWAY_HOLD, GatewayEntry, GatewayReport, LEASE, Map, PARTITION_HOLD};
 use zonedb_model::operator::{DirectoryOrder, GatewayLoad, NodeReport, Overview, Response};
 use zonedb_model::schema::Game;
-use zonedb_model::{GatewayId, Grid, Moment, Peer, ShardId, Timestamp, codec, rare};
+use zonedb_model::{GatewayId, Grid, Moment, NodeId, Peer, ShardId, Timestamp, codec, rare};
 
 const ROUND_EVERY: Duration = Duration::from_millis(500);
 /// A proposal that has not been applied by then is planned again.
@@ -62,6 +63,8 @@ pub struct Planner {
     doubts_itself_until: Moment,
     /// In a game with hooks: a node has lately been silent, and a silent gateway may be cut off together with it.
     may_be_partitioned_until: Moment,
+    /// When each emptied node was first seen to be so.
+    emptied_at: BTreeMap<NodeId, Moment>,
     /// The next round takes every gateway off the map.
     dismisses_gateways: bool,
     /// The time that commands are recorded with.
@@ -82,6 +85,7 @@ impl Planner {
             last_poll: now,
             doubts_itself_until: now,
             may_be_partitioned_until: now,
+            emptied_at: BTreeMap::new(),
             dismisses_gateways: false,
             wall: Timestamp::default(),
             effects: Vec::new(),
@@ -232,10 +236,20 @@ impl Planner {
         is_first && !self.news.has_heard_of(map.world.grid.shared_shard())
     }
 
+    /// Whether a node is silent whose answers may keep a gateway serving. A gateway that is cut off with an emptied node
+    /// may not know that it is empty, so such a node counts for a while longer.
+    fn misses_a_node(&mut self, now: Moment, map: &Map) -> bool {
+        let emptied = map.nodes.keys().filter(|node| map.is_emptied(**node));
+        self.emptied_at =
+            emptied.map(|node| (*node, self.emptied_at.get(node).copied().unwrap_or(now))).collect();
+        let counts = |node: &&NodeId| self.emptied_at.get(node).is_none_or(|since| now - *since < LEASE);
+        map.nodes.keys().filter(counts).any(|node| !self.news.hears(now, *node))
+    }
+
     /// Puts gateways on the map as they report, and takes off those whose lease has run out.
     fn leases(&mut self, now: Moment, map: &Map) -> Vec<Edit> {
         let are_dismissed = std::mem::take(&mut self.dismisses_gateways);
-        if map.game.schema.presence.is_some() && !map.nodes.keys().all(|node| self.news.hears(now, *node)) {
+        if map.game.schema.presence.is_some() && self.misses_a_node(now, map) {
             self.may_be_partitioned_until = now + LEASE;
         }
         let timeout = if now < self.may_be_partitioned_until { PARTITION_TIMEOUT } else { LEASE };

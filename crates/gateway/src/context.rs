@@ -9,12 +9,14 @@ use crate::fairness::Fairness;
 use crate::feeds::{Feeds, Want};
 use crate::intake::Intake;
 use crate::metrics::Metrics;
+use crate::presences::LeaseHolders;
 use crate::router::Router;
 use crate::stream::{TokenKeys, Workbench};
 use std::sync::Arc;
 use zonedb_model::map::{GATEWAY_HOLD, Map};
+use zonedb_model::request::NodeClock;
 use zonedb_model::schema::Schema;
-use zonedb_model::{Moment, ShardId, Timestamp};
+use zonedb_model::{FastMap, Moment, NodeId, ShardId, Timestamp};
 
 /// What every part needs.
 pub struct Context {
@@ -26,6 +28,9 @@ pub struct Context {
     pub cluster: Cluster,
     /// Until then this gateway may serve any player without that player's shard, since every node waits for it.
     pub may_serve_until: Moment,
+    pub lease_holders: LeaseHolders,
+    /// The last reading of each node's clock, and when that came.
+    pub node_clocks: FastMap<NodeId, (NodeClock, Moment)>,
     pub edges: Edges,
     /// The schema of the map's game, which every `Welcome` shares.
     pub schema: Arc<Schema>,
@@ -47,6 +52,8 @@ impl Context {
             config,
             cluster,
             may_serve_until: Moment(0),
+            lease_holders: LeaseHolders::default(),
+            node_clocks: FastMap::default(),
             edges: Edges::default(),
             schema: Arc::default(),
             effects: Effects::default(),
@@ -59,6 +66,11 @@ impl Context {
     /// a game with hooks must be confirmed by its own shard.
     pub fn is_known_to_nodes(&self) -> bool {
         self.now + GATEWAY_HOLD / 2 < self.may_serve_until
+    }
+
+    /// A time that a node's clock will have reached by `moment`.
+    pub fn node_clock_by(&self, node: NodeId, moment: Moment) -> NodeClock {
+        self.node_clocks.get(&node).map(|(clock, came)| *clock + (moment - *came)).unwrap_or_default()
     }
 
     pub fn has_regions(&self) -> bool {

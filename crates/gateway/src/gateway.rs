@@ -19,9 +19,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_edge::{EdgeLinks, Input};
-use zonedb_model::access::Kick;
+use zonedb_model::access::{Kick, KickId};
 use zonedb_model::map::{GatewayReport, Map, MapUpdate};
-use zonedb_model::request::Ask;
+use zonedb_model::request::{Ask, Relay, Relayed};
 use zonedb_model::schema::Schema;
 use zonedb_model::usage::Cost;
 use zonedb_model::{FastMap, FastSet, Key, Message, Moment, NodeId, Peer, Timestamp, rare};
@@ -101,8 +101,14 @@ impl Gateway {
             (Message::Reply(reply), Some(services)) => services.router.on_reply(cx, reply),
             (Message::RowsFound(found), Some(services)) => services.router.on_rows_found(now, &found),
             (Message::Pong { map_version }, _) => cx.cluster.on_pong(now, node, map_version, &mut cx.effects),
-            (Message::PresenceAck(ack), _) if ack.gateway == cx.config.id => self.presences.on_ack(node, ack),
-            (Message::Kicks(kicks), _) => self.on_kicks(node, kicks),
+            (Message::PresenceAck(ack), _) if ack.gateway == cx.config.id => {
+                self.presences.on_ack(cx, node, ack, None)
+            }
+            (Message::Kicks(kicks), _) => {
+                let taken = Message::KicksTaken { gateway: cx.config.id, kicks: self.take_kicks(kicks) };
+                self.cx.effects.send(node, taken);
+            }
+            (Message::Relay(relay), _) => self.on_relay(node, relay),
             (Message::Map(update), _) => self.on_map(update),
             (Message::Writing(shards), _) => {
                 shards.into_iter().for_each(|shard| cx.cluster.learn_writer(shard, node));
@@ -128,14 +134,29 @@ impl Gateway {
         self.cx.cluster.on_link_down(node);
     }
 
-    fn on_kicks(&mut self, node: NodeId, kicks: Vec<Kick>) {
+    fn on_relay(&mut self, via: NodeId, Relay { node, content, .. }: Relay) {
+        let gateway = self.cx.config.id;
+        match content {
+            Relayed::Ack(ack) if ack.gateway == gateway => {
+                self.presences.on_ack(&mut self.cx, node, ack, Some(via))
+            }
+            Relayed::Kicks(kicks) => {
+                let content = Relayed::KicksTaken(self.take_kicks(kicks));
+                self.cx.effects.send(via, Message::Relay(Relay { node, gateway, content }));
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns what to acknowledge.
+    fn take_kicks(&mut self, kicks: Vec<Kick>) -> Vec<KickId> {
         let taken = kicks.iter().map(|kick| kick.id).collect();
-        self.cx.effects.send(node, Message::KicksTaken { gateway: self.cx.config.id, kicks: taken });
         for kick in kicks {
             if self.kicks.get(&kick.id.player).is_none_or(|other| other.id < kick.id) {
                 self.kicks.insert(kick.id.player, kick);
             }
         }
+        taken
     }
 
     /// Connections are not indexed by player. Kicks wait for the upkeep, so that any number of them cost one scan.
@@ -159,6 +180,10 @@ impl Gateway {
         let (game, is_listed, hooks) = gist(map);
         // While the gateway was off the map, its players' leases may have run out.
         let announces = hooks.is_some() && (hooks != old_hooks || is_listed && !was_listed);
+        // Only a shard knows whether a game with `onAdmit` has the other hooks too. And a game that this gateway never
+        // heard of may have had none.
+        let may_owe_hook = hooks.is_some_and(|(_, admits)| admits && game != old_game || game > old_game + 1);
+        let has_moved_hooks = hooks.map(|(table, _)| table) != old_hooks.map(|(table, _)| table);
         let schema = (game != old_game).then(|| Arc::new(map.game.schema.clone()));
         self.services.get_or_insert_with(|| Services {
             feeds: Feeds::new(map.world.clone()),
@@ -178,12 +203,14 @@ impl Gateway {
         }
         for client in self.clients.iter().map(|connection| connection.client).collect::<Vec<_>>() {
             self.with(client, |connection, cx, services| {
-                connection.update_access(cx);
+                connection.update_access(cx, has_moved_hooks);
                 if let Some(schema) = schema.as_ref().filter(|_| connection.is_welcomed()) {
                     connection.on_new_game(cx, schema);
                 }
                 if announces {
                     connection.announce(cx, services);
+                } else if may_owe_hook {
+                    connection.announce_again(cx, services);
                 }
                 if hooks != old_hooks {
                     connection.excuse_past(cx.now);
@@ -456,7 +483,7 @@ impl Gateway {
         services.feeds.upkeep(cx, self.clients.round_age(now).max(self.clients.last_round()));
         services.router.upkeep(cx);
         services.router.search(cx);
-        for (client, presence) in self.presences.take_due(now) {
+        for (client, presence) in self.presences.take_due(cx) {
             let connection = self.clients.get(client);
             if !presence.online || connection.is_some() {
                 let claims = connection.and_then(|connection| connection.all_claims());
@@ -464,7 +491,11 @@ impl Gateway {
             }
         }
         self.presences.renew(cx);
-        self.presences.report(cx, self.clients.iter().filter_map(Connection::unconfirmed_row));
+        self.presences.report(
+            cx,
+            self.clients.iter().filter_map(Connection::unconfirmed_row),
+            self.stopping_since.is_some(),
+        );
         if now >= self.next_report {
             self.report();
         }
@@ -530,8 +561,8 @@ impl Gateway {
                 self.service_calls.on_finished(&mut self.cx, finished);
                 continue;
             }
-            if let (Ask::Presence(presence), false) = (&finished.ask, finished.is_done()) {
-                self.presences.retry((finished.client, presence.clone()));
+            if let Ask::Presence(news) = &finished.ask {
+                self.presences.on_finished(finished.client, news, finished.is_done());
             }
             self.with(finished.client, |connection, cx, services| {
                 connection.on_finished(cx, finished)?;
@@ -663,6 +694,7 @@ impl Gateway {
     /// Sends every client elsewhere, each once its calls are answered. Done when `is_finished`.
     pub fn begin_shutdown(&mut self, now: Moment) {
         self.stopping_since.get_or_insert(now);
+        self.presences.hasten_report();
         (self.next_upkeep, self.next_report) = (now, now);
     }
 

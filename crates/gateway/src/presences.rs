@@ -5,20 +5,26 @@
 //!
 //! The gateway also tells every node which players' shards have not yet confirmed a connection. It cannot tell
 //! just the node that has the player's row, since not finding that node may be the very cause of the delay.
+//! A node that does not answer is also told through one that does.
 
 use crate::connection::ClientId;
 use crate::context::Context;
 use crate::effects::ConnectionId;
-use std::collections::VecDeque;
+use smallvec::SmallVec;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_model::map::{EDGE_HOLD, GATEWAY_HOLD, LEASE, Map, PARTITION_HOLD, Placement};
-use zonedb_model::request::{Presence, PresenceAck, PresenceReport};
-use zonedb_model::{FastMap, Message, Moment, NodeId, RowId};
+use zonedb_model::request::{Presence, PresenceAck, PresenceReport, Relay, Relayed};
+use zonedb_model::{FastMap, Message, Moment, NodeId, RowId, SessionId, Timestamp};
 
 /// Each of these may be tried for seconds, so a shard that is down must not get all its players' at once.
 const RETRIES_AN_UPKEEP: usize = 64;
 /// A report quotes the answer to the one before, so what a node knows is up to two of these periods old.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
+/// A node has missed a report if the last that it answered is this old when the next is due.
+const MISSED_AFTER: Duration = REPORT_EVERY.saturating_mul(2);
+/// The most closings that go with one report.
+const CLOSINGS_A_REPORT: usize = 256;
 
 pub type News = (ClientId, Presence);
 
@@ -29,6 +35,46 @@ pub struct Departure {
     pub is_confirmed: bool,
 }
 
+/// How many connections need each lease, counting those that have closed less than a `LEASE` ago.
+#[derive(Default)]
+pub struct LeaseHolders(
+    /// `None` stands for all the row's sessions.
+    FastMap<(RowId, Option<SessionId>), u32>,
+);
+
+impl LeaseHolders {
+    pub fn add(&mut self, row: RowId, session: SessionId) {
+        for key in [(row, Some(session)), (row, None)] {
+            *self.0.entry(key).or_default() += 1;
+        }
+    }
+
+    /// Returns whether that was the last.
+    fn remove(&mut self, key: (RowId, Option<SessionId>)) -> bool {
+        let count = self.0.get_mut(&key).expect("a connection is counted when it asks for a lease");
+        *count -= 1;
+        *count == 0 && self.0.remove(&key).is_some()
+    }
+
+    /// A connection has been closed for a `LEASE`. Returns the news of that, unless another needs the lease.
+    fn release(&mut self, now: Moment, news: Presence) -> Option<Presence> {
+        let is_last = self.remove((news.row, None));
+        // Every connection that had this lease was made by then, and any that will have it is made later.
+        let connection = now.0.saturating_sub(LEASE.as_micros() as u64);
+        self.remove((news.row, Some(news.session))).then_some(Presence { connection, is_last, ..news })
+    }
+}
+
+/// How a node answers reports.
+#[derive(Clone, Copy, Default)]
+struct Answers {
+    last: PresenceAck,
+    /// When the last report was sent that it has answered by its own link.
+    direct: Option<Moment>,
+    /// The last node that passed on an answer.
+    relay: Option<NodeId>,
+}
+
 #[derive(Default)]
 pub struct Presences {
     /// The connections that have closed here, and that their edges may still take for open.
@@ -36,13 +82,16 @@ pub struct Presences {
     /// Players whom their edges have released, and when each goes offline unless it has come back, in that order.
     leaving: VecDeque<(Moment, Departure)>,
     failed: VecDeque<News>,
-    /// Each node's last answer to a report.
-    acks: FastMap<NodeId, PresenceAck>,
+    /// The closings that have failed, until they are answered. Each has when it last went with a report.
+    overdue: BTreeMap<(RowId, SessionId, u64), (Moment, Presence)>,
+    acks: FastMap<NodeId, Answers>,
     /// When the last report that the directory's writer has answered was sent.
     renewed_at: Moment,
     /// An answer has come since `may_serve_until` was last worked out.
     has_new_acks: bool,
     next_report: Moment,
+    /// How many it has made.
+    reports: usize,
 }
 
 impl Presences {
@@ -69,13 +118,28 @@ impl Presences {
         }
     }
 
-    pub fn retry(&mut self, news: News) {
-        self.failed.push_back(news);
+    /// Takes the end of a dispatch of some news.
+    pub fn on_finished(&mut self, client: ClientId, news: &Presence, is_done: bool) {
+        let key = (news.row, news.session, news.connection);
+        if !is_done {
+            self.failed.push_back((client, news.clone()));
+        }
+        match (news.online, is_done) {
+            (true, _) => {}
+            (false, true) => _ = self.overdue.remove(&key),
+            (false, false) => _ = self.overdue.entry(key).or_insert_with(|| (Moment(0), news.clone())),
+        }
     }
 
-    /// Takes a node's answer to a report.
-    pub fn on_ack(&mut self, node: NodeId, ack: PresenceAck) {
-        self.acks.insert(node, ack);
+    /// Takes a node's answer to a report, which another node may have passed on.
+    pub fn on_ack(&mut self, cx: &mut Context, node: NodeId, ack: PresenceAck, relay: Option<NodeId>) {
+        cx.node_clocks.insert(node, (ack.node_clock, cx.now));
+        let answers = self.acks.entry(node).or_default();
+        answers.last = ack;
+        match relay {
+            Some(_) => answers.relay = relay,
+            None => answers.direct = Some(ack.sent_at),
+        }
         self.has_new_acks = true;
         if ack.is_renewed {
             self.renewed_at = self.renewed_at.max(ack.sent_at);
@@ -93,9 +157,14 @@ impl Presences {
             && cx.map().gateways.contains_key(&cx.config.id)
             && let Some(answered_by_all) = self.answered_by_all(cx.map())
         {
-            let answered_by_any =
-                self.acks.values().map(|ack| ack.sent_at).fold(answered_by_all, Moment::max);
-            let by_directory = (answered_by_any + GATEWAY_HOLD).min(self.renewed_at + PARTITION_HOLD);
+            // The directory does not wait longer for a gateway that is cut off with an emptied node.
+            let in_use = self.acks.iter().filter(|(node, _)| !cx.map().is_emptied(**node));
+            let answered_by_any = in_use.map(|(_, it)| it.last.sent_at).fold(answered_by_all, Moment::max);
+            let mut by_directory = (answered_by_any + GATEWAY_HOLD).min(self.renewed_at + PARTITION_HOLD);
+            // A zone that cannot be heard may be running all the same, and kicking its players.
+            if cx.schema.access().has_admit_hook && by_directory > answered_by_all + PARTITION_HOLD {
+                by_directory = by_directory.min(self.answered_by_zones(cx.map()) + PARTITION_HOLD);
+            }
             cx.may_serve_until = cx.may_serve_until.max(answered_by_all + GATEWAY_HOLD).max(by_directory);
         }
     }
@@ -103,11 +172,35 @@ impl Presences {
     /// When the last report was sent that every node with a replica of a zone has answered.
     fn answered_by_all(&self, map: &Map) -> Option<Moment> {
         let nodes = map.placements.iter().flat_map(Placement::nodes);
-        nodes.map(|node| self.acks.get(&node).map(|ack| ack.sent_at)).min().flatten()
+        nodes.map(|node| self.acks.get(&node).map(|it| it.last.sent_at)).min().flatten()
+    }
+
+    /// When the last report was sent after which any zone's writer could have sent a kick here: that every replica of
+    /// the zone has answered, or a majority by their own links.
+    fn answered_by_zones(&self, map: &Map) -> Moment {
+        let answered_by = |zone: &Placement| {
+            let answers =
+                || zone.replicas.iter().map(|(_, node)| self.acks.get(node).copied().unwrap_or_default());
+            let mut direct: SmallVec<[_; 8]> = answers().map(|it| it.direct).collect();
+            direct.sort_unstable_by(|one, other| other.cmp(one));
+            answers().map(|it| it.last.sent_at).min().max(direct.get(direct.len() / 2).copied().flatten())
+        };
+        map.placements
+            .iter()
+            .take(map.world.grid.zone_count())
+            .map(answered_by)
+            .min()
+            .flatten()
+            .unwrap_or_default()
+    }
+
+    /// Has the next report sent at once.
+    pub fn hasten_report(&mut self) {
+        self.next_report = Moment(0);
     }
 
     /// Sends every node a report, if one is due. `unconfirmed` has the rows of the open connections.
-    pub fn report(&mut self, cx: &mut Context, unconfirmed: impl Iterator<Item = RowId>) {
+    pub fn report(&mut self, cx: &mut Context, unconfirmed: impl Iterator<Item = RowId>, is_stopping: bool) {
         // A gateway that hears no node has sent its clients away. Its reports would keep nodes waiting for it.
         if cx.now < self.next_report || cx.map().game.schema.presence.is_none() || cx.cluster.is_cut_off() {
             return;
@@ -118,22 +211,52 @@ impl Presences {
         let mut rows: Vec<_> = unconfirmed.chain(closed).collect();
         rows.sort_unstable();
         rows.dedup();
-        for &node in cx.cluster.map().into_iter().flat_map(|map| map.nodes.keys()) {
-            let made_after = self.acks.get(&node).map(|ack| ack.node_time).unwrap_or_default();
-            let report = PresenceReport {
-                gateway: cx.config.id,
-                made_after,
-                sent_at: cx.now,
-                unconfirmed: rows.clone(),
-            };
+        let report = PresenceReport {
+            gateway: cx.config.id,
+            made_after: Timestamp(0),
+            sent_at: cx.now,
+            unconfirmed: rows,
+            is_stopping,
+        };
+        self.send_report(cx, &report);
+    }
+
+    fn send_report(&mut self, cx: &mut Context, report: &PresenceReport) {
+        let nodes: Vec<_> = cx.map().nodes.keys().copied().collect();
+        let is_direct = |node: &NodeId| {
+            self.acks.get(node).and_then(|it| it.direct).is_some_and(|sent| cx.now - sent < MISSED_AFTER)
+        };
+        let relays: Vec<_> = nodes.iter().copied().filter(is_direct).collect();
+        let closings = if relays.len() < nodes.len() { self.next_closings(cx.now) } else { Vec::new() };
+        self.reports += 1;
+        for node in nodes {
+            let answers = self.acks.get(&node).copied().unwrap_or_default();
+            let report = PresenceReport { made_after: answers.last.node_time, ..report.clone() };
+            if relays.binary_search(&node).is_err() && !relays.is_empty() {
+                let proven = answers.relay.filter(|_| cx.now - answers.last.sent_at < MISSED_AFTER);
+                let via = proven.unwrap_or(relays[self.reports % relays.len()]);
+                let content = Relayed::Report(report.clone(), closings.clone());
+                cx.effects.send(via, Message::Relay(Relay { node, gateway: report.gateway, content }));
+            }
             cx.effects.send(node, Message::PresenceReport(report));
         }
     }
 
+    /// The overdue closings whose turn it is to go with a report.
+    fn next_closings(&mut self, now: Moment) -> Vec<Presence> {
+        let mut all: Vec<_> = self.overdue.values_mut().collect();
+        all.sort_by_key(|(sent, _)| *sent);
+        all.truncate(CLOSINGS_A_REPORT);
+        all.iter_mut().for_each(|(sent, _)| *sent = now);
+        all.into_iter().map(|(_, news)| news.clone()).collect()
+    }
+
     /// What to send at this upkeep.
-    pub fn take_due(&mut self, now: Moment) -> impl Iterator<Item = News> {
-        let left = self.leaving.drain(..self.leaving.partition_point(|(until, _)| *until <= now));
-        let retries = self.failed.drain(..self.failed.len().min(RETRIES_AN_UPKEEP));
-        left.map(|(_, departure)| departure.news).chain(retries)
+    pub fn take_due(&mut self, cx: &mut Context) -> Vec<News> {
+        let left = self.leaving.drain(..self.leaving.partition_point(|(until, _)| *until <= cx.now));
+        let closings = left.filter_map(|(_, Departure { news: (client, news), .. })| {
+            Some((client, cx.lease_holders.release(cx.now, news)?))
+        });
+        closings.chain(self.failed.drain(..self.failed.len().min(RETRIES_AN_UPKEEP))).collect()
     }
 }

@@ -29,6 +29,7 @@ use std::time::Duration;
 use zonedb_model::access::Claims;
 use zonedb_model::leg::CallSite;
 use zonedb_model::log::Receipt;
+use zonedb_model::map::LEASE;
 use zonedb_model::request::{Answer, ArchiveSearch, Ask, Decline, Limit, Outcome, Reply, Request};
 use zonedb_model::{FastMap, FastSet, Grid, Message, Moment, NodeId, Position, RowId, ShardId, rare};
 
@@ -322,6 +323,10 @@ impl Router {
             call.after = after;
         }
         dispatch.follow_game(cx);
+        if let Some(news) = dispatch.ask.arrival_mut() {
+            // The connection was open when the dispatch began, so its lease is not closed before then.
+            news.expires = Some(cx.node_clock_by(node, dispatch.began + LEASE));
+        }
         dispatch.attempts += 1;
         dispatch.open.push(dispatch.attempts);
         dispatch.flying = Some((shard, node, cx.now));
@@ -371,6 +376,7 @@ impl Router {
                 }
                 is_news = true;
             }
+            Decline::Late(clock) => _ = cx.node_clocks.insert(node, (clock, cx.now)),
             Decline::Early | Decline::NotConcluded => is_news = false,
             Decline::NotWriter(writer) if cx.cluster.writer(shard) == node => {
                 let writer = writer.filter(|writer| *writer != node && !cx.cluster.is_silent(*writer));

@@ -35,6 +35,11 @@ pub trait Logic {
         true
     }
 
+    /// Whether the game has an `onConnect` or an `onDisconnect`. Without either, nobody counts as online.
+    fn has_presence_hooks(&self) -> bool {
+        true
+    }
+
     /// The processor time that the last run took, or zero if runs are not timed. This is how a core learns it.
     fn last_run_time(&self) -> Duration {
         Duration::ZERO

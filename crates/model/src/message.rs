@@ -6,7 +6,7 @@ use crate::feed::{FeedEvent, FeedRequest};
 use crate::fencing::Fencing;
 use crate::map::{GatewayReport, MapUpdate};
 use crate::operator::{NodeReport, Order, Response};
-use crate::request::{PresenceAck, PresenceReport, Reply, Request};
+use crate::request::{PresenceAck, PresenceReport, Relay, Reply, Request};
 use crate::shared::CopyMessage;
 use crate::{EdgeId, GatewayId, NodeId, RowId, ShardId};
 use bytes::Bytes;
@@ -87,4 +87,6 @@ pub enum Message {
     },
     /// Between nodes, about their copies of the shared tables.
     Shared(CopyMessage),
+    /// From a gateway or a node to a third party, which passes it on once.
+    Relay(Relay),
 }

@@ -32,6 +32,16 @@ pub enum Bug {
     NeverCloseLeases,
     /// A writer acknowledges a session for which its row has no lease left.
     ForgetSessionsBeyondLeases,
+    /// A node opens a lease however long the request was on its way.
+    TakeExpiredArrivals,
+    /// A node takes a player offline on the strength of gateways' reports of any age.
+    TrustOldReports,
+    /// A lease measures its gateway's silence by the wall clock.
+    TimeSilenceByWallClock,
+    /// A player counts as online in a game whose only hook is `onAdmit`.
+    OnlineWithoutHooks,
+    /// A session's lease at one gateway replaces its leases at the others.
+    CloseLeasesOfOtherGateways,
     /// A stream stops following a minted key while it has no row.
     IgnoreAbsentMintedKeys,
     /// A call can create its own row again only in the key's home.
@@ -48,8 +58,6 @@ pub enum Bug {
     EdgeForgetsAnswers,
     /// An edge keeps its channel to a silent gateway, and passes on what frames still come for the clients that it moved.
     EdgePassesOnOldFrames,
-    /// An edge gives a client the same connection number on each gateway.
-    EdgeKeepsConnectionNumber,
     /// An edge closes the connection of a client whom one gateway has turned away, and tries no other.
     EdgeDropsDeclinedClient,
     /// An edge tells a client nothing while its gateway does not.
@@ -114,7 +122,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 54] = [
+    pub const ALL: [Self; 58] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -132,6 +140,11 @@ impl Bug {
         Self::ConnectHookForEverySession,
         Self::NeverCloseLeases,
         Self::ForgetSessionsBeyondLeases,
+        Self::TakeExpiredArrivals,
+        Self::TrustOldReports,
+        Self::TimeSilenceByWallClock,
+        Self::OnlineWithoutHooks,
+        Self::CloseLeasesOfOtherGateways,
         Self::IgnoreAbsentMintedKeys,
         Self::RespawnOnlyAtHome,
         Self::ReportFailedExchangeAsCommitted,
@@ -140,7 +153,6 @@ impl Bug {
         Self::EdgeForgetsFloors,
         Self::EdgeForgetsAnswers,
         Self::EdgePassesOnOldFrames,
-        Self::EdgeKeepsConnectionNumber,
         Self::EdgeDropsDeclinedClient,
         Self::EdgeSendsNoHeartbeats,
         Self::RunOlderGame,

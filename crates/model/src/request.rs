@@ -3,13 +3,13 @@
 //! A writer queues nothing and forwards nothing for an asker: it runs a request now, or declines it
 //! and says why. The asker keeps the order and tries again.
 
-use crate::access::Claims;
+use crate::access::{Claims, Kick, KickId};
 use crate::leg::CallSite;
 use crate::log::Receipt;
 use crate::shared::Upload;
 use crate::{
-    CallId, Cells, Frontier, GatewayId, Key, Moment, NodeId, Position, RowId, SessionId, ShardId, TableId,
-    Timestamp, Value,
+    CallId, Cells, Frontier, GatewayId, Key, Moment, NodeId, Position, RowId, SessionId, ShardId, Stamp,
+    TableId, Timestamp, Value,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -64,6 +64,28 @@ pub enum Ask {
     Upload(Upload),
 }
 
+impl Ask {
+    /// The opening of a lease that it is, or that it carries.
+    #[inline]
+    pub fn arrival(&self) -> Option<&Presence> {
+        match self {
+            Self::Call(call) => call.arrival.as_deref(),
+            Self::Presence(news) if news.online => Some(news),
+            _ => None,
+        }
+    }
+
+    /// The same as [`Ask::arrival`].
+    #[inline]
+    pub fn arrival_mut(&mut self) -> Option<&mut Presence> {
+        match self {
+            Self::Call(call) => call.arrival.as_deref_mut(),
+            Self::Presence(news) if news.online => Some(news),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Call {
     pub id: CallId,
@@ -109,12 +131,12 @@ pub struct Searched {
     pub highest: u64,
 }
 
-/// A session's lease on its player. It lasts while `gateway` is on the cluster's map.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// The opening or the closing of a lease, which one gateway holds for all its connections of one session.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Presence {
     pub row: RowId,
     pub session: SessionId,
-    /// Counts the session's connections. News of an earlier one is ignored.
+    /// Puts one gateway's news in order. The gateway chooses it, and no client. Earlier news than the lease's is ignored.
     pub connection: u64,
     pub gateway: GatewayId,
     pub online: bool,
@@ -125,7 +147,17 @@ pub struct Presence {
     /// The game has an `onAdmit` hook, which must run first. The outcome is then the hook's rejection, or the
     /// logical timestamp of the admission as an integer.
     pub needs_admission: bool,
+    /// The logical timestamp at which the connection was admitted, if it is being served already. A later kick rejects it.
+    pub admitted: Option<Stamp>,
+    /// An opening is declined from this time on, by the [`NodeClock`] of the node that it is sent to. Its gateway may by
+    /// then have closed the lease, and would not do so again.
+    pub expires: Option<NodeClock>,
+    /// For a closing: the gateway has no other connection of this player.
+    pub is_last: bool,
 }
+
+/// A node's wall clock at its start, plus the time that its steady clock has counted since. It never jumps.
+pub type NodeClock = Timestamp;
 
 /// The players that a gateway has let in and whose shards may not know of it. No writer runs `onDisconnect`
 /// for them, whatever is delaying their `Presence`.
@@ -140,6 +172,8 @@ pub struct PresenceReport {
     pub sent_at: Moment,
     /// The rows for which an opening `Presence` is unanswered, in ascending order.
     pub unconfirmed: Vec<RowId>,
+    /// The gateway takes no more connections, and serves those that it has for at most a `GATEWAY_HOLD`.
+    pub is_stopping: bool,
 }
 
 /// A node's answer to a [`PresenceReport`].
@@ -151,8 +185,30 @@ pub struct PresenceAck {
     pub sent_at: Moment,
     /// The node's wall clock, for the gateway to quote in its next report.
     pub node_time: Timestamp,
+    /// By which the gateway works out [`Presence::expires`].
+    pub node_clock: NodeClock,
     /// The node writes the directory, and keeps the gateway on the map for a `LEASE` from now.
     pub is_renewed: bool,
+}
+
+/// What a gateway and a node say to each other through another node, while their own link is down.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relay {
+    /// The node that it is from or for.
+    pub node: NodeId,
+    /// The gateway that it is from or for.
+    pub gateway: GatewayId,
+    pub content: Relayed,
+}
+
+/// Each but the first stands for the [`Message`](crate::Message) of the same meaning.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Relayed {
+    /// A report, with some of the closings of leases that the gateway has been unable to deliver.
+    Report(PresenceReport, Vec<Presence>),
+    Ack(PresenceAck),
+    Kicks(Vec<Kick>),
+    KicksTaken(Vec<KickId>),
 }
 
 /// Many new rows in one transaction, without running the game. It may be sent again safely.
@@ -240,6 +296,8 @@ pub enum Decline {
     Limit(Limit),
     /// The awaited exchange is still under way. The node keeps the attempt, and answers it when the exchange ends.
     NotConcluded,
+    /// It has an arrival that has expired by the node's clock, which reads this.
+    Late(NodeClock),
 }
 
 /// The limits that a shard puts on each caller.

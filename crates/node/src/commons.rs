@@ -121,7 +121,7 @@ impl Commons {
             wall,
             atlas,
             map_reshaped: false,
-            gateways: GatewayReports::new(now),
+            gateways: GatewayReports::new(now, wall),
             search: Search::default(),
             game: None,
             shared: Shared::default(),

@@ -5,17 +5,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_model::access::{Kick, KickId};
 use zonedb_model::map::{GATEWAY_TIMEOUT, LEASE, Map};
-use zonedb_model::request::PresenceReport;
-use zonedb_model::{GatewayId, Moment, RowId, Timestamp};
+use zonedb_model::planted::Bug;
+use zonedb_model::request::{NodeClock, PresenceReport};
+use zonedb_model::{GatewayId, Moment, NodeId, RowId, Timestamp};
 use zonedb_shard::Gateways;
 
 /// The directory takes a gateway off the map after a `LEASE` of silence. This is the rest of its `GATEWAY_TIMEOUT`.
 const AFTER_REMOVAL: Duration = GATEWAY_TIMEOUT.saturating_sub(LEASE);
 /// A gateway counts as heard for the time of three reports.
 const HEARD_FOR: Duration = Duration::from_millis(1500);
+/// A report proves nothing about a player who has come back since it was made. One is up to a second old by the next.
+const REPORT_LASTS: Duration = Duration::from_secs(2);
 
 /// The gateways that may have served a player within the last `LEASE`.
 pub struct GatewayReports {
+    /// Both of the node's clocks at its start.
+    started: (Moment, Timestamp),
     /// Until then a gateway that is not on the map, and has made no report, may be running all the same.
     map_doubted_until: Moment,
     /// For each kick that this node has lately sent: when it last did, and the gateways that have acknowledged it.
@@ -30,12 +35,22 @@ struct Known {
     awaited_until: Moment,
     /// Its last report, with the moment at which that came.
     report: Option<(Moment, PresenceReport)>,
+    /// The last node that passed on a report of it, and when.
+    relay: Option<(Moment, NodeId)>,
+}
+
+/// How to reach a gateway, besides by its own link.
+pub enum Detour {
+    Needless,
+    Through(NodeId),
+    Unknown,
 }
 
 impl GatewayReports {
     /// For a node that has just started. Any gateway may have reported to it a moment before.
-    pub fn new(now: Moment) -> Self {
+    pub fn new(now: Moment, wall: Timestamp) -> Self {
         Self {
+            started: (now, wall),
             map_doubted_until: now + GATEWAY_TIMEOUT,
             has_confirmed_map: false,
             kicks: BTreeMap::new(),
@@ -48,11 +63,25 @@ impl GatewayReports {
         self.map_doubted_until = self.map_doubted_until.max(until + AFTER_REMOVAL);
     }
 
+    pub fn clock(&self, now: Moment) -> NodeClock {
+        self.started.1 + (now - self.started.0)
+    }
+
     /// A report that overtakes another does no harm, since each says how old it is.
-    pub fn record(&mut self, now: Moment, report: PresenceReport) {
-        let gateway = report.gateway;
-        self.known
-            .insert(gateway, Known { awaited_until: now + GATEWAY_TIMEOUT, report: Some((now, report)) });
+    pub fn record(&mut self, now: Moment, report: PresenceReport, relay: Option<NodeId>) {
+        let known = self.known.entry(report.gateway).or_default();
+        (known.awaited_until, known.report) = (now + GATEWAY_TIMEOUT, Some((now, report)));
+        known.relay = relay.map(|node| (now, node)).or(known.relay);
+    }
+
+    pub fn detour_to(&self, now: Moment, gateway: GatewayId) -> Detour {
+        match self.known.get(&gateway) {
+            Some(Known { relay: Some((came, node)), .. }) if now - *came < HEARD_FOR => {
+                Detour::Through(*node)
+            }
+            Some(Known { report: Some((came, _)), .. }) if now - *came < HEARD_FOR => Detour::Needless,
+            _ => Detour::Unknown,
+        }
     }
 
     /// Notes that these kicks are being sent. Returns each gateway process that still lacks some, with those.
@@ -115,9 +144,26 @@ impl View<'_> {
     fn has_hooks(&self) -> bool {
         self.map.game.schema.presence.is_some()
     }
+
+    /// Whether it said that it was stopping, so long ago that all its players have been away for a `LEASE`.
+    fn has_stopped(&self, gateway: GatewayId) -> bool {
+        self.reports
+            .of(gateway)
+            .is_some_and(|(came, report)| report.is_stopping && self.now - *came >= GATEWAY_TIMEOUT)
+    }
+
+    /// The gateways that may have players. Some come twice.
+    fn awaited(&self) -> impl Iterator<Item = GatewayId> {
+        let all = self.map.gateways.keys().chain(self.reports.known.keys());
+        all.copied().filter(|gateway| !self.has_stopped(*gateway))
+    }
 }
 
 impl Gateways for View<'_> {
+    fn now(&self) -> Moment {
+        self.now
+    }
+
     fn is_heard(&self, gateway: GatewayId) -> bool {
         match self.has_hooks() {
             true => self.reports.of(gateway).is_some_and(|(came, _)| self.now - *came < HEARD_FOR),
@@ -126,34 +172,30 @@ impl Gateways for View<'_> {
     }
 
     fn may_be_running(&self, gateway: GatewayId) -> bool {
-        self.now < self.reports.map_doubted_until
-            || self.map.gateways.contains_key(&gateway)
-            || self.reports.known.contains_key(&gateway)
+        let is_known = self.map.gateways.contains_key(&gateway) || self.reports.known.contains_key(&gateway);
+        (is_known || self.now < self.reports.map_doubted_until) && !self.has_stopped(gateway)
     }
 
     fn have_all_reported_since(&self, time: Timestamp) -> bool {
-        // A report that seems to be from the future quotes a clock that has been set back, and proves nothing.
-        let is_recent = |gateway: &GatewayId| {
-            self.reports
-                .of(*gateway)
-                .is_some_and(|(_, report)| (time..=self.wall).contains(&report.made_after))
+        let is_recent = |(came, report): &(Moment, PresenceReport)| {
+            let age = (self.wall - report.made_after).max(self.now - *came);
+            // A report that seems to be from the future quotes a clock that has been set back, and proves nothing.
+            (time..=self.wall).contains(&report.made_after)
+                && (age <= REPORT_LASTS || Bug::TrustOldReports.is_planted())
         };
-        let mut gateways = self.map.gateways.keys().chain(self.reports.known.keys());
-        !self.has_hooks() || self.reports.has_confirmed_map && gateways.all(is_recent)
+        let has_reported = |gateway| self.reports.of(gateway).is_some_and(is_recent);
+        !self.has_hooks() || self.reports.has_confirmed_map && self.awaited().all(has_reported)
     }
 
     fn have_all_acknowledged(&self, kick: KickId) -> bool {
-        self.reports.kicks.get(&kick).is_some_and(|(_, acknowledged)| {
-            self.map
-                .gateways
-                .keys()
-                .chain(self.reports.known.keys())
-                .all(|gateway| acknowledged.contains(gateway))
-        })
+        let acknowledged = self.reports.kicks.get(&kick).map(|(_, gateways)| gateways);
+        acknowledged.is_some_and(|gateways| self.awaited().all(|gateway| gateways.contains(&gateway)))
     }
 
     fn is_unconfirmed(&self, row: RowId) -> bool {
         let mut reports = self.reports.known.values().filter_map(|known| known.report.as_ref());
-        self.has_hooks() && reports.any(|(_, report)| report.unconfirmed.binary_search(&row).is_ok())
+        self.has_hooks()
+            && reports
+                .any(|(_, it)| it.unconfirmed.binary_search(&row).is_ok() && !self.has_stopped(it.gateway))
     }
 }

@@ -7,7 +7,7 @@
 //!   sends its heartbeats and reads its input before any script runs again. Zones take turns at the slice.
 //! - **A share of the thread.** A slow run is a debt of its function in its zone, which is paid off at the zone's
 //!   share of the time that passes. A function that owes too much waits, and the zone's other functions do not.
-//!   For a call, its heavy callers wait first, so one caller who can make it slow does not take it from the rest.
+//!   For a call or `onAdmit`, its heavy callers wait first, so one caller who can make it slow does not take it from the rest.
 //!
 //! Quick runs incur no debt, so one busy zone may still use a whole node.
 
@@ -172,7 +172,7 @@ impl Logic for Scheduler {
         let (shard, work) = self.current;
         let is_light = |caller: Usage| caller.cores < DEBT_ALLOWED.div_duration_f64(WINDOW);
         let allowed = match (work, entry) {
-            (Work::Request(caller), Entry::Call(_)) if is_light(caller) => DEBT_MAX,
+            (Work::Request(caller), Entry::Call(_) | Entry::Admit) if is_light(caller) => DEBT_MAX,
             _ => DEBT_ALLOWED,
         };
         let is_throttled = |debt: &Debt| debt.owed > allowed && debt.function == function_of(entry);
@@ -187,6 +187,10 @@ impl Logic for Scheduler {
 
     fn accepts(&self, handler: &str, args: &Cells) -> bool {
         self.logic.accepts(handler, args)
+    }
+
+    fn has_presence_hooks(&self) -> bool {
+        self.logic.has_presence_hooks()
     }
 
     fn handler_name(&self, name: &str, args: &Cells) -> HandlerName {

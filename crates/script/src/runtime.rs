@@ -164,6 +164,10 @@ impl Logic for Runtime {
         self.bindings.handlers.iter().any(|it| it.params.title == handler && it.params.admits(args))
     }
 
+    fn has_presence_hooks(&self) -> bool {
+        self.bindings.connect.is_some() || self.bindings.disconnect.is_some()
+    }
+
     fn handler_name(&self, name: &str, args: &Cells) -> HandlerName {
         let handlers = &self.bindings.handlers;
         let Some(named) = handlers.iter().position(|handler| handler.params.title == name) else {

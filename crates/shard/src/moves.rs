@@ -241,12 +241,13 @@ impl Transaction<'_> {
     fn hand_over(&mut self, id: RowId, to: ShardId, schema: &Schema) -> Papers {
         let (calls, order) = (self.take_calls(id), self.take_order(id));
         let books = &self.state.books;
+        let leases = books.leases.get(&id).map(|it| it.packed(self.writer.lease_watch.reading(self.wall)));
         let mut papers = Papers {
             id,
             trail: books.trails.get(&id).map(|trail| Trail::clone(trail)).unwrap_or_default(),
             timers: self.writer.agenda.timers(self.state, id).to_vec(),
             calls,
-            extras: Extras { leases: books.leases.get(&id).cloned(), order },
+            extras: Extras { leases, order },
         };
         if papers.trail.hops > 0 {
             self.note(Note::Trail(id, None));

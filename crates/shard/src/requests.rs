@@ -5,7 +5,6 @@
 
 use crate::calls::{Called, Calls};
 use crate::draft::{Draft, Scene};
-use crate::leases::Leases;
 use crate::limits::{DEAD_LETTER_PAGE_BYTES, LOADS_REMEMBERED, shorten};
 use crate::moves::Plan;
 use crate::sessions::Ran;
@@ -92,7 +91,7 @@ impl Transaction<'_> {
             return self.reply(Err(Decline::Early));
         }
         if let Some(arrival) = call.arrival.as_ref().filter(|arrival| arrival.row == call.row)
-            && !books.leases.get(&call.row).is_some_and(Leases::is_online)
+            && !books.leases.get(&call.row).is_some_and(|it| it.is_held(context.greets(call.row)))
         {
             rare!("shard: call overtook its caller's arrival");
             // The hook may move the row, so the call must come again.

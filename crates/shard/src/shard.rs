@@ -28,7 +28,7 @@ use zonedb_model::feed::Outline;
 use zonedb_model::log::{Batch, Letter, LoneUpdate};
 use zonedb_model::logic::{Entry, Logic};
 use zonedb_model::planted::Bug;
-use zonedb_model::request::{Answer, Decline, Request};
+use zonedb_model::request::{Answer, Decline, Presence, Request};
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{TickCounts, TickTrouble};
 use zonedb_model::{Grid, Key, Position, RowId, Seq, ShardId, Timestamp, prefetch, rare};
@@ -187,6 +187,11 @@ impl Shard {
             || state.is_home_of(row) && !state.books.pointers.contains_key(&row) && !state.is_shared()
     }
 
+    /// Whether this news would close a lease that is here.
+    pub fn has_lease_for(&self, closing: &Presence) -> bool {
+        self.state.books.leases.get(&closing.row).is_some_and(|leases| leases.is_changed_by(closing))
+    }
+
     pub fn is_writer(&self) -> bool {
         self.writer.is_some()
     }
@@ -257,7 +262,7 @@ impl Shard {
             ticks: Ticks::default(),
             tick_health: TickHealth::default(),
             borders: None,
-            lease_watch: LeaseWatch::default(),
+            lease_watch: LeaseWatch::new(&self.state),
             detours: Detours::default(),
             last_pruned: Timestamp(0),
             age: Age::default(),

@@ -12,10 +12,12 @@ use zonedb_model::map::LEASE;
 use zonedb_model::{FastMap, FastSet, Key, Moment};
 use zonedb_protocol::ServerMessage;
 
-/// The most that clocks may be wrong by in a run that is checked.
+/// The most that clocks may be wrong by in a run whose transactions' own times are believed.
 const CLOCK_ERROR_MAX: Duration = millis(300);
 /// A lease may be measured from one wrong clock to another.
 const SHORTEST_ABSENCE: Duration = LEASE.saturating_sub(CLOCK_ERROR_MAX).saturating_sub(CLOCK_ERROR_MAX);
+/// The hook that is owed for an absence may still run this long after the player's return.
+const OWED_FOR: Duration = millis(2_000).saturating_add(CLOCK_ERROR_MAX);
 
 /// When each player had a connection, judged by what edges sent to it.
 #[derive(Default)]
@@ -61,27 +63,22 @@ impl Absences {
 }
 
 impl Sim {
-    /// Each `onDisconnect` needs an absence that was not yet over at that player's previous `onDisconnect`.
+    /// Each `onDisconnect` needs an absence that was not yet over at that player's previous `onDisconnect`, nor long
+    /// before this one.
     ///
     /// A publish that changes the hooks' table also ends leases, so only the games with fixed hooks are checked.
     pub fn check_absences(&self) -> Result<(), String> {
-        if !matches!(self.scenario.edition, Edition::Extended | Edition::Guarded)
-            || self.scenario.clock_error > CLOCK_ERROR_MAX
-        {
+        if !matches!(self.scenario.edition, Edition::Extended | Edition::Guarded) {
             return Ok(());
         }
-        let batches = self.auditor.logs.iter().flat_map(|log| &log.batches);
-        let mut disconnects = Vec::new();
-        for story in batches.flat_map(|batch| batch.stories().flatten()) {
-            if let Cause::Disconnect(row) = story.cause {
-                disconnects.push((story.time - EPOCH, row.key()));
-            }
-        }
-        disconnects.sort_unstable();
         let mut previous = FastMap::default();
-        for (ran, player) in disconnects {
-            let from = previous.insert(player, ran).unwrap_or_default().saturating_sub(CLOCK_ERROR_MAX);
-            if !self.absences.has_one(player, Moment(0) + from, Moment(0) + ran + CLOCK_ERROR_MAX) {
+        for (ran, player) in self.disconnects() {
+            let from = match self.scenario.clock_error <= CLOCK_ERROR_MAX {
+                true => previous.insert(player, ran).unwrap_or_default().max(ran.saturating_sub(OWED_FOR)),
+                false => Duration::ZERO,
+            };
+            let from = Moment(0) + from.saturating_sub(CLOCK_ERROR_MAX);
+            if !self.absences.has_one(player, from, Moment(0) + ran + CLOCK_ERROR_MAX) {
                 let at = ran.as_millis();
                 return Err(format!(
                     "player {player} was taken offline at {at} ms, and had not been away (C10)"
@@ -89,5 +86,21 @@ impl Sim {
             }
         }
         Ok(())
+    }
+
+    /// When each `onDisconnect` ran, in order. Under wrong clocks it is when it committed, which may be much later.
+    fn disconnects(&self) -> Vec<(Duration, Key)> {
+        let mut all = Vec::new();
+        for (batch, (_, committed)) in
+            self.auditor.logs.iter().flat_map(|log| log.batches.iter().zip(&log.commit_times))
+        {
+            for story in batch.stories().flatten() {
+                let Cause::Disconnect(row) = story.cause else { continue };
+                let is_believed = self.scenario.clock_error <= CLOCK_ERROR_MAX;
+                all.push((if is_believed { story.time - EPOCH } else { *committed - Moment(0) }, row.key()));
+            }
+        }
+        all.sort_unstable();
+        all
     }
 }

@@ -134,6 +134,8 @@ pub enum What {
     LoseMail(ShardId),
     /// What other replicas of its groups tell this node is lost.
     LoseNotes(usize),
+    /// Whatever gateways report to nodes is lost.
+    LoseReports,
     /// The node is sent no entries, but still answers inquiries and votes.
     Lag(usize),
     SetClock(Host, i64),

@@ -26,11 +26,24 @@ pub enum Edition {
     Guarded,
     /// The extended game with `sharing.ts`: a shared table.
     Sharing,
+    /// The extended game with `onAdmit`. Its second revision is the first with the other hooks.
+    Admitting,
 }
 
 const HOOKS: &str = "
 export const wake = onConnect(player, (ctx) => ctx.update(player, ctx.key, { hp: 100 }));
 export const sleep = onDisconnect(player, (ctx) => ctx.update(player, ctx.key, { hp: 1 }));
+";
+
+const ADMISSION: &str = "
+import { onAdmit } from 'zonedb';
+export const door = onAdmit(player, () => {});
+export const visit = table({ id: t.key(), player: t.key() });
+";
+/// Each that really runs inserts a row.
+const RECORDED_HOOKS: &str = "
+export const wake = onConnect(player, (ctx) => { ctx.insert(visit, { player: ctx.key }); });
+export const sleep = onDisconnect(player, (ctx) => { ctx.insert(visit, { player: ctx.key }); });
 ";
 
 /// The bugs that change what the compiler makes of a sequence of revisions.
@@ -48,6 +61,11 @@ impl Edition {
             LazyLock::new(|| sources(&(extended() + include_str!("ticking.ts"))).map(compile));
         static SHARING: LazyLock<[Arc<Game>; 2]> =
             LazyLock::new(|| sources(&(extended() + include_str!("sharing.ts"))).map(compile));
+        static ADMITTING: LazyLock<[Arc<Game>; 2]> =
+            LazyLock::new(|| ["", RECORDED_HOOKS].map(|hooks| compile(extended() + ADMISSION + hooks)));
+        if self == Self::Admitting {
+            return &ADMITTING[usize::from(version > 1)];
+        }
         if self == Self::Sharing {
             return &SHARING[usize::from(version.is_multiple_of(2))];
         }
@@ -107,6 +125,10 @@ impl Logic for Shared {
 
     fn accepts(&self, handler: &str, args: &Cells) -> bool {
         self.0.borrow().accepts(handler, args)
+    }
+
+    fn has_presence_hooks(&self) -> bool {
+        self.0.borrow().has_presence_hooks()
     }
 
     fn handler_name(&self, name: &str, args: &Cells) -> HandlerName {

@@ -29,6 +29,7 @@ mod dice;
 mod disk;
 mod edge_faults;
 mod edges;
+mod episodes;
 mod faults;
 mod game;
 mod gateways;

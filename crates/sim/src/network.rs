@@ -29,6 +29,7 @@ pub struct Network {
     pub feeds_held_until: FastMap<ShardId, Moment>,
     /// Until when, and from which shard.
     pub mail_lost: (Moment, ShardId),
+    pub reports_lost_until: Moment,
     pub notes_lost_until: FastMap<Host, Moment>,
     pub entries_lost_until: FastMap<Host, Moment>,
     pub maps_held_until: FastMap<Host, Moment>,
@@ -133,8 +134,11 @@ impl Sim {
         self.copy_to_twin((sender, from), addressee, &message);
         let Some(to) = self.host_of(addressee) else { return };
         let weather = self.network.weather_for(self.now, &message);
+        let is_report =
+            matches!(message, Message::GatewayReport(_) | Message::PresenceReport(_) | Message::Relay(_));
+        let is_lost = is_report && self.now < self.network.reports_lost_until;
         let link = self.network.links.entry((sender, to)).or_default();
-        if self.now < link.cut_until || self.dice.chance(weather.loss) {
+        if is_lost || self.now < link.cut_until || self.dice.chance(weather.loss) {
             return;
         }
         let bytes = postcard::experimental::serialized_size(&message).expect("a message can be measured");

@@ -7,7 +7,7 @@ use crate::game::Edition;
 use crate::sim::{NEVER, Phase, Sim, trace};
 use std::time::Duration;
 use zonedb_model::log::Cause;
-use zonedb_model::map::LEASE;
+use zonedb_model::map::{LEASE, Map};
 use zonedb_model::{FastSet, Key, Moment, TableId};
 
 /// A lease's ten seconds, the ten for which a dead gateway's report is awaited, and a look or two.
@@ -39,10 +39,13 @@ enum Deed {
 impl Sim {
     /// Returns whether the run has this ending still to come.
     pub fn begin_parting(&mut self) -> bool {
-        let table = self.newest_map().and_then(|map| map.game.schema.presence);
+        let has_hooks = |map: &&Map| self.scenario.edition != Edition::Admitting || map.game_version > 1;
+        let table = self.newest_map().filter(has_hooks).and_then(|map| map.game.schema.presence);
         let is_due = self.parting.is_none()
             && !self.clients.is_empty()
-            && (self.scenario.extra_sessions > 0 || self.dice.chance(0.25));
+            && (self.scenario.extra_sessions > 0
+                || self.scenario.episode.is_some()
+                || self.dice.chance(0.25));
         let Some(table) = table.filter(|_| is_due) else { return false };
         trace!(self, "every other client leaves");
         let seen_off = self.hooks(table).iter().map(|hooks| hooks.len() / 2).collect();
@@ -89,6 +92,9 @@ impl Sim {
             _ if waited < SEEN_OFF_WITHIN => return Ok(false),
             Some(Deed::Connect { .. }) if has_left && is_held => return Ok(false),
             Some(Deed::Connect { .. }) if has_left => "has left, and is still online",
+            Some(Deed::Connect { was_run: false }) if self.scenario.edition == Edition::Admitting => {
+                "is online, and its onConnect has not run"
+            }
             Some(Deed::Disconnect) | None if !has_left => "is connected, and not online",
             _ => return Ok(true),
         };

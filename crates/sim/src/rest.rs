@@ -60,6 +60,7 @@ impl Sim {
         if self.scenario.is_timed {
             self.draw_outage();
         }
+        self.scenario.episode.into_iter().for_each(|episode| self.stage_episode(episode));
     }
 
     fn founding_limit(&self) -> Duration {

@@ -10,6 +10,7 @@ use crate::cpu::Cpu;
 use crate::dice::{Dice, millis};
 use crate::edge_faults::EdgeKind;
 use crate::edges::EdgeSetup;
+use crate::episodes::{Episode, JUMP};
 use crate::faults::Kind;
 use crate::game::Edition;
 use crate::revisions::{GROWING, SEQUENCES};
@@ -46,6 +47,8 @@ pub enum Focus {
     Growth,
     /// Replicas are always on the move. Disks hang or fill up just as a step commits, and then all power fails.
     PowerCuts,
+    /// Faults are lined up with the times at which leases end, and few others strike. No seed draws this.
+    Leases,
 }
 
 #[derive(Clone, Debug)]
@@ -104,6 +107,7 @@ pub struct Scenario {
     pub is_unattended: bool,
     /// A backup agent runs throughout.
     pub has_backup: bool,
+    pub episode: Option<Episode>,
 }
 
 impl Scenario {
@@ -195,6 +199,7 @@ impl Scenario {
             ambushes_commits: false,
             is_unattended: false,
             has_backup: focus == Some(Focus::Backup),
+            episode: None,
         };
         match dice.roll(0..100) {
             _ if churn => stormy.into_churning(dice),
@@ -236,6 +241,7 @@ impl Scenario {
                 let (limits, rows) = (&mut self.limits.shard, crate::hoarding::CARRIED_ROWS);
                 (limits.owned_bytes, limits.carried_bytes) = ((rows - 4) * 512, rows * 512);
             }
+            Focus::Leases => return self.into_episode(Episode::draw(dice)),
             Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),
             Focus::Kicks => self.deeds.push((Deed::Expel, 1)),
             Focus::Shared if self.replicas == 3 && dice.chance(0.25) => return self.into_timed(),
@@ -269,6 +275,22 @@ impl Scenario {
             }
         }
         self
+    }
+
+    fn into_episode(self, episode: Episode) -> Self {
+        let stormy_for = millis(36_000);
+        Self {
+            episode: Some(episode),
+            edition: if episode == Episode::FirstHooks { Edition::Admitting } else { self.edition },
+            clock_error: if episode == Episode::ClockJump { JUMP } else { Duration::ZERO },
+            gateways: self.gateways.max(2),
+            repair_after: stormy_for,
+            deed_gap: self.deed_gap * 4,
+            stormy_for,
+            fault_gap: stormy_for / 3,
+            edge_fault_gap: stormy_for / 2,
+            ..self
+        }
     }
 
     /// Replicas are always on the move, and most faults are ambushes. A small world and a light load leave time for it.

@@ -74,6 +74,7 @@ impl Sim {
                 let end = self.network.notes_lost_until.entry(Host::Node(node)).or_default();
                 *end = until.max(*end);
             }
+            What::LoseReports => self.network.reports_lost_until = until,
             What::Lag(node) => {
                 let end = self.network.entries_lost_until.entry(Host::Node(node)).or_default();
                 *end = until.max(*end);

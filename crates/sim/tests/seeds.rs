@@ -337,8 +337,34 @@ fn it_finds_an_edge_that_passes_on_the_frames_of_an_old_route() {
 }
 
 #[test]
-fn it_finds_an_edge_that_does_not_raise_the_connection_number_in_a_move() {
-    is_found_with(Some(Focus::Moves), Bug::EdgeKeepsConnectionNumber, &["had not been away"]);
+fn it_finds_a_connection_whose_end_closes_the_lease_of_another() {
+    is_found_with(Some(Focus::Moves), Bug::CloseLeasesOfOtherGateways, &["had not been away"]);
+}
+
+#[test]
+fn faults_that_are_lined_up_with_the_ends_of_leases_pass() {
+    let summary = all_pass_with(Some(Focus::Leases), &Vec::from_iter(1..=60));
+    assert!(summary.rare["node: a gateway's report came through another node"].0 > 0, "{summary}");
+}
+
+#[test]
+fn it_finds_a_late_arrival_that_keeps_a_player_online() {
+    is_found_with(Some(Focus::Leases), Bug::TakeExpiredArrivals, &["has left, and is still online"]);
+}
+
+#[test]
+fn it_finds_an_old_report_that_sees_off_a_player_who_has_come_back() {
+    is_found_with(Some(Focus::Leases), Bug::TrustOldReports, &["had not been away"]);
+}
+
+#[test]
+fn it_finds_a_jump_of_the_clock_that_sees_a_player_off_early() {
+    is_found_with(Some(Focus::Leases), Bug::TimeSilenceByWallClock, &["had not been away"]);
+}
+
+#[test]
+fn it_finds_a_first_on_connect_that_is_skipped() {
+    is_found_with(Some(Focus::Leases), Bug::OnlineWithoutHooks, &["its onConnect has not run"]);
 }
 
 #[test]

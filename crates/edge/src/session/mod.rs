@@ -248,7 +248,7 @@ impl Session {
             token: self.stream.token(),
         };
         if self.moves > 1 {
-            plant_bugs(&mut hello, self.moves);
+            plant_bugs(&mut hello);
         }
         let (unsubscribed, abandoned) = (self.stream.unwanted_in_token(), self.stream.abandoned());
         let open = Open { address: self.client.address, hello, unsubscribed, abandoned };
@@ -564,14 +564,11 @@ impl Session {
 }
 
 /// Spoils the `Hello` of a move, if the simulator has planted one of these bugs.
-fn plant_bugs(hello: &mut Hello, moves: u64) {
+fn plant_bugs(hello: &mut Hello) {
     if Bug::EdgeForgetsFloors.is_planted() {
         hello.floors = Default::default();
     }
     if Bug::EdgeForgetsAnswers.is_planted() {
         hello.answered = Default::default();
-    }
-    if Bug::EdgeKeepsConnectionNumber.is_planted() {
-        hello.connection -= moves - 1;
     }
 }

@@ -18,7 +18,7 @@ pub struct Access {
     /// The part of it that shards are sent.
     pub readable: Option<Arc<Claims>>,
     /// When `onAdmit` let the connection in: zero if the game had no such hook, and `None` until it has answered.
-    admitted: Option<Stamp>,
+    pub admitted: Option<Stamp>,
     /// The latest kick that came before that answer.
     early_kick: Option<Box<Kick>>,
 }
@@ -46,8 +46,12 @@ impl Connection {
         Some(self.access.claims.clone())
     }
 
-    /// A new game may read other claims, or have no `onAdmit` hook to wait for.
-    pub fn update_access(&mut self, cx: &Context) {
+    /// A new game may read other claims, have no `onAdmit` hook to wait for, or have its hooks on another table.
+    pub fn update_access(&mut self, cx: &Context, has_moved_hooks: bool) {
+        if has_moved_hooks {
+            // The timestamps of two rows cannot be compared. Any kick on the new one is later than this connection.
+            self.access.admitted = self.access.admitted.map(|_| Stamp(0));
+        }
         let rules = cx.schema.access();
         self.access.readable = rules.readable(&self.access.claims);
         // Only the shard's answer can tell whether a kick that has already come concerns this connection.

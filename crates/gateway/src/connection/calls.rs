@@ -136,8 +136,9 @@ impl Connection {
                 // A publish can change the hooks while earlier news is under way.
                 let is_latest = |arrival: &mut Box<request::Presence>| {
                     (arrival.row, arrival.needs_admission) == (news.row, news.needs_admission)
+                        && arrival.game_version <= news.game_version
                 };
-                if self.arrival.take_if(is_latest).is_some() {
+                if news.online && self.arrival.take_if(is_latest).is_some() {
                     self.confirmed_at = self.announced_at;
                     return self.on_verdict(cx, outcome);
                 }

@@ -165,18 +165,16 @@ impl Connection {
         let Some(table) = cx.map().game.schema.presence else { return };
         if !self.leased.contains(&table) {
             self.leased.push(table);
+            cx.lease_holders.add(RowId::new(table, self.caller), self.session);
         }
         self.send_arrival(cx, services, self.presence(cx, table, true));
     }
 
-    /// Has the player's shard confirm the connection once more. The game's `onAdmit` hook does not run again.
-    fn announce_again(&mut self, cx: &mut Context, services: &mut Services) {
+    /// Has the player's shard confirm the connection once more. The game's `onAdmit` hook runs only if it is yet to.
+    pub fn announce_again(&mut self, cx: &mut Context, services: &mut Services) {
         let Some(table) = cx.map().game.schema.presence else { return };
-        self.send_arrival(
-            cx,
-            services,
-            Presence { needs_admission: false, ..self.presence(cx, table, true) },
-        );
+        let needs_admission = self.arrival.as_ref().is_some_and(|news| news.needs_admission);
+        self.send_arrival(cx, services, Presence { needs_admission, ..self.presence(cx, table, true) });
     }
 
     fn send_arrival(&mut self, cx: &mut Context, services: &mut Services, news: Presence) {
@@ -197,22 +195,18 @@ impl Connection {
     }
 
     fn presence(&self, cx: &Context, table: TableId, online: bool) -> Presence {
-        let (row, gateway, game_version) =
-            (RowId::new(table, self.caller), cx.config.id, cx.map().game_version);
-        // Connections that are not counted cannot be put in order, so each has its own lease.
-        let own = SessionId(1 << 63 | gateway.0.rotate_left(32) ^ u64::from(self.client.serial));
-        let session = if self.number == 0 { own } else { self.session };
-        let claims = self.access.readable.clone().filter(|_| online);
         let needs_admission = online && cx.schema.access().has_admit_hook;
         Presence {
-            row,
-            session,
-            connection: self.number,
-            gateway,
+            row: RowId::new(table, self.caller),
+            session: self.session,
+            connection: self.connected.0.0,
+            gateway: cx.config.id,
             online,
-            game_version,
-            claims,
+            game_version: cx.map().game_version,
+            claims: self.access.readable.clone().filter(|_| online),
             needs_admission,
+            admitted: self.access.admitted.filter(|_| needs_admission && self.is_welcomed()),
+            ..Presence::default()
         }
     }
 

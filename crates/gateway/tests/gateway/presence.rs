@@ -1,14 +1,17 @@
 //! A gateway whose one shard takes no writes, while players come and go.
 
 use crate::rig::{Rig, goodbye};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_edge::Input;
-use zonedb_model::access::Rules;
-use zonedb_model::request::{Answer, Ask, Decline, Outcome, PresenceAck};
+use zonedb_gateway::ConnectionId;
+use zonedb_model::access::{Kick, KickId, Rules};
+use zonedb_model::map::LEASE;
+use zonedb_model::request::{Answer, Ask, Decline, Outcome, Presence, PresenceAck, Relay, Relayed};
 use zonedb_model::schema::{CallDef, Extension, Schema};
 use zonedb_model::{
-    Cells, GatewayId, Key, Message, NodeId, Peer, Position, ShardId, TableId, Timestamp, Value,
+    Cells, GatewayId, Key, Message, NodeId, Peer, Position, SessionId, ShardId, Stamp, TableId, Timestamp,
+    Value,
 };
 use zonedb_protocol::{Call, ClientMessage, ErrorCode, ServerMessage};
 
@@ -67,13 +70,56 @@ fn the_end_of_a_connection_that_was_not_counted_does_not_close_the_lease_of_the_
     let first = rig.connect(1, None);
     rig.gateway.on_disconnect(rig.now, first);
     rig.connect(1, None);
-    let mut leases = BTreeMap::new();
     rig.pass(Duration::from_secs(15), |ask| {
-        let Ask::Presence(news) = ask else { return Err(Decline::Overloaded) };
-        leases.insert(news.session, news.online);
+        // A kick keeps out the session that the lease names.
+        assert!(matches!(ask, Ask::Presence(news) if news.online && news.session == SessionId(1)), "{ask:?}");
         Ok(done())
     });
-    assert_eq!((leases.len(), leases.values().filter(|is_open| **is_open).count()), (2, 1));
+    rig.gateway.on_disconnect(rig.now, first);
+    assert_eq!(news_within(&mut rig, 15).iter().map(|news| news.online).collect::<Vec<_>>(), [false]);
+}
+
+/// The news that the gateway sends in so many seconds. All of it is answered.
+fn news_within(rig: &mut Rig, seconds: u64) -> Vec<Presence> {
+    let mut told = Vec::new();
+    rig.pass(Duration::from_secs(seconds), |ask| {
+        let Ask::Presence(news) = ask else { return Err(Decline::Overloaded) };
+        told.push(news.clone());
+        Ok(done())
+    });
+    told
+}
+
+#[test]
+fn a_session_s_lease_is_closed_only_after_the_last_of_its_connections_whatever_their_numbers() {
+    let mut rig = with_one_player();
+    let ids = [9, 1].map(|number| {
+        rig.connection = number;
+        rig.connect_as(ConnectionId(100 + number), 2, 2, None)
+    });
+    let openings = news_within(&mut rig, 1);
+    rig.gateway.on_disconnect(rig.now, ids[0]);
+    assert_eq!(news_within(&mut rig, 30), []);
+    rig.gateway.on_disconnect(rig.now, ids[1]);
+    let [closing] = &news_within(&mut rig, 11)[..] else { panic!("one lease is closed once") };
+    assert!(
+        !closing.online && closing.is_last && openings.iter().all(|it| it.connection <= closing.connection)
+    );
+}
+
+#[test]
+fn every_attempt_at_an_arrival_expires_before_its_lease_is_closed() {
+    let mut rig = with_one_player();
+    let id = rig.connect(2, None);
+    rig.gateway.on_disconnect(rig.now, id);
+    // In this rig the node's clock reads the same as the gateway's.
+    let (closed, mut attempts) = (Timestamp(rig.now.0) + LEASE, 0);
+    rig.pass(Duration::from_secs(5), |ask| {
+        attempts += 1;
+        assert!(ask.arrival().unwrap().expires.is_some_and(|it| it <= closed && closed - it < LEASE / 10));
+        Err(Decline::Early)
+    });
+    assert!(attempts > 1);
 }
 
 #[test]
@@ -234,7 +280,7 @@ fn a_gateway_that_the_nodes_answer_keeps_a_player_whose_shard_has_stopped_and_as
 #[test]
 fn a_player_s_time_away_begins_only_when_its_edge_can_no_longer_be_serving_it() {
     for (has_left, seconds) in [(true, 10), (false, 12)] {
-        let (mut rig, id) = (with_one_player(), zonedb_gateway::ConnectionId(1));
+        let (mut rig, id) = (with_one_player(), ConnectionId(1));
         let is_closed_within = |rig: &mut Rig, millis| {
             let mut is_closed = false;
             rig.pass(Duration::from_millis(millis), |ask| {
@@ -263,7 +309,7 @@ fn the_calls_of_a_player_that_a_gateway_must_give_up_are_refused_first() {
     assert_eq!(goodbye(&rig.pass(Duration::from_secs(2), |_| Err(Decline::Early))), None);
     let call =
         Call { number: 1, name: "own".into(), args: Cells::default(), settled_below: 1, born: Timestamp(0) };
-    rig.gateway.on_client(rig.now, zonedb_gateway::ConnectionId(1), ClientMessage::Call(call));
+    rig.gateway.on_client(rig.now, ConnectionId(1), ClientMessage::Call(call));
     let told = rig.pass(Duration::from_secs(1), |_| Err(Decline::Early));
     let is_refusal =
         |it: &_| matches!(it, ServerMessage::Answer { answer: zonedb_protocol::Answer::Refused(_), .. });
@@ -286,4 +332,74 @@ fn a_gateway_that_hears_only_some_node_keeps_its_players_for_ten_seconds_after_t
         goodbye(&each_second.collect::<Vec<_>>())
     };
     assert_eq!((pass(9), pass(1)), (None, Some(ErrorCode::Unavailable)));
+}
+
+fn guarded(table: u16) -> Schema {
+    let extensions = vec![Extension::Access(Rules { has_admit_hook: true, ..Rules::NONE.clone() })];
+    Schema { presence: Some(TableId(table)), extensions, ..Schema::default() }
+}
+
+/// A gateway whose game has `onAdmit`, with one player who was admitted at the logical time 1,000.
+fn with_admitted_player() -> Rig {
+    let mut rig = Rig::new(guarded(0), |_| {});
+    list(&mut rig);
+    answer_report(&mut rig);
+    rig.connect(1, None);
+    let outcome = Outcome::Committed(Value::Int(1000));
+    let admit =
+        |_: &Ask| Ok(Answer::Done { shard: ShardId(0), position: Position(1), outcome: outcome.clone() });
+    assert!(matches!(rig.pass(Duration::from_secs(1), admit)[0], ServerMessage::Welcome(_)));
+    rig
+}
+
+fn kick(stamp: u64) -> Vec<Kick> {
+    vec![Kick { id: KickId { player: Key(1), stamp: Stamp(stamp) }, reason: "out".into() }]
+}
+
+#[test]
+fn every_publish_of_a_game_with_on_admit_tells_the_shards_who_is_connected_and_admits_nobody_again() {
+    let mut rig = with_admitted_player();
+    rig.publish(guarded(0));
+    let [news] = &news_within(&mut rig, 2)[..] else { panic!("the game may have gained `onConnect`") };
+    assert_eq!((news.online, news.needs_admission, news.admitted), (true, false, Some(Stamp(1000))));
+}
+
+#[test]
+fn a_kick_on_the_table_to_which_the_hooks_have_moved_is_not_compared_with_an_admission_on_the_old_one() {
+    let mut rig = with_admitted_player();
+    rig.publish(guarded(1));
+    assert_eq!(news_within(&mut rig, 1)[0].admitted, Some(Stamp(0)));
+    rig.hear(Message::Kicks(kick(500)));
+    assert_eq!(goodbye(&rig.pass(Duration::from_secs(1), |_| Ok(done()))), Some(ErrorCode::Forbidden));
+}
+
+#[test]
+fn a_kick_that_another_node_passes_on_ends_the_connection() {
+    let mut rig = with_admitted_player();
+    rig.hear(Message::Relay(Relay {
+        node: NodeId(2),
+        gateway: GatewayId(1),
+        content: Relayed::Kicks(kick(2000)),
+    }));
+    assert_eq!(goodbye(&rig.pass(Duration::from_secs(1), |_| Ok(done()))), Some(ErrorCode::Forbidden));
+}
+
+/// The player's zone may be running on the other side of a partition, and may have kicked it.
+#[test]
+fn in_a_game_with_on_admit_the_directory_s_word_keeps_a_player_whose_zone_is_not_heard_for_only_ten_seconds()
+{
+    for (mut rig, end) in [(with_admitted_player(), Some(ErrorCode::Unavailable)), (with_one_player(), None)]
+    {
+        rig.acks_as_directory = None;
+        let mut pass = |seconds| {
+            let each_second = (0..seconds).flat_map(|_| {
+                let (gateway, sent_at) = (GatewayId(1), rig.now);
+                let ack = PresenceAck { gateway, sent_at, is_renewed: true, ..PresenceAck::default() };
+                rig.gateway.on_message(rig.now, Peer::Node(NodeId(2)), Message::PresenceAck(ack));
+                rig.pass(Duration::from_secs(1), |_| Err(Decline::Early))
+            });
+            goodbye(&each_second.collect::<Vec<_>>())
+        };
+        assert_eq!((pass(9), pass(1)), (None, end));
+    }
 }

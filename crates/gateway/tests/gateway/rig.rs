@@ -112,6 +112,17 @@ impl Rig {
 
     /// The same, for one of several sessions of a player. The connection has the session's number.
     pub fn connect_session(&mut self, player: u64, session: u64, game_version: Option<u64>) -> ConnectionId {
+        self.connect_as(ConnectionId(session), player, session, game_version)
+    }
+
+    /// The same, for one of several connections of a session.
+    pub fn connect_as(
+        &mut self,
+        id: ConnectionId,
+        player: u64,
+        session: u64,
+        game_version: Option<u64>,
+    ) -> ConnectionId {
         let admitted = Admitted {
             caller: Key(player),
             is_guest: self.are_guests,
@@ -129,8 +140,8 @@ impl Rig {
             answered: Frontier::default(),
             token: self.token.take(),
         };
-        self.gateway.on_connect(self.now, Timestamp(self.now.0), ConnectionId(session), admitted, hello);
-        ConnectionId(session)
+        self.gateway.on_connect(self.now, Timestamp(self.now.0), id, admitted, hello);
+        id
     }
 
     /// Plays the node, and returns what clients are told.
@@ -160,6 +171,7 @@ impl Rig {
                                 gateway,
                                 sent_at,
                                 node_time,
+                                node_clock: node_time,
                                 is_renewed,
                             }));
                         }

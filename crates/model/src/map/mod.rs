@@ -48,6 +48,12 @@ impl Map {
         std::iter::once((Group::Directory, &self.directory)).chain(shards)
     }
 
+    /// Whether this node has been drained and holds nothing, so that it may have been taken away.
+    pub fn is_emptied(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|member| member.draining)
+            && self.groups().all(|(_, placement)| placement.nodes().all(|other| other != node))
+    }
+
     pub fn node_at(&self, address: &str) -> Option<NodeId> {
         self.nodes.iter().find(|(_, member)| member.address == address).map(|(id, _)| *id)
     }

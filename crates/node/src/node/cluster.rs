@@ -15,7 +15,6 @@ use zonedb_model::fencing::Fencing;
 use zonedb_model::logic::LoadLogic;
 use zonedb_model::map::{GatewayReport, Holds, Map, MapUpdate, Member};
 use zonedb_model::operator::{DirectoryOrder, NodeReport, Order, REPORT_EVERY, Response};
-use zonedb_model::request::{PresenceAck, PresenceReport};
 use zonedb_model::{Message, Moment, NodeId, Peer, codec, rare};
 
 /// How often a node asks for a map that it lacks.
@@ -406,17 +405,6 @@ impl Node {
         {
             self.commons.send(Peer::Node(writer), Message::GatewayReport(report));
         }
-    }
-
-    pub(super) fn on_presence_report(&mut self, from: Peer, report: PresenceReport) {
-        let (node, PresenceReport { gateway, sent_at, .. }) = (&mut self.commons, &report);
-        let planner = self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner);
-        let is_renewed = planner
-            .zip(node.atlas.map())
-            .is_some_and(|(planner, map)| planner.renew_gateway(node.now, map, *gateway));
-        let ack = PresenceAck { gateway: *gateway, sent_at: *sent_at, node_time: node.wall, is_renewed };
-        node.gateways.record(node.now, report);
-        node.send(from, Message::PresenceAck(ack));
     }
 
     pub(super) fn on_order(&mut self, from: Peer, ticket: u64, order: Order) {

@@ -4,6 +4,7 @@ mod addresses;
 mod backup;
 mod cluster;
 mod identity;
+mod presence;
 mod routing;
 mod searching;
 mod staging;

@@ -45,7 +45,11 @@ impl Node {
             (Message::GatewayReport(report), _) => self.on_gateway_report(from, report),
             (Message::FindRows(rows), _) => self.on_find_rows(from, &rows),
             (Message::RowsFound(found), Peer::Node(_)) => self.on_rows_found(&found),
-            (Message::PresenceReport(report), Peer::Gateway(_)) => self.on_presence_report(from, report),
+            (Message::PresenceReport(report), Peer::Gateway(_)) => {
+                let ack = self.on_presence_report(report, None);
+                self.commons.send(from, Message::PresenceAck(ack));
+            }
+            (Message::Relay(relay), _) => self.on_relay(from, relay),
             (Message::KicksTaken { gateway, kicks }, Peer::Gateway(_)) => {
                 self.commons.gateways.on_kicks_taken(gateway, &kicks)
             }
@@ -80,9 +84,10 @@ impl Node {
             return Cost::default();
         }
         self.commons.metrics.requests += 1;
+        let in_time = self.check_arrival(request);
         // Until its batch may be sealed, the replica has nothing to do about a request but run it.
         let taken = match self.replicas.touch_by(group, self.commons.seal_at, self.commons.now) {
-            Some(replica) => replica.on_request(&mut self.commons, from, request),
+            Some(replica) => in_time.and_then(|()| replica.on_request(&mut self.commons, from, request)),
             None => Err(Decline::NotWriter(self.hint(group))),
         };
         let bytes = taken.unwrap_or_else(|decline| {

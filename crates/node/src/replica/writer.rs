@@ -137,12 +137,14 @@ impl Replica {
         self.admit(node)?;
         self.check_log_size(node)?;
         let uncommitted = self.machine.shard().uncommitted_bytes();
-        let usage = if let Ask::Call(call) = &request.ask {
-            node.accounts.usage(call.id.caller)
-        } else {
-            Usage::default()
+        let usage = match &request.ask {
+            Ask::Call(call) => node.accounts.usage(call.id.caller),
+            Ask::Presence(news) => node.accounts.usage(news.row.key()),
+            _ => Usage::default(),
         };
-        node.accounts.check_bytes(usage, self.log().bytes(), uncommitted, &node.config.limits)?;
+        // A player who has written too much may still come and go.
+        let limited = if matches!(request.ask, Ask::Call(_)) { usage } else { Usage::default() };
+        node.accounts.check_bytes(limited, self.log().bytes(), uncommitted, &node.config.limits)?;
         self.progress.was_asked = true;
         let (Some(writer), Some(game)) = (&mut self.writer, &mut node.game) else {
             unreachable!("it was admitted")
@@ -286,10 +288,8 @@ impl Replica {
             node.metrics.answer_time += node.now - taken;
             node.send(to, Message::Reply(reply));
         }
-        if let Some(map) = node.atlas.map().filter(|_| !news.kicks.is_empty()) {
-            for (gateway, kicks) in node.gateways.address_kicks(node.now, map, &news.kicks) {
-                node.send(Peer::Gateway(gateway), Message::Kicks(kicks));
-            }
+        if !news.kicks.is_empty() {
+            node.send_kicks(self.machine.shard().id(), &news.kicks);
         }
         // These go first, so that a neighbour has seen a row arrive here before it releases that row.
         self.send_border_updates(node, false);

@@ -3,7 +3,8 @@
 use crate::rig::{GATEWAY, Rig, Shape, TEST, ZONE, ms};
 use std::time::Duration;
 use zonedb_model::map::GatewayReport;
-use zonedb_model::request::{Ask, Decline, Presence, PresenceReport, Request};
+use zonedb_model::operator::{DirectoryOrder, Order};
+use zonedb_model::request::{Ask, Decline, Presence, PresenceReport, Relay, Relayed, Request};
 use zonedb_model::{GatewayId, Key, Message, NodeId, Peer, RowId, SessionId, ShardId, TableId, Timestamp};
 
 fn row_of(player: u64) -> RowId {
@@ -19,8 +20,7 @@ fn presence(player: u64, online: bool) -> Request {
         gateway,
         online,
         game_version: 1,
-        claims: None,
-        needs_admission: false,
+        ..Presence::default()
     });
     Request { ticket: 0, shard: ZONE, awaiting: None, ask }
 }
@@ -39,6 +39,12 @@ fn gateway_report() -> Message {
     })
 }
 
+fn with_hooks(shape: Shape) -> Rig {
+    let hook = "import { onDisconnect } from 'zonedb'; export const go = onDisconnect(player, () => {});";
+    let sources = zonedb_script::Sources::single(&[zonedb_script::DRIFTMERE, hook].concat());
+    Rig::with_game(shape, zonedb_script::compile(&sources, None).unwrap().into())
+}
+
 /// A cluster whose game has hooks, with one gateway that reports to it. Player 1's lease has just been closed.
 struct Parting {
     rig: Rig,
@@ -49,10 +55,7 @@ struct Parting {
 
 impl Parting {
     fn new() -> Self {
-        let hook = "import { onDisconnect } from 'zonedb'; export const go = onDisconnect(player, () => {});";
-        let sources = zonedb_script::Sources::single(&[zonedb_script::DRIFTMERE, hook].concat());
-        let game = zonedb_script::compile(&sources, None).unwrap();
-        let mut rig = Rig::with_game(Shape { columns: 1, ..Shape::default() }, game.into());
+        let mut rig = with_hooks(Shape { columns: 1, ..Shape::default() });
         rig.players.active = false;
         let [writer, ..] = rig.cast();
         let mut parting = Self { times: vec![Timestamp(0); rig.hosts.len()], rig, writer };
@@ -177,6 +180,23 @@ fn a_silent_gateway_stays_on_the_map_for_longer_while_a_node_is_silent_too() {
 }
 
 #[test]
+fn but_not_for_a_node_that_was_drained_and_taken_away() {
+    let mut rig = with_hooks(Shape { nodes: 4, columns: 1, ..Shape::default() });
+    let map = |rig: &Rig, host: usize| rig.hosts[host].node.as_ref().unwrap().map().unwrap().clone();
+    let keeper = map(&rig, 0).directory.writer.0 as usize;
+    let node = NodeId((keeper as u32 + 1) % 4);
+    rig.order(keeper, Order::Directory(DirectoryOrder::Drain { node, draining: true }));
+    rig.until("it is empty", ms(60_000), |rig| map(rig, keeper).is_emptied(node));
+    rig.hosts[node.0 as usize].crash();
+    rig.run(ms(20_000));
+    rig.ask_as(GATEWAY, keeper, gateway_report());
+    rig.run(ms(9500));
+    assert_eq!(map(&rig, keeper).gateways.len(), 1);
+    rig.run(ms(1500));
+    assert_eq!(map(&rig, keeper).gateways.len(), 0);
+}
+
+#[test]
 fn only_the_directory_s_writer_renews_a_gateway_and_only_one_that_is_on_the_map() {
     let mut rig = Parting::new().rig;
     let renewals = |rig: &mut Rig| {
@@ -212,6 +232,79 @@ fn an_arrival_waits_for_the_game_that_has_its_hook() {
     );
 }
 
+#[test]
+fn an_arrival_that_has_waited_for_a_paused_node_until_it_expired_opens_no_lease() {
+    let mut parting = Parting::new();
+    let ask = |parting: &mut Parting, expires| {
+        let mut request = presence(2, true);
+        request.ask.arrival_mut().unwrap().expires = Some(expires);
+        let replies = parting.rig.ask(parting.writer, Message::Request(request));
+        replies
+            .into_iter()
+            .find_map(|it| if let Message::Reply(reply) = it { reply.result.err() } else { None })
+    };
+    let Some(Decline::Late(clock)) = ask(&mut parting, Timestamp(0)) else { panic!("it was taken") };
+    parting.stays_for(ms(11_000), &[]);
+    assert!(matches!(ask(&mut parting, clock + ms(10_000)), Some(Decline::Late(_))));
+    assert_eq!(ask(&mut parting, clock + ms(20_000)), None);
+}
+
+impl Parting {
+    /// Another gateway makes one report to every node.
+    fn report_once(&mut self, report: PresenceReport) {
+        for (node, time) in self.times.iter().enumerate() {
+            let report = PresenceReport { gateway: GatewayId(3), made_after: *time, ..report.clone() };
+            self.rig.ask_as(GATEWAY, node, Message::PresenceReport(report));
+        }
+    }
+}
+
+/// The first gateway falls silent while a second, which has died, is being waited for.
+#[test]
+fn a_report_that_has_grown_old_does_not_prove_that_a_player_is_still_away() {
+    let mut parting = Parting::new();
+    parting.report_once(PresenceReport::default());
+    assert!(parting.stays_for(ms(10_000), &[]));
+    parting.rig.run(ms(10_000));
+    parting.check_that_the_player_stays();
+}
+
+#[test]
+fn a_gateway_that_has_said_that_it_is_stopping_is_given_up_although_it_stays_on_the_map() {
+    let mut parting = Parting::new();
+    let Message::GatewayReport(report) = gateway_report() else { unreachable!() };
+    parting.report_once(PresenceReport { is_stopping: true, ..PresenceReport::default() });
+    for second in 1..=18 {
+        let report = GatewayReport { id: GatewayId(3), ..report.clone() };
+        parting.rig.ask_as(GATEWAY, 0, Message::GatewayReport(report));
+        assert!(parting.stays_for(ms(1000), &[]) || second >= 14);
+    }
+    assert!(!parting.stays_for(ms(0), &[]));
+}
+
+#[test]
+fn a_gateway_that_cannot_reach_a_node_sees_its_players_off_through_another() {
+    let Parting { mut rig, writer, .. } = Parting::new();
+    let (node, gateway, other) = (NodeId(writer as u32), GatewayId(2), (writer + 1) % rig.hosts.len());
+    let mut request = presence(2, true);
+    let opening = request.ask.arrival_mut().unwrap();
+    opening.gateway = gateway;
+    let closing = Presence { online: false, ..opening.clone() };
+    rig.ask(writer, Message::Request(request));
+    let mut made_after = Timestamp(0);
+    for _ in 0..16 {
+        let report = PresenceReport { gateway, made_after, ..PresenceReport::default() };
+        let content = Relayed::Report(report, vec![closing.clone()]);
+        for answer in rig.ask_as(GATEWAY, other, Message::Relay(Relay { node, gateway, content })) {
+            if let Message::Relay(Relay { content: Relayed::Ack(ack), .. }) = answer {
+                made_after = ack.node_time;
+            }
+        }
+        rig.run(ms(250));
+    }
+    assert!(rig.auditor.has_seen_off(row_of(1)) && rig.auditor.has_seen_off(row_of(2)));
+}
+
 /// A cluster at rest, and a shard that has no replica beside the directory's.
 struct Apart {
     rig: Rig,
@@ -224,7 +317,7 @@ struct Apart {
 
 impl Apart {
     fn new() -> Self {
-        let mut rig = Rig::new(Shape { nodes: 12, columns: 12, ..Shape::default() });
+        let mut rig = with_hooks(Shape { nodes: 12, columns: 12, ..Shape::default() });
         rig.players.active = false;
         rig.run(ms(16_000));
         let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();

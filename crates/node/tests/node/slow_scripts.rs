@@ -203,13 +203,37 @@ fn slow_hooks_take_a_quarter_of_the_thread() {
             gateway,
             online: true,
             game_version: 1,
-            claims: None,
-            needs_admission: false,
+            ..Presence::default()
         };
         Request { ticket: key.0, shard: ZONE, awaiting: None, ask: Ask::Presence(presence) }
     };
     world.ask_until_answered(writer, world.keys(ZONE).take(100).map(arrival).collect());
     world.finish(began, 200, 0.25, ms(40));
+}
+
+#[test]
+fn a_player_who_makes_on_admit_slow_keeps_nobody_else_out() {
+    let hook = "import { onAdmit } from 'zonedb';
+        export const door = onAdmit(player, (ctx) => { if (ctx.key < 1000) spend(ctx, { ms: 100 }); });";
+    let mut world = World::new(3, hook);
+    let (writer, heavy) = (world.writer(ZONE), world.keys(ZONE).next().unwrap());
+    let newcomers: Vec<_> = world.keys(ZONE).filter(|key| key.0 >= 1000).take(20).collect();
+    let mut is_early = |key: Key| {
+        let row = RowId::new(TableId(0), key);
+        let news =
+            Presence { row, online: true, game_version: 1, needs_admission: true, ..Presence::default() };
+        let request = Request { ticket: key.0, shard: ZONE, awaiting: None, ask: Ask::Presence(news) };
+        let mut replies = world.rig.ask_as(GATEWAY, writer, Message::Request(request));
+        world.rig.run(ms(40));
+        replies.append(&mut world.rig.received);
+        replies.contains(&Message::Reply(Reply { ticket: key.0, result: Err(Decline::Early) }))
+    };
+    let mut throttled = 0;
+    for newcomer in newcomers {
+        throttled += usize::from(is_early(heavy));
+        assert!(!is_early(newcomer));
+    }
+    assert!(throttled > 0);
 }
 
 #[test]

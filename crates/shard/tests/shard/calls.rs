@@ -114,8 +114,7 @@ fn presence(world: &mut World, key: u64, connection: u64, gateway: u64, online: 
             gateway,
             online,
             game_version: 1,
-            claims: None,
-            needs_admission: false,
+            ..Presence::default()
         }),
     );
 }
@@ -133,8 +132,7 @@ fn a_call_that_overtakes_its_caller_s_arrival_runs_after_on_connect() {
         gateway,
         online: true,
         game_version: 1,
-        claims: None,
-        needs_admission: false,
+        ..Presence::default()
     };
     let call = Call { arrival: Some(news.clone().into()), ..mark(&mut world, key, 1) };
     assert_eq!((world.ask(A, Ask::Call(call.clone())), marks(&world, key)), (Err(Decline::Early), 1));
@@ -167,8 +165,7 @@ fn an_arrival_does_not_wait_for_a_newer_game_if_this_one_has_its_hook() {
             gateway,
             online: true,
             game_version: 2,
-            claims: None,
-            needs_admission: false,
+            ..Presence::default()
         }),
     );
     assert_eq!(marks(&world, key), 1);
@@ -241,8 +238,7 @@ fn a_player_stays_online_however_many_other_sessions_come_and_go() {
                     gateway,
                     online,
                     game_version: 1,
-                    claims: None,
-                    needs_admission: false,
+                    ..Presence::default()
                 }),
             )
             .is_ok()
@@ -271,8 +267,7 @@ fn a_player_whose_places_are_all_held_by_a_dead_gateway_is_not_seen_off_while_it
             gateway,
             online: true,
             game_version: 1,
-            claims: None,
-            needs_admission: false,
+            ..Presence::default()
         };
         world.ask(A, Ask::Presence(news)).is_ok()
     };
@@ -305,8 +300,7 @@ fn a_new_gateway_s_lease_does_not_lose_its_place_before_that_gateway_is_on_the_m
             gateway,
             online: true,
             game_version: 1,
-            claims: None,
-            needs_admission: false,
+            ..Presence::default()
         };
         world.ask(A, Ask::Presence(news)).is_ok()
     };

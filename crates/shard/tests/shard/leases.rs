@@ -1,11 +1,11 @@
-//! Leases on rows that move.
+//! Leases on rows that move, under wrong clocks, and in games that admit and kick.
 
 use crate::game::{MARKS, int, player};
-use crate::world::{SHARDS, World, middle};
+use crate::world::{SHARDS, World, key_at, middle};
 use std::time::Duration;
 use zonedb_model::map::GATEWAY_TIMEOUT;
-use zonedb_model::request::{Ask, Presence};
-use zonedb_model::{GatewayId, SessionId, ShardId};
+use zonedb_model::request::{Answer, Ask, Call, Decline, Outcome, Presence};
+use zonedb_model::{GatewayId, SessionId, ShardId, Stamp, Value};
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -13,16 +13,8 @@ const B: ShardId = SHARDS[1];
 /// Returns whether the shard took the news.
 fn tell(world: &mut World, key: u64, session: u64, gateway: u64, online: bool) -> bool {
     let (row, session, gateway) = (player(key), SessionId(session), GatewayId(gateway));
-    let news = Presence {
-        row,
-        session,
-        connection: 1,
-        gateway,
-        online,
-        game_version: 1,
-        claims: None,
-        needs_admission: false,
-    };
+    let news =
+        Presence { row, session, connection: 1, gateway, online, game_version: 1, ..Presence::default() };
     let shard = world.holder(row).unwrap();
     world.ask(shard, Ask::Presence(news)).is_ok()
 }
@@ -96,4 +88,165 @@ fn confirming_an_open_lease_again_takes_a_transaction() {
     let before = world.zone(A).writer.committed();
     assert!(tell(&mut world, key, 1, 1, true));
     assert_eq!((world.zone(A).writer.committed(), hooks(&world, key)), (before.next(), (1, 0)));
+}
+
+fn arrival(key: u64, session: u64, gateway: u64) -> Presence {
+    let (row, session, gateway) = (player(key), SessionId(session), GatewayId(gateway));
+    Presence { row, session, connection: 1, gateway, online: true, game_version: 1, ..Presence::default() }
+}
+
+#[test]
+fn a_session_s_connection_to_one_gateway_does_not_end_its_lease_at_another() {
+    for numbers in [[1, 9], [9, 1], [1, 1]] {
+        let mut world = World::default();
+        world.gateways = vec![GatewayId(1), GatewayId(2)];
+        let key = world.join(A, A);
+        let stays = Presence { connection: numbers[0], ..arrival(key, 1, 1) };
+        let goes = Presence { connection: numbers[1], ..arrival(key, 1, 2) };
+        for news in [stays, goes.clone(), Presence { online: false, ..goes }] {
+            world.ask(A, Ask::Presence(news)).unwrap();
+        }
+        world.wait(30);
+        assert_eq!(hooks(&world, key), (1, 0), "{numbers:?}");
+    }
+}
+
+#[test]
+fn a_clock_that_jumps_ahead_does_not_shorten_the_wait_for_a_silent_gateway() {
+    for zone in [A, B] {
+        let mut world = World::default();
+        let key = world.join(A, A);
+        tell(&mut world, key, 1, 1, true);
+        world.wait(2);
+        world.clock_error = Duration::from_secs(3600);
+        world.wall = world.wall + world.clock_error;
+        world.call(key, "move", &[middle(zone)]).unwrap();
+        world.wait(12);
+        assert_eq!(hooks(&world, key), (1, 0));
+        world.wait(6);
+        assert_eq!(hooks(&world, key), (1, 1));
+    }
+}
+
+#[test]
+fn a_new_writer_carries_on_counting_a_gateway_s_silence() {
+    let mut world = World::default();
+    let key = world.join(A, A);
+    tell(&mut world, key, 1, 1, true);
+    world.wait(14);
+    world.fail_over(A);
+    assert_eq!(hooks(&world, key), (1, 0));
+    world.wait(7);
+    assert_eq!(hooks(&world, key), (1, 1));
+}
+
+/// Otherwise the hook that is owed for its absence could undo the call.
+#[test]
+fn a_call_of_a_player_whose_leases_have_all_lapsed_opens_one_first() {
+    let mut world = World::default();
+    world.gateways = vec![GatewayId(1)];
+    let key = world.join(A, A);
+    tell(&mut world, key, 1, 1, true);
+    tell(&mut world, key, 1, 1, false);
+    let call = Call { arrival: Some(arrival(key, 2, 1).into()), ..world.new_call(key, "move", &[middle(A)]) };
+    assert_eq!(world.ask(A, Ask::Call(call.clone())), Err(Decline::Early));
+    world.send(&call);
+    world.wait(5);
+    assert_eq!(hooks(&world, key), (1, 0));
+}
+
+const GUARDED: &str = r#"
+import { call, onAdmit, onConnect, onDisconnect, t, table } from "zonedb";
+export const player = table({ id: t.key(), hooks: t.string() });
+export const door = onAdmit(player, () => {});
+export const start = call(player, {}, (ctx) => { ctx.insert(player, { id: ctx.key, hooks: "" }); });
+export const hooks = call(player, {}, (ctx) => ctx.get(player, ctx.key).hooks);
+export const kick = call(player, {}, (ctx) => ctx.kick("out"));
+"#;
+const HOOKS: &str = r#"
+const note = (mark) => (ctx) => ctx.update(player, ctx.key, { hooks: ctx.get(player, ctx.key).hooks + mark });
+export const came = onConnect(player, note("+"));
+export const went = onDisconnect(player, note("-"));
+"#;
+
+/// A world with `onAdmit`, two gateways and one player.
+fn guarded(more: &str) -> (World, u64) {
+    let (mut world, key) = (World::running(&[GUARDED, more].concat()), key_at(A, 0));
+    world.gateways = vec![GatewayId(1), GatewayId(2)];
+    world.call(key, "start", &[]).unwrap();
+    (world, key)
+}
+
+fn outcome_of(world: &mut World, news: Presence) -> Result<Outcome, Decline> {
+    let Answer::Done { outcome, .. } = world.ask(A, Ask::Presence(news))? else { panic!("it is unknown") };
+    Ok(outcome)
+}
+
+fn is_admitted(world: &mut World, news: Presence) -> bool {
+    matches!(outcome_of(world, Presence { needs_admission: true, ..news }), Ok(Outcome::Committed(_)))
+}
+
+#[test]
+fn a_game_that_had_only_on_admit_runs_its_first_on_connect_for_a_player_who_is_connected() {
+    let (mut world, key) = guarded("");
+    assert!(is_admitted(&mut world, arrival(key, 1, 1)));
+    let again = Presence { game_version: 2, ..arrival(key, 1, 1) };
+    assert_eq!(outcome_of(&mut world, again.clone()), Err(Decline::Early));
+    world.replace_game(&[GUARDED, HOOKS].concat());
+    outcome_of(&mut world, again).unwrap();
+    tell(&mut world, key, 1, 1, false);
+    world.wait(5);
+    assert_eq!(world.call(key, "hooks", &[]), Ok(Value::Text("+-".into())));
+}
+
+#[test]
+fn sessions_that_find_a_row_full_are_admitted_and_keep_it_online_until_the_last_has_left() {
+    let (mut world, key) = guarded(HOOKS);
+    assert!((1..=40).all(|session| is_admitted(&mut world, arrival(key, session, 1))));
+    (1..40).for_each(|session| _ = tell(&mut world, key, session, 1, false));
+    world.wait(30);
+    assert_eq!(world.call(key, "hooks", &[]), Ok(Value::Text("+".into())));
+    outcome_of(&mut world, Presence { online: false, is_last: true, ..arrival(key, 40, 1) }).unwrap();
+    world.wait(5);
+    assert_eq!(world.call(key, "hooks", &[]), Ok(Value::Text("+-".into())));
+}
+
+#[test]
+fn no_kicked_session_resumes_for_ten_seconds_however_many_there_are_and_whatever_the_clock_does() {
+    for sessions in [1, 20] {
+        let (mut world, key) = guarded("");
+        assert!((1..=sessions).all(|session| is_admitted(&mut world, arrival(key, session, 1))));
+        world.call(key, "kick", &[]).unwrap();
+        world.wait(1);
+        world.clock_error = Duration::from_secs(3600);
+        world.wall = world.wall + world.clock_error;
+        world.wait(8);
+        assert!(!is_admitted(&mut world, arrival(key, sessions, 2)));
+        world.wait(3);
+        assert!(is_admitted(&mut world, arrival(key, sessions, 2)));
+    }
+}
+
+/// Its gateway may not be one that the kick is sent to.
+#[test]
+fn a_connection_that_was_admitted_before_a_kick_is_not_confirmed_after_it() {
+    let (mut world, key) = guarded("");
+    world.call(key, "kick", &[]).unwrap();
+    let mut confirm =
+        |stamp| outcome_of(&mut world, Presence { admitted: Some(Stamp(stamp)), ..arrival(key, 1, 1) });
+    assert_eq!(confirm(0), Ok(Outcome::Rejected("out".into())));
+    assert_eq!(confirm(u64::MAX), Ok(Outcome::Committed(Value::Null)));
+}
+
+#[test]
+fn an_exchange_that_on_connect_begins_has_the_player_as_its_caller() {
+    let (mut world, key) = guarded(
+        r#"import { request } from "zonedb";
+        export const who = request({}, (ctx) => String(ctx.caller))
+          .replied((ctx, _, hooks) => { ctx.update(player, ctx.key, { hooks }); });
+        export const came = onConnect(player, (ctx) => ctx.ask(player, 999, who));"#,
+    );
+    tell(&mut world, key, 1, 1, true);
+    world.wait(1);
+    assert_eq!(world.call(key, "hooks", &[]), Ok(Value::Text(key.to_string())));
 }

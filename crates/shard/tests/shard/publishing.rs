@@ -132,6 +132,7 @@ fn arrival(key: u64, game_version: u64) -> Ask {
         game_version,
         claims: None,
         needs_admission: true,
+        ..Presence::default()
     })
 }
 

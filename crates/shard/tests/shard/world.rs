@@ -48,11 +48,16 @@ impl Zone {
 
 /// The reports of gateways that are always up to date.
 struct Reports {
+    now: zonedb_model::Moment,
     running: Vec<GatewayId>,
     declined: Vec<Presence>,
 }
 
 impl Gateways for Reports {
+    fn now(&self) -> zonedb_model::Moment {
+        self.now
+    }
+
     fn have_all_acknowledged(&self, _: zonedb_model::access::KickId) -> bool {
         true
     }
@@ -77,6 +82,8 @@ impl Gateways for Reports {
 pub struct World {
     pub zones: Vec<Zone>,
     pub wall: Timestamp,
+    /// How far `wall` has jumped ahead of the steady clock.
+    pub clock_error: Duration,
     pub gateways: Vec<GatewayId>,
     /// That of whichever writer is given an input next.
     pub game_version: u64,
@@ -100,6 +107,7 @@ impl World {
         Self {
             zones: zones.into(),
             wall,
+            clock_error: Duration::ZERO,
             gateways: vec![],
             declined: vec![],
             game_version: 1,
@@ -126,6 +134,12 @@ impl World {
     pub fn switch_to(&mut self, version: u64, game: &zonedb_model::schema::Game) {
         (self.game_version, self.schema) = (version, game.schema.clone());
         self.logic = zonedb_script::load(game).unwrap();
+    }
+
+    /// Gives every writer a later game, with the same tables.
+    pub fn replace_game(&mut self, source: &str) {
+        Self { schema: self.schema, logic: self.logic, .. } = Self::running(source);
+        self.game_version += 1;
     }
 
     pub fn zone(&mut self, shard: ShardId) -> &mut Zone {
@@ -292,7 +306,8 @@ impl World {
     }
 
     pub fn tick(&mut self, shard: ShardId) {
-        let gateways = Reports { running: self.gateways.clone(), declined: self.declined.clone() };
+        let now = zonedb_model::Moment(self.wall.0 - self.clock_error.as_micros() as u64);
+        let gateways = Reports { now, running: self.gateways.clone(), declined: self.declined.clone() };
         self.lend(shard, |writer, context| {
             writer.follow_game(context.game_version, context.schema);
             if writer.next_deadline(context.wall).is_some_and(|due| due <= context.wall) {

@@ -47,6 +47,10 @@ impl Logic for Stopwatch {
         self.logic.accepts(handler, args)
     }
 
+    fn has_presence_hooks(&self) -> bool {
+        self.logic.has_presence_hooks()
+    }
+
     fn handler_name(&self, name: &str, args: &Cells) -> HandlerName {
         self.logic.handler_name(name, args)
     }

@@ -79,8 +79,7 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
         gateway: GatewayId(round),
         online: true,
         game_version: 1,
-        claims: None,
-        needs_admission: false,
+        ..Presence::default()
     };
     let ask = |awaiting, ask| Message::Request(Request { ticket: round, shard, awaiting, ask });
     let feed = |n| FeedId { shard, track: 0, opening: round * 4 + n };
