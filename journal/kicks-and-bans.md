@@ -27,6 +27,8 @@ transactions on one row, so the comparison is exact in whichever order the messa
 The kick is kept with the row's leases, and is repeated every second until all gateways have acknowledged it. The sessions that it found cannot resume for ten seconds, so a client
 that an edge was just moving does not miss a kick that comes with no ban.
 
+Each gateway now has [its own lease of a session](bugs/access-10-offline-while-playing.md). A kick [goes round a broken link](bugs/hooks-7-kick-never-arrives.md), and a gateway that no kick can reach stops serving after 10 s.
+
 A gateway has no index of connections by player, and a game without kicks should not pay for one. Kicks wait for the next upkeep, 50 ms at most, and share one scan.
 
 ## What was measured

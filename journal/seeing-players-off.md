@@ -174,4 +174,21 @@ A player that is moved off a gateway which does not answer in that time can stil
 **The checks were wrong in six seeds of 100,000.** The check of absences did not count the time before a player's first `Welcome` as time away (three seeds), and took refusals on a connection that was never welcomed for service (one).
 The check of L4 took a player's shard for reachable while the row was on its way to a shard that had stopped (two).
 
-**What it assumes.** The servers' steady clocks run at about the same rate, and count the time for which a process is paused. The 15 s in a lease are measured by writers' wall clocks, so a clock that jumps ahead shortens them. The node's own wait does not depend on that clock.
+**What it assumes.** The servers' steady clocks run at about the same rate, and count the time for which a process is paused.
+
+## Nothing old counts, and nothing that a client chooses
+
+**The problem.** The chain of holds bounded how long a server may *serve* on old news. Three things could still be believed at any age: an arrival, a report and a reading of the wall clock.
+And a lease was replaced by a connection with a higher number, which the client chooses. No wait was shortened to mend these.
+
+| Rule | Bugs |
+|---|---|
+| An arrival expires, by its node's steady clock, before its gateway can close the lease | [hooks-1](bugs/hooks-1-late-arrival.md) |
+| A report proves a player's absence for only 2 s | [hooks-2](bugs/hooks-2-old-reports.md) |
+| A span that is stored with a row is counted by its writers' steady clocks | [hooks-3](bugs/hooks-3-clock-jump-ends-a-lease.md) |
+| A lease belongs to one session at one gateway, which counts its connections | [access-10](bugs/access-10-offline-while-playing.md), [edges-4](bugs/edges-4-kick-misses-an-uncounted-session.md), [access-19](bugs/access-19-seventeenth-connection.md) |
+| Reports, closings and kicks go round a broken link, through another node | [hooks-11](bugs/hooks-11-broken-link-keeps-players-online.md), [hooks-7](bugs/hooks-7-kick-never-arrives.md) |
+
+The simulator had missed these because its faults rarely last as long as a lease. `--focus leases` lines them up.
+
+**What is left.** [hooks-14](bugs/hooks-14-stopped-directory-and-zone.md), and a gateway that crashes while the directory is stopped ([hooks-15](bugs/hooks-15-stopped-gateway-is-awaited.md)). In both, a server cannot tell a stop from a partition.

@@ -31,7 +31,7 @@ Each has a test in `crates/sim/tests/seeds.rs`. The counts are of `--focus moves
 | forgets the floors in a move | S1 | 5 of 150 |
 | forgets the positions of answers in a move | S5 | 6 of 150 |
 | passes on the frames of a gateway that it has left | S1, S3, R2 | 4 of the first 12 |
-| keeps the connection number in a move | C10 | 4 of 24 |
+| keeps the connection number in a move (since removed, as leases no longer go by that number) | C10 | 4 of 24 |
 | drops a client that one gateway has turned away | L4 | 1 of the first 9 |
 | sends no heartbeats | L4 | 24 of 24 |
 

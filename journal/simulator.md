@@ -91,6 +91,7 @@ nothing checked it, while the independent audit found one bug in leases after an
 | Owners that are over the limits, and move or are deleted in steps while replies are under way ([large-transactions.md](large-transactions.md)) | `hoarding.rs`, only with `--focus owners` |
 | Shared tables, and streams that resume while their shard is stopped ([shared-tables.md](shared-tables.md)) | `sharing.rs` and `outages.rs`, with `--focus shared` and `--focus shared-outage` |
 | Disks that hang or fill up as a move commits, and power cuts after it ([changing-members.md](changing-members.md)) | `ambush.rs`, only with `--focus power-cuts` |
+| Late arrivals, old reports, jumps of the clock and first hooks, lined up with the ends of leases | `episodes.rs`, only with `--focus leases` |
 | More sessions of one player than a row has leases | `--focus sessions` |
 | Timers, which the checker follows from what the game asked for and never from what a shard holds (C9) | `crates/checker/src/promises/timers.rs` |
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use zonedb_edge::Input;
 use zonedb_gateway::ConnectionId;
 use zonedb_model::access::{Kick, KickId, Rules};
-use zonedb_model::map::LEASE;
+use zonedb_model::map::{LEASE, MapUpdate};
 use zonedb_model::request::{Answer, Ask, Decline, Outcome, Presence, PresenceAck, Relay, Relayed};
 use zonedb_model::schema::{CallDef, Extension, Schema};
 use zonedb_model::{
@@ -402,4 +402,21 @@ fn in_a_game_with_on_admit_the_directory_s_word_keeps_a_player_whose_zone_is_not
         };
         assert_eq!((pass(9), pass(1)), (None, end));
     }
+}
+
+#[test]
+fn a_node_that_does_not_answer_is_sent_its_reports_and_the_overdue_closings_through_one_that_does() {
+    let mut rig = with_one_player();
+    let mut map = rig.gateway.map().unwrap().clone();
+    map.version += 1;
+    map.nodes.insert(NodeId(2), map.nodes[&NodeId(1)].clone());
+    rig.hear(Message::Map(MapUpdate::Whole(map.into())));
+    rig.gateway.on_disconnect(rig.now, ConnectionId(1));
+    rig.pass(Duration::from_secs(14), |_| Err(Decline::Early));
+    let Some((NodeId(1), Relay { node: NodeId(2), content: Relayed::Report(_, closings), .. })) =
+        rig.relays.last()
+    else {
+        panic!("{:?}", rig.relays)
+    };
+    assert!(matches!(closings[..], [Presence { online: false, .. }]), "{closings:?}");
 }

@@ -44,6 +44,8 @@ pub struct Rig {
     pub is_listed: bool,
     /// How the node answers presence reports, if it does: whether as the directory's writer.
     pub acks_as_directory: Option<bool>,
+    /// What the gateway has asked nodes to pass on.
+    pub relays: Vec<(NodeId, request::Relay)>,
 }
 
 impl Rig {
@@ -77,6 +79,7 @@ impl Rig {
             connection: 1,
             is_listed: false,
             acks_as_directory: None,
+            relays: Vec::new(),
         };
         rig.publish(schema);
         rig
@@ -176,6 +179,7 @@ impl Rig {
                             }));
                         }
                     }
+                    Effect::Send(Peer::Node(via), Message::Relay(relay)) => self.relays.push((via, relay)),
                     Effect::Tell(_, message) => told.push(message),
                     Effect::HandOver { to: Ok(to), .. } => {
                         told.push(ServerMessage::Redirect { url: to.to_string() })

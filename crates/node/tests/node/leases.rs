@@ -1,6 +1,7 @@
 //! A player who has left may come back while its shard cannot be told. Then it must not be seen off.
 
 use crate::rig::{GATEWAY, Rig, Shape, TEST, ZONE, ms};
+use crate::slow_scripts::World;
 use std::time::Duration;
 use zonedb_model::map::GatewayReport;
 use zonedb_model::operator::{DirectoryOrder, Order};
@@ -303,6 +304,23 @@ fn a_gateway_that_cannot_reach_a_node_sees_its_players_off_through_another() {
         rig.run(ms(250));
     }
     assert!(rig.auditor.has_seen_off(row_of(1)) && rig.auditor.has_seen_off(row_of(2)));
+}
+
+#[test]
+fn a_kick_for_a_gateway_that_its_node_does_not_hear_goes_through_the_other_replicas() {
+    let hooks = "import { onAdmit } from 'zonedb';
+        export const door = onAdmit(player, () => {});
+        export const expel = call(player, {}, (ctx) => ctx.kick('out'));";
+    let mut world = World::new(1, hooks);
+    let (writer, player) = (world.writer(ZONE), world.keys(ZONE).next().unwrap());
+    let report = PresenceReport { gateway: GatewayId(2), ..PresenceReport::default() };
+    world.rig.ask_as(GATEWAY, writer, Message::PresenceReport(report));
+    world.rig.run(ms(2000));
+    let expel = world.request_by(player, ZONE, "expel", &[]);
+    world.rig.ask(writer, Message::Request(expel));
+    world.rig.run(ms(500));
+    let is_relayed = |it: &&Message| matches!(it, Message::Relay(Relay { content: Relayed::Kicks(_), .. }));
+    assert_eq!(world.rig.received.iter().filter(is_relayed).count(), 2);
 }
 
 /// A cluster at rest, and a shard that has no replica beside the directory's.
