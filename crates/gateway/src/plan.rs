@@ -341,7 +341,7 @@ impl Binding<'_> {
             operand = key;
         }
         let (key, found) = (key(&self.value(operand))?, Resolved::default());
-        Ok(Some(Reference { key, columns, owner, found, anchors: Vec::new() }))
+        Ok(Some(Reference { key, columns, owner, found, lapsed: Vec::new(), anchors: Vec::new() }))
     }
 
     fn scope(&self, scope: &query::Scope, tables: &[TableId]) -> Result<Scope, Error> {

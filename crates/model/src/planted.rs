@@ -90,6 +90,8 @@ pub enum Bug {
     LimitIgnoresRemovals,
     /// The frame in which a column stops naming a row still has that row's changes.
     ChangesOutlastAccess,
+    /// A frame runs on past the change that aims one of its queries anew.
+    FramesPassPivots,
     /// An event is logged by the shard that emits it, wherever its place is.
     LogEventWhereEmitted,
     /// A gateway that makes a new mirror leaves the events out of its history.
@@ -122,7 +124,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 58] = [
+    pub const ALL: [Self; 59] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -169,6 +171,7 @@ impl Bug {
         Self::SeeCrossingRowTwice,
         Self::LimitIgnoresRemovals,
         Self::ChangesOutlastAccess,
+        Self::FramesPassPivots,
         Self::LogEventWhereEmitted,
         Self::ForgetEventsInNewMirror,
         Self::CutIgnoresAcks,

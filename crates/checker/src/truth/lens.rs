@@ -236,6 +236,29 @@ impl Lens {
         in_scope && self.admits(version) && aim.cutoff.as_ref().is_none_or(is_within)
     }
 
+    /// Like `matches`, but without a limit's cutoff, and with the whole radius of a nearest K.
+    pub fn is_in_scope(&self, aim: &Aim, version: &Version, point: Option<Point>) -> bool {
+        let in_scope = match (self.shape(aim), aim.area) {
+            (Shape::All, _) => true,
+            (Shape::Rows(ids), _) => ids.contains(&version.id),
+            (Shape::OwnedBy(owner), _) => version.place() == Place::With(*owner),
+            (_, Area::Disc { centre, radius_mm, .. }) => {
+                point.is_some_and(|point| Area::disc(centre, radius_mm).covers(version.id, point))
+            }
+            (_, area) => point.is_some_and(|point| area.covers(version.id, point)),
+        };
+        in_scope && self.admits(version)
+    }
+
+    /// The aim of an area whose centre is at this point, with its whole radius and no cutoff.
+    pub fn centred_on(&self, centre: Option<Point>) -> Aim {
+        let area = match (&self.shape, centre) {
+            (Shape::Around { radius_mm, .. }, Some(centre)) => Area::disc(centre, *radius_mm),
+            _ => Area::Nowhere,
+        };
+        Aim { area, named: None, cutoff: None }
+    }
+
     fn sort_key(&self, version: &Version) -> (Value, RowId) {
         let shown = self.tables.iter().find(|shown| shown.table == version.id.table());
         let column = shown.and_then(|shown| shown.ordered_by.as_ref());

@@ -11,10 +11,10 @@ mod plots;
 mod timeline;
 
 pub(crate) use cut::{Cut, Held};
-pub(crate) use lens::{Aim, Lens, Shape};
+pub(crate) use lens::{Aim, Lens, Middle, Shape};
 pub(crate) use needs::{Need, Reason};
 pub(crate) use owed::{Debt, Due, Verb};
-pub(crate) use timeline::{Conclusion, Hook, Kind, Run, Timeline, Version, digest, transactions};
+pub(crate) use timeline::{Conclusion, Edit, Hook, Kind, Run, Timeline, Version, digest, transactions};
 
 use crate::{Setting, ShardLog};
 use needs::Needs;
@@ -76,6 +76,11 @@ impl History {
     /// How far each shard had got by a time, as its writers' clocks told it.
     pub(crate) fn frontier_at(&self, time: Timestamp) -> Frontier {
         self.timelines().map(|timeline| (timeline.shard, timeline.position_at(time))).collect()
+    }
+
+    /// Every shard at its last transaction that is stamped no later than this.
+    pub(crate) fn frontier_by_stamp(&self, stamp: Stamp) -> Frontier {
+        self.timelines().map(|timeline| (timeline.shard, timeline.position_by_stamp(stamp))).collect()
     }
 
     pub(crate) fn stamp(&self, at: At) -> Stamp {

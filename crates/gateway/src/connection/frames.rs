@@ -301,6 +301,7 @@ impl Connection {
                 rare!("gateway: a stream is reset");
                 self.stream.reset(Reset::Expired);
             }
+            Lack::Truth => self.stream.disown_token(),
             Lack::Time => {}
             Lack::Search(row) => self.stream.end_search(row, None),
             Lack::Rows(rows) => {

@@ -107,6 +107,11 @@ impl Feeds {
         self.supply(shard).expect("the shard is mirrored").want_past(cx, since)
     }
 
+    /// Whether no replica has more of the shard's history than its mirror does.
+    pub fn has_all_past(&self, shard: ShardId) -> bool {
+        self.supplies[usize::from(shard.0)].as_ref().is_some_and(|supply| supply.has_all_past())
+    }
+
     /// Keeps the history after `position` for a little longer than the retention says.
     pub fn pin(&mut self, now: Moment, shard: ShardId, position: Position) {
         if let Some(supply) = self.supply(shard) {

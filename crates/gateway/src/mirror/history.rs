@@ -4,6 +4,7 @@
 //! from where to where. An index over the marks leads a stream to those that may concern it.
 
 use super::index::{BLOCK, Block, Clue, Stripes};
+use super::losses::Losses;
 use super::reel::Reel;
 use smallvec::SmallVec;
 use std::num::NonZeroU8;
@@ -61,6 +62,10 @@ impl Packed {
 impl Event {
     pub fn old(&self) -> Option<&Cells> {
         self.old.as_ref().map(|version| &version.cells)
+    }
+
+    pub fn is_arrival(&self) -> bool {
+        matches!(self.kind, Kind::Arrive { .. })
     }
 }
 
@@ -137,6 +142,7 @@ pub struct History {
     trimmed_events: usize,
     /// The first is that of the first mark, and may begin with some that are trimmed.
     blocks: Reel<Block, 16>,
+    losses: Losses,
     stripes: Stripes,
     /// By table.
     last_changes: SmallVec<[Position; 8]>,
@@ -153,6 +159,7 @@ impl History {
             events: Reel::new(),
             trimmed_events: 0,
             blocks: Reel::new(),
+            losses: Losses::default(),
             stripes: Stripes::for_blocks(zone),
             last_changes: SmallVec::new(),
         }
@@ -181,6 +188,8 @@ impl History {
             self.blocks.push_back(Block::default());
         }
         self.blocks.back_mut().expect("a block is open").add(index, &mark, &self.stripes);
+        let block = (self.trimmed_events + self.events.len()) / BLOCK;
+        self.losses.add(block, event.old.as_ref().map(|old| old.since));
         self.marks.push_back(mark);
         self.events.push_back(event);
     }
@@ -208,6 +217,7 @@ impl History {
         self.events.drop_front(events);
         self.blocks.drop_front((self.trimmed_events % BLOCK + events) / BLOCK);
         self.trimmed_events += events;
+        self.losses.trim(self.trimmed_events / BLOCK);
         self.boundaries.drop_front((position.0 - self.oldest.0) as usize);
         self.oldest = position;
     }
@@ -232,11 +242,32 @@ impl History {
         upto: Position,
         clue: Clue,
     ) -> impl Iterator<Item = (&Mark, &Event)> {
-        let Range { start: mut next, end } = self.span(after, upto);
+        self.marks_in_blocks(self.span(after, upto), clue, Some)
+    }
+
+    /// Those of the marks after `position` that may fit the clue, and may have overwritten what a row had there.
+    #[inline]
+    pub fn marks_of_losses(&self, position: Position, clue: Clue) -> impl Iterator<Item = (&Mark, &Event)> {
+        let span = self.span(position, self.head());
+        self.marks_in_blocks(span, clue, move |block| self.losses.next(block, position))
+    }
+
+    /// `wanted` gives the first block to look in, from a block on.
+    #[inline]
+    fn marks_in_blocks(
+        &self,
+        Range { start: mut next, end }: Range<usize>,
+        clue: Clue,
+        wanted: impl Fn(usize) -> Option<usize>,
+    ) -> impl Iterator<Item = (&Mark, &Event)> {
         let (mut first, mut hits) = (next, 0u64);
         std::iter::from_fn(move || {
             while hits == 0 {
-                if next == end {
+                if next < end {
+                    let block = wanted((self.trimmed_events + next) / BLOCK)?;
+                    next = next.max((block * BLOCK).saturating_sub(self.trimmed_events));
+                }
+                if next >= end {
                     return None;
                 }
                 let (block, skipped) =
@@ -288,6 +319,22 @@ impl History {
     /// The last position whose stamp is at most `stamp`, or the oldest.
     pub fn position_by_stamp(&self, stamp: Stamp) -> Position {
         self.last_where(|boundary| boundary.stamp <= stamp)
+    }
+
+    /// The last position up to this one whose stamp is certain. A blank's is only the lowest that it could have had.
+    pub fn before_blanks(&self, position: Position) -> Position {
+        let last = self.boundary(position);
+        let is_in_run = |other: u64| {
+            let other_boundary = self.boundary(Position(other));
+            other_boundary.events == last.events
+                && last.stamp.0 - other_boundary.stamp.0 == position.0 - other
+        };
+        let (mut low, mut high) = (self.oldest.0, position.0);
+        while low < high {
+            let middle = low.midpoint(high);
+            (low, high) = if is_in_run(middle) { (low, middle) } else { (middle + 1, high) };
+        }
+        Position(low)
     }
 
     /// The last position that was mirrored before `moment`, or the oldest.

@@ -1,14 +1,15 @@
 //! A gateway's copy of one shard: its rows now, and how they came to be so.
 //!
 //! A mirror takes each committed transaction as it comes, and never waits for another mirror. It can
-//! be read at any position from its history's oldest to its head, at a cost that grows only with the
-//! distance from the head. So each stream picks its own consistent frontier, and a shard that is late
+//! be read at any position from its history's oldest to its head, at a cost that grows with the rows
+//! that have changed since. So each stream picks its own consistent frontier, and a shard that is late
 //! holds up only the streams that touch it.
 
 mod apply;
 mod buckets;
 mod history;
 mod index;
+mod losses;
 mod picture;
 mod reel;
 mod sorted;
@@ -106,9 +107,17 @@ impl Mirror {
         clue: Clue,
         wanted: impl Fn(&Mark) -> bool,
     ) -> impl Iterator<Item = (RowId, &Cells)> {
-        self.history.events(position, self.head(), clue, wanted).filter_map(move |event| {
+        let marks = self.history.marks_of_losses(position, clue);
+        marks.filter(move |(mark, _)| wanted(mark)).filter_map(move |(_, event)| {
             event.old.as_ref().filter(|old| old.since <= position).map(|old| (event.id, &old.cells))
         })
+    }
+
+    /// About how many changes a read at `position` passes over.
+    #[inline]
+    pub fn cost_of_past(&self, position: Position) -> usize {
+        let changes = self.history.count(position, self.head());
+        changes.min(2 * self.rows.len() + changes / 64)
     }
 
     pub fn row_at(&self, position: Position, id: RowId) -> Option<&Cells> {
@@ -211,6 +220,11 @@ impl Mirror {
     /// Whether the shard, at `position`, depended on a transaction of another shard or on a later one of that shard.
     pub fn depends_at(&self, position: Position, on: At) -> bool {
         self.needs.value_at(on.shard, position) >= on.position.0
+    }
+
+    /// How far another shard must be for this one to be at `position`.
+    pub fn need_at(&self, position: Position, other: ShardId) -> Position {
+        Position(self.needs.value_at(other, position))
     }
 
     /// The shards that this one depends on.

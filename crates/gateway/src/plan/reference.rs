@@ -3,7 +3,7 @@
 use super::{Scope, Selection};
 use serde::{Deserialize, Serialize};
 use zonedb_model::schema::Field;
-use zonedb_model::{Cells, Key, RowId, TableId, Value};
+use zonedb_model::{Cells, Key, RowId, TableId};
 
 /// Where a selection reads its keys, and what it found there at the stream's frontier.
 #[derive(Clone, Serialize)]
@@ -16,6 +16,9 @@ pub struct Reference {
     pub owner: Option<TableId>,
     #[serde(skip)]
     pub found: Resolved,
+    /// Only while a frame is being made: the keys that were not named throughout it, in order.
+    #[serde(skip)]
+    pub lapsed: Vec<Key>,
     /// The rows that were read and those that the keys name, in order.
     #[serde(skip)]
     pub(super) anchors: Vec<RowId>,
@@ -41,12 +44,17 @@ impl Reference {
             let Some(key) = found.keys.pop() else { break };
             let row = RowId::new(*table, key);
             found.through.push(row);
-            let values = read(row)?.map(|cells| super::items(column.read(cells))).unwrap_or_default();
-            found.keys.extend(values.iter().filter_map(Value::as_int).map(|key| Key(key as u64)));
+            found.keys.extend(Self::keys_in(column, read(row)?));
         }
         found.keys.sort_unstable();
         found.keys.dedup();
         Ok(found)
+    }
+
+    /// The keys that a column of a row holds.
+    pub fn keys_in(column: &Field, row: Option<&Cells>) -> impl Iterator<Item = Key> + use<> {
+        let values = row.map(|cells| super::items(column.read(cells))).unwrap_or_default();
+        values.into_iter().filter_map(|value| value.as_int()).map(|key| Key(key as u64))
     }
 
     /// What is known before any row has been read.
@@ -56,6 +64,16 @@ impl Reference {
 }
 
 impl Selection {
+    /// For a selection as of a frame's end: whether its column stopped naming this row or owner on the way.
+    pub fn has_lapsed(&self, row: RowId) -> bool {
+        self.reference.as_ref().is_some_and(|it| it.lapsed.binary_search(&row.key()).is_ok())
+    }
+
+    /// The owner that it has throughout a frame, at whose end it is `next`.
+    pub fn lasting_owner(&self, next: &Self) -> Option<RowId> {
+        self.owner().filter(|row| next.owner() == Some(*row) && !next.has_lapsed(*row))
+    }
+
     /// Points a selection that has a reference at the keys that were found.
     pub fn aim_at(&mut self, found: Resolved) {
         let reference = self.reference.as_mut().expect("only a reference is resolved");

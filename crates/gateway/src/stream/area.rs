@@ -243,7 +243,7 @@ pub fn search<'a>(
     for (mirror, position) in zones() {
         let visit = |found| filter(found, mirror.shard);
         let tested = mirror.search_at(position, &selection.tables, bounds, &wanted, visit);
-        cut.work.add(Step::Point, tested + mirror.history.count(position, mirror.head()) / 4);
+        cut.work.add(Step::Point, tested + mirror.cost_of_past(position) / 4);
     }
     cut.work.add(Step::Change, cut.frontier.len());
     for source in cut.frontier.shards() {

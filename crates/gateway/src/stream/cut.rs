@@ -5,7 +5,7 @@ use crate::feeds::Feeds;
 use crate::mirror::{Clue, Event, History, Mark, Mirror};
 use crate::work::{Step, Work};
 use smallvec::SmallVec;
-use zonedb_model::{Frontier, Position, ShardId, Stamp};
+use zonedb_model::{Frontier, Position, ShardId, Sieve, Stamp};
 
 /// Among this many shards, checking every pair is quicker than finding out which pairs need it.
 const FEW_SHARDS: usize = 4;
@@ -23,7 +23,7 @@ pub struct Cut<'a> {
 
 impl<'a> Cut<'a> {
     /// The latest consistent frontier over the shards of `lowest`, which must all be mirrored. It is nowhere
-    /// below `lowest`, and beyond that has no transaction stamped after `cap`.
+    /// below `lowest`, and beyond that and what that needs has no transaction stamped after `cap`.
     ///
     /// `known` is a consistent frontier over some of those shards, no later than `lowest`. Only the dependencies that
     /// have arisen since then need checking, so the time is linear in the shards and in those dependencies.
@@ -36,11 +36,14 @@ impl<'a> Cut<'a> {
         let shards = lowest;
         let mirrors: SmallVec<[_; 4]> =
             lowest.shards().map(|shard| feeds.mirror(shard).expect("it is mirrored")).collect();
-        let lowest: SmallVec<[_; 4]> = mirrors
+        let mut lowest: SmallVec<[_; 4]> = mirrors
             .iter()
             .zip(lowest.iter())
             .map(|(mirror, (_, low))| low.max(mirror.history.oldest()))
             .collect();
+        if cap.is_some() {
+            raise_to_needs(&mirrors, known, &mut lowest, &feeds.work);
+        }
         let mut ends = SmallVec::<[Position; 4]>::new();
         for (mirror, &low) in mirrors.iter().zip(&lowest) {
             if mirror.head() < low {
@@ -78,6 +81,9 @@ impl<'a> Cut<'a> {
                     _ => shards.shards().try_for_each(&mut satisfy)?,
                 }
             }
+        }
+        if cap.is_some() {
+            step_back_over_blanks(&mirrors, &lowest, &mut ends, work);
         }
         let mut frontier = Frontier::default();
         mirrors.iter().zip(ends).for_each(|(mirror, end)| frontier.set(mirror.shard, end));
@@ -141,6 +147,38 @@ impl<'a> Cut<'a> {
             self.get(transit.to)
                 .is_some_and(|(to, position)| !to.has_received_at(position, source, transit.seq))
         })
+    }
+}
+
+/// Raises `lowest` until it is consistent. It already is among the shards that are where `known` has them.
+fn raise_to_needs(mirrors: &[&Mirror], known: &Frontier, lowest: &mut [Position], work: &Work) {
+    let is_new = |x: &usize| known.get(mirrors[*x].shard) != Some(lowest[*x]);
+    let mut unchecked: Vec<_> = (0..mirrors.len()).filter(is_new).collect();
+    for &y in &unchecked {
+        let needs = mirrors.iter().zip(&*lowest).map(|(other, low)| other.need_at(*low, mirrors[y].shard));
+        lowest[y] = needs.fold(lowest[y], Position::max);
+    }
+    while let Some(x) = unchecked.pop() {
+        work.add(Step::Change, mirrors.len());
+        for (y, other) in mirrors.iter().enumerate() {
+            let need = mirrors[x].need_at(lowest[x], other.shard);
+            if need > lowest[y] {
+                lowest[y] = need;
+                unchecked.push(y);
+            }
+        }
+    }
+}
+
+/// A blank may be later than the cap, and may hold a change that a query's next aim must see.
+fn step_back_over_blanks(mirrors: &[&Mirror], lowest: &[Position], ends: &mut [Position], work: &Work) {
+    for (x, mirror) in mirrors.iter().enumerate().filter(|(_, mirror)| mirror.sieve != Sieve::ALL) {
+        let certain = mirror.history.before_blanks(ends[x]).max(lowest[x]);
+        if certain < ends[x] && ends[x] < mirror.head() {
+            work.add(Step::Change, mirrors.len());
+            let needs = mirrors.iter().zip(&*ends).map(|(other, end)| other.need_at(*end, mirror.shard));
+            ends[x] = needs.fold(certain, Position::max).min(ends[x]);
+        }
     }
 }
 

@@ -66,8 +66,15 @@ impl Whereabouts {
 
     /// The row's value, if these are its whereabouts at `cut`.
     pub fn cells<'a>(self, row: RowId, cut: &Cut<'a>) -> Option<&'a Cells> {
-        let cells = match self {
-            Self::Gone(_) => return None,
+        let cells = self.find(row, cut);
+        assert!(cells.is_some() || matches!(self, Self::Gone(_)), "a row is where its changes have led");
+        cells
+    }
+
+    /// The row's value, or `None` if it is not there at `cut`.
+    pub fn find<'a>(self, row: RowId, cut: &Cut<'a>) -> Option<&'a Cells> {
+        match self {
+            Self::Gone(_) => None,
             Self::Held(shard) => cut.get(shard).and_then(|(mirror, position)| mirror.row_at(position, row)),
             Self::Moving { from, to, seq } => {
                 let mut transits = cut.transits_from(from);
@@ -75,8 +82,7 @@ impl Whereabouts {
                     .find(|transit| (transit.row.id, transit.to, transit.seq) == (row, to, seq))
                     .map(|found| &found.row.cells)
             }
-        };
-        Some(cells.expect("a row is where its changes have led"))
+        }
     }
 }
 

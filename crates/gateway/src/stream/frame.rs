@@ -13,6 +13,7 @@ use crate::Limits;
 use crate::feeds::Feeds;
 use smallvec::SmallVec;
 use std::time::Duration;
+use zonedb_model::feed::Since;
 use zonedb_model::order::Rank;
 use zonedb_model::{Frontier, ShardId, rare};
 use zonedb_protocol::{Frame, SubscriptionId};
@@ -61,6 +62,9 @@ impl Stream {
         request: &Request,
         workbench: &mut Workbench,
     ) -> Result<Option<Progress>, Lack> {
+        if self.is_unverified {
+            self.verify_token(request.feeds)?;
+        }
         let cuts = self.suspended.as_ref().and_then(|suspended| {
             let end = suspended.end(request.feeds)?;
             let start = match suspended.draft.reads_start {
@@ -134,6 +138,15 @@ impl Stream {
             }
             survey => survey?,
         };
+        if self.has_passed_pivot_untold(&survey) {
+            rare!("gateway: a pivot comes after later changes of another shard");
+            let frame = Frame {
+                frontier: self.frontier.clone(),
+                seal: self.seal(request, workbench),
+                ..Frame::default()
+            };
+            return Ok(Some(Progress { frame: Some(frame), is_cut_short: true, ..Progress::default() }));
+        }
         let (is_cut_short, with_snapshots, changes_max) =
             (partial.cap.is_some(), partial.with_snapshots, partial.changes_max);
         if is_cut_short {
@@ -175,36 +188,31 @@ impl Stream {
         })
     }
 
-    /// Goes on with the survey of a frame that is cut short, if `partial` is one, and otherwise or failing that of a whole one.
+    /// Goes on with a survey. The mirrors that a frame lacks if it is cut short must reach back to where it ends.
     fn continue_survey<'a>(
         &self,
         partial: &mut PartialSurvey,
         request: &Request<'a>,
     ) -> Result<Survey<'a>, Lack> {
-        let Request { feeds, limits, .. } = *request;
         // One anchor is the usual case, and is never worth a second turn.
-        let slice = (self.anchor_count() > 1).then_some(request.slice);
-        partial.clock = SliceClock::new(slice);
-        if partial.cap.is_some() {
-            match self.survey(feeds, limits, partial) {
-                Err(Lack::Time) => return Err(Lack::Time),
-                // A shard that joins may need more of the others than the cap allows. Then the frame must be long.
-                Ok(short)
-                    if short.end.frontier != self.frontier && self.may_end_early(&short, feeds, limits) =>
-                {
-                    return Ok(short);
-                }
-                _ => {}
+        partial.clock = SliceClock::new((self.anchor_count() > 1).then_some(request.slice));
+        let survey = self.survey(request.feeds, request.limits, partial);
+        let Some(cap) = partial.cap else { return survey };
+        match survey {
+            Ok(Survey { end: Cut { frontier, held_by: Some(late), .. }, .. })
+                if self.frontier.iter().all(|(shard, position)| frontier.get(shard) == Some(position)) =>
+            {
+                Err(Lack::Progress(late))
             }
-            let (with_snapshots, changes_max) = (request.with_snapshots, partial.changes_max);
-            *partial = PartialSurvey {
-                with_snapshots,
-                changes_max,
-                clock: SliceClock::new(slice),
-                ..Default::default()
-            };
+            Err(Lack::Shards(mut wants)) => {
+                for want in wants.iter_mut().filter(|want| want.since.is_none()) {
+                    want.since =
+                        Some(self.frontier.get(want.shard).map_or(Since::Stamp(cap), Since::Position));
+                }
+                Err(Lack::Shards(wants))
+            }
+            survey => survey,
         }
-        self.survey(feeds, limits, partial)
     }
 
     /// A lower limit on changes to start again with, if the rows are so large that a live query has outgrown the frame.
@@ -228,6 +236,7 @@ impl Stream {
             .eq(self.anchors.iter().map(|old| old.whereabouts));
         // A followed row's step within its zone is not news by itself, since the query may hide its position.
         let is_news = !sections.is_empty() || has_turned || anchors_travelled || end.len() != frontier.len();
+        self.note_untold(request.feeds, &frontier, is_news);
         (self.frontier, self.anchors, self.may_shrink) = (frontier, anchors, may_shrink || draft.may_shrink);
         let has_snapshots = sections.iter().any(|section| section.fresh);
         if has_snapshots {
@@ -250,7 +259,7 @@ impl Stream {
             left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));
             self.owes_frame = false;
             let (reset, ended) = (self.reset.take(), std::mem::take(&mut self.ended));
-            let seal = workbench.shelf.put(request.sealer.seal(self, &mut workbench.bytes));
+            let seal = self.seal(request, workbench);
             Frame { reset, frontier: self.frontier.clone(), left, seal, sections, ended }
         });
         let is_cut_short = is_cut_short || has_snapshots && self.has_snapshots_ready();
@@ -261,7 +270,8 @@ impl Stream {
     fn take_aims(&mut self, next: NextPlans, cutoffs: Vec<(SubscriptionId, usize, Option<Rank>)>) {
         let index_of =
             |live: &[Query], id| live.binary_search_by_key(&id, |query| query.subscription.id).ok();
-        for (id, plan) in next.0 {
+        for (id, mut plan) in next.0 {
+            plan.selections.iter_mut().flat_map(|it| &mut it.reference).for_each(|it| it.lapsed.clear());
             if let Some(query) = index_of(&self.live, id) {
                 self.live[query].plan = plan;
             }

@@ -59,7 +59,7 @@ pub fn write_live<'a>(
                 let none = Region::default();
                 scans.push((index, Top::refill(limit, none, none, FastSet::default()).into()));
             }
-        } else if selection.owner() != next.owner() {
+        } else if selection.owner().or(next.owner()) != selection.lasting_owner(next) {
             aimer.other_owner(selection, next);
             (draft.may_shrink, draft.reads_start) = (true, true);
         } else if let Some(row) = selection.owner() {
@@ -163,6 +163,7 @@ fn followed_changes<'a>(
         Scope::Keys(rows) => {
             let is_kept = |row: &&RowId| {
                 matches!(&next.scope, Scope::Keys(kept) if std::ptr::eq(kept, rows) || kept.binary_search(row).is_ok())
+                    && !next.has_lapsed(**row)
                     || Bug::ChangesOutlastAccess.is_planted()
             };
             let events =

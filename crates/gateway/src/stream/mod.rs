@@ -5,7 +5,8 @@
 //! has just brought its token from another gateway differ only in how far back their frontiers are.
 //!
 //! A frame is made in three steps, a module each:
-//! 1. `cut` picks where it ends: the latest consistent frontier over the shards known to be involved.
+//! 1. `cut` picks where it ends: the latest consistent frontier over the shards known to be involved, or an earlier
+//!    one if `pivots` finds that a query is aimed anew on the way.
 //! 2. `survey` follows the anchors to that end and works out which shards the queries touch there. If it
 //!    meets another shard, that joins and both steps are taken again.
 //! 3. `live` writes each subscription's changes, and aims it anew.
@@ -17,11 +18,13 @@
 mod area;
 mod cut;
 mod draft;
+mod earlier;
 mod follow;
 mod frame;
 mod live;
 mod owned;
 mod partial;
+mod pivots;
 mod references;
 mod scan;
 mod seal;
@@ -31,6 +34,7 @@ mod shared_tables;
 mod steady;
 mod survey;
 mod top;
+mod verify;
 mod wants;
 mod workbench;
 
@@ -45,7 +49,7 @@ use follow::Anchor;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use zonedb_model::feed::Since;
-use zonedb_model::{Frontier, Position, RowId, ShardId, prefetch};
+use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, prefetch};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 #[derive(Default)]
@@ -67,6 +71,12 @@ pub struct Stream {
     named: BTreeMap<RowId, Search>,
     ended: Vec<SubscriptionId>,
     reset: Option<Reset>,
+    /// No transaction of the frontier is from later than this, in units of 2^20 microseconds.
+    horizon: u32,
+    /// It has moved on since the client's last frame, over transactions that are stamped no later than this.
+    untold: Stamp,
+    /// It began with a token, which has not yet been held against the mirrors.
+    is_unverified: bool,
     /// The frontier may have shards that no query needs any more.
     may_shrink: bool,
     /// Its last turn left the shared shard out, since that could not be read at the frontier.
@@ -116,6 +126,8 @@ pub enum Lack {
     Rows(Vec<RowId>),
     /// A column names more rows than this subscription, or its connection, may follow.
     Room(SubscriptionId),
+    /// The token that the stream began with is of transactions that the logs do not have.
+    Truth,
     /// The turn's slice has ended in the middle of a survey, which the next turn continues.
     Time,
 }
@@ -259,6 +271,7 @@ impl Stream {
             self.floors.raise(shard, position);
         }
         self.anchors.clear();
+        self.is_unverified = false;
         for query in std::mem::take(&mut self.live) {
             self.subscribe(query.subscription, query.plan);
         }

@@ -73,7 +73,7 @@ impl Owner<'_> {
         let ids = (Included(first), next.map_or(Unbounded, Excluded));
         let held = cut.iter().flat_map(|(mirror, position)| {
             cut.work.add(Step::Lookup, 1);
-            cut.work.add(Step::Point, mirror.history.count(position, mirror.head()));
+            cut.work.add(Step::Point, mirror.cost_of_past(position));
             mirror.owned_at(position, self.row, table, first, next)
         });
         let moving = self.transits(cut).map(|(_, transit)| (transit.row.id, &transit.row.cells));

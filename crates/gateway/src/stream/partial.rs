@@ -34,6 +34,20 @@ pub struct PartialSurvey {
     pub attempt: Option<Attempt>,
 }
 
+impl PartialSurvey {
+    /// Forgets all that it has found, and becomes the survey of a frame from `start` that is cut short at `cap`.
+    pub fn start_again_up_to(&mut self, cap: Stamp, start: &Frontier) {
+        *self = Self {
+            cap: Some(cap),
+            changes_max: self.changes_max,
+            clock: SliceClock::new(self.clock.slice),
+            has_searches: true,
+            lowest: start.clone(),
+            ..Self::default()
+        };
+    }
+}
+
 /// What is known of one candidate for the frame's end.
 #[derive(Default)]
 pub struct Attempt {

@@ -1,23 +1,23 @@
 //! Aims the selections whose keys are read from a column, at the end of each frame.
 //!
 //! A frame sends the changes only of what a selection is aimed at *both* at its start and at its end. What it is no longer
-//! aimed at leaves, as it was at the start. What is new enters, as it is at the end. And the end is always the latest
-//! frontier that the gateway can reach. So a client whose column has stopped naming a guild learns nothing more of
-//! that guild, however old a token it brings: the first frame after that token ends after the column's change.
+//! aimed at leaves, as it was at the start. What is new enters, as it is at the end. A frame ends at each change of such a
+//! column (`pivots`), so a client gets a guild's changes from just the times when its column named that guild, however
+//! old a token it brings.
 
 use super::cut::Cut;
+use super::earlier::anchor_before;
 use super::follow::{Anchor, Whereabouts};
-use super::partial::PartialSurvey;
 use super::section::Section;
 use super::survey::{Survey, anchor_from, index_of};
 use super::{Lack, Query, Search, Stream};
 use crate::Limits;
-use crate::feeds::{Feeds, Want};
-use crate::plan::{Plan, Scope, Selection};
+use crate::feeds::Want;
+use crate::plan::{Plan, Reference, Resolved, Scope, Selection};
 use crate::work::Step;
 use zonedb_model::feed::Since;
 use zonedb_model::order::Rank;
-use zonedb_model::{Cells, FastSet, Grid, RowId, Sieve, rare};
+use zonedb_model::{Cells, FastSet, Grid, Key, RowId, Sieve, rare};
 use zonedb_protocol::SubscriptionId;
 
 /// The plans that a frame changes, as they will be at its end.
@@ -54,8 +54,11 @@ impl Stream {
                     Err(None) => continue,
                 };
                 finder.survey.end.work.add(Step::Change, found.keys.len());
-                if found != reference.found {
-                    plan.get_or_insert_with(|| query.plan.clone()).selections[index].aim_at(found);
+                let lapsed = self.lapsed_keys(reference, finder.survey);
+                if found != reference.found || !lapsed.is_empty() {
+                    let selection = &mut plan.get_or_insert_with(|| query.plan.clone()).selections[index];
+                    selection.aim_at(found);
+                    selection.reference.iter_mut().for_each(|it| it.lapsed.clone_from(&lapsed));
                 }
             }
             let Some(plan) = plan else { continue };
@@ -76,12 +79,29 @@ impl Stream {
         Ok(next)
     }
 
-    /// Whether a frame may end at `short`, before the latest frontier. It may not if some reference has changed by either.
-    pub(super) fn may_end_early(&self, short: &Survey, feeds: &Feeds, limits: &Limits) -> bool {
-        let keeps_aims = |survey: &Survey| survey.next.0.is_empty();
-        self.live.iter().all(|query| !query.plan.has_references)
-            || keeps_aims(short)
-                && self.survey(feeds, limits, &mut PartialSurvey::default()).is_ok_and(|it| keeps_aims(&it))
+    /// The keys that a reference named at the frame's start and that it did not name throughout.
+    ///
+    /// A frame ends at the first change of a column, so that its two ends tell. But a shard that joins at the client's
+    /// floor can need the column's shard to go further, and clients choose their floors.
+    fn lapsed_keys(&self, reference: &Reference, survey: &Survey) -> Vec<Key> {
+        let Resolved { through, keys } = &reference.found;
+        let mut lapsed = Vec::new();
+        for (level, (row, (_, column))) in through.iter().zip(&reference.columns).enumerate() {
+            let Ok(index) = self.anchors.binary_search_by_key(row, |anchor| anchor.row) else { continue };
+            let path = &survey.paths[index];
+            if path.last().is_none_or(|event| survey.cap.is_none_or(|cap| event.stamp <= cap)) {
+                continue;
+            }
+            for event in path {
+                let named: FastSet<_> = Reference::keys_in(column, event.new.as_ref()).collect();
+                survey.end.work.add(Step::Change, named.len());
+                let needed = |key: &Key| through.get(level + 1).map_or(*key, |next| next.key());
+                lapsed.extend(keys.iter().filter(|key| !named.contains(&needed(key))));
+                lapsed.sort_unstable();
+                lapsed.dedup();
+            }
+        }
+        lapsed
     }
 
     /// Searches for the rows of a `Lack::Rows`, as far as `may_search` allows for each new one.
@@ -114,8 +134,11 @@ impl<'a> Finder<'_, 'a> {
         let whereabouts = self.anchor(row)?.ok_or(None)?;
         let (end, sieve) = (&self.survey.end, Sieve::of_row(row));
         match whereabouts {
-            // Following a row in transit takes only the mirror of where it is going.
-            Whereabouts::Moving { from, .. } if !end.at(from).0.sieve.passes(row) => {
+            // Following a row in transit takes only the mirror of where it is going. And a row may have been followed
+            // in an earlier turn, through a mirror that has been replaced since.
+            Whereabouts::Held(from) | Whereabouts::Moving { from, .. }
+                if !end.at(from).0.sieve.passes(row) =>
+            {
                 self.mirrors.push(Want { shard: from, since: None, sieve });
                 Err(None)
             }
@@ -125,7 +148,7 @@ impl<'a> Finder<'_, 'a> {
 
     /// Where a row is at the survey's end, or `None` if something is lacking that `finish` will report.
     fn anchor(&mut self, row: RowId) -> Result<Option<Whereabouts>, Lack> {
-        let Survey { anchors, end, .. } = &mut *self.survey;
+        let Survey { anchors, end, cap, .. } = &mut *self.survey;
         end.work.add(Step::Lookup, 1);
         let index = match anchors.binary_search_by_key(&row, |anchor| anchor.row) {
             Ok(index) => return Ok(Some(anchors[index].whereabouts)),
@@ -138,15 +161,18 @@ impl<'a> Finder<'_, 'a> {
         let Some((_, reached)) = end.get(shard).filter(|(mirror, _)| mirror.sieve.passes(row)) else {
             self.mirrors.push(Want {
                 shard,
-                since: Some(Since::Position(position)),
+                since: cap.is_none().then_some(Since::Position(position)),
                 sieve: Sieve::of_row(row),
             });
             return Ok(None);
         };
-        if reached < position {
+        let anchor = if reached >= position {
+            anchor_from(row, (shard, position, exists), end, self.grid, &mut self.mirrors)?
+        } else if cap.is_some() {
+            anchor_before(row, (shard, position), end, self.grid, &mut self.mirrors)?
+        } else {
             return Err(Lack::Progress(end.held_by.unwrap_or(shard)));
-        }
-        let anchor = anchor_from(row, (shard, position, exists), end, self.grid, &mut self.mirrors)?;
+        };
         anchor.inspect(|anchor| anchors.insert(index, *anchor));
         Ok(anchor.map(|anchor| anchor.whereabouts))
     }
@@ -190,8 +216,9 @@ impl<'k, 'a> Keyed<'k, 'a> {
         let mut had = Vec::new();
         if let Some(old) = old {
             // The client has had the changes of the rows that both name, and none of the others.
-            let is_kept = |id: &RowId| self.ids().binary_search(id).is_ok();
-            let kept = rows.iter().copied().filter(|(id, _)| old.ids().binary_search(id).is_ok());
+            let is_kept = |id: &RowId| self.ids().binary_search(id).is_ok() && !selection.has_lapsed(*id);
+            let kept =
+                rows.iter().copied().filter(|(id, _)| old.ids().binary_search(id).is_ok() && is_kept(id));
             let dropped =
                 old.ids().iter().filter(|id| !is_kept(id)).filter_map(|id| Some((*id, old.cells(*id)?)));
             had.extend(
@@ -206,8 +233,9 @@ impl<'k, 'a> Keyed<'k, 'a> {
             cutoff = rows.last().map(|(id, cells)| limit.rank(*id, cells));
         }
         if !had.is_empty() {
-            let stays: FastSet<_> = rows.iter().map(|(id, _)| *id).collect();
-            had.iter().filter(|id| !stays.contains(id)).for_each(|id| section.leave(*id));
+            let stays: FastSet<_> =
+                rows.iter().map(|(id, _)| *id).filter(|id| !selection.has_lapsed(*id)).collect();
+            had.extract_if(.., |id| !stays.contains(id)).for_each(|id| section.leave(id));
         }
         for (id, cells) in rows.into_iter().filter(|(id, _)| had.binary_search(id).is_err()) {
             section.enter(selection, id, cells);

@@ -10,17 +10,18 @@
 
 use super::area::Reach;
 use super::follow::{Anchor, Whereabouts};
-use super::{Query, Stream};
+use super::{Query, Request, Stream, Workbench};
 use crate::plan::Plan;
 use aes::Aes128;
 use aes::cipher::{InnerIvInit, KeyInit, StreamCipher};
+use bytes::Bytes;
 use ctr::{Ctr128BE, CtrCore};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::{SipHasher13, SipHasher24};
 use smallvec::SmallVec;
 use std::hash::Hasher;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Frontier, HistoryId, Key, Point, RowId, Seq, ShardId, codec, rare};
+use zonedb_model::{Frontier, HistoryId, Key, Point, RowId, Seq, ShardId, Stamp, codec, rare};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 /// The keys that protect tokens. They are the same on every gateway of a cluster.
@@ -102,7 +103,7 @@ pub struct Sealer<'a> {
 }
 
 impl Sealer<'_> {
-    pub(super) fn seal<'s>(&self, stream: &Stream, scratch: &'s mut Vec<u8>) -> &'s [u8] {
+    fn seal<'s>(&self, stream: &Stream, scratch: &'s mut Vec<u8>) -> &'s [u8] {
         let reaches = stream.live.iter().flat_map(|query| query.plan.selections.iter().zip(&query.reaches));
         let fixed_width = |(distance, row): Reach| [distance, row.into()].map(u64::to_le_bytes);
         let aim = Aim {
@@ -116,6 +117,7 @@ impl Sealer<'_> {
         scratch.clear();
         codec::append(&aim, scratch);
         stream.live.iter().for_each(|query| append_aim_of(&query.plan, scratch));
+        scratch.extend_from_slice(&stream.horizon.to_le_bytes());
         let tag = self.tag(&stream.frontier, scratch);
         self.apply_keystream(tag, scratch);
         scratch.extend_from_slice(&tag.to_le_bytes());
@@ -184,6 +186,13 @@ fn take_aim_of(plan: &mut Plan, bytes: &mut &[u8]) -> Result<(), codec::Malforme
 }
 
 impl Stream {
+    /// The seal of a frame that ends where the stream now is.
+    pub(super) fn seal(&mut self, request: &Request, workbench: &mut Workbench) -> Bytes {
+        self.raise_horizon(request.feeds);
+        self.untold = Stamp(0);
+        workbench.shelf.put(request.sealer.seal(self, &mut workbench.bytes))
+    }
+
     /// Takes up a token. If it is not good for these queries, the stream is reset instead, and says why.
     pub fn resume(
         &mut self,
@@ -199,10 +208,14 @@ impl Stream {
             self.frontier = frontier;
         }
         let expected = sealer.digest(queries.iter().map(|(subscription, plan)| (subscription.id, plan)));
+        let mut horizon = 0;
         let aim = aim.filter(|(aim, rest)| {
             let mut rest = &rest[..];
-            aim.queries_digest == expected
-                && queries.iter_mut().all(|(_, plan)| take_aim_of(plan, &mut rest).is_ok())
+            let is_for_these = aim.queries_digest == expected
+                && queries.iter_mut().all(|(_, plan)| take_aim_of(plan, &mut rest).is_ok());
+            // The seals of earlier releases have no horizon.
+            horizon = rest.first_chunk().map_or(u32::MAX, |bytes| u32::from_le_bytes(*bytes));
+            is_for_these
         });
         let Some((Aim { anchors, reaches, .. }, _)) = aim else {
             rare!("gateway: a bad token");
@@ -227,6 +240,7 @@ impl Stream {
         }
         self.anchors = anchors.into_iter().map(Anchor::from).collect();
         (self.may_shrink, self.owes_frame) = (true, true);
+        (self.horizon, self.is_unverified) = (horizon, true);
         Resumed::Yes
     }
 }

@@ -115,7 +115,7 @@ impl Stream {
             self.frontier.set(shard, position);
             if let Ok(Some(Progress { frame: Some(frame), .. })) = &mut result {
                 frame.frontier.set(shard, position);
-                frame.seal = workbench.shelf.put(request.sealer.seal(self, &mut workbench.bytes));
+                frame.seal = self.seal(request, workbench);
             }
         }
         result
@@ -173,7 +173,7 @@ pub(super) fn read(
     };
     let end = if ids.len() > rows + 1 { ids.pop() } else { None };
     turn.after.work.add(Step::Lookup, ids.len());
-    turn.after.work.add(Step::Point, mirror.history.count(position, mirror.head()));
+    turn.after.work.add(Step::Point, mirror.cost_of_past(position));
     let unchanged = ids.into_iter().filter_map(|id| Some((id, mirror.unchanged_since(position, id)?)));
     let is_next = |id: RowId| id >= first && end.is_none_or(|end| id < end) && selection.names(id);
     for (id, cells) in unchanged.chain(mirror.changed_since(position, table).filter(|(id, _)| is_next(*id))) {

@@ -87,9 +87,10 @@ impl Stream {
             }
         }
         drop(lenses);
+        self.note_untold(feeds, &end.frontier, !sections.is_empty());
         self.frontier = end.frontier;
         let frame = (!sections.is_empty() || request.even_if_empty).then(|| {
-            let seal = workbench.shelf.put(request.sealer.seal(self, &mut workbench.bytes));
+            let seal = self.seal(request, workbench);
             Frame { frontier: self.frontier.clone(), seal, sections, ..Frame::default() }
         });
         Some(Progress { frame, held_by: end.held_by, ..Progress::default() })

@@ -11,7 +11,7 @@ use super::wants::Reads;
 use super::{Lack, Query, Search, Stream};
 use crate::Limits;
 use crate::feeds::{Feeds, Want};
-use crate::mirror::{Clue, Event, Mark, Spot};
+use crate::mirror::{Clue, Event, Mark, Mirror, Spot};
 use crate::plan::{Plan, Scope, Selection};
 use crate::work::{Step, Work};
 use smallvec::SmallVec;
@@ -37,6 +37,8 @@ pub struct Survey<'a> {
     /// For the selections by owner to which anything happened.
     pub belongings: Vec<(*const Selection, Belongings<'a>)>,
     pub next: NextPlans,
+    /// The stamp at which the frame was cut short, if it was.
+    pub cap: Option<Stamp>,
 }
 
 pub fn index_of(anchors: &[Anchor], row: RowId) -> usize {
@@ -56,8 +58,8 @@ impl Stream {
             self.join_found_shards(partial, &feeds.work)?;
         }
         self.check_mirrors(feeds)?;
-        let PartialSurvey { with_snapshots, cap, clock, lowest, joining, joined, attempt, .. } = partial;
         loop {
+            let PartialSurvey { with_snapshots, cap, clock, lowest, joining, joined, attempt, .. } = partial;
             let resumed = attempt.as_ref().and_then(|Attempt { end: (frontier, held_by), .. }| {
                 Cut::exactly(feeds, frontier).map(|cut| cut.held_back_by(*held_by))
             });
@@ -81,10 +83,17 @@ impl Stream {
                             .for_each(|(shard, at)| lowest.raise(shard, at));
                     }
                     feeds.work.add(Step::Lookup, lowest.len());
-                    Cut::latest(feeds, &self.frontier, lowest, *cap)?
+                    cap.map_or(Ok(()), |cap| self.check_past_of_joining(feeds, lowest, cap))?;
+                    let end = Cut::latest(feeds, &self.frontier, lowest, *cap)?;
+                    let pivot = self.first_pivot(feeds, &end, partial.changes_max)?;
+                    if let Some(pivot) = pivot.filter(|pivot| cap.is_none_or(|cap| *pivot < cap)) {
+                        partial.start_again_up_to(pivot, &self.frontier);
+                        continue;
+                    }
+                    end
                 }
             };
-            let mut survey = Survey::to(end, &self.frontier);
+            let mut survey = Survey::to(end, &self.frontier, *cap);
             let this = attempt.get_or_insert_default();
             survey.anchors = std::mem::take(&mut this.anchors);
             match self.complete(&mut survey, this, clock, *with_snapshots, limits, &feeds.world().grid) {
@@ -127,7 +136,7 @@ impl Stream {
     }
 
     /// Whether history reaches back to the stream's frontier.
-    fn check_mirrors(&self, feeds: &Feeds) -> Result<(), Lack> {
+    pub(super) fn check_mirrors(&self, feeds: &Feeds) -> Result<(), Lack> {
         for (shard, position) in self.frontier.iter() {
             let Some(mirror) = feeds.mirror(shard) else {
                 let want =
@@ -137,6 +146,19 @@ impl Stream {
             };
             if position < mirror.history.oldest() {
                 return Err(Lack::Past(shard, Since::Position(position)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the shards that join a frame can do so at its cap. What they had before they joined is never sent.
+    fn check_past_of_joining(&self, feeds: &Feeds, lowest: &Frontier, cap: Stamp) -> Result<(), Lack> {
+        for (shard, low) in lowest.iter().filter(|(shard, _)| !self.frontier.contains(*shard)) {
+            let history = &feeds.mirror(shard).expect("it is mirrored").history;
+            let oldest = history.oldest();
+            // All the history of a shard whose clock was once far ahead can be later than the cap.
+            if low < oldest && history.stamp_at(oldest) > cap && !feeds.has_all_past(shard) {
+                return Err(Lack::Past(shard, Since::Stamp(cap)));
             }
         }
         Ok(())
@@ -173,7 +195,7 @@ impl Stream {
         for (selection, then) in
             self.live.iter().flat_map(|it| it.plan.selections.iter().zip(&next.of(it).selections))
         {
-            let Some(row) = selection.owner().filter(|row| then.owner() == Some(*row)) else { continue };
+            let Some(row) = selection.lasting_owner(then) else { continue };
             let index = index_of(&self.anchors, row);
             let (owner, path) = (Owner { row, selection }, &survey.paths[index]);
             let has_travelled = path.iter().any(|event| !self.frontier.contains(event.at.shard));
@@ -295,12 +317,23 @@ impl Stream {
         Ok(())
     }
 
-    /// The stamp at which a frame would pass `limit` changes of one kind from one shard, if it would.
+    /// The stamp at which a frame would pass `limit` changes of one kind from one shard, if it would, or that of an
+    /// earlier pivot.
     pub(super) fn cap(&self, feeds: &Feeds, logs: &SharedLogs, limit: usize) -> Option<Stamp> {
+        let is_long = |(shard, after)| {
+            let history = feeds.mirror(shard).map(|mirror| &mirror.history);
+            history.is_some_and(|it| after >= it.oldest() && it.count(after, it.head()) > limit)
+        };
+        if !self.frontier.iter().any(is_long) {
+            return None;
+        }
+        self.check_mirrors(feeds).ok()?;
+        let latest = Cut::latest(feeds, &self.frontier, &self.frontier, None).ok()?;
+        let pivot = self.first_pivot(feeds, &latest, limit).ok()?;
         let caps = self.frontier.iter().filter_map(|(shard, after)| {
-            let history = &feeds.mirror(shard)?.history;
-            let head = history.head();
-            if after < history.oldest() || history.count(after, head) <= limit {
+            let (Mirror { history, .. }, head) = latest.at(shard);
+            let head = pivot.map_or(head, |pivot| head.min(history.position_by_stamp(pivot)));
+            if history.count(after, head) <= limit {
                 return None;
             }
             let beyond = |(after, limit), clue, is_wanted: &dyn Fn(&Mark) -> bool| {
@@ -339,7 +372,7 @@ impl Stream {
             feeds.work.add(Step::Point, 4 * self.anchors.len());
             seen.chain(followed).chain(owned).flatten().min()
         });
-        caps.min()
+        caps.chain(pivot).min()
     }
 }
 
@@ -419,8 +452,9 @@ impl Query {
 
 impl<'a> Survey<'a> {
     /// A survey of the frame from `start` to `end`, which has found nothing yet.
-    fn to(end: Cut<'a>, start: &Frontier) -> Self {
+    fn to(end: Cut<'a>, start: &Frontier, cap: Option<Stamp>) -> Self {
         Self {
+            cap,
             start: end.back_to(start),
             frontier: end.frontier.clone(),
             end,

@@ -189,7 +189,7 @@ impl Cursor {
         }
         // The indexes lack the values that rows had at the cut and have since lost, and the rows in transit.
         let changed = indexes().flat_map(|((mirror, position), range)| {
-            cut.work.add(Step::Point, mirror.history.count(position, mirror.head()));
+            cut.work.add(Step::Point, mirror.cost_of_past(position));
             mirror.changed_since(position, range.by.table).map(|(id, cells)| (id, cells, mirror.shard))
         });
         let moving = cut.frontier.shards().flat_map(|source| {

@@ -46,13 +46,13 @@ impl Stream {
                 arrivals.push((anchor.whereabouts.shard(), Some(Since::Stamp(departure.stamp))));
             }
         }
-        if !arrivals.is_empty() {
+        if let Some(&(_, since)) = arrivals.first() {
             let lenses = self
                 .live
                 .iter()
                 .flat_map(|query| &query.plan.selections)
                 .filter_map(|it| Lens::new(it, &anchors, None, grid));
-            lenses.for_each(|lens| arrivals.extend(lens.zones(grid).map(|zone| (zone, None))));
+            lenses.for_each(|lens| arrivals.extend(lens.zones(grid).map(|zone| (zone, since))));
         }
         let reads = Reads::new(self.live.iter().map(|query| &query.plan), &anchors, grid);
         let want = |(shard, since)| Want { shard, since, sieve: reads.sieve(shard) };

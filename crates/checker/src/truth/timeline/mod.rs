@@ -80,6 +80,10 @@ impl Edit {
     pub fn points(&self) -> [Option<Point>; 2] {
         self.points.map(|point| unless(NO_POINT, point))
     }
+
+    pub fn is_arrival(&self) -> bool {
+        matches!(self.kind, Kind::Arrive(_))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -202,6 +206,16 @@ impl Timeline {
 
     pub fn position_at(&self, time: Timestamp) -> Position {
         Position(self.base.0 + self.stamps_and_times.partition_point(|(_, other)| *other <= time) as u64)
+    }
+
+    pub fn position_by_stamp(&self, stamp: Stamp) -> Position {
+        Position(self.base.0 + self.stamps_and_times.partition_point(|(other, _)| *other <= stamp) as u64)
+    }
+
+    /// When a transaction committed, if the record knows.
+    pub fn committed(&self, position: Position) -> Option<zonedb_model::Moment> {
+        let commits = &self.log.commit_times;
+        commits.get(commits.partition_point(|(last, _)| *last < position)).map(|(_, when)| *when)
     }
 
     pub fn version(&self, index: u32) -> &Version {

@@ -1,0 +1,191 @@
+//! The frames in which a query is aimed anew: its centre moves, a column names something else, or its owner leaves.
+//!
+//! A frame's changes are owed as its queries were aimed at its start. That is right only if the frame ends before
+//! any change that a later aim would have matched otherwise, which is what this checks.
+
+use crate::stream::{Part, Step};
+use crate::truth::{Aim, Cut, Debt, Edit, Lens, Middle, Shape, Timeline};
+use crate::{Promise, Verdict, Violation};
+use zonedb_model::{Position, RowId, Stamp};
+
+/// A change of a row that aims a query, and the aim from then on.
+struct Pivot<'h> {
+    timeline: &'h Timeline,
+    position: Position,
+    aim: Aim,
+}
+
+impl Pivot<'_> {
+    fn stamp(&self) -> Stamp {
+        self.timeline.stamp(self.position)
+    }
+}
+
+/// S2 and R7. Each change within a frame is matched as its query was aimed at that change's logical timestamp.
+pub fn s2_as_aimed_then(step: &Step, verdict: &mut Verdict) {
+    let stream = step.stream;
+    let is_judged = step.frame.reset.is_none() && stream.history.covers(&step.end);
+    let Some(from) = stream.cut.as_ref().filter(|_| is_judged) else { return };
+    for part in step.parts.iter().filter(|part| !part.is_fresh()) {
+        let aims = stream.watches.get(&part.id()).map_or(&[][..], |(_, aims)| aims);
+        for (lens, aim) in part.watch.lenses().iter().zip(aims).filter(|(lens, _)| !lens.is_blind()) {
+            let frame = Frame { step, part, from, lens, aim };
+            let pivots = frame.pivots();
+            let ends = pivots.iter().skip(1).map(Pivot::stamp).chain([Stamp(u64::MAX)]);
+            let flaw = pivots.iter().zip(ends).find_map(|(pivot, until)| frame.flaw(pivot, until));
+            flaw.into_iter().for_each(|violation| verdict.add(violation));
+        }
+    }
+}
+
+/// An edit, and what went wrong with it.
+type Flaw<'h> = (&'h Timeline, &'h Edit, &'static str);
+
+/// One frame of one select, with its aim at the start.
+struct Frame<'f, 'h> {
+    step: &'f Step<'f, 'h>,
+    part: &'f Part<'f, 'h>,
+    from: &'f Cut<'h>,
+    lens: &'f Lens,
+    aim: &'f Aim,
+}
+
+impl<'h> Frame<'_, 'h> {
+    /// A row's edits within the frame, in the order that they happened.
+    fn edits_of(&self, id: RowId) -> Vec<(&'h Timeline, &'h Edit)> {
+        let mut edits = Vec::new();
+        for (timeline, after, last) in self.spans() {
+            let versions = timeline.resident(id, after).into_iter();
+            let versions = versions.chain(timeline.versions_between(id, after, last));
+            let all =
+                versions.flat_map(|it| [it.made_by(), it.ended_by()]).flatten().map(|it| timeline.edit(it));
+            let within = all.filter(|edit| after < edit.position && edit.position <= last);
+            edits.extend(within.map(|edit| (timeline, edit)));
+        }
+        edits.sort_by_key(|(timeline, edit)| timeline.stamp(edit.position));
+        edits.dedup_by_key(|(timeline, edit)| timeline.at(edit.position));
+        edits
+    }
+
+    /// The positions that the frame passes in the shards of its start: after the first, up to the second.
+    fn spans(&self) -> impl Iterator<Item = (&'h Timeline, Position, Position)> {
+        let last = |timeline: &Timeline| self.step.end.get(timeline.shard).unwrap_or_default();
+        self.from.shards().iter().map(move |&(timeline, after)| (timeline, after, last(timeline)))
+    }
+
+    /// Every step of a centre. Or else the first change of a column, or the owner's departure or deletion.
+    fn pivots(&self) -> Vec<Pivot<'h>> {
+        if let Shape::Around { centre: Middle::Row(id), .. } = self.lens.shape {
+            let steps = self.edits_of(id).into_iter().map(|(timeline, edit)| Pivot {
+                timeline,
+                position: edit.position,
+                aim: self.lens.centred_on(edit.points()[1]),
+            });
+            return steps.collect();
+        }
+        let mut changes = Vec::new();
+        for (id, column) in self.lens.columns_read(self.aim) {
+            changes.extend(self.edits_of(id).into_iter().find(|(timeline, edit)| {
+                let [old, new] = [edit.before(), edit.after()]
+                    .map(|version| version.map(|it| column.read(&timeline.version(it).cells)));
+                old != new && !edit.is_arrival()
+            }));
+        }
+        if let Shape::OwnedBy(owner) = self.lens.shape(self.aim) {
+            changes.extend(self.edits_of(*owner).into_iter().find(|(timeline, edit)| {
+                edit.after().is_none_or(|version| timeline.version(version).bound().is_some())
+            }));
+        }
+        let first = changes.into_iter().min_by_key(|(timeline, edit)| timeline.stamp(edit.position));
+        let pivot = first.and_then(|(timeline, edit)| {
+            let history = self.from.history;
+            let mut then = history.frontier_by_stamp(timeline.stamp(edit.position));
+            self.from.frontier.iter().for_each(|(shard, position)| then.raise(shard, position));
+            Some(Pivot { timeline, position: edit.position, aim: self.lens.aim(&history.cut(&then)?) })
+        });
+        pivot.into_iter().collect()
+    }
+
+    /// Whether an edit's old and new values are within an aim's scope, whatever a limit or a nearest K leaves of it.
+    fn sees(&self, aim: &Aim, timeline: &Timeline, edit: &Edit) -> [bool; 2] {
+        let ([old, new], lens) = (edit.points(), self.lens);
+        [(edit.before(), old), (edit.after(), new)].map(|(version, point)| {
+            version.is_some_and(|version| lens.is_in_scope(aim, timeline.version(version), point))
+        })
+    }
+
+    /// The first edit that is wrongly sent or left out, up to the stamp of the next pivot.
+    fn flaw(&self, pivot: &Pivot, until: Stamp) -> Option<Violation> {
+        let (history, seen) = (self.from.history, &self.step.stream.seen);
+        let joined = self.step.end.iter().filter(|(shard, _)| !self.from.frontier.contains(*shard));
+        let joined: Vec<_> =
+            joined.filter_map(|(shard, last)| Some((history.timeline(shard)?, last))).collect();
+        // A shard cannot join below where the client has seen it, nor below what the others need of it already.
+        let floors = joined.iter().filter_map(|(it, _)| Some(it.stamp(seen.get(it.shard)?)));
+        let starts =
+            self.spans().map(|(timeline, after, _)| timeline.stamp(after)).filter(|_| !joined.is_empty());
+        let span = (floors.chain(starts).fold(pivot.stamp(), Stamp::max), until);
+        let flaw = self.flaw_in_start(pivot, span).or_else(|| self.flaw_before(pivot));
+        let flaw = flaw.or_else(|| joined.iter().find_map(|it| self.flaw_in_joined(pivot, span, *it)));
+        flaw.map(|(timeline, edit, what)| {
+            let promise = if self.lens.reads_a_column() { Promise::R7 } else { Promise::S2 };
+            let (id, at) = (self.part.id().0, pivot.timeline.at(pivot.position));
+            let what =
+                format!("subscription {id} was aimed anew at {}@{}, and {what}", at.shard, at.position);
+            self.step.breaks(promise, what).row(edit.id).at(timeline.at(edit.position))
+        })
+    }
+
+    fn flaw_in_start(&self, pivot: &Pivot, (since, until): (Stamp, Stamp)) -> Option<Flaw<'h>> {
+        self.spans().find_map(|(timeline, after, last)| {
+            let after = after.max(timeline.position_by_stamp(since));
+            let edits = timeline.edits_between(after, last.min(timeline.position_by_stamp(until)));
+            let differs =
+                |edit: &&Edit| self.sees(self.aim, timeline, edit) != self.sees(&pivot.aim, timeline, edit);
+            let edit = edits.map(|index| timeline.edit(index)).find(differs)?;
+            Some((timeline, edit, "a later change was matched as it was aimed before"))
+        })
+    }
+
+    /// What a column named gets its last changes in the frame before the column's own.
+    fn flaw_before(&self, pivot: &Pivot) -> Option<Flaw<'h>> {
+        let mut whole = Debt::default();
+        self.lens
+            .reads_a_column()
+            .then(|| whole.add(self.lens, self.aim, None, self.from, &self.step.end))?;
+        let earlier = whole.dues.iter().filter(|due| self.from.history.stamp(due.at()) < pivot.stamp());
+        let due = earlier.into_iter().find(|due| !self.is_owed(due.timeline, due.edit))?;
+        Some((due.timeline, due.timeline.edit(due.edit), "an earlier change of what it named was left out"))
+    }
+
+    fn is_owed(&self, timeline: &Timeline, edit: u32) -> bool {
+        let mut dues = self.part.debt.iter().flat_map(|debt| &debt.dues);
+        dues.any(|due| due.edit == edit && due.timeline.shard == timeline.shard)
+    }
+
+    fn flaw_in_joined(
+        &self,
+        pivot: &Pivot,
+        (since, until): (Stamp, Stamp),
+        (timeline, last): (&'h Timeline, Position),
+    ) -> Option<Flaw<'h>> {
+        let (stream, is_area) = (self.step.stream, matches!(self.lens.shape, Shape::Around { .. }));
+        if is_area && !pivot.aim.area.zones(&stream.history.setting.grid).contains(&timeline.shard) {
+            return None;
+        }
+        let after = timeline.position_by_stamp(since);
+        let missed =
+            timeline.edits_between(after, last.min(timeline.position_by_stamp(until))).find(|index| {
+                let edit = timeline.edit(*index);
+                // A shard whose clock was ahead has later stamps on what happened long before.
+                let happened_before =
+                    timeline.committed(edit.position).zip(pivot.timeline.committed(pivot.position));
+                self.sees(&pivot.aim, timeline, edit) != [false; 2]
+                    && !self.is_owed(timeline, *index)
+                    && happened_before.is_none_or(|(edit, pivot)| edit >= pivot)
+            });
+        missed.map(|index| {
+            (timeline, timeline.edit(index), "a shard joined beyond a later change that matches")
+        })
+    }
+}

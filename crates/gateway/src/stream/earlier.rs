@@ -1,0 +1,65 @@
+//! Finds where a row was at a cut that is earlier than the search which found it.
+//!
+//! A search tells where a row is now. But a frame that ends at a column's change needs the rows that the column has come
+//! to name as they were then, which for a client that is catching up may be a minute ago.
+
+use super::Lack;
+use super::cut::Cut;
+use super::follow::{Anchor, Whereabouts, point_of};
+use crate::feeds::Want;
+use crate::mirror::{Clue, Kind};
+use zonedb_model::{Cells, Grid, Position, RowId, ShardId, Sieve, rare};
+
+/// `found` is where a search found the row, or found that it does not exist. The result is `None` if more shards must
+/// be read, which are added to `missing`.
+pub fn anchor_before(
+    row: RowId,
+    found: (ShardId, Position),
+    end: &Cut,
+    grid: &Grid,
+    missing: &mut Vec<Want>,
+) -> Result<Option<Anchor>, Lack> {
+    rare!("gateway: a row that a column names is traced back");
+    let home = grid.home(row.key());
+    let anchor = |whereabouts, cells: Option<&Cells>| Anchor { row, whereabouts, point: point_of(cells) };
+    // The shards in which it may have been, each with a position by which it had left.
+    let (mut leads, mut next, mut is_complete) = (vec![found], 0, true);
+    while let Some(&(shard, known)) = leads.get(next) {
+        next += 1;
+        let Some((mirror, reached)) = end.get(shard).filter(|(mirror, _)| mirror.sieve.passes(row)) else {
+            missing.push(Want { shard, since: None, sieve: Sieve::of_row(row) });
+            is_complete = false;
+            continue;
+        };
+        if let Some(cells) = mirror.row_at(reached, row) {
+            return Ok(Some(anchor(Whereabouts::Held(shard), Some(cells))));
+        }
+        if let Some(transit) = end.transits_from(shard).find(|transit| transit.row.id == row) {
+            let moving = Whereabouts::Moving { from: shard, to: transit.to, seq: transit.seq };
+            return Ok(Some(anchor(moving, Some(&transit.row.cells))));
+        }
+        if mirror.head() < known {
+            return Err(Lack::Progress(shard));
+        }
+        let mut lead = |other: ShardId, position| {
+            if leads.iter().all(|(shard, _)| *shard != other) {
+                leads.push((other, mirror.need_at(position, other)));
+            }
+        };
+        // A row that left before the cut is on its way, or in the shard that it left for.
+        mirror.transits_at(reached).filter(|it| it.row.id == row).for_each(|it| lead(it.to, reached));
+        let first = mirror.history.events(reached, mirror.head(), Clue::Row(row), |it| it.id == row).next();
+        match first.map(|event| (event.kind, event.at.position)) {
+            Some((Kind::Arrive { from }, arrival)) => lead(from, arrival),
+            // The home has since heard of it if the row was deleted elsewhere.
+            birth if shard == home => {
+                let absent = birth.map_or(known, |(_, position)| position);
+                let is_news =
+                    |other: &ShardId| mirror.need_at(absent, *other) > mirror.need_at(reached, *other);
+                mirror.needs().filter(is_news).for_each(|other| lead(other, absent));
+            }
+            _ => lead(home, reached),
+        }
+    }
+    Ok(is_complete.then(|| anchor(Whereabouts::Gone(home), None)))
+}

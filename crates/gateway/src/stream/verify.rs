@@ -1,0 +1,74 @@
+//! Holds the token that a stream began with against the mirrors.
+//!
+//! An authentic seal shows that some gateway saw what the token says. But a world that has been put back to an earlier
+//! copy of its folders keeps its history's id and its secret, and then fills the same positions with other transactions.
+
+use super::cut::Cut;
+use super::follow::{Anchor, Whereabouts, point_of};
+use super::survey::index_of;
+use super::{Lack, Stream};
+use crate::feeds::{Feeds, Want};
+use crate::work::Step;
+use zonedb_model::feed::Since;
+use zonedb_model::{Cells, Frontier, Stamp, rare};
+use zonedb_protocol::Reset;
+
+/// A stamp in the units of a horizon, which are about a second.
+fn coarse(stamp: Stamp) -> u32 {
+    (stamp.0 >> 20).try_into().unwrap_or(u32::MAX)
+}
+
+impl Stream {
+    /// It goes by the mirrors' heads, since the frontier may be at a blank, whose stamp is not known.
+    pub(super) fn raise_horizon(&mut self, feeds: &Feeds) {
+        let mirrors = self.frontier.shards().filter_map(|shard| feeds.mirror(shard));
+        let stamps = mirrors.map(|mirror| coarse(mirror.history.stamp_at(mirror.head())));
+        self.horizon = stamps.fold(self.horizon, u32::max);
+    }
+
+    /// Fails with `Lack::Truth` if the logs disagree with the token.
+    pub(super) fn verify_token(&mut self, feeds: &Feeds) -> Result<(), Lack> {
+        self.check_mirrors(feeds)?;
+        let want = |(shard, position, sieve)| Want { shard, since: Some(Since::Position(position)), sieve };
+        let wants: Vec<_> = self.sieves(&feeds.world().grid).map(want).collect();
+        feeds.work.add(Step::Lookup, wants.len() + self.anchors.len());
+        if !wants.iter().all(|want| feeds.has(want)) {
+            return Err(Lack::Shards(wants));
+        }
+        let is_late =
+            |(shard, position): &(_, _)| feeds.mirror(*shard).is_some_and(|it| it.head() < *position);
+        if let Some((shard, _)) = self.frontier.iter().find(is_late) {
+            return Err(Lack::Progress(shard));
+        }
+        let start = Cut::exactly(feeds, &self.frontier).expect("every mirror can be read there");
+        if !self.agrees_with(&start) {
+            return Err(Lack::Truth);
+        }
+        self.is_unverified = false;
+        Ok(())
+    }
+
+    fn agrees_with(&self, start: &Cut) -> bool {
+        let is_as_sealed = |anchor: &Anchor| match anchor.whereabouts {
+            Whereabouts::Gone(shard) => Whereabouts::Held(shard).find(anchor.row, start).is_none(),
+            at => at.find(anchor.row, start).is_some_and(|cells| point_of(Some(cells)) == anchor.point),
+        };
+        let read = |row| -> Result<Option<&Cells>, ()> {
+            let is_anchor = self.anchors.binary_search_by_key(&row, |anchor| anchor.row).is_ok();
+            let whereabouts = is_anchor.then(|| self.anchors[index_of(&self.anchors, row)].whereabouts);
+            Ok(whereabouts.ok_or(())?.find(row, start))
+        };
+        let selections = self.live.iter().flat_map(|query| &query.plan.selections);
+        let mut references = selections.filter_map(|selection| selection.reference.as_deref());
+        start.iter().all(|(mirror, position)| coarse(mirror.history.stamp_at(position)) <= self.horizon)
+            && self.anchors.iter().all(is_as_sealed)
+            && references.all(|it| it.resolve(read).is_ok_and(|found| found == it.found))
+    }
+
+    /// After `Lack::Truth`. The token's positions mean nothing here, so the snapshot need not pass them.
+    pub fn disown_token(&mut self) {
+        rare!("gateway: a token is of transactions that the logs lack");
+        (self.frontier, self.horizon) = (Frontier::default(), 0);
+        self.reset(Reset::BadToken);
+    }
+}
