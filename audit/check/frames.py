@@ -44,6 +44,8 @@ def follow(history, held, frame, asked, seen):
     for id, query in queries.items():
         if id in held.queries and not frame["reset"]:
             check_changes(id, query.changes(held.state, held.frontier, end), ops.get(id, {}))
+            for what in query.misjudged(held.state, held.frontier, end, held.floors):
+                raise Broken("no gaps or repeats", f"the frame to {end} runs on after {id} was aimed anew: {what}")
             seen["changes"] += sum(map(len, ops.get(id, {}).values()))
         check_result(id, query, results[id], state, frontier)
         if state_at_end and isinstance(query, Area) and query.result(state_at_end) != results[id]:

@@ -55,7 +55,7 @@ class Shard:
 
     def __init__(self, count):
         self.held, self.leaving = {}, {}
-        self.steps, self.releases, self.times_s = [[]], [[]], [0]
+        self.steps, self.releases, self.times_s, self.stamps = [[]], [[]], [0], [0]
         self.needs = [(0,) * count]
         self.saved = [({}, {})]
 
@@ -168,6 +168,7 @@ class History:
         for message in transaction.get("sent", []):
             self.posted[delivery(message, message["via"])].append((shard, position, message))
         self.shards[shard].append(steps, releases, needs, transaction["time"] / 1e6)
+        self.shards[shard].stamps.append(transaction["stamp"])
         self.seen["transactions"] += 1
 
     def step(self, change, shard, position):
@@ -210,6 +211,12 @@ class History:
             raise Broken("call order", f"{cause['id']} ran at {shard}:{position}, after {self.last_number[turn]}")
         self.calls[*session, number] = shard, position, cause
         self.last_number[turn] = number
+
+    def stamp_of(self, step):
+        return self.shards[step.shard].stamps[step.position]
+
+    def position_by_stamp(self, shard, stamp):
+        return bisect_right(self.shards[shard].stamps, stamp) - 1
 
     def time_of(self, step):
         return self.shards[step.shard].times_s[step.position]

@@ -4,6 +4,8 @@ Each gives, for a true state, its `result`, the `shards` that the frontier must 
 from there to some end. A change is a step with the row as shown before and after it.
 """
 
+from math import inf
+
 from .record import Broken, millimetres
 
 TABLES = ["player", "npc", "prop", "item", "chat"]
@@ -30,6 +32,10 @@ class Query:
     def in_edition(self, _edition):
         """The query as that edition defines it, which is this very one unless it is redefined."""
         return self
+
+    def misjudged(self, _state, _start, _end, _floors):
+        """The steps of a frame that its query would match otherwise, if it were aimed as it was when they happened."""
+        return []
 
     def holders(self, row, state, frontier):
         """The shards that say where a row is, or that it has not been made yet."""
@@ -116,6 +122,27 @@ class View(Area):
         nearest = self.nearest(state)
         furthest = nearest[-1][:3] if len(nearest) == self.args.get("nearest") else None
         return lambda step: any(not furthest or rank[:3] <= furthest for rank in self.ranks(state, [step]))
+
+    def misjudged(self, state, start, end, floors):
+        history, joined = self.history, end.keys() - start.keys()
+        # A shard cannot join below where the client has seen it, nor below what the others need of it already.
+        had = start | {shard: floors.get(shard, 0) for shard in joined} if joined else {}
+        forced = max((history.shards[shard].stamps[at] for shard, at in had.items()), default=0)
+        moves = list(self.life_between(self.me, state, end))
+        for move, until in zip(moves, [*map(history.stamp_of, moves[1:]), inf]):
+            since, then = max(history.stamp_of(move), forced), {self.me: move} if move.point else {}
+            for shard, last in end.items():
+                after = max(start.get(shard, 0), history.position_by_stamp(shard, since))
+                for step in history.steps_between(shard, after, min(last, history.position_by_stamp(shard, until))):
+                    values = [it for it in (step, None if step.op == "arrive" else step.before) if it]
+                    if shard in start:
+                        is_wrong = any(bool(self.ranks(state, [it])) != bool(self.ranks(then, [it])) for it in values)
+                    else:
+                        # A clock that was ahead leaves later stamps on what happened long before.
+                        is_recent = history.time_of(move) <= history.time_of(step)
+                        is_wrong = is_recent and step.op != "depart" and self.ranks(then, values)
+                    if is_wrong:
+                        yield f"the {step} follows the {move}"
 
     def shards(self, state, frontier):
         shards = self.holders(self.me, state, frontier)

@@ -207,6 +207,16 @@ fn it_finds_changes_that_outlast_access() {
 }
 
 #[test]
+fn it_finds_a_frame_that_runs_on_after_its_view_has_moved() {
+    is_found(Bug::FramesPassPivots, &["S2, client"]);
+}
+
+#[test]
+fn it_finds_a_frame_that_runs_on_after_its_column_has_changed() {
+    is_found(Bug::FramesPassPivots, &["R7, client"]);
+}
+
+#[test]
 fn it_finds_feeding_uncommitted_entries() {
     is_found(Bug::FeedUncommitted, &["C2"]);
 }

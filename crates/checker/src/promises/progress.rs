@@ -141,7 +141,7 @@ pub fn call_was_prompt(history: &History, call: &CallStory, turn: Option<Moment>
     }
 }
 
-/// An outage of the shared shard excuses only the changes of shared tables.
+/// An outage of the shared shard excuses only the changes of shared tables, and a cut that must bring their rows.
 pub fn frame_was_prompt(step: &Step, verdict: &mut Verdict) {
     changes_were_prompt(step, false, verdict);
     changes_were_prompt(step, true, verdict);
@@ -159,8 +159,11 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
     let shared = setting.grid.shared_shard();
     let dues = dues.filter(|due| (due.timeline.shard == shared) == of_shared);
     let Some(from) = dues.filter_map(made).min() else { return };
+    let is_cut = step.frame.reset.is_some()
+        && step.parts.iter().any(|part| part.watch.lenses().iter().any(|lens| lens.is_shared));
     let touches = |shard| {
-        (of_shared || shard != shared) && (step.end.contains(shard) || stream.frontier.contains(shard))
+        (of_shared || is_cut || shard != shared)
+            && (step.end.contains(shard) || stream.frontier.contains(shard))
     };
     let (mut not_ours, mut counted_to) = (Duration::ZERO, from);
     for &(since, until) in &stream.link_full {

@@ -4,12 +4,8 @@ use super::flaws::{Fault, Flaw};
 use super::progress;
 use crate::stream::{Presented, Step, Stream};
 use crate::{Promise, Verdict, Violation};
-use std::time::Duration;
 use zonedb_model::{Frontier, Position, ShardId};
 use zonedb_protocol::{At, ErrorCode, Reset, SubscriptionId};
-
-/// How long a cut must wait before it may leave out the snapshots of shared tables (S6).
-const CUT_WAITS_FOR_SHARED_SHARD: Duration = Duration::from_secs(1);
 
 impl Flaw {
     pub fn breaks(&self, promise: Promise, what: &str) -> Violation {
@@ -189,10 +185,7 @@ pub fn s6_explicit_cuts(step: &Step, verdict: &mut Verdict) {
         verdict
             .add(step.breaks(Promise::S6, format!("a cut has no snapshot for subscription {}", part.id().0)));
     }
-    // The gateway's wait cannot have begun before the client's hello.
-    if let Some(id) = step.put_off.first()
-        && step.now - step.stream.connected_at < CUT_WAITS_FOR_SHARED_SHARD
-    {
+    for id in &step.put_off {
         let what = format!("a cut did not wait for the snapshot of subscription {}", id.0);
         verdict.add(step.breaks(Promise::S6, what));
     }

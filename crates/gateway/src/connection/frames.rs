@@ -12,8 +12,6 @@ use zonedb_model::request::Ask;
 use zonedb_model::{Moment, Position, ShardId, Sieve, rare};
 use zonedb_protocol::{Error, ErrorCode, Frame, HEARTBEAT_EVERY, Reset, ServerMessage};
 
-/// How long a reset waits for the shared shard, so that it brings every result at once if it can.
-const RESET_WAITS_FOR_SHARED: Duration = Duration::from_secs(1);
 /// Turns come at least this often, so a heartbeat goes out this much early.
 const HEARTBEAT_MARGIN: Duration = Duration::from_millis(120);
 const UPKEEP_EVERY: Duration = Duration::from_millis(400);
@@ -44,8 +42,6 @@ pub struct Pace {
     asked: BTreeMap<ShardId, Sieve>,
     /// What the client was last told that it is waiting for.
     stalled: Vec<ShardId>,
-    /// Since when some query of shared tables could not be served.
-    shared_lacked: Option<Moment>,
 }
 
 impl Pace {
@@ -59,7 +55,6 @@ impl Pace {
             waiting: None,
             asked: BTreeMap::new(),
             stalled: Vec::new(),
-            shared_lacked: None,
         }
     }
 
@@ -168,14 +163,11 @@ impl Connection {
         }
         let oldest = self.oldest_unsent(&services.feeds);
         let (mut waiting_for, mut has_lacked, was_surveying) = (None, false, self.stream.is_surveying());
-        let shared_lack = self.stream.shared_lack(&services.feeds);
-        self.pace.shared_lacked = shared_lack.as_ref().map(|_| self.pace.shared_lacked.unwrap_or(cx.now));
-        if let Some(lack) = shared_lack {
+        if let Some(lack) = self.stream.shared_lack(&services.feeds) {
             (waiting_for, has_lacked) = (self.mend(cx, services, lack), true);
         }
-        let reset_waits = self.stream.awaits_snapshots()
-            && !Bug::ResetWithoutWaitingForSharedShard.is_planted()
-            && self.pace.shared_lacked.is_some_and(|since| cx.now - since < RESET_WAITS_FOR_SHARED);
+        let reset_waits = self.stream.reset_waits_for_shared(&services.feeds)
+            && !Bug::ResetWithoutWaitingForSharedShard.is_planted();
         // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs.
         for with_snapshots in [true, false] {
             let is_possible = match with_snapshots {
@@ -380,6 +372,7 @@ impl Connection {
                 .zones_ahead(&grid)
                 .for_each(|shard| feeds.want(cx, Want { shard, since: None, sieve: Sieve::ALL }));
         }
+        self.stream.give_up_on_sources(|shard| feeds.is_stalled(now, shard, STALLED_AFTER));
         if self.is_blocked {
             return Ok(());
         }

@@ -117,7 +117,7 @@ impl Connection {
             announced_at: Moment(0),
             confirmed_at: Moment(0),
             leased: SmallVec::new(),
-            stream: Stream::new(trusted(&hello.floors), trusted(&hello.answered)),
+            stream: Stream::new(trusted(&hello.floors), trusted(&hello.answered), limits.anchors),
             connected: (cx.now, wall),
             heard: cx.now,
             calls: calls::Calls::new(limits),

@@ -109,15 +109,20 @@ impl Connection {
                 "the token has too many subscriptions, or one of them twice",
             ));
         }
-        let mut queries = Vec::new();
+        // The seal is for all the token's queries, so one whose role is gone is dropped only once that has been opened.
+        let (mut queries, mut forbidden) = (Vec::new(), Vec::new());
         for subscription in subscriptions {
-            match self.plan(cx, &subscription, queries.iter().map(|(_, plan)| plan)) {
-                Ok(plan) => queries.push((subscription, plan)),
-                Err(error) => self.fail(cx, subscription.id, error),
+            let (id, allowed) = (subscription.id, self.check_role(cx, &subscription));
+            let plan = self.plan_for_anyone(cx, &subscription, queries.iter().map(|(_, plan)| plan));
+            let planned = plan.map(|plan| queries.push((subscription, plan)));
+            if let Err(error) = allowed.and(planned) {
+                forbidden.push(id);
+                self.fail(cx, id, error);
             }
         }
         let sealer = Sealer { keys: &cx.token_keys, history: cx.map().world.history, caller: self.caller };
         let resumed = self.stream.resume(&sealer, frontier, &seal, queries);
+        forbidden.into_iter().for_each(|id| _ = self.stream.remove(id));
         cx.effects.0.extend((resumed == Resumed::ForOtherQueries).then_some(Effect::VouchForToken(self.id)));
         if resumed == Resumed::Yes {
             cx.metrics.resumes += 1;
@@ -158,10 +163,10 @@ impl Connection {
             self.stream.discard_draft();
             // One that has had no snapshot has nothing to take back.
             let was_live = self.stream.is_live(subscription.id);
-            self.stream.remove(subscription.id);
             if was_live {
                 self.stream.reset(Reset::Redefined);
             }
+            self.stream.remove(subscription.id);
             if let Some(plan) = plan {
                 self.stream.subscribe(subscription, plan);
             }
@@ -176,10 +181,23 @@ impl Connection {
         subscription: &Subscription,
         others: impl Iterator<Item = &'a Plan>,
     ) -> Result<Plan, Error> {
+        self.check_role(cx, subscription)?;
+        self.plan_for_anyone(cx, subscription, others)
+    }
+
+    fn check_role(&self, cx: &Context, subscription: &Subscription) -> Result<(), Error> {
+        let allowed = cx.map().game.schema.access().check_query(&subscription.query, self.access.claims());
+        allowed.map_err(|why| Error::new(ErrorCode::Unauthorized, why))
+    }
+
+    fn plan_for_anyone<'a>(
+        &self,
+        cx: &Context,
+        subscription: &Subscription,
+        others: impl Iterator<Item = &'a Plan>,
+    ) -> Result<Plan, Error> {
         self.check_ids(&subscription.args)?;
         let (limits, map) = (cx.config.limits_of(self.is_guest), cx.map());
-        let allowed = map.game.schema.access().check_query(&subscription.query, self.access.claims());
-        allowed.map_err(|why| Error::new(ErrorCode::Unauthorized, why))?;
         let planner =
             Planner { schema: &map.game.schema, limits, seal_key: &cx.config.seal_key, caller: self.caller };
         let plan = planner.plan(subscription)?;

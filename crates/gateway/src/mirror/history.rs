@@ -360,3 +360,34 @@ impl History {
         self.boundary(after).events - self.trimmed_events..self.boundary(upto).events - self.trimmed_events
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_model::Key;
+
+    #[test]
+    fn a_read_at_an_old_position_looks_at_about_one_change_of_each_row() {
+        const ROWS: u64 = 200;
+        let zone = Rect { min: Point { x: 0, y: 0 }, max: Point { x: 1000, y: 1000 } };
+        let mut history = History::new(zone, Position(0), Stamp(0));
+        for position in 1..=100 * ROWS {
+            let since = Position(position.saturating_sub(ROWS));
+            history.push_event(Event {
+                stamp: Stamp(position),
+                changed: ColumnSet::ALL,
+                update: None,
+                kind: Kind::Local,
+                at: At { shard: ShardId(0), position: Position(position) },
+                id: RowId::new(TableId(0), Key(position % ROWS)),
+                old: Some(Version { cells: Cells::default(), since }),
+                new: Some(Cells::default()),
+            });
+            history.end_txn(Stamp(position), Moment(0));
+        }
+        history.trim(Position(4999));
+        let marks = history.marks_of_losses(Position(5000), Clue::Table(TableId(0)));
+        let read: Vec<_> = marks.map(|(_, event)| event.at.position.0).collect();
+        assert!(read.starts_with(&Vec::from_iter(5001..=5000 + ROWS)) && read.len() < ROWS as usize + BLOCK);
+    }
+}

@@ -213,6 +213,13 @@ impl Mirror {
         all.filter(move |(_, since)| **since <= position).map(|(transit, _)| transit)
     }
 
+    /// Whether some row that had departed by `departed` was not yet released at `position`.
+    pub fn has_transit_at(&self, position: Position, departed: Position) -> bool {
+        let released = self.released.iter().rev().take_while(|(_, _, release)| *release > position);
+        let mut all = self.departed.iter().map(|(_, since)| since).chain(released.map(|(_, since, _)| since));
+        all.any(|since| *since <= departed)
+    }
+
     pub fn has_received_at(&self, position: Position, from: ShardId, seq: Seq) -> bool {
         self.received.value_at(from, position) >= seq.0
     }

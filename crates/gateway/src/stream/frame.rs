@@ -230,6 +230,9 @@ impl Stream {
     ) -> Progress {
         let Target { end, frontier, anchors, may_shrink, held_by, is_cut_short, .. } = target;
         let Draft { sections, too_large, has_turned, next, cutoffs, .. } = draft;
+        if end.len() != frontier.len() && !self.sources.is_empty() {
+            self.settle_sources(request.feeds, &end, &frontier);
+        }
         let anchors_travelled = !anchors
             .iter()
             .map(|anchor| anchor.whereabouts)
@@ -258,6 +261,7 @@ impl Stream {
             left.retain(|shard| !self.frontier.contains(shard));
             left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));
             self.owes_frame = false;
+            self.cut.clear();
             let (reset, ended) = (self.reset.take(), std::mem::take(&mut self.ended));
             let seal = self.seal(request, workbench);
             Frame { reset, frontier: self.frontier.clone(), left, seal, sections, ended }

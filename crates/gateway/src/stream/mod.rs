@@ -31,6 +31,7 @@ mod seal;
 mod section;
 mod shared;
 mod shared_tables;
+mod sources;
 mod steady;
 mod survey;
 mod top;
@@ -59,6 +60,8 @@ pub struct Stream {
     floors: Frontier,
     /// No snapshot may be below this: the client has had answers from there.
     answered: Frontier,
+    /// The shards of those answers that the next snapshot must read, for what they have sent elsewhere.
+    sources: Vec<ShardId>,
     /// In the order of their ids.
     live: Vec<Query>,
     /// The rows that live queries follow, are owned by or are centred on, in order, as of the frontier.
@@ -71,6 +74,8 @@ pub struct Stream {
     named: BTreeMap<RowId, Search>,
     ended: Vec<SubscriptionId>,
     reset: Option<Reset>,
+    /// The subscriptions whose results that reset will drop.
+    cut: Vec<SubscriptionId>,
     /// No transaction of the frontier is from later than this, in units of 2^20 microseconds.
     horizon: u32,
     /// It has moved on since the client's last frame, over transactions that are stamped no later than this.
@@ -133,8 +138,9 @@ pub enum Lack {
 }
 
 impl Stream {
-    pub fn new(floors: Frontier, answered: Frontier) -> Self {
-        Self { floors, answered, ..Self::default() }
+    /// Its first snapshot reads up to `most_sources` of the shards that have answered the client before.
+    pub fn new(floors: Frontier, answered: Frontier, most_sources: usize) -> Self {
+        Self { floors, sources: answered.shards().take(most_sources).collect(), answered, ..Self::default() }
     }
 
     pub fn frontier(&self) -> &Frontier {
@@ -203,6 +209,7 @@ impl Stream {
 
     pub fn note_answer(&mut self, shard: ShardId, position: Position) {
         self.answered.raise(shard, position);
+        self.note_source(shard);
     }
 
     pub fn subscribe(&mut self, subscription: Subscription, mut plan: Plan) {
@@ -273,6 +280,7 @@ impl Stream {
         self.anchors.clear();
         self.is_unverified = false;
         for query in std::mem::take(&mut self.live) {
+            self.cut.push(query.subscription.id);
             self.subscribe(query.subscription, query.plan);
         }
         (self.reset, self.owes_frame) = (Some(why), true);

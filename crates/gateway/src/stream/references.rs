@@ -243,3 +243,29 @@ impl<'k, 'a> Keyed<'k, 'a> {
         cutoff
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::feeds::Feeds;
+    use zonedb_model::feed::{FeedEvent, FeedId, Outline, Part};
+    use zonedb_model::{Frontier, NodeId, Position, ShardId, TableId};
+
+    /// The row was followed in an earlier turn of the survey, through a mirror that had it.
+    #[test]
+    fn an_aiming_row_is_not_read_from_a_mirror_that_has_been_narrowed() {
+        let (mut cx, shard, row) = (crate::testing::context(), ShardId(0), RowId::new(TableId(0), Key(1)));
+        let mut feeds = Feeds::new(cx.map().world.clone());
+        feeds.want(&mut cx, Want { shard, since: None, sieve: Sieve::of([TableId(1)]) });
+        let (feed, part) = (FeedId { shard, track: 0, opening: 1 }, Part::End(Outline::default()));
+        feeds.on_event(&mut cx, NodeId(1), FeedEvent::Part { feed, index: 0, part });
+
+        let frontier: Frontier = [(shard, Position(0))].into_iter().collect();
+        let mut survey = Survey::to(Cut::exactly(&feeds, &frontier).unwrap(), &frontier, None);
+        survey.anchors.push(Anchor { row, whereabouts: Whereabouts::Held(shard), point: None });
+        let (stream, grid) = (&Stream::default(), &feeds.world().grid);
+        let mut finder = Finder { stream, survey: &mut survey, grid, new: Vec::new(), mirrors: Vec::new() };
+        assert!(matches!(finder.read(row), Err(None)));
+        assert!(matches!(finder.finish(), Err(Lack::Shards(wants)) if wants[0].sieve.passes(row)));
+    }
+}

@@ -219,6 +219,7 @@ impl Stream {
         });
         let Some((Aim { anchors, reaches, .. }, _)) = aim else {
             rare!("gateway: a bad token");
+            self.cut.extend(queries.iter().map(|(subscription, _)| subscription.id));
             queries.into_iter().for_each(|(subscription, plan)| self.subscribe(subscription, plan));
             self.reset(Reset::BadToken);
             return if is_authentic { Resumed::ForOtherQueries } else { Resumed::Forged };

@@ -3,6 +3,7 @@
 //! Nearly every client watches some shared table, so a stop of the shared shard must not stall its other queries. That
 //! shard depends on no zone and no zone on it, so any position of it is consistent with any frontier. While a gateway
 //! cannot read it, a stream therefore keeps its position there, and makes its frames as if it had no such queries.
+//! Only a reset must wait, since it drops every result.
 
 use super::cut::Cut;
 use super::scan::Turn;
@@ -56,6 +57,12 @@ impl Stream {
         self.lack_to_go_on(feeds).or_else(starting)
     }
 
+    /// Whether its next frame is a reset that would take away a result of shared tables, and could not bring it back.
+    pub fn reset_waits_for_shared(&self, feeds: &Feeds) -> bool {
+        let cut = self.starting.iter().filter(|query| self.cut.contains(&query.subscription.id));
+        self.reset.is_some() && cut.into_iter().any(|query| self.lack_to_start(query, feeds).is_some())
+    }
+
     #[inline]
     fn lack_to_go_on(&self, feeds: &Feeds) -> Option<Lack> {
         // It sorts after every zone.
@@ -104,11 +111,6 @@ impl Stream {
         let with_snapshots = request.with_snapshots && !self.starting.is_empty();
         let mut result = self.advance_as_it_is(&Request { with_snapshots, ..*request }, workbench);
 
-        if !waiting.is_empty()
-            && matches!(&result, Ok(Some(Progress { frame: Some(frame), .. })) if frame.reset.is_some())
-        {
-            rare!("gateway: a reset leaves the shared tables for later");
-        }
         self.starting.extend(waiting);
         if let Some(position) = held {
             rare!("gateway: a stream goes on without the shared shard");

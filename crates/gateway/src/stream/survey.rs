@@ -13,11 +13,11 @@ use crate::Limits;
 use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Event, Mark, Mirror, Spot};
 use crate::plan::{Plan, Scope, Selection};
-use crate::work::{Step, Work};
+use crate::work::Step;
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
-use zonedb_model::{Frontier, Grid, Position, RowId, ShardId, Sieve, Stamp, rare};
+use zonedb_model::{Frontier, Grid, Place, Position, RowId, ShardId, Sieve, Stamp, rare};
 
 /// An anchor's changes within a frame.
 type Path<'a> = SmallVec<[&'a Event; 2]>;
@@ -55,7 +55,7 @@ impl Stream {
         partial: &mut PartialSurvey,
     ) -> Result<Survey<'a>, Lack> {
         if !partial.has_searches {
-            self.join_found_shards(partial, &feeds.work)?;
+            self.join_found_shards(partial, feeds)?;
         }
         self.check_mirrors(feeds)?;
         loop {
@@ -76,7 +76,11 @@ impl Stream {
                         lowest.raise(shard, self.floors.get(shard).unwrap_or_default());
                     }
                     if *with_snapshots {
-                        let answered = self.answered.iter().filter(|(shard, _)| lowest.contains(*shard));
+                        // Only a snapshot of a shared table can show a write to one.
+                        let reads_shared = self.starting.iter().any(|query| query.plan.is_shared());
+                        let counts = |shard| reads_shared || shard != feeds.world().grid.shared_shard();
+                        let answered =
+                            self.answered.iter().filter(|(it, _)| lowest.contains(*it) && counts(*it));
                         answered
                             .collect::<Vec<_>>()
                             .into_iter()
@@ -111,8 +115,9 @@ impl Stream {
         }
     }
 
-    /// Begins a survey with the stream's frontier, and the shards in which the new anchors were found.
-    fn join_found_shards(&self, partial: &mut PartialSurvey, work: &Work) -> Result<(), Lack> {
+    /// Begins a survey with the stream's frontier, the shards in which the new anchors were found, and the sources.
+    fn join_found_shards(&self, partial: &mut PartialSurvey, feeds: &Feeds) -> Result<(), Lack> {
+        let work = &feeds.work;
         let PartialSurvey { with_snapshots, clock, next_search, lowest, joining, .. } = partial;
         if joining.is_empty() {
             lowest.clone_from(&self.frontier);
@@ -129,6 +134,7 @@ impl Stream {
                 let sieve = anchored.fold(Sieve::of_row(row), |sieve, selection| sieve | selection.sieve());
                 joining.push(Want { shard, since: Some(Since::Position(position)), sieve });
             }
+            joining.extend(self.wants_of_sources(&feeds.world().grid));
             merge(joining);
         }
         partial.has_searches = true;
@@ -217,7 +223,8 @@ impl Stream {
         } else if with_snapshots || self.may_shrink || !is_settled {
             clock.admit(work, size)?;
             let reads_shared = !self.holds_shared && plans.clone().any(Plan::is_shared);
-            survey.choose_shards(plans.clone(), reads_shared, grid)?;
+            let sources = if with_snapshots { &self.sources[..] } else { &[] };
+            survey.choose_shards(plans.clone(), reads_shared, sources, grid)?;
         }
         // What the shared shard's mirror has was checked before the turn began.
         let is_zone = |shard| shard != grid.shared_shard();
@@ -452,7 +459,7 @@ impl Query {
 
 impl<'a> Survey<'a> {
     /// A survey of the frame from `start` to `end`, which has found nothing yet.
-    fn to(end: Cut<'a>, start: &Frontier, cap: Option<Stamp>) -> Self {
+    pub(super) fn to(end: Cut<'a>, start: &Frontier, cap: Option<Stamp>) -> Self {
         Self {
             cap,
             start: end.back_to(start),
@@ -477,6 +484,7 @@ impl<'a> Survey<'a> {
         &mut self,
         plans: impl Iterator<Item = &'q Plan> + Clone,
         reads_shared: bool,
+        sources: &[ShardId],
         grid: &Grid,
     ) -> Result<(), Lack> {
         let selections = plans.clone().flat_map(|plan| &plan.selections);
@@ -503,7 +511,14 @@ impl<'a> Survey<'a> {
             [from, whereabouts.shard()].into_iter().for_each(|shard| need(&mut needed, shard));
         }
         for source in self.end.frontier.shards() {
-            let is_seen = |row: &zonedb_model::Row| lenses.iter().any(|lens| lens.sees(row.id, &row.cells));
+            let is_seen = |row: &zonedb_model::Row| {
+                let owns = |it: &Selection| {
+                    it.reads(row.id)
+                        && it.owner().is_some_and(|owner| row.cells.place() == Place::With(owner))
+                };
+                lenses.iter().any(|lens| lens.sees(row.id, &row.cells))
+                    || sources.contains(&source) && plans.clone().flat_map(|plan| &plan.selections).any(owns)
+            };
             if !needed.contains(source) && self.end.transits_from(source).any(|transit| is_seen(&transit.row))
             {
                 rare!("gateway: a shard is kept for a row in transit");

@@ -37,6 +37,7 @@ pub struct Rig {
     pub token: Option<Token>,
     /// The history in which clients say that they met the game.
     pub known_history: HistoryId,
+    pub floors: Frontier,
     pub reports: Vec<GatewayReport>,
     /// What clients say that their connection's number is.
     pub connection: u64,
@@ -75,6 +76,7 @@ impl Rig {
             claims: Default::default(),
             token: None,
             known_history: HISTORY,
+            floors: Frontier::default(),
             reports: Vec::new(),
             connection: 1,
             is_listed: false,
@@ -139,7 +141,7 @@ impl Rig {
             connection: self.connection,
             redirected: self.are_redirected,
             known: game_version.map(|game_version| Known { history: self.known_history, game_version }),
-            floors: Frontier::default(),
+            floors: std::mem::take(&mut self.floors),
             answered: Frontier::default(),
             token: self.token.take(),
         };

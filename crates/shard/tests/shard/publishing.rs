@@ -224,3 +224,18 @@ fn a_game_whose_interval_and_reach_are_zero_stops_no_writer() {
     world.join(A, B);
     world.wait(1);
 }
+
+#[test]
+fn a_row_that_is_inserted_again_as_it_reads_is_not_changed() {
+    let source = FIRST.replace("id: ctx.caller, at });\n});", "...row });\n});");
+    let source = source.replace("const { at } = ctx.get", "const row = ctx.get");
+    let [first, second] =
+        games([&source, &source.replace(", mood:", ", title: t.string().optional(), mood:")]);
+    let mut world = World::running(&source);
+    world.switch_to(1, &first);
+    let key = world.join(A, A);
+    world.switch_to(2, &second);
+    let before = world.rows();
+    world.call(key, "respawn", &[]).unwrap();
+    assert_eq!(world.rows(), before);
+}

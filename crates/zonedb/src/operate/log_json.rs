@@ -33,6 +33,7 @@ pub fn batch(
         let changes: Json = txn.changes.iter().map(|it| change(schema, it)).collect();
         let cause = cause(schema, signatures, &story.cause);
         let mut line = json!({ "shard": shard, "position": position, "time": story.time, "cause": cause, "changes": changes });
+        line["stamp"] = json!(txn.stamp);
         if let Some(receipt) = txn.received {
             line["received"] = json!(receipt);
         }

@@ -66,10 +66,9 @@ async fn no_old_token_shows_a_former_member_anything_more() {
     let as_a_member = member.act(|core, _| core.save());
     member.go_offline();
 
-    // These are more changes than one frame takes. They come before the card's change, as any later ones would seem to
-    // if the card's shard had a fast clock, and so a frame that was cut short would have them.
+    // There are more changes than one frame takes on either side of the card's change. A member is owed the first.
     for _ in 0..3 {
-        writer.commit(post("secret", 2_000)).await;
+        writer.commit(post("in time", 2_000)).await;
     }
     let other_tab = stage.session(member.id().key());
     other_tab.go_online(stage.gateway(0));
@@ -81,10 +80,13 @@ async fn no_old_token_shows_a_former_member_anything_more() {
         member.act(|core, _| core.restore(token.clone()));
         member.go_online(stage.gateway(gateway));
         assert_eq!(member.came_back().await, None);
+        // A snapshot comes only once the stream has passed all that it was away for.
+        let friends = member.subscribe(request("friends", [])).await;
+        holds(&member, friends, 0).await;
         holds(&member, board, 0).await;
         member.go_offline();
     }
-    assert!(was_sent(&member, "welcome") && !was_sent(&member, "secret"));
+    assert!(was_sent(&member, "welcome") && was_sent(&member, "in time") && !was_sent(&member, "secret"));
 
     member.go_online(stage.gateway(1));
     member.commit(enter(ROOM, [])).await;

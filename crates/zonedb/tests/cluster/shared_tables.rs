@@ -179,21 +179,19 @@ async fn a_stopped_shared_shard_stalls_no_other_query_and_no_zone() {
     }
     assert_eq!(ada.rows(shop, "ware").len(), 2);
 
-    // A reset brings the other snapshots, and leaves the shop's for later.
+    // A reset waits for the shop's rows, since it would take them away.
     ada.player.go_offline();
     let spoil = |hello: &mut Hello| hello.token.as_mut().unwrap().seal = "spoilt".into();
     ada.player.state().tamper = Some(Box::new(spoil));
     ada.player.go_online(stage.gateway(1));
-    let has_only_bag =
-        async || (ada.rows(shop, "ware").is_empty() && !ada.rows(bag, "player").is_empty()).then_some(());
-    eventually("the reset", has_only_bag).await;
-    buys(&ada, bag).await;
+    assert!(matches!(ada.insist("buy", json!({ "id": 1 })).await, Answer::Committed { .. }));
 
     let bob = stage.bot(Key(3));
     let waiting = bob.player.act(|core, _| core.subscribe("shop", Default::default()));
     bob.insist("walk", json!({ "to": { "x": 5, "y": 5 } })).await;
     buys(&bob, bob.subscribe("bag", json!({})).await).await;
     assert!(bob.rows(waiting, "ware").is_empty());
+    assert_eq!(ada.rows(shop, "ware").len(), 2);
 
     holders.iter().for_each(|node| stage.nodes[node_index(*node)].start());
     ada.insist("reprice", json!({ "id": 1, "price": 3 })).await;
@@ -201,6 +199,7 @@ async fn a_stopped_shared_shard_stalls_no_other_query_and_no_zone() {
         let is_repriced = async || bot.rows(shop, "ware").iter().any(|it| it["price"] == 3).then_some(());
         eventually("the new price to show", is_repriced).await;
     }
+    buys(&ada, bag).await;
     stage.finish().await;
 }
 

@@ -1,0 +1,288 @@
+//! A world of shards whose transactions a test writes by hand, and the node that serves them to a rig's gateway.
+
+use crate::rig::Rig;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_gateway::{Config, ConnectionId};
+use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part, Since, Start};
+use zonedb_model::log::{Batch, Change, Need, Receipt, Transit, Txn};
+use zonedb_model::request::{Answer, Ask, Decline, Outcome};
+use zonedb_model::schema::Schema;
+use zonedb_model::*;
+use zonedb_protocol::{ClientMessage, Frame, Op, ServerMessage, Subscription, SubscriptionId, Token};
+use zonedb_script::Sources;
+
+/// Every text that a test looks for is in a column of this name.
+const TEXT: &str = "text";
+pub const ZONES: usize = 3;
+
+#[derive(Clone, Default)]
+pub struct Log {
+    txns: Vec<Txn>,
+    rows: BTreeMap<RowId, Cells>,
+    outline: Outline,
+    sent: BTreeMap<ShardId, u64>,
+}
+
+pub struct World {
+    pub rig: Rig,
+    pub logs: Vec<Log>,
+    /// The shards whose feeds send nothing.
+    pub silent: Vec<ShardId>,
+    /// Where the node says that calls have committed.
+    pub answer: (ShardId, Position),
+    /// All that the client has been told since it connected.
+    pub told: Vec<ServerMessage>,
+    /// Those of the client, when it next resumes.
+    pub roles: Vec<String>,
+    pub schema: Schema,
+    configure: fn(&mut Config),
+    /// Each with the last position that it has had, or what picture it is waiting for.
+    feeds: Vec<(FeedId, Start)>,
+    clock: u64,
+    client: ConnectionId,
+    subscriptions: Vec<Subscription>,
+}
+
+pub fn at(metres: i32) -> Value {
+    Value::Point(Point { x: metres * 1000, y: 1000 })
+}
+
+pub fn text(text: &str) -> Value {
+    Value::Text(text.into())
+}
+
+impl World {
+    /// The client is player 1.
+    pub fn new(game: &str, configure: fn(&mut Config)) -> Self {
+        let schema = zonedb_script::compile(&Sources::single(game), None).unwrap().schema;
+        let mut rig = Rig::among(vec![None; ZONES], schema.clone(), configure);
+        let (client, logs) = (rig.connect(1, None), vec![Log::default(); ZONES + 1]);
+        let (silent, told, feeds, subscriptions) = Default::default();
+        let (answer, roles) = Default::default();
+        Self {
+            rig,
+            logs,
+            silent,
+            answer,
+            roles,
+            told,
+            schema,
+            configure,
+            feeds,
+            clock: 0,
+            client,
+            subscriptions,
+        }
+    }
+
+    pub fn grid() -> Grid {
+        Grid { columns: ZONES as u16, rows: 1, zone_mm: 512_000 }
+    }
+
+    pub fn row(&self, table: &str, key: u64, columns: &[(&str, Value)]) -> Row {
+        let table = self.schema.table_named(table).unwrap();
+        let cells = columns.iter().map(|(name, value)| (table.column_named(name).unwrap().id, value.clone()));
+        Row { id: RowId::new(table.id, Key(key)), cells: Cells::new(cells) }
+    }
+
+    pub fn owner(&self, table: &str, key: u64) -> Value {
+        Value::Row(self.row(table, key, &[]).id)
+    }
+
+    /// The transaction is stamped two seconds after the one before it.
+    fn commit(&mut self, shard: ShardId, change: Option<Change>, from: Option<(ShardId, Option<Seq>)>) {
+        self.clock += 2_000_000;
+        let mut txn =
+            Txn { stamp: Stamp(self.clock), changes: change.into_iter().collect(), ..Txn::default() };
+        let source = from.map(|(from, seq)| (from, self.logs[usize::from(from.0)].outline.position, seq));
+        let Log { txns, outline, .. } = &mut self.logs[usize::from(shard.0)];
+        if let Some((from, now, seq)) = source {
+            txn.needs.push(Need { shard: from, was: outline.needs.get(from).unwrap_or_default(), now });
+            outline.needs.set(from, now);
+            txn.received = seq.map(|seq| Receipt { from, seq });
+            outline.received.retain(|(other, _)| seq.is_none() || *other != from);
+            outline.received.extend(seq.map(|seq| (from, seq)));
+        }
+        (outline.position, outline.stamp) = (outline.position.next(), txn.stamp);
+        txns.push(txn);
+    }
+
+    fn holder(&self, id: RowId) -> Option<ShardId> {
+        self.logs.iter().position(|log| log.rows.contains_key(&id)).map(|index| ShardId(index as u16))
+    }
+
+    pub fn log(&mut self, shard: ShardId) -> &mut Log {
+        &mut self.logs[usize::from(shard.0)]
+    }
+
+    pub fn head(&self, shard: ShardId) -> (ShardId, Position) {
+        (shard, self.logs[usize::from(shard.0)].outline.position)
+    }
+
+    pub fn insert(&mut self, shard: ShardId, row: Row) {
+        self.log(shard).rows.insert(row.id, row.cells.clone());
+        self.commit(shard, Some(Change::Insert(row)), None);
+    }
+
+    pub fn update(&mut self, Row { id, cells: new }: Row) {
+        let shard = self.holder(id).unwrap();
+        let cells = self.log(shard).rows.get_mut(&id).unwrap();
+        let old = cells.view().only(new.view().columns());
+        *cells = cells.view().patch(new.view());
+        self.commit(shard, Some(Change::Update { id, old, new }), None);
+    }
+
+    /// The row's home hears of it.
+    pub fn delete(&mut self, id: RowId) {
+        let (shard, home) = (self.holder(id).unwrap(), Self::grid().home(id.key()));
+        let cells = self.log(shard).rows.remove(&id).unwrap();
+        self.commit(shard, Some(Change::Delete(Row { id, cells })), None);
+        if home != shard {
+            self.hear_from(home, shard);
+        }
+    }
+
+    /// A transaction that takes a message from another shard.
+    pub fn hear_from(&mut self, shard: ShardId, from: ShardId) {
+        self.commit(shard, None, Some((from, None)));
+    }
+
+    pub fn emit(&mut self, shard: ShardId, event: Row) {
+        self.commit(shard, Some(Change::Emit(event)), None);
+    }
+
+    /// Sends a row on its way, with these columns changed. It is created if `from` does not hold it.
+    pub fn depart(&mut self, from: ShardId, to: ShardId, Row { id, cells }: Row) -> Transit {
+        let log = self.log(from);
+        let (old, seq) = (log.rows.remove(&id), log.sent.entry(to).or_default());
+        *seq += 1;
+        let cells = old.as_ref().map_or(cells.clone(), |old| old.view().patch(cells.view()));
+        let transit = Transit { row: Row { id, cells }, to, seq: Seq(*seq) };
+        log.outline.transits.push(transit.clone());
+        self.commit(from, Some(Change::Depart { transit: transit.clone(), old }), None);
+        transit
+    }
+
+    pub fn travel(&mut self, from: ShardId, to: ShardId, row: Row) {
+        let transit = self.depart(from, to, row);
+        self.log(to).rows.insert(transit.row.id, transit.row.cells.clone());
+        self.commit(to, Some(Change::Arrive(transit.row.clone())), Some((from, Some(transit.seq))));
+        self.log(from).outline.transits.retain(|other| *other != transit);
+        self.commit(from, Some(Change::Release(transit)), Some((to, None)));
+    }
+
+    pub fn subscribe(&mut self, query: &str, args: impl IntoIterator<Item = Value>) {
+        let id = SubscriptionId(self.subscriptions.len() as u32 + 1);
+        let subscription = Subscription { id, query: query.into(), args: Cells::numbered(args) };
+        self.subscriptions.push(subscription.clone());
+        self.send(ClientMessage::Subscribe(subscription));
+    }
+
+    pub fn send(&mut self, message: ClientMessage) {
+        self.rig.gateway.on_client(self.rig.now, self.client, message);
+    }
+
+    pub fn frames(&self) -> impl Iterator<Item = &Frame> {
+        self.told
+            .iter()
+            .filter_map(|it| if let ServerMessage::Frame(frame) = it { Some(frame) } else { None })
+    }
+
+    pub fn token(&self) -> Token {
+        let Frame { frontier, seal, .. } = self.frames().last().expect("a frame has come").clone();
+        Token { subscriptions: self.subscriptions.clone(), frontier, seal }
+    }
+
+    /// The client comes back on a gateway that has no mirrors.
+    pub fn resume(&mut self, token: Token, floors: Frontier) {
+        self.rig = Rig::among(vec![None; ZONES], self.schema.clone(), self.configure);
+        (self.rig.token, self.rig.floors, self.feeds, self.told) =
+            (Some(token), floors, Vec::new(), Vec::new());
+        self.rig.claims = access::Claims { roles: self.roles.clone(), values: Vec::new() }.into();
+        self.client = self.rig.connect(1, None);
+    }
+
+    /// The texts of all the events and rows that the client has been sent, in order.
+    pub fn heard(&self) -> Vec<String> {
+        let ops = self.frames().flat_map(|frame| &frame.sections).flat_map(|section| section.ops.iter());
+        let text = |op: Result<Op, _>| match op.unwrap() {
+            Op::Event { id, cells, .. }
+            | Op::Insert { id, cells, .. }
+            | Op::Update { id, cells, .. }
+            | Op::Enter { id, cells } => {
+                match cells.get(self.schema.table(id.table())?.column_named(TEXT)?.id)? {
+                    Value::Text(text) => Some(text.to_string()),
+                    _ => None,
+                }
+            }
+            Op::Remove { .. } | Op::Leave { .. } => None,
+        };
+        ops.filter_map(text).collect()
+    }
+
+    /// Plays the node for this many seconds. It sends every row, whatever the sieve.
+    pub fn pass(&mut self, seconds: u64) {
+        for _ in 0..seconds * 100 {
+            let (logs, answer) = (&self.logs, self.answer);
+            self.told.extend(self.rig.pass(Duration::from_millis(10), |ask| serve(logs, answer, ask)));
+            for request in std::mem::take(&mut self.rig.feed_requests) {
+                let (FeedRequest::Open { feed, .. } | FeedRequest::Close(feed)) = request else { continue };
+                self.feeds.retain(|(other, _)| (other.shard, other.track) != (feed.shard, feed.track));
+                if let FeedRequest::Open { start, .. } = request {
+                    self.feeds.push((feed, start));
+                }
+            }
+            for (feed, start) in self.feeds.iter_mut().filter(|(it, _)| !self.silent.contains(&it.shard)) {
+                let log = &self.logs[usize::from(feed.shard.0)];
+                let events = log.feed(*feed, std::mem::replace(start, Start::After(log.outline.position)));
+                events.into_iter().for_each(|event| self.rig.hear(Message::FeedEvent(event)));
+            }
+        }
+    }
+}
+
+fn serve(logs: &[Log], answer: (ShardId, Position), ask: &Ask) -> Result<Answer, Decline> {
+    let Ask::Locate(row) = ask else {
+        return Ok(Answer::Done {
+            shard: answer.0,
+            position: answer.1,
+            outcome: Outcome::Committed(Value::Null),
+        });
+    };
+    let holder = logs.iter().position(|log| log.rows.contains_key(row));
+    let shard = holder.map_or(World::grid().home(row.key()), |index| ShardId(index as u16));
+    let outcome = Outcome::Committed(Value::Bool(holder.is_some()));
+    Ok(Answer::Done { shard, position: logs[usize::from(shard.0)].outline.position, outcome })
+}
+
+impl Log {
+    fn after(&self, count: usize) -> Option<Batch> {
+        let txns = self.txns.get(count..).filter(|txns| !txns.is_empty())?;
+        let bytes: Vec<u8> = txns.iter().flat_map(codec::encode).collect();
+        let (first, stamp) = (Position(count as u64 + 1), self.outline.stamp);
+        Some(Batch { first, count: txns.len() as u32, stamp, txns: bytes.into(), ..Batch::default() })
+    }
+
+    /// A picture has no more of the past than was asked for.
+    fn feed(&self, feed: FeedId, start: Start) -> Vec<FeedEvent> {
+        let skipped = match start {
+            Start::After(position) => {
+                return Vec::from_iter(
+                    self.after(position.0 as usize).map(|batch| FeedEvent::Batch { feed, batch }),
+                );
+            }
+            Start::Picture(None) => self.txns.len(),
+            Start::Picture(Some(Since::Position(position))) => self.txns.len().min(position.0 as usize),
+            Start::Picture(Some(Since::Stamp(stamp))) => self.txns.partition_point(|txn| txn.stamp <= stamp),
+        };
+        let stamp_before_past = self.txns[..skipped].last().map_or(Stamp(0), |txn| txn.stamp);
+        let rows = self.rows.iter().map(|(id, cells)| Row { id: *id, cells: cells.clone() });
+        let parts = [
+            Part::Rows(rows.collect()),
+            Part::Past(Vec::from_iter(self.after(skipped))),
+            Part::End(Outline { stamp_before_past, ..self.outline.clone() }),
+        ];
+        (0..).zip(parts).map(|(index, part)| FeedEvent::Part { feed, index, part }).collect()
+    }
+}

@@ -1,0 +1,318 @@
+//! A client that resumes gets what it could have got if it had stayed, and nothing else.
+
+use crate::logs::{World, ZONES, at, text};
+use zonedb_model::{Cells, Frontier, Key, ShardId, Timestamp, Value};
+use zonedb_protocol::{Call, ClientMessage, Reset, ServerMessage};
+
+const GAME: &str = r#"
+import { call, event, query, shared, t, table } from "zonedb";
+export const player = table({ id: t.key(), at: t.position(), guild: t.key().optional() });
+export const guild = table({ id: t.key(), at: t.position() });
+export const sign = table({ id: t.key(), at: t.positionOrOwner(player), text: t.string() });
+export const ware = shared({ id: t.key(), text: t.string() });
+export const shout = event({ at: t.position(), text: t.string() });
+export const notice = event({ to: t.owner(player), text: t.string() });
+export const decree = event({ to: t.owner(guild), text: t.string() });
+export const act = call(player, {}, () => {});
+export const around = query({}, (q) => q.from(sign, shout).within(30).of(player, q.caller));
+export const near = query({ at: t.point() }, (q, { at }) => q.from(sign).within(30).of(at));
+export const inbox = query({}, (q) => q.from(notice).ownedBy(player, q.caller));
+export const hall = query({}, (q) => q.from(decree).ownedBy(guild, q.row(player, q.caller).guild));
+export const signs = query({ at: t.point() }, (q, { at }) => q.from(sign).within(30).of(at)).requires("gm");
+export const shop = query({}, (q) => q.from(ware).all());
+"#;
+
+const WEST: ShardId = ShardId(0);
+const MIDDLE: ShardId = ShardId(1);
+const EAST: ShardId = ShardId(2);
+const SHARED: ShardId = ShardId(ZONES as u16);
+
+/// The middle of a zone, in metres.
+fn middle(zone: ShardId) -> i32 {
+    256 + 512 * i32::from(zone.0)
+}
+
+fn key_at_home_in(zone: ShardId) -> u64 {
+    (100..).find(|key| World::grid().home(Key(*key)) == zone).unwrap()
+}
+
+/// The player stands in the middle of `zone`, in this guild, and has the snapshots of these queries.
+fn watching(zone: ShardId, guild: Option<u64>, queries: &[&str]) -> World {
+    let mut world = World::new(GAME, |_| {});
+    let key = guild.map_or(Value::Null, |key| Value::Int(key as i64));
+    world.insert(zone, world.row("player", 1, &[("at", at(middle(zone))), ("guild", key)]));
+    guild.into_iter().for_each(|key| found(&mut world, key));
+    queries.iter().for_each(|query| world.subscribe(query, []));
+    world.pass(1);
+    world
+}
+
+fn found(world: &mut World, guild: u64) {
+    let home = World::grid().home(Key(guild));
+    world.insert(home, world.row("guild", guild, &[("at", at(middle(home)))]));
+}
+
+fn step(world: &mut World, to: i32) {
+    world.update(world.row("player", 1, &[("at", at(to))]));
+}
+
+fn shout(world: &mut World, metres: i32, words: &str) {
+    world.emit(
+        ShardId((metres / 512) as u16),
+        world.row("shout", 0, &[("at", at(metres)), ("text", text(words))]),
+    );
+}
+
+fn join(world: &mut World, guild: Option<u64>) {
+    world.update(world.row(
+        "player",
+        1,
+        &[("guild", guild.map_or(Value::Null, |key| Value::Int(key as i64)))],
+    ));
+}
+
+fn decree(world: &mut World, zone: ShardId, guild: u64, words: &str) {
+    world.emit(zone, world.row("decree", 0, &[("to", world.owner("guild", guild)), ("text", text(words))]));
+}
+
+/// What the client hears if it is away while `story` happens.
+fn missed(mut world: World, story: impl FnOnce(&mut World)) -> Vec<String> {
+    let token = world.token();
+    story(&mut world);
+    world.resume(token, Frontier::default());
+    world.pass(3);
+    assert!(world.frames().all(|frame| frame.reset.is_none()));
+    world.heard()
+}
+
+#[test]
+fn it_hears_each_place_for_just_the_time_that_its_player_was_there() {
+    let heard = missed(watching(WEST, None, &["around"]), |world| {
+        shout(world, 256, "before leaving");
+        shout(world, 316, "not there yet");
+        step(world, 316);
+        shout(world, 256, "left behind");
+        shout(world, 316, "beside it");
+        step(world, 256);
+        shout(world, 316, "left behind again");
+        shout(world, 256, "back");
+    });
+    assert_eq!(heard, ["before leaving", "beside it", "back"]);
+}
+
+#[test]
+fn it_hears_the_zones_that_its_player_passed_through_and_their_neighbours() {
+    let heard = missed(watching(WEST, None, &["around"]), |world| {
+        shout(world, 1030, "not there yet");
+        world.travel(WEST, MIDDLE, world.row("player", 1, &[("at", at(1020))]));
+        shout(world, 1030, "over the border");
+        shout(world, 256, "left behind");
+        world.travel(MIDDLE, WEST, world.row("player", 1, &[("at", at(256))]));
+        shout(world, 1030, "left behind again");
+    });
+    assert_eq!(heard, ["over the border"]);
+}
+
+#[test]
+fn steps_that_make_no_difference_to_any_change_take_no_frames_of_their_own() {
+    let mut world = watching(WEST, None, &["around"]);
+    let token = world.token();
+    for metres in (250..260).cycle().take(500) {
+        step(&mut world, metres);
+        shout(&mut world, 256, "near");
+    }
+    world.resume(token, Frontier::default());
+    world.pass(1);
+    assert_eq!(world.heard().len(), 500);
+    assert_eq!(world.frames().filter(|frame| !frame.sections.is_empty()).count(), 1);
+}
+
+#[test]
+fn it_hears_a_guild_for_just_the_times_that_it_was_a_member() {
+    for zone in [WEST, MIDDLE] {
+        let guild = key_at_home_in(zone);
+        let heard = missed(watching(WEST, Some(guild), &["hall"]), |world| {
+            decree(world, zone, guild, "before");
+            join(world, None);
+            decree(world, zone, guild, "secret");
+            join(world, Some(guild));
+            decree(world, zone, guild, "after");
+            join(world, None);
+            decree(world, zone, guild, "last secret");
+        });
+        assert_eq!(heard, ["before", "after"]);
+    }
+}
+
+#[test]
+fn it_hears_a_guild_that_has_since_moved_and_been_deleted() {
+    let guild = key_at_home_in(MIDDLE);
+    let heard = missed(watching(WEST, None, &["hall"]), |world| {
+        found(world, guild);
+        world.travel(MIDDLE, EAST, world.row("guild", guild, &[("at", at(middle(EAST)))]));
+        decree(world, EAST, guild, "secret");
+        join(world, Some(guild));
+        decree(world, EAST, guild, "in the east");
+        world.travel(EAST, WEST, world.row("guild", guild, &[("at", at(middle(WEST)))]));
+        decree(world, WEST, guild, "in the west");
+        world.travel(WEST, EAST, world.row("guild", guild, &[("at", at(middle(EAST)))]));
+        world.delete(world.row("guild", guild, &[]).id);
+        decree(world, MIDDLE, guild, "at home");
+    });
+    assert_eq!(heard, ["in the east", "in the west", "at home"]);
+}
+
+/// A zone that joins at a floor takes along what it needs, so that one frame passes several changes of the column.
+#[test]
+fn floors_that_force_a_long_frame_do_not_show_what_was_said_in_between() {
+    let guild = key_at_home_in(WEST);
+    let mut world = watching(WEST, Some(guild), &["around", "hall"]);
+    let token = world.token();
+    step(&mut world, 500);
+    join(&mut world, None);
+    decree(&mut world, WEST, guild, "secret");
+    join(&mut world, Some(guild));
+    world.hear_from(MIDDLE, WEST);
+    decree(&mut world, WEST, guild, "after");
+    world.resume(token, [world.head(MIDDLE)].into_iter().collect());
+    world.pass(3);
+    assert_eq!(world.heard(), ["after"]);
+}
+
+#[test]
+fn it_hears_an_event_for_its_deleted_row() {
+    let home = World::grid().home(Key(1));
+    let heard = missed(watching(ShardId((home.0 + 1) % ZONES as u16), None, &["inbox"]), |world| {
+        world.delete(world.row("player", 1, &[]).id);
+        world
+            .emit(home, world.row("notice", 0, &[("to", world.owner("player", 1)), ("text", text("slain"))]));
+    });
+    assert_eq!(heard, ["slain"]);
+}
+
+/// The world is put back to a copy, and then takes its logs beyond the token again.
+#[test]
+fn a_token_of_transactions_that_the_logs_have_lost_gets_a_reset() {
+    for query in ["hall", "around"] {
+        let mut world = watching(WEST, None, &[]);
+        let (copy, guild) = (world.logs.clone(), key_at_home_in(WEST));
+        found(&mut world, guild);
+        join(&mut world, Some(guild));
+        world.subscribe(query, []);
+        world.pass(1);
+        let token = world.token();
+        world.logs = copy;
+        (0..5).for_each(|_| shout(&mut world, 10, "far away"));
+        world.resume(token, Frontier::default());
+        world.pass(1);
+        assert_eq!(world.frames().next().unwrap().reset, Some(Reset::BadToken));
+    }
+}
+
+#[test]
+fn a_reset_waits_for_the_rows_of_shared_tables_that_it_would_take_away() {
+    let mut world = watching(WEST, None, &["around"]);
+    world.insert(SHARED, world.row("ware", 1, &[("text", text("sword"))]));
+    world.subscribe("shop", []);
+    world.pass(1);
+    let spoilt = zonedb_protocol::Token { seal: "spoilt".into(), ..world.token() };
+    world.silent.push(SHARED);
+    world.resume(spoilt, Frontier::default());
+    world.pass(5);
+    assert!(world.frames().all(|frame| frame.reset.is_none()));
+    assert!(world.told.contains(&ServerMessage::Stalled(vec![SHARED])));
+    world.silent.clear();
+    world.pass(1);
+    assert_eq!(world.frames().find(|frame| frame.reset.is_some()).unwrap().sections.len(), 2);
+    assert_eq!(world.heard(), ["sword"]);
+}
+
+/// The client makes a call, which is answered with the last position of this shard.
+fn be_answered_in(world: &mut World, shard: ShardId) {
+    world.answer = world.head(shard);
+    let born = Timestamp(world.rig.now.0);
+    let call = Call { number: 1, name: "act".into(), args: Cells::default(), settled_below: 1, born };
+    world.send(ClientMessage::Call(call));
+    world.pass(1);
+    assert!(world.told.iter().any(|message| matches!(message, ServerMessage::Answer { .. })));
+}
+
+#[test]
+fn a_snapshot_has_a_row_that_its_clients_call_has_sent_on_its_way() {
+    let mut world = watching(WEST, None, &[]);
+    world.depart(WEST, EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("mine"))]));
+    be_answered_in(&mut world, WEST);
+    world.subscribe("near", [at(middle(EAST))]);
+    world.pass(1);
+    assert_eq!(world.heard(), ["mine"]);
+}
+
+#[test]
+fn a_snapshot_has_what_a_request_of_its_clients_call_wrote() {
+    let mut world = watching(WEST, None, &[]);
+    world.insert(EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("old"))]));
+    world.subscribe("near", [at(middle(EAST) + 100)]);
+    world.subscribe("near", [at(middle(EAST) - 100)]);
+    world.pass(1);
+    world.silent.push(EAST);
+    world.update(world.row("sign", 7, &[("text", text("rung"))]));
+    world.hear_from(WEST, EAST);
+    be_answered_in(&mut world, WEST);
+    world.subscribe("near", [at(middle(EAST))]);
+    world.pass(1);
+    world.silent.clear();
+    world.pass(1);
+    assert_eq!(world.heard(), ["rung"]);
+}
+
+#[test]
+fn a_write_to_a_shared_table_holds_up_no_snapshot_of_other_tables() {
+    let mut world = watching(WEST, None, &["shop"]);
+    world.insert(WEST, world.row("sign", 7, &[("at", at(256)), ("text", text("here"))]));
+    world.silent.push(SHARED);
+    world.insert(SHARED, world.row("ware", 1, &[("text", text("sword"))]));
+    be_answered_in(&mut world, SHARED);
+    world.subscribe("around", []);
+    world.pass(1);
+    assert_eq!(world.heard(), ["here"]);
+}
+
+#[test]
+fn a_query_that_has_lost_its_role_fails_and_the_others_resume() {
+    let mut world = watching(WEST, None, &["around"]);
+    world.roles = vec!["gm".into()];
+    world.resume(world.token(), Frontier::default());
+    world.subscribe("signs", [at(10)]);
+    world.pass(1);
+    assert!(world.frames().any(|frame| frame.sections.iter().any(|section| section.fresh)));
+    world.roles.clear();
+    let heard = missed(world, |world| {
+        world.insert(WEST, world.row("sign", 7, &[("at", at(10)), ("text", text("secret"))]));
+        shout(world, 256, "whisper");
+    });
+    assert_eq!(heard, ["whisper"]);
+}
+
+#[test]
+fn a_backlog_that_is_larger_than_a_frame_fails_no_query_when_an_aim_has_changed() {
+    let guild = key_at_home_in(EAST);
+    for is_a_walk in [true, false] {
+        let mut world = World::new(GAME, |config| {
+            (config.limits.snapshot_bytes, config.limits.changes_a_frame) = (500, 16)
+        });
+        world.insert(WEST, world.row("player", 1, &[("at", at(470)), ("guild", Value::Null)]));
+        found(&mut world, guild);
+        ["around", "hall"].into_iter().for_each(|query| world.subscribe(query, []));
+        world.pass(1);
+        let heard = missed(world, |world| {
+            if is_a_walk {
+                step(world, 490)
+            } else {
+                join(world, Some(guild))
+            }
+            (0..200).for_each(|_| shout(world, 480, "one of many"));
+            step(world, 470);
+        });
+        assert_eq!(heard.len(), 200);
+    }
+}
