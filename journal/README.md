@@ -37,7 +37,6 @@ on a machine that was busy with other work, and say so. The ones to quote are in
   To try it, change `large_replies_to_small_calls_cannot_fill_a_zones_log` to use `ctx.send`.
 - The outcomes of exchanges do not count towards a caller's 4 MiB of unsettled outcomes, and are kept for ten minutes if the row has moved or the session never settles them. Only the share of the log bounds them.
   This too is from reading the code. To try it, ask for replies of 16 KB from a new session each time, and watch the checkpoint's size.
-- A client that resumes after its player has left a guild and joined it again gets the guild's events from the time in between, because a frame compares the aiming column only at its two ends.
   To see it, call `goOffline()` on a query with `.ownedBy(guild, q.row(player, q.caller).guild)`, change the column and change it back with an event between the two, and call `goOnline()`.
 - `zonedb test` never ends if a test loops without waiting, as in `for (;;);`. The TypeScript client refuses a struct that leaves out an optional field with a name such as `valueOf`.
   `t.list(t.int().optional())` drops the `.optional()` without a word.
@@ -94,8 +93,6 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 ### Security
 - One JWT cannot be revoked before it expires, except by the game's `onAdmit` hook. Only a game that has that hook can ban a player ([kicks-and-bans.md](kicks-and-bans.md#not-covered)). Limits are for each gateway, not for the cluster.
-- A query that a column aims compares the column only at a frame's two ends, so R7 does not hide the time between an expulsion and a readmission. To see it with [the guild](../docs/guides/guild.md), call `save()` as a member,
-  close the client, expel the player, emit an event that the guild owns, admit the player again, and then `restore()` and `goOnline()` within the retention. The event arrives.
 - A gateway refuses an `edge-secret` that equals `secret`, but takes one that equals `admin-token` or `jwt-secret`, which gives every edge those powers.
 - Whoever has the cluster's secret can claim to be any node.
 - A new signing secret reaches resume tokens only when a gateway restarts, and then resets streams. After its leak, a forged guest cannot be told from a real one ([rotating-secrets.md](rotating-secrets.md#not-covered)).

@@ -30,6 +30,5 @@ players, and watches them by area, by owner and by a column. In 300 seeds, 1,888
 
 ## Not covered
 
-- A frame matches events as its query was aimed at the frame's start. A player who teleports misses the events at the destination that fall within that frame.
 - Events that travel to another zone have no order with each other if they take different ways.
 - A reset drops the events that the client had missed, and does not say how many.

@@ -37,10 +37,10 @@ The design's first sketch was to end a frame at the transaction that changes the
 shard and the guild's are independent, so "the player just before the expulsion, and the guild as of now" is a consistent frontier. A former member who replays an old token would get
 everything since. Cutting both shards at the expulsion's logical timestamp only bounds the leak by how far one shard's clock has been ahead.
 
-The rule that we built needs no clock. A frame has changes only of what the column names at *both* its ends, and a frame in which the column changes always runs to the latest frontier.
-The old rows leave as they were at the frame's start, because listing them as of its end would reveal the keys of new lines. The second half of the rule matters as much as the first:
-without it, a backlog is cut into short frames, and the first of them ends before the expulsion. The price is that a slow member never sees the last lines before its expulsion,
-which the same frame would have removed.
+Our first rule therefore used no clock. A frame had changes only of what the column named at *both* its ends, and a frame in which the column changed always ran to the latest frontier.
+That showed a readmitted member what was said in between, and made every resume skip the places and guilds in between ([promises-1](bugs/promises-1-resume-hears-the-wrong-place.md)).
+Frames now end at the logical timestamp after all, and the bound by the clocks is [queries-150](bugs/queries-150-access-ends-by-the-clocks.md).
+The old rows still leave as they were at the frame's start, because listing them as of its end would reveal the keys of new lines.
 
 A list of keys follows the same rule key by key, so adding one friend sends one row, and the other friends' changes are not interrupted.
 

@@ -1,0 +1,23 @@
+# edges-7: A crowd never catches up after 20 s away
+
+**Status:** partly fixed
+
+## How it showed
+
+300 players who watched the nearest 500 of 2,000 moving rows resumed after 20 s, and fell ever further behind.
+
+## Cause
+
+A read at an old position looked at every change from there to the head, so each frame of a catch-up cost in proportion to the lag.
+
+## Fix
+
+A history now knows the oldest value that each block of its changes overwrote (`mirror/losses.rs`), and such a read passes over the other blocks.
+
+## Test
+
+`a_read_at_an_old_position_looks_at_about_one_change_of_each_row` in `crates/gateway/src/mirror/history.rs`.
+
+## Cost
+
+Two comparisons for each change that is mirrored.
