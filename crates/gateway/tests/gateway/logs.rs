@@ -4,7 +4,7 @@ use crate::rig::Rig;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_gateway::{Config, ConnectionId};
-use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part, Since, Start};
+use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest, Outline, Part, Since, Start};
 use zonedb_model::log::{Batch, Change, Need, Receipt, Transit, Txn};
 use zonedb_model::request::{Answer, Ask, Decline, Outcome};
 use zonedb_model::schema::Schema;
@@ -29,6 +29,8 @@ pub struct World {
     pub logs: Vec<Log>,
     /// The shards whose feeds send nothing.
     pub silent: Vec<ShardId>,
+    /// The shards whose feeds fail.
+    pub stopped: Vec<ShardId>,
     /// Where the node says that calls have committed.
     pub answer: (ShardId, Position),
     /// All that the client has been told since it connected.
@@ -59,11 +61,12 @@ impl World {
         let mut rig = Rig::among(vec![None; ZONES], schema.clone(), configure);
         let (client, logs) = (rig.connect(1, None), vec![Log::default(); ZONES + 1]);
         let (silent, told, feeds, subscriptions) = Default::default();
-        let (answer, roles) = Default::default();
+        let (answer, roles, stopped) = Default::default();
         Self {
             rig,
             logs,
             silent,
+            stopped,
             answer,
             roles,
             told,
@@ -232,6 +235,9 @@ impl World {
                 if let FeedRequest::Open { start, .. } = request {
                     self.feeds.push((feed, start));
                 }
+            }
+            for (feed, _) in self.feeds.extract_if(.., |(it, _)| self.stopped.contains(&it.shard)) {
+                self.rig.hear(Message::FeedEvent(FeedEvent::Ended { feed, why: Ending::Leaderless }));
             }
             for (feed, start) in self.feeds.iter_mut().filter(|(it, _)| !self.silent.contains(&it.shard)) {
                 let log = &self.logs[usize::from(feed.shard.0)];

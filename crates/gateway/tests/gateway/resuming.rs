@@ -316,3 +316,30 @@ fn a_backlog_that_is_larger_than_a_frame_fails_no_query_when_an_aim_has_changed(
         assert_eq!(heard.len(), 200);
     }
 }
+
+#[test]
+fn a_member_hears_nothing_while_its_gateway_cannot_tell_whether_it_still_is_one() {
+    let guild = key_at_home_in(EAST);
+    let mut world = watching(WEST, Some(guild), &["hall"]);
+    world.stopped.push(WEST);
+    world.pass(2);
+    decree(&mut world, EAST, guild, "in time");
+    join(&mut world, None);
+    decree(&mut world, EAST, guild, "secret");
+    world.pass(2);
+    assert!(world.told.contains(&ServerMessage::Stalled(vec![WEST])));
+    world.stopped.clear();
+    world.pass(2);
+    assert_eq!(world.heard(), ["in time"]);
+}
+
+#[test]
+fn a_stopped_zone_that_has_answered_a_client_does_not_keep_it_from_snapshots_of_others() {
+    let mut world = watching(WEST, None, &[]);
+    world.insert(EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("there"))]));
+    be_answered_in(&mut world, WEST);
+    world.stopped.push(WEST);
+    world.subscribe("near", [at(middle(EAST))]);
+    world.pass(2);
+    assert_eq!(world.heard(), ["there"]);
+}
