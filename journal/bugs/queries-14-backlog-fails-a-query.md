@@ -13,6 +13,7 @@ A frame could not be cut short if it lacked a mirror, or if an aiming column had
 ## Fix
 
 A frame that is cut short asks for the mirrors that it lacks, with enough of their past. A column's change is a pivot ([promises-1](promises-1-resume-hears-the-wrong-place.md)), so `may_end_early` is gone, which was also the cause of queries-6.
+The first report of queries-14 had the changes happen while the player was out of range, so that none of them is owed any more. The test keeps them in range.
 
 ## Test
 

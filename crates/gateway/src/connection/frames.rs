@@ -161,6 +161,12 @@ impl Connection {
         if self.bounce(cx, &services.router, false)? {
             return Ok(());
         }
+        // The player may have been expelled meanwhile (R7). The client is told of the stall at the next upkeep.
+        if self.stream.granting_shards().any(|shard| services.feeds.is_stalled(cx.now, shard, STALLED_AFTER))
+        {
+            rare!("gateway: a stream waits for the shard of a column that aims it");
+            return Ok(());
+        }
         let oldest = self.oldest_unsent(&services.feeds);
         let (mut waiting_for, mut has_lacked, was_surveying) = (None, false, self.stream.is_surveying());
         if let Some(lack) = self.stream.shared_lack(&services.feeds) {

@@ -17,7 +17,7 @@ use crate::plan::{Plan, Reference, Resolved, Scope, Selection};
 use crate::work::Step;
 use zonedb_model::feed::Since;
 use zonedb_model::order::Rank;
-use zonedb_model::{Cells, FastSet, Grid, Key, RowId, Sieve, rare};
+use zonedb_model::{Cells, FastSet, Grid, Key, RowId, ShardId, Sieve, rare};
 use zonedb_protocol::SubscriptionId;
 
 /// The plans that a frame changes, as they will be at its end.
@@ -102,6 +102,15 @@ impl Stream {
             }
         }
         lapsed
+    }
+
+    /// The shards in which a column's next change would take some of the client's access away.
+    pub fn granting_shards(&self) -> impl Iterator<Item = ShardId> {
+        let selections =
+            self.live.iter().filter(|it| it.plan.has_references).flat_map(|it| &it.plan.selections);
+        let found = selections.filter_map(|selection| Some(&selection.reference.as_ref()?.found));
+        let rows = found.filter(|found| !found.keys.is_empty()).flat_map(|found| &found.through);
+        rows.map(|row| self.anchors[index_of(&self.anchors, *row)].whereabouts.shard())
     }
 
     /// Searches for the rows of a `Lack::Rows`, as far as `may_search` allows for each new one.
@@ -249,7 +258,7 @@ mod tests {
     use super::*;
     use crate::feeds::Feeds;
     use zonedb_model::feed::{FeedEvent, FeedId, Outline, Part};
-    use zonedb_model::{Frontier, NodeId, Position, ShardId, TableId};
+    use zonedb_model::{Frontier, NodeId, Position, TableId};
 
     /// The row was followed in an earlier turn of the survey, through a mirror that had it.
     #[test]
