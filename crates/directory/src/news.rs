@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::map::{GatewayReport, Group, Map};
+use zonedb_model::map::{GatewayReport, Group, Map, Placement};
 use zonedb_model::operator::{Disk, NodeReport, ReplicaReport, Role};
 use zonedb_model::{FastMap, GatewayId, Moment, NodeId, Position, ReplicaId, ShardId};
 
@@ -37,6 +37,9 @@ struct NodeNews {
     useful: Moment,
     well_from: Moment,
     disk: Disk,
+    is_joining: bool,
+    /// The groups of which it has a replica that has never taken part.
+    blank: Vec<Group>,
 }
 
 /// What a group's writer last said.
@@ -80,6 +83,8 @@ impl News {
             useful: self.listening_since,
             well_from: now + STEADY_AFTER,
             disk: report.disk,
+            is_joining: report.is_joining,
+            blank: Vec::new(),
         };
         let node = self.nodes.entry(report.id).or_insert(first);
         if report.stopping || now - node.heard > SILENT_AFTER {
@@ -88,10 +93,12 @@ impl News {
         if report.disk != Disk::Well {
             node.well_from = now + RECOVERED_AFTER;
         }
-        if report.disk != Disk::Full {
+        if !matches!(report.disk, Disk::Full | Disk::Hung) {
             node.useful = now;
         }
-        (node.heard, node.disk) = (now, report.disk);
+        (node.heard, node.disk, node.is_joining) = (now, report.disk, report.is_joining);
+        node.blank =
+            report.replicas.iter().filter(|replica| replica.term == 0).map(|replica| replica.group).collect();
         for replica in report.replicas.into_iter().filter(|replica| replica.role == Role::Writer) {
             self.on_writer(now, report.id, report.map_version, replica);
         }
@@ -150,6 +157,25 @@ impl News {
     /// Whether this shard has had a writer since the planner began to listen.
     pub fn has_heard_of(&self, shard: ShardId) -> bool {
         self.groups.contains_key(&shard.into())
+    }
+
+    /// The same for the shared shard as it is now placed, and not as it was before it was placed afresh.
+    pub fn has_heard_of_shared_shard(&self, map: &Map) -> bool {
+        let group = map.world.grid.shared_shard().into();
+        self.groups.get(&group).zip(map.placement_of(group)).is_some_and(|(news, placement)| {
+            !placement.leaving.is_empty() || placement.replicas.iter().any(|(id, _)| news.voters.contains(id))
+        })
+    }
+
+    /// Whether most of a group's replicas have lately said that they have never taken part.
+    pub fn is_unfounded(&self, now: Moment, group: Group, placement: &Placement) -> bool {
+        let heard = placement.nodes().filter_map(|node| self.nodes.get(&node));
+        let blank = heard.filter(|news| now - news.heard <= SILENT_AFTER && news.blank.contains(&group));
+        blank.count() * 2 > placement.nodes().count()
+    }
+
+    pub fn is_in_place(&self, now: Moment, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|news| now - news.heard <= SILENT_AFTER && !news.is_joining)
     }
 
     /// Whether no writer of the group has spoken for so long that it has most likely stopped.

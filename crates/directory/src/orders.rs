@@ -19,8 +19,10 @@ const NODES_MAX: usize = 10_000;
 pub enum Verdict {
     Answer(Response),
     Needs(Edit),
-    /// It is judged again later.
-    Wait,
+    /// Like `Needs`, for edits that must be made together.
+    NeedsAll(Vec<Edit>),
+    /// It is judged again later. This says what it waits for.
+    Wait(String),
 }
 
 fn failed(why: String) -> Verdict {
@@ -60,7 +62,8 @@ pub fn publish(map: &Map, game: &Arc<Game>, replacing: u64) -> Verdict {
 }
 
 /// Places the shared shard on the nodes that have the fewest replicas. A group is founded only once all its founders
-/// have met, so it waits until enough nodes are well.
+/// have met, so it waits until enough nodes are well. If the shard was placed before, its replicas get new ids, which
+/// retires the former ones.
 pub fn add_shared_shard(map: &Map, is_well: impl Fn(NodeId) -> bool) -> Verdict {
     let (shard, replicas) = (map.world.grid.shared_shard(), usize::from(map.world.replicas));
     if usize::from(shard.0) >= ShardId::LIMIT {
@@ -76,31 +79,52 @@ pub fn add_shared_shard(map: &Map, is_well: impl Fn(NodeId) -> bool) -> Verdict 
     match founding::apart(&map.nodes, candidates.into_iter(), replicas) {
         mut nodes if nodes.len() == replicas => {
             nodes.sort_by_key(|node| map.placements.iter().filter(|it| it.writer == *node).count());
-            Verdict::Needs(Edit::Placement(shard.into(), founding::placement(nodes)))
+            let mut placement = founding::placement(nodes);
+            let former = map.placement_of(shard.into()).map_or(0, |former| former.newest.0);
+            placement.replicas.iter_mut().for_each(|(replica, _)| replica.0 += former);
+            placement.newest.0 += former;
+            Verdict::Needs(Edit::Placement(shard.into(), placement))
         }
-        _ => Verdict::Wait,
+        _ => Verdict::Wait(format!("the shared tables need nodes that are well on {replicas} machines")),
     }
 }
 
-pub fn drain(map: &Map, node: NodeId, draining: bool) -> Verdict {
-    let Some(member) = map.nodes.get(&node) else {
+pub fn drain(map: &Map, nodes: &[NodeId], draining: bool, is_lost: impl Fn(NodeId) -> bool) -> Verdict {
+    if let Some(node) = nodes.iter().find(|node| !map.nodes.contains_key(node)) {
         return failed(format!("there is no node {node}: `zonedb status` lists them"));
-    };
-    // The directory and one shard stand for all: every shard can go where any can.
-    for (group, _) in map.groups().take(2).filter(|(group, _)| draining && member.holds.admits(*group)) {
-        let others = map
-            .nodes
-            .iter()
-            .filter(|(id, other)| **id != node && !other.draining && other.holds.admits(group));
-        let machines = others.map(|(_, other)| &other.machine).collect::<BTreeSet<_>>().len();
-        if machines < usize::from(map.world.replicas) {
-            return failed(format!(
-                "without node {node} there would be {machines} machines for the {} replicas of {group}: add a node first",
-                map.world.replicas
-            ));
-        }
     }
-    member_is(map, node, Member { draining, ..member.clone() })
+    if draining && let Some(why) = lack_of_machines(map, nodes, is_lost) {
+        return failed(why);
+    }
+    let changed = nodes.iter().filter(|node| map.nodes[node].draining != draining);
+    let edits =
+        Vec::from_iter(changed.map(|node| Edit::Node(*node, Member { draining, ..map.nodes[node].clone() })));
+    if edits.is_empty() {
+        Verdict::Answer(Response::Done { map_version: map.version })
+    } else {
+        Verdict::NeedsAll(edits)
+    }
+}
+
+/// Says why the cluster cannot do without `nodes`, if it cannot. A lost node can take none of their replicas.
+fn lack_of_machines(map: &Map, nodes: &[NodeId], is_lost: impl Fn(NodeId) -> bool) -> Option<String> {
+    let have_replicas =
+        map.groups().any(|(_, placement)| placement.nodes().any(|node| nodes.contains(&node)));
+    let is_left = |id: &NodeId| !(nodes.contains(id) || have_replicas && is_lost(*id));
+    // The directory and one shard stand for all: every shard can go where any can.
+    let groups = map.groups().take(2).map(|(group, _)| group);
+    groups.filter(|group| nodes.iter().any(|node| map.nodes[node].holds.admits(*group))).find_map(|group| {
+        let others = map.nodes.iter().filter(|(id, other)| is_left(id) && !other.draining && other.holds.admits(group));
+        let machines = others.map(|(_, other)| &other.machine).collect::<BTreeSet<_>>().len();
+        let (names, replicas) = (names(nodes), map.world.replicas);
+        (machines < usize::from(replicas)).then(|| {
+            format!("without {names} there would be {machines} machines for the {replicas} replicas of {group}: add a node first")
+        })
+    })
+}
+
+fn names(nodes: &[NodeId]) -> String {
+    nodes.iter().map(|node| format!("node {node}")).collect::<Vec<_>>().join(" and ")
 }
 
 /// How to record an operator's order that is about to change the map. One version has at most one such change.
@@ -109,6 +133,10 @@ pub fn as_command(map: &Map, order: &DirectoryOrder) -> Option<Command> {
         DirectoryOrder::Publish { .. } => ("publish", format!("version {}", map.game_version + 1)),
         DirectoryOrder::Drain { node, draining: true } => ("drain", format!("node {node} is to be emptied")),
         DirectoryOrder::Drain { node, draining: false } => ("drain", format!("node {node} is back in use")),
+        DirectoryOrder::DrainAll(nodes) => (
+            "drain",
+            format!("{} {} to be emptied", names(nodes), if nodes.len() == 1 { "is" } else { "are" }),
+        ),
         _ => return None,
     };
     Some(Command::new(map.version + 1, name, &details))

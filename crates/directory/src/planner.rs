@@ -7,6 +7,7 @@ use crate::orders::{self, Verdict};
 use crate::placement::Placer;
 use crate::regions::Surveyor;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::command::Command;
 use zonedb_model::map::{Delta, Edit, GATEWAY_HOLD, GatewayEntry, GatewayReport, LEASE, Map, PARTITION_HOLD};
@@ -20,6 +21,8 @@ const PROPOSAL_LOST_AFTER: Duration = Duration::from_secs(2);
 /// How long a silent gateway stays on the map if it may be cut off with a node. It gets a `LEASE` from the end of its
 /// `PARTITION_HOLD`, as any other gateway does from the end of its `GATEWAY_HOLD`.
 const PARTITION_TIMEOUT: Duration = PARTITION_HOLD.saturating_sub(GATEWAY_HOLD).saturating_add(LEASE);
+/// An order is judged for this long. Its sender must then ask again, so one that has been given up has no effect later.
+const ORDER_KEPT_FOR: Duration = Duration::from_secs(1);
 /// Further orders are dropped, and their senders ask again.
 const ORDERS_MAX: usize = 2048;
 
@@ -54,7 +57,7 @@ pub struct Planner {
     news: News,
     placer: Placer,
     surveyor: Surveyor,
-    orders: Vec<(Peer, u64, DirectoryOrder)>,
+    orders: Vec<OpenOrder>,
     /// The version that was last proposed, and when to give up on it.
     proposed: (u64, Moment),
     next_round: Moment,
@@ -70,6 +73,15 @@ pub struct Planner {
     /// The time that commands are recorded with.
     wall: Timestamp,
     effects: Vec<Effect>,
+}
+
+struct OpenOrder {
+    from: Peer,
+    ticket: u64,
+    order: DirectoryOrder,
+    first_judged: Option<Moment>,
+    /// Its edit has been proposed, and may yet commit.
+    is_proposed: bool,
 }
 
 impl Planner {
@@ -111,6 +123,11 @@ impl Planner {
         grid.shards().filter(|shard| self.news.has_stopped(now, (*shard).into())).collect()
     }
 
+    /// Whether this node has lately reported from the address that the map has for it.
+    pub fn is_in_place(&self, now: Moment, node: NodeId) -> bool {
+        self.news.is_in_place(now, node)
+    }
+
     pub fn on_gateway_report(&mut self, now: Moment, report: GatewayReport) {
         self.news.on_gateway_report(now, report);
     }
@@ -129,9 +146,9 @@ impl Planner {
     }
 
     pub fn on_order(&mut self, from: Peer, ticket: u64, order: DirectoryOrder) {
-        self.orders.retain(|(asker, earlier, _)| (*asker, *earlier) != (from, ticket));
+        self.orders.retain(|earlier| (earlier.from, earlier.ticket) != (from, ticket));
         if self.orders.len() < ORDERS_MAX {
-            self.orders.push((from, ticket, order));
+            self.orders.push(OpenOrder { from, ticket, order, first_judged: None, is_proposed: false });
         }
     }
 
@@ -151,6 +168,9 @@ impl Planner {
         let mut edits = self.obey(now, map);
         if now >= self.next_round {
             self.next_round = now + ROUND_EVERY;
+            if edits.is_empty() {
+                edits.extend(self.place_shared_shard_afresh(now, map));
+            }
             edits.extend(self.leases(now, map));
             edits.extend(self.surveyor.plan(now, map, &self.news));
             edits.extend(self.placer.plan(now, map, &self.news, &self.settings));
@@ -170,34 +190,16 @@ impl Planner {
     /// Answers the orders that can be answered, and returns the edits that the others need.
     fn obey(&mut self, now: Moment, map: &Map) -> Vec<Edit> {
         let mut edits = Vec::new();
-        for (to, ticket, order) in std::mem::take(&mut self.orders) {
-            let verdict = match &order {
+        for mut open in std::mem::take(&mut self.orders) {
+            let (to, ticket) = (open.from, open.ticket);
+            let is_old = now - *open.first_judged.get_or_insert(now) >= ORDER_KEPT_FOR;
+            let is_lost = |node| self.news.health(now, node, self.settings.repair_after) == Health::Lost;
+            let verdict = match &open.order {
                 DirectoryOrder::Overview => Verdict::Answer(Response::Overview(self.overview(now, map))),
                 DirectoryOrder::Join(node, member) => orders::join(map, *node, member),
-                // Nodes found a shard only while there is no game, so that one which has had rows never begins again.
-                DirectoryOrder::Publish { .. }
-                    if map.game_version == 0 && !self.news.has_heard_of_every_shard(map) =>
-                {
-                    self.orders.push((to, ticket, order));
-                    continue;
-                }
-                DirectoryOrder::Publish { game, replacing } => match orders::publish(map, game, *replacing) {
-                    Verdict::Needs(_)
-                        if !game.schema.shared_tables().is_empty() && map.shared_shard().is_none() =>
-                    {
-                        let is_well =
-                            |node| self.news.health(now, node, self.settings.repair_after) == Health::Well;
-                        // Placed on the first nodes to report, it would upset the balance and make zones move.
-                        match self.news.has_sized_up_nodes(now, map) {
-                            true => orders::add_shared_shard(map, is_well),
-                            false => Verdict::Wait,
-                        }
-                    }
-                    // In the same way, nodes found the shared shard only while the game has no shared table.
-                    Verdict::Needs(_) if self.awaits_shared_shard(map, game) => Verdict::Wait,
-                    verdict => verdict,
-                },
-                DirectoryOrder::Drain { node, draining } => orders::drain(map, *node, *draining),
+                DirectoryOrder::Publish { game, replacing } => self.publish(now, map, game, *replacing),
+                DirectoryOrder::Drain { node, draining } => orders::drain(map, &[*node], *draining, is_lost),
+                DirectoryOrder::DrainAll(nodes) => orders::drain(map, nodes, true, is_lost),
                 DirectoryOrder::Record(Command { id, name, details, .. }) => {
                     edits.push(self.record(map, Command::new(*id, name, details)));
                     Verdict::Answer(Response::Pending)
@@ -206,34 +208,85 @@ impl Planner {
                 DirectoryOrder::Commands => continue,
             };
             match verdict {
-                Verdict::Answer(response) => self.effects.push(Effect::Respond { to, ticket, response }),
-                Verdict::Wait => self.orders.push((to, ticket, order)),
-                Verdict::Needs(edit) => {
-                    // Two publishes, or two drains, may each be right alone and wrong together.
-                    let is_newcomer = matches!(&edit, Edit::Node(node, _) if !map.nodes.contains_key(node));
-                    if edits.is_empty() || is_newcomer {
-                        // Placing the shared shard only prepares for a publish.
-                        let command =
-                            orders::as_command(map, &order).filter(|_| !matches!(edit, Edit::Placement(..)));
-                        edits.push(edit);
-                        edits.extend(command.map(|it| self.record(map, it)));
-                    }
-                    self.orders.push((to, ticket, order));
+                Verdict::Answer(response) => {
+                    self.effects.push(Effect::Respond { to, ticket, response });
+                    continue;
                 }
+                Verdict::Wait(why) if is_old && !open.is_proposed => {
+                    self.effects.push(Effect::Respond { to, ticket, response: Response::Waiting(why) })
+                }
+                Verdict::Wait(_) => {}
+                Verdict::Needs(edit) => self.add_edits(map, &mut open, vec![edit], &mut edits),
+                Verdict::NeedsAll(needed) => self.add_edits(map, &mut open, needed, &mut edits),
+            }
+            // One that has just been proposed is kept for its answer.
+            if !is_old || !edits.is_empty() && open.is_proposed {
+                self.orders.push(open);
             }
         }
         edits
     }
 
+    /// Adds the edits that an order needs to `edits`, unless they must wait for the next version.
+    fn add_edits(&self, map: &Map, open: &mut OpenOrder, needed: Vec<Edit>, edits: &mut Vec<Edit>) {
+        // Two publishes, or two drains, may each be right alone and wrong together.
+        let is_newcomer = matches!(&needed[..], [Edit::Node(node, _)] if !map.nodes.contains_key(node));
+        if edits.is_empty() || is_newcomer {
+            // Placing the shared shard only prepares for a publish.
+            let is_final = !matches!(needed[..], [Edit::Placement(..)]);
+            let command = orders::as_command(map, &open.order).filter(|_| is_final);
+            open.is_proposed |= is_final;
+            edits.extend(needed);
+            edits.extend(command.map(|it| self.record(map, it)));
+        }
+    }
+
+    fn publish(&self, now: Moment, map: &Map, game: &Arc<Game>, replacing: u64) -> Verdict {
+        // Nodes found a shard only while there is no game, so that one which has had rows never begins again.
+        if map.game_version == 0 && !self.news.has_heard_of_every_shard(map) {
+            return Verdict::Wait("a world's first game needs every shard to have a writer".into());
+        }
+        // In the same way, nodes found the shared shard only while the game has no shared table.
+        let is_first = map.game.schema.shared_tables().is_empty() && !game.schema.shared_tables().is_empty();
+        match orders::publish(map, game, replacing) {
+            Verdict::Needs(_) if !game.schema.shared_tables().is_empty() && map.shared_shard().is_none() => {
+                self.place_shared_shard(now, map)
+            }
+            Verdict::Needs(_) if is_first && !self.news.has_heard_of_shared_shard(map) => Verdict::Wait(
+                "the shard for the shared tables has no writer yet, and needs all its nodes to be up once"
+                    .into(),
+            ),
+            verdict => verdict,
+        }
+    }
+
+    fn place_shared_shard(&self, now: Moment, map: &Map) -> Verdict {
+        // Placed on the first nodes to report, it would upset the balance and make zones move.
+        if !self.news.has_sized_up_nodes(now, map) {
+            return Verdict::Wait("the directory has yet to hear from every node".into());
+        }
+        orders::add_shared_shard(map, |node| {
+            self.news.health(now, node, self.settings.repair_after) == Health::Well
+        })
+    }
+
+    /// A group without a writer cannot be repaired. But a shared shard that was never founded holds nothing.
+    fn place_shared_shard_afresh(&self, now: Moment, map: &Map) -> Option<Edit> {
+        let group = map.shared_shard()?.into();
+        let placement = map.placement_of(group)?;
+        let is_lost = |node| self.news.health(now, node, self.settings.repair_after) == Health::Lost;
+        let is_unused = map.game.schema.shared_tables().is_empty()
+            && !self.news.has_heard_of_shared_shard(map)
+            && self.news.is_unfounded(now, group, placement);
+        match (is_unused && placement.nodes().any(is_lost)).then(|| self.place_shared_shard(now, map))? {
+            Verdict::Needs(edit) => Some(edit),
+            _ => None,
+        }
+    }
+
     /// The edit that records a command in the version after `map`.
     fn record(&self, map: &Map, command: Command) -> Edit {
         Edit::Command(Command { map_version: map.version + 1, time: self.wall, ..command })
-    }
-
-    /// Whether `game` is the first with a shared table, and the shared shard has yet to have a writer.
-    fn awaits_shared_shard(&self, map: &Map, game: &Game) -> bool {
-        let is_first = map.game.schema.shared_tables().is_empty() && !game.schema.shared_tables().is_empty();
-        is_first && !self.news.has_heard_of(map.world.grid.shared_shard())
     }
 
     /// Whether a node is silent whose answers may keep a gateway serving. A gateway that is cut off with an emptied node

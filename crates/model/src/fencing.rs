@@ -64,6 +64,8 @@ pub enum Fencing {
         silence: Option<Duration>,
         /// The addresses that the sender must not dial, because its whole cluster has left them.
         vacated: Vec<(NodeId, String)>,
+        /// Those of them that other nodes of its cluster have moved to, and which it dials after all.
+        reused: Vec<String>,
     },
     /// The sender knows this incarnation of the receiver's node, and has ignored a message from a lesser one.
     /// It is sent on every connection with that node id, since two processes may be connected.
@@ -76,4 +78,8 @@ pub enum Fencing {
     OthersMoved(Vec<(NodeId, String)>),
     /// The greatest branch that the sender knows of. It goes with `Answer` and `Moved`, and to each new incarnation.
     Branch(Branch),
+    /// To the directory's writer: the sender takes these nodes to have left these addresses.
+    Vacated(Vec<(NodeId, String)>),
+    /// Answers `Vacated` with those that report to the directory from there. They were away when the rest moved.
+    Returned(Vec<NodeId>),
 }

@@ -53,6 +53,8 @@ pub enum DirectoryOrder {
     Record(Command),
     /// Answered with `Commands`.
     Commands,
+    /// Starts to empty all of these nodes, or fails and changes nothing. Answered as `Drain` is.
+    DrainAll(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,6 +86,8 @@ pub enum Response {
     Commands(Vec<Command>),
     /// `None` if the node has no later version than the asker.
     Shared(Option<Page>),
+    /// The order cannot be carried out yet, for this reason, and has been dropped. Ask again if it is still wanted.
+    Waiting(String),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -116,6 +120,8 @@ pub enum Disk {
     Slow,
     /// Or failing: writes do not succeed.
     Full,
+    /// A write has been waiting for seconds.
+    Hung,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,6 +176,8 @@ pub enum StallCause {
     Timers,
     /// Requests arrive and none is answered, for no reason above.
     Unanswered,
+    /// Too many of the followers' disks are nearly full or have hung.
+    FollowersDisks,
 }
 
 impl StallCause {
@@ -185,6 +193,7 @@ impl StallCause {
             Self::ChangingWriter => "changing_writer",
             Self::Timers => "timers",
             Self::Unanswered => "unanswered",
+            Self::FollowersDisks => "followers_disks",
         }
     }
 }
@@ -207,6 +216,7 @@ impl fmt::Display for Stall {
                 "its writer declines calls, because its log or its queue of writes is full"
             }
             StallCause::ChangingWriter => "its writer keeps changing",
+            StallCause::FollowersDisks => "its followers' disks are nearly full or have hung",
             StallCause::Timers => "its timers are overdue",
             StallCause::Unanswered => "calls arrive at its writer and none is answered",
         })

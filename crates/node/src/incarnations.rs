@@ -32,6 +32,8 @@ pub struct Incarnations {
     /// The addresses that the map still lists, though the whole cluster has left them. If the cluster is in fact
     /// a copy, its original may be there.
     vacated: Vec<(NodeId, String)>,
+    /// Those of them that other nodes of this cluster have moved to. They are stored after the rest, if there are any.
+    reused: Vec<String>,
     branch: Branch,
     is_unsaved: bool,
 }
@@ -39,11 +41,12 @@ pub struct Incarnations {
 impl Incarnations {
     /// A table that is missing or unreadable is an empty one. Other nodes supply what it held.
     pub fn restore(bytes: Option<&[u8]>) -> Self {
-        let Stored { vector, vacated, branch } =
-            bytes.and_then(|bytes| codec::decode(bytes).ok()).unwrap_or_default();
+        let mut bytes = bytes.unwrap_or_default();
+        let Ok(Stored { vector, vacated, branch }) = codec::take(&mut bytes) else { return Self::default() };
+        let reused = codec::decode(bytes).unwrap_or_default();
         let known =
             |(node, incarnation)| (node, Known { incarnation, write: WriteId::default(), heard: None });
-        Self { known: vector.into_iter().map(known).collect(), vacated, branch, is_unsaved: false }
+        Self { known: vector.into_iter().map(known).collect(), vacated, reused, branch, is_unsaved: false }
     }
 
     pub fn of(&self, node: NodeId) -> Option<Incarnation> {
@@ -85,6 +88,16 @@ impl Incarnations {
     pub fn set_vacated(&mut self, vacated: Vec<(NodeId, String)>) {
         self.is_unsaved |= vacated != self.vacated;
         self.vacated = vacated;
+        self.reused.retain(|reused| self.vacated.iter().any(|(_, address)| address == reused));
+    }
+
+    pub fn reused(&self) -> &[String] {
+        &self.reused
+    }
+
+    pub fn set_reused(&mut self, reused: Vec<String>) {
+        self.is_unsaved |= reused != self.reused;
+        self.reused = reused;
     }
 
     pub fn branch(&self) -> Branch {
@@ -104,6 +117,10 @@ impl Incarnations {
 
     pub fn transcribe(&self) -> DiskOp {
         let stored = Stored { vector: self.vector(), vacated: self.vacated.clone(), branch: self.branch };
-        DiskOp::Incarnations(codec::encode(&stored).into())
+        let mut bytes = codec::encode(&stored);
+        if !self.reused.is_empty() {
+            codec::append(&self.reused, &mut bytes);
+        }
+        DiskOp::Incarnations(bytes.into())
     }
 }

@@ -50,6 +50,7 @@ struct Link {
     shared_until: Moment,
     expects_until: Moment,
     health: Health,
+    is_blocked: bool,
     unfit_at: Moment,
     incarnation: Incarnation,
     grace: Duration,
@@ -65,6 +66,7 @@ pub struct Badge {
     pub incarnation: Incarnation,
     pub map_version: u64,
     pub health: Health,
+    pub is_blocked: bool,
 }
 
 pub struct Peers {
@@ -113,6 +115,7 @@ impl Peers {
         }
         link.mutual = link.mutual.max(Moment(now.0.saturating_sub(header.silence.as_micros() as u64)));
         link.health = header.health;
+        self.changed |= std::mem::replace(&mut link.is_blocked, header.is_blocked) != header.is_blocked;
         if header.health != Health::Well {
             link.unfit_at = now;
         }
@@ -134,6 +137,11 @@ impl Peers {
     /// A node that is not watched counts as up.
     pub fn is_up(&self, node: NodeId) -> bool {
         self.links.get(&node).is_none_or(|link| !link.down)
+    }
+
+    /// Whether `node` has said that its disk takes no new entries.
+    pub fn is_blocked(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.is_blocked)
     }
 
     /// Whether `node` takes no more part, but is still there to answer questions. That lasts while its disk has failed.
@@ -266,11 +274,11 @@ impl Link {
     }
 
     fn send(&mut self, to: NodeId, badge: Badge, now: Moment) -> Effect {
-        let Badge { history, incarnation, map_version, health } = badge;
+        let Badge { history, incarnation, map_version, health, is_blocked } = badge;
         let mut packet = std::mem::take(&mut self.packet);
         packet.resize(packet.len().max(Header::BYTES), 0);
         let (silence, shares) = (now - self.heard, self.shared_until > now);
-        Header { history, incarnation, map_version, silence, health, shares }.write(&mut packet);
+        Header { history, incarnation, map_version, silence, health, shares, is_blocked }.write(&mut packet);
         (self.sent, self.urgent) = (now, false);
         Effect::Send(Peer::Node(to), Message::Replication(packet.into()))
     }

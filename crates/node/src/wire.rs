@@ -39,6 +39,8 @@ pub struct Header {
     pub health: Health,
     /// The sender shares a group with the receiver, and expects heartbeats.
     pub shares: bool,
+    /// The sender's disk is full or has hung, so it will acknowledge no new entry.
+    pub is_blocked: bool,
 }
 
 impl Header {
@@ -54,7 +56,7 @@ impl Header {
         out.put_u64_le(self.map_version);
         out.put_u16_le(self.silence.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u8(self.health as u8);
-        out.put_u8(self.shares.into());
+        out.put_u8(u8::from(self.shares) | u8::from(self.is_blocked) << 1);
     }
 
     /// Returns the items too.
@@ -72,7 +74,8 @@ impl Header {
             map_version: head.get_u64_le(),
             silence: Duration::from_millis(head.get_u16_le().into()),
             health: *healths.get(usize::from(head.get_u8())).ok_or(Malformed)?,
-            shares: head.get_u8() != 0,
+            shares: head[0] & 1 != 0,
+            is_blocked: head[0] & 2 != 0,
         };
         Ok((header, items))
     }

@@ -10,6 +10,8 @@ use zonedb_model::operator::Disk;
 const SLOW: Duration = Duration::from_millis(400);
 /// And is thought so for this long afterwards.
 const SLOW_FOR: Duration = Duration::from_secs(3);
+/// A disk that takes this long counts as hung, for as long afterwards.
+const HUNG: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct Pending {
@@ -27,6 +29,7 @@ pub struct Writes {
     synced: WriteId,
     bytes: usize,
     slow_until: Moment,
+    hung_until: Moment,
     failed: bool,
     /// The log has nearly filled the disk, and must not grow until it has been trimmed.
     pub is_cramped: bool,
@@ -98,11 +101,15 @@ impl Writes {
         if self.pending.front().is_some_and(|write| last_tick - write.since >= SLOW) {
             self.slow_until = now + SLOW_FOR;
         }
+        if self.pending.front().is_some_and(|write| last_tick - write.since >= HUNG) {
+            self.hung_until = now + SLOW_FOR;
+        }
     }
 
     pub fn condition(&self, now: Moment) -> Disk {
         match self.failed || self.is_cramped {
             true => Disk::Full,
+            false if now < self.hung_until => Disk::Hung,
             false if now < self.slow_until => Disk::Slow,
             false => Disk::Well,
         }

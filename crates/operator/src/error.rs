@@ -15,6 +15,11 @@ pub enum Error {
     NotFounded(String),
     #[error("the directory has no writer: start a majority of its nodes, which `zonedb status` lists")]
     DirectoryDown,
+    /// An order was sent to a node that did not answer.
+    #[error(
+        "{0}. A node did not answer, so the change may still take effect: `zonedb commands` will list it if it does"
+    )]
+    InDoubt(Box<Error>),
     #[error("gave up waiting: {0}")]
     TimedOut(String),
     #[error("shard {shard} no longer keeps what follows position {after}: start from a picture instead")]

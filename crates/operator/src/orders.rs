@@ -119,6 +119,14 @@ impl Operator {
         }
     }
 
+    /// Starts to empty all of these nodes. If that is refused, it changes nothing.
+    pub async fn start_draining(&self, nodes: &[NodeId]) -> Result<()> {
+        match self.direct(DirectoryOrder::DrainAll(nodes.to_vec())).await? {
+            Response::Done { map_version } => self.hub.map(map_version).await.map(drop),
+            other => Err(failure(other)),
+        }
+    }
+
     /// Returns when no group needs the node, however long that takes.
     pub async fn drain(&self, node: NodeId) -> Result<()> {
         self.drain_with_progress(node, |_| {}).await
@@ -184,6 +192,7 @@ impl Operator {
     /// Finds the directory's writer, and gets its answer.
     async fn direct(&self, order: DirectoryOrder) -> Result<Response> {
         let (started, mut hint, mut turn) = (Instant::now(), None, 0);
+        let (mut error, mut was_unanswered) = (Error::DirectoryDown, false);
         while started.elapsed() < PATIENCE {
             let directory = &self.map().await?.directory;
             let node = hint.take().unwrap_or_else(|| {
@@ -191,14 +200,19 @@ impl Operator {
                 directory.nodes().cycle().nth(turn).expect("a group has replicas")
             });
             match self.hub.order(Peer::Node(node), Order::Directory(order.clone()), ANSWER_WITHIN).await {
-                Some(Response::NotWriter(writer)) => hint = writer,
+                Some(Response::NotWriter(writer)) => (hint, error) = (writer, Error::DirectoryDown),
                 Some(Response::Pending) => hint = Some(node),
+                Some(Response::Waiting(why)) => (hint, error) = (Some(node), Error::TimedOut(why)),
                 Some(response) => return Ok(response),
-                None => {}
+                None => (error, was_unanswered) = (Error::DirectoryDown, true),
             }
             sleep(if hint.is_some() { RETRY_AFTER / 10 } else { RETRY_AFTER }).await;
         }
-        Err(Error::DirectoryDown)
+        let changes_map = matches!(
+            order,
+            DirectoryOrder::Publish { .. } | DirectoryOrder::Drain { .. } | DirectoryOrder::DrainAll(_)
+        );
+        Err(if changes_map && was_unanswered { Error::InDoubt(Box::new(error)) } else { error })
     }
 }
 

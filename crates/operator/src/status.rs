@@ -129,6 +129,9 @@ impl Status {
             NodeReport { id, disk: Disk::Full, replicas, .. } if !replicas.is_empty() => {
                 Some(format!("node {id} has a full disk, and its replicas take no writes"))
             }
+            NodeReport { id, disk: Disk::Hung, replicas, .. } if !replicas.is_empty() => {
+                Some(format!("node {id}'s disk has hung, and its replicas store nothing"))
+            }
             NodeReport { id, is_joining: true, .. } => {
                 Some(format!("the map does not have node {id}'s flags yet"))
             }

@@ -168,6 +168,7 @@ impl Sim {
             }) => {
                 self.fail(format!("a load was rejected: {why}"));
             }
+            Message::Response { response: Response::Waiting(_), .. } => {}
             Message::Response { ticket, .. } | Message::Reply(Reply { ticket, result: Ok(_) }) => {
                 self.operator.tasks.remove(&ticket);
                 if !self.operator.parts.is_empty() {

@@ -12,6 +12,51 @@ fn publish(program: &'static str, replacing: u64) -> DirectoryOrder {
     DirectoryOrder::Publish { game: Arc::new(Game { program: program.into(), ..Game::default() }), replacing }
 }
 
+/// Repeats an order once a second until it is answered, as an operator does.
+fn insist(stage: &mut Stage, order: &DirectoryOrder, seconds: u32) {
+    for _ in 0..seconds {
+        if stage.responses.is_empty() {
+            stage.planner.on_order(Peer::Operator(1), 1, order.clone());
+        }
+        stage.run(1);
+    }
+}
+
+#[test]
+fn a_publish_that_has_to_wait_says_why_and_has_no_effect_once_it_is_given_up() {
+    let mut stage = Stage::new(1, 1, 3);
+    stage.silent.extend([1, 2].map(zonedb_model::NodeId));
+    stage.planner.on_order(Peer::Operator(1), 1, publish("first", 0));
+    stage.run(5);
+    stage.silent.clear();
+    stage.run(5);
+    assert_eq!(stage.map().game_version, 0);
+    assert!(matches!(&stage.responses[..], [(1, Response::Waiting(why))] if why.contains("every shard")));
+}
+
+#[test]
+fn a_drain_of_several_nodes_is_judged_as_a_whole() {
+    let mut stage = Stage::new(2, 2, 3);
+    stage.join(member(4, 3));
+    let drain = || DirectoryOrder::DrainAll([3, 4].map(zonedb_model::NodeId).into());
+    let draining = |stage: &Stage| stage.map().nodes.values().filter(|member| member.draining).count();
+    assert!(matches!(stage.order(drain()), Response::Failed(why) if why.contains("add a node")));
+    assert_eq!(draining(&stage), 0);
+    stage.join(member(5, 5));
+    assert!(matches!(stage.order(drain()), Response::Done { .. }));
+    assert_eq!(draining(&stage), 2);
+}
+
+#[test]
+fn a_drain_is_refused_if_only_a_lost_node_could_take_the_replicas() {
+    let (mut stage, node) = (Stage::new(2, 2, 4), zonedb_model::NodeId);
+    stage.silent.insert(node(4));
+    stage.settle();
+    let drain = |id| DirectoryOrder::Drain { node: node(id), draining: true };
+    assert!(matches!(stage.order(drain(1)), Response::Failed(why) if why.contains("add a node")));
+    assert!(matches!(stage.order(drain(4)), Response::Done { .. }));
+}
+
 #[test]
 fn of_two_publishes_at_once_one_fails_and_one_that_is_sent_again_counts_once() {
     let mut stage = Stage::new(1, 1, 3);
@@ -71,11 +116,10 @@ fn any_old_map_is_brought_up_to_date_and_a_recent_one_by_deltas() {
 fn the_first_game_waits_until_every_shard_has_had_a_writer() {
     let mut stage = Stage::new(1, 1, 3);
     stage.silent.extend([1, 2].map(zonedb_model::NodeId));
-    stage.planner.on_order(Peer::Operator(1), 1, publish("first", 0));
-    stage.run(5);
+    insist(&mut stage, &publish("first", 0), 5);
     assert!(stage.responses.is_empty() && stage.map().game_version == 0);
     stage.silent.clear();
-    stage.run(1);
+    insist(&mut stage, &publish("first", 0), 1);
     assert_eq!(stage.responses, [(1, Response::Published { game_version: 1 })]);
 }
 
@@ -92,11 +136,11 @@ fn the_shared_shard_is_not_placed_on_the_first_nodes_to_report() {
     );
     let mut game = Game { program: "first".into(), ..Game::default() };
     game.schema.extensions.push(Extension::Shared(vec![TableId(0)]));
-    stage.planner.on_order(Peer::Operator(1), 1, DirectoryOrder::Publish { game: game.into(), replacing: 0 });
+    let publish = DirectoryOrder::Publish { game: game.into(), replacing: 0 };
     stage.silent.extend(&idle);
-    stage.run(1);
+    insist(&mut stage, &publish, 1);
     stage.silent.clear();
-    stage.run(8);
+    insist(&mut stage, &publish, 8);
     let added = stage.deltas.iter().flat_map(|delta| &delta.edits).find_map(|edit| match edit {
         Edit::Placement(Group::Shard(ShardId(1)), placement) => Some(placement),
         _ => None,

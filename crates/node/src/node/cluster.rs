@@ -282,6 +282,7 @@ impl Node {
             planner.on_node_report(now, report);
             let stopped = planner.stopped_shards(now, self.commons.map().world.grid);
             self.set_stopped(stopped);
+            self.ask_who_has_returned(me);
             self.cluster.report_at = now + self.report_every();
             return self.hear_directory(map_version, self.is_directory_stalled());
         }
@@ -293,6 +294,7 @@ impl Node {
                 self.commons.send(Peer::Node(writer), Message::Fencing(join));
             }
             self.commons.send(Peer::Node(writer), Message::NodeReport(report));
+            self.ask_who_has_returned(writer);
         }
     }
 

@@ -77,6 +77,7 @@ struct Probing {
     /// The other processes that are probing, with their addresses and when each last did.
     others: FastMap<NodeId, (String, Moment)>,
     vacated: Vec<(NodeId, String)>,
+    reused: Vec<String>,
 }
 
 impl Identity {
@@ -133,7 +134,9 @@ impl Node {
 
     /// The addresses that the driver must not dial, though the map or the seeds may list them.
     pub fn vacated(&self) -> impl Iterator<Item = &str> + Clone {
-        self.commons.incarnations.vacated().iter().map(|(_, address)| address.as_str())
+        let known = &self.commons.incarnations;
+        let vacated = known.vacated().iter().map(|(_, address)| address);
+        vacated.filter(|address| !known.reused().contains(address)).map(String::as_str)
     }
 
     /// The branch to name to gateways. It is the default one until the nodes have had time to agree on theirs.
@@ -177,6 +180,10 @@ impl Node {
         self.forget_vacated(|map_has_it, _| !map_has_it);
         if !matches!(self.identity.state, State::Undecided) {
             return;
+        }
+        if self.has_vacated(self.commons.me(), &self.commons.config.address) {
+            // The move was given up before the map had recorded it, so the others are back where they were too.
+            self.commons.incarnations.set_vacated(Vec::new());
         }
         let stored = self.commons.incarnations.of(self.commons.me());
         let last_address = stored.map(|it| it.address).or(self.listed_address_hash());
@@ -241,8 +248,13 @@ impl Node {
                 let is_reused = |address: &String| {
                     *address == node.config.address || probing.others.values().any(|(new, _)| new == address)
                 };
+                let stays = |(id, address): &(NodeId, String)| match probing.others.get(id) {
+                    _ if *id == me => *address == node.config.address,
+                    other => other.is_some_and(|(new, _)| new == address),
+                };
                 let listed = node.map().nodes.iter().map(|(id, member)| (*id, member.address.clone()));
-                probing.vacated = listed.filter(|(_, address)| !is_reused(address)).collect();
+                probing.vacated = listed.filter(|listed| !stays(listed)).collect();
+                probing.reused = probing.vacated.iter().map(|(_, it)| it.clone()).filter(is_reused).collect();
                 let branch = node.incarnations.branch().next(node.random.random());
                 node.incarnations.learn_branch(branch);
                 return self.take_over();
@@ -263,7 +275,7 @@ impl Node {
         let last_ran_here =
             self.commons.incarnations.of(self.commons.me()).is_some_and(|it| it.address == here);
         let State::Probing(probing) = &mut self.identity.state else { return };
-        let (holder, vacated) = (probing.holder, std::mem::take(&mut probing.vacated));
+        let Probing { holder, vacated, reused, .. } = std::mem::take(probing);
         if last_ran_here && holder.address != here && (self.identity.is_established || listed != Some(here)) {
             // It is the machine that was replaced, and its replacement is only down for now. The replacement's disk may
             // have the last copy of a call, whether or not the directory has heard of it.
@@ -271,9 +283,45 @@ impl Node {
         }
         rare!("node: a process took over an id from another address");
         tracing::info!("nobody has heard from this node at its former address: taking over its id");
+        self.commons.incarnations.set_reused(reused);
         self.commons.incarnations.set_vacated(vacated);
         self.take_id(Incarnation { moves: holder.moves.max(MOVES_OF_A_TAKEOVER), ..holder }, 1);
         self.follow_map();
+    }
+
+    fn has_vacated(&self, node: NodeId, address: &str) -> bool {
+        self.commons.incarnations.vacated().iter().any(|(other, left)| *other == node && left == address)
+    }
+
+    /// Tells a node which of the nodes that it takes to have moved away are in fact at those addresses.
+    fn on_vacated(&mut self, from: Peer, vacated: Vec<(NodeId, String)>) {
+        let node = &self.commons;
+        let Some(planner) = self.replicas.get_mut(GroupId::DIRECTORY).and_then(|it| it.planner()) else {
+            return;
+        };
+        let is_back = |(id, address): &(NodeId, String)| {
+            planner.is_in_place(node.now, *id)
+                && node.map().nodes.get(id).is_some_and(|it| it.address == *address)
+        };
+        let returned = Vec::from_iter(vacated.into_iter().filter(is_back).map(|(id, _)| id));
+        if from == Peer::Node(node.me()) {
+            self.forget_vacated(|_, id| returned.contains(&id));
+        } else if !returned.is_empty() {
+            self.commons.send(from, Message::Fencing(Fencing::Returned(returned)));
+        }
+    }
+
+    /// With each report. A node that was away while the rest moved may be back, and may share no group with this one.
+    pub(super) fn ask_who_has_returned(&mut self, directory_writer: NodeId) {
+        let (vacated, to) = (self.commons.incarnations.vacated().to_vec(), Peer::Node(directory_writer));
+        if vacated.is_empty() {
+            return;
+        }
+        if directory_writer == self.commons.me() {
+            self.on_vacated(to, vacated);
+        } else {
+            self.commons.send(to, Message::Fencing(Fencing::Vacated(vacated)));
+        }
     }
 
     /// `is_over` is told whether the map still lists the address for that node, and which node it is.
@@ -297,6 +345,7 @@ impl Node {
                     holder: known.of(node).unwrap_or_default(),
                     silence: heard.map(|at| now - at),
                     vacated: known.vacated().to_vec(),
+                    reused: known.reused().to_vec(),
                 };
                 self.commons.send(from, Message::Fencing(answer));
                 self.commons.tell_branch(from);
@@ -305,10 +354,13 @@ impl Node {
             (Fencing::Probe { node, address, .. }, _, State::Probing(probing))
                 if self.commons.map().nodes.contains_key(&node) =>
             {
-                probing.others.insert(node, (address, now));
+                probing.others.insert(node, (address.clone(), now));
+                if self.has_vacated(node, &address) {
+                    self.forget_vacated(|_, other| other == node);
+                }
             }
             (
-                Fencing::Answer { waited, holder, silence, vacated },
+                Fencing::Answer { waited, holder, silence, vacated, reused },
                 Peer::Node(witness),
                 State::Probing(probing),
             ) => {
@@ -324,7 +376,7 @@ impl Node {
                 }
                 probing.holder = probing.holder.max(holder);
                 if probing.vacated.is_empty() {
-                    probing.vacated = vacated;
+                    (probing.vacated, probing.reused) = (vacated, reused);
                 }
             }
             (Fencing::Superseded(by), Peer::Node(from), State::Holding) => self.learn_own(from, by),
@@ -338,6 +390,10 @@ impl Node {
                 self.on_moved(node, incarnation, address)
             }
             (Fencing::OthersMoved(others), Peer::Node(_), State::Holding) => self.on_others_moved(others),
+            (Fencing::Vacated(vacated), Peer::Node(_), State::Holding) => self.on_vacated(from, vacated),
+            (Fencing::Returned(nodes), Peer::Node(_), State::Holding) => {
+                self.forget_vacated(|_, node| nodes.contains(&node))
+            }
             _ => {}
         }
     }

@@ -366,6 +366,7 @@ impl Node {
         } else {
             Health::Well
         };
+        node.peers.badge.is_blocked = matches!(node.writes.condition(node.now), Disk::Full | Disk::Hung);
         let before = std::mem::replace(&mut node.peers.badge.health, health);
         if health != before && health >= Health::Unwell {
             tracing::info!(?health, disk = ?node.writes.condition(node.now), "giving up writers and feeds");

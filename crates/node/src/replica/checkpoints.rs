@@ -150,7 +150,7 @@ impl Replica {
         );
         let log = self.log();
         let expired = |age: Duration| log.first_not(|slot| node.now - slot.at > age) - 1;
-        let for_followers = self.oldest_awaited(node).max(expired(keep + GRACE));
+        let for_followers = self.oldest_awaited(node, expired(keep + GRACE));
         let for_feeds = self.oldest_fed().map_or(u64::MAX, |next| next - 1);
         let durable =
             self.checkpoints.index.min(self.raft.raft_log.committed).min(self.raft.raft_log.persisted);
@@ -163,11 +163,17 @@ impl Replica {
         }
     }
 
-    /// The last entry that no live follower is waiting for.
-    fn oldest_awaited(&self, node: &Commons) -> u64 {
-        let followers =
-            self.log().members().seats().filter(|seat| self.leading.is_some() && node.peers.is_up(seat.node));
-        let progress = followers.filter_map(|seat| self.raft.prs().get(seat.replica.0));
-        progress.map(|progress| progress.matched).min().unwrap_or(u64::MAX)
+    /// The last entry that no live follower is waiting for. Those up to `overdue` are kept only for a follower that is
+    /// making progress, since its snapshot would otherwise begin again for ever, and only while there is room for them.
+    fn oldest_awaited(&self, node: &Commons, overdue: u64) -> u64 {
+        let Some(leading) = &self.leading else { return u64::MAX };
+        let has_room = !node.writes.is_cramped && self.log().bytes() < node.config.limits.log_bytes / 2;
+        let followers = self.log().members().seats().filter(|seat| node.peers.is_up(seat.node));
+        let awaited = followers.filter_map(|seat| {
+            let matched = self.raft.prs().get(seat.replica.0)?.matched;
+            let is_advancing = leading.last_advance(seat).is_some_and(|at| node.now - at < GRACE);
+            Some(if is_advancing && has_room { matched } else { matched.max(overdue) })
+        });
+        awaited.min().unwrap_or(u64::MAX)
     }
 }

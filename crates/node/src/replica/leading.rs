@@ -23,6 +23,8 @@ pub struct Leading {
     no_handover_until: Moment,
     /// The group is not yet as the map wants it.
     pub reshaping: bool,
+    /// No majority has disks that take new entries.
+    pub lacks_disks: bool,
 }
 
 struct Follower {
@@ -33,6 +35,8 @@ struct Follower {
     /// What it had acknowledged when it was last seen to make progress, or was prodded.
     matched: u64,
     since: Moment,
+    /// When it last acknowledged more entries, or asked for a further piece of a snapshot.
+    advanced: Option<Moment>,
 }
 
 struct Handover {
@@ -48,6 +52,16 @@ impl Leading {
 
     fn follower(&mut self, replica: u64) -> Option<&mut Follower> {
         self.followers.iter_mut().find(|follower| follower.seat.replica.0 == replica)
+    }
+
+    pub fn note_advance(&mut self, replica: u64, now: Moment) {
+        if let Some(follower) = self.follower(replica) {
+            follower.advanced = Some(now);
+        }
+    }
+
+    pub fn last_advance(&self, seat: Seat) -> Option<Moment> {
+        self.followers.iter().find(|follower| follower.seat == seat)?.advanced
     }
 
     pub fn told(&mut self, replica: u64, commit: u64) {
@@ -71,11 +85,19 @@ impl Replica {
             tracing::debug!(group = %self.group, term, "elected");
             node.metrics.elections_won += 1;
             let no_handover_until = node.now;
-            Leading { term, followers: Vec::new(), handover: None, no_handover_until, reshaping: true }
+            Leading {
+                term,
+                followers: Vec::new(),
+                handover: None,
+                no_handover_until,
+                reshaping: true,
+                lacks_disks: false,
+            }
         });
         let others = self.raft.store().members().seats().filter(|seat| seat.replica != self.id);
         if !others.clone().eq(leading.followers.iter().map(|follower| follower.seat)) {
-            let new = |seat| Follower { seat, told: 0, watched: true, matched: 0, since: node.now };
+            let new =
+                |seat| Follower { seat, told: 0, watched: true, matched: 0, since: node.now, advanced: None };
             leading.followers = others.map(new).collect();
         }
     }
@@ -218,6 +240,9 @@ impl Replica {
         for at in 0..leading.followers.len() {
             self.tend_follower(node, at);
         }
+        let stores = |seat: Seat| node.peers.is_up(seat.node) && !node.peers.is_blocked(seat.node);
+        let lacks_disks = !self.log().members().has_majority(stores);
+        self.leading.iter_mut().for_each(|leading| leading.lacks_disks = lacks_disks);
         self.absorb(node);
     }
 
@@ -226,6 +251,9 @@ impl Replica {
         let follower = &mut self.leading.as_mut().expect("it leads").followers[at];
         let seat = follower.seat;
         let progress = self.raft.mut_prs().get_mut(seat.replica.0).expect("a member has a progress");
+        if progress.matched > follower.matched {
+            follower.advanced = Some(node.now);
+        }
         if progress.matched != follower.matched || progress.matched == end {
             (follower.matched, follower.since) = (progress.matched, node.now);
         }

@@ -103,6 +103,9 @@ impl Replica {
             let lacking = voters.filter(|seat| lacks(seat.replica.0)).map(|seat| seat.node).collect();
             return Some(StallCause::Unreplicated { bytes: slot.record.len() as u64, lacking });
         }
+        if self.lacks_disks() {
+            return Some(StallCause::FollowersDisks);
+        }
         // The directory has no calls, and nor has a world without a game.
         let Machine::Shard(shard) = &self.machine else { return None };
         if node.map().game_version == 0 {

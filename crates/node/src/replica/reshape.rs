@@ -9,8 +9,10 @@ use crate::wire::Health;
 use std::time::Duration;
 use zonedb_model::rare;
 
-/// A follower that is behind by no more entries than this is level enough to be promoted, or to take over.
+/// A follower is level enough to be promoted, or to take over, if it lacks no more committed entries than this,
 const LAG_MAX: u64 = 64;
+/// or no entry that is older than this. The end of the log is no measure: a busy writer is always a sync ahead.
+const DELAY_MAX: Duration = Duration::from_millis(500);
 /// A node is given its writers back once it has been well for this long.
 const WELL_FOR: Duration = Duration::from_secs(1);
 
@@ -28,9 +30,12 @@ impl Replica {
     }
 
     fn is_fit(&self, node: &Commons, seat: Seat) -> bool {
-        seat.replica != self.id
-            && node.peers.is_up(seat.node)
-            && self.lag_of(seat).is_some_and(|lag| lag <= LAG_MAX)
+        let is_level = |lag: u64| {
+            let matched = self.log().end().index - lag;
+            matched + LAG_MAX >= self.raft.raft_log.committed
+                || self.log().slot(matched + 1).is_some_and(|slot| node.now - slot.at <= DELAY_MAX)
+        };
+        seat.replica != self.id && node.peers.is_up(seat.node) && self.lag_of(seat).is_some_and(is_level)
     }
 
     /// Whether entries are flowing to it, however far behind it is.

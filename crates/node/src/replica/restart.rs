@@ -240,7 +240,11 @@ impl Replica {
         if inquiry.hearing.is_enough(&outlook) {
             let hearing = self.standing.inquiry.take().expect("it was there just now").hearing;
             let sum = hearing.sum();
-            self.conclude(node, sum, founders.filter(|_| sum.settled.index <= FOUNDED_AT));
+            let mut named = std::iter::once(&sum.settled).chain(&sum.proposed);
+            let first = named.find(|members| members.index == FOUNDED_AT);
+            let is_first =
+                |it: &Members| sum.settled.index <= FOUNDED_AT && first.is_none_or(|first| first == it);
+            self.conclude(node, sum, founders.filter(is_first));
         }
     }
 
@@ -281,8 +285,10 @@ impl Replica {
     /// The first membership, if this replica is in it and the map still names them all.
     fn founders(&self, node: &Commons) -> Option<Members> {
         let (count, mut voters) = (u64::from(node.map().world.replicas), self.mapped_voters(node));
-        voters.retain(|seat| seat.replica.0 <= count);
-        (self.may_be_new(node) && self.id.0 <= count && voters.len() as u64 == count).then_some(Members {
+        // The shared shard is placed afresh, with new ids, if it loses a founder.
+        voters.retain(|seat| seat.replica.0 <= count || self.is_shared_shard(node));
+        let is_founder = voters.iter().any(|seat| seat.replica == self.id);
+        (self.may_be_new(node) && is_founder && voters.len() as u64 == count).then_some(Members {
             index: 1,
             voters,
             ..Members::default()
@@ -293,10 +299,14 @@ impl Replica {
     /// the first game with a shared table. The directory itself may always
     /// begin again, because its state is the map, of which every node has a copy.
     fn may_be_new(&self, node: &Commons) -> bool {
-        if self.group.shard() == Some(node.map().world.grid.shared_shard()) {
+        if self.is_shared_shard(node) {
             return node.map().game.schema.shared_tables().is_empty();
         }
         self.group.shard().is_none() || node.map().game_version == 0 || node.map().version == 1
+    }
+
+    fn is_shared_shard(&self, node: &Commons) -> bool {
+        self.group.shard() == Some(node.map().world.grid.shared_shard())
     }
 
     /// Whether every replica has answered its inquiry, and none has anything of a shard that must have been founded.

@@ -72,6 +72,9 @@ impl Replica {
             return;
         };
         outgoing.used = node.now;
+        if index == outgoing.index {
+            self.leading.iter_mut().for_each(|leading| leading.note_advance(from.replica.0, node.now));
+        }
         let total = outgoing.bytes.len();
         let start = if index == outgoing.index { offset.min(total as u64) as usize } else { 0 };
         let bytes = outgoing.bytes.slice(start..total.min(start + node.config.limits.piece_bytes));

@@ -1,7 +1,8 @@
 //! Disks that fail, fill up, hang or are slow.
 
-use crate::rig::{Rig, Shape, ms};
-use zonedb_model::operator::Role;
+use crate::rig::{Rig, Shape, ZONE, ms};
+use zonedb_model::NodeId;
+use zonedb_model::operator::{Disk, Order, Response, Role};
 use zonedb_node::wire::Note;
 
 fn one_zone() -> Rig {
@@ -47,4 +48,59 @@ fn a_starting_replica_asks_a_node_whose_disk_has_failed_until_it_answers() {
     assert_eq!(rig.role(restarted), Some(Role::Starting));
     rig.lose_nothing();
     calls_go_on(&mut rig);
+}
+
+#[test]
+fn a_node_whose_disk_has_hung_says_so_and_its_replicas_are_rebuilt() {
+    let mut rig = Rig::new(Shape { nodes: 4, columns: 1, repair_after: ms(3000), ..Shape::default() });
+    let [writer, hung, _] = rig.cast();
+    rig.hosts[hung].sync_time = ms(3_600_000);
+    rig.run(ms(6000));
+    let Response::Report(report) = rig.order(hung, Order::Status) else { panic!("no report") };
+    rig.until("they are rebuilt", ms(20_000), |rig| {
+        let map = rig.hosts[writer].node.as_ref().unwrap().map().unwrap();
+        map.groups().all(|(_, placement)| placement.nodes().all(|node| node != NodeId(hung as u32)))
+    });
+    assert_eq!(report.disk, Disk::Hung);
+}
+
+#[test]
+fn a_quiet_writer_declines_calls_while_both_its_followers_are_nearly_full() {
+    let mut rig = one_zone();
+    let [writer, one, other] = rig.cast();
+    rig.players.active = false;
+    rig.run(ms(2000));
+    let set_cramped = |rig: &mut Rig, is_cramped| {
+        [one, other].map(|node| rig.hosts[node].node.as_mut().unwrap().set_cramped(rig.now, is_cramped))
+    };
+    set_cramped(&mut rig, true);
+    rig.run(ms(500));
+    let before = rig.metrics(writer);
+    rig.players.active = true;
+    rig.run(ms(1000));
+    assert!(
+        rig.metrics(writer).transactions == before.transactions
+            && rig.metrics(writer).declined > before.declined
+    );
+    set_cramped(&mut rig, false);
+    rig.finish();
+}
+
+#[test]
+fn a_busy_shard_on_slowish_disks_is_repaired() {
+    let mut rig = Rig::new(Shape { nodes: 4, columns: 1, repair_after: ms(3000), ..Shape::default() });
+    let [writer, dead, _] = rig.cast();
+    rig.hosts.iter_mut().for_each(|host| host.sync_time = ms(150));
+    rig.hosts[dead].crash();
+    // An entry every millisecond, whatever has committed.
+    for id in 0..30_000 {
+        use zonedb_model::request::{Ask, Load, Request};
+        let ask = Ask::Load(Load { id, rows: Vec::new() });
+        rig.ask(
+            writer,
+            zonedb_model::Message::Request(Request { ticket: id, shard: ZONE, awaiting: None, ask }),
+        );
+        rig.run(ms(1));
+    }
+    assert_eq!(rig.nodes_that_are(Role::Follower).len(), 2);
 }

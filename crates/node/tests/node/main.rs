@@ -10,6 +10,7 @@ mod isolation;
 mod leases;
 mod promotions;
 mod publishing;
+mod relocating;
 mod repair;
 mod restarts;
 mod restoring;

@@ -182,8 +182,12 @@ fn a_node_takes_no_copy_of_the_shared_tables_that_a_later_game_may_have_written(
         let keeper = map(rig, 0).directory.writer.0 as usize;
         let Map { game, game_version: replacing, .. } = map(rig, keeper);
         let game = zonedb_script::compile(&Sources::single(&source), Some(&game)).unwrap().into();
-        rig.order(keeper, Order::Directory(DirectoryOrder::Publish { game, replacing }));
-        rig.run(ms(3000));
+        let order = Order::Directory(DirectoryOrder::Publish { game, replacing });
+        // An order that has to wait must be repeated.
+        for _ in 0..3 {
+            rig.order(keeper, order.clone());
+            rig.run(ms(1000));
+        }
         map(rig, keeper)
     };
     let version = |rig: &mut Rig, node| match rig.order(node, Order::Status) {

@@ -165,3 +165,50 @@ fn a_replica_that_cannot_serve_feeds_keeps_its_log_for_the_readers_that_wait() {
     rig.players.active = true;
     rig.finish();
 }
+
+#[test]
+fn a_snapshot_that_takes_far_longer_than_the_retention_is_finished() {
+    use zonedb_node::wire::Note;
+    let mut rig = Rig::new(Shape { columns: 1, retention: ms(500), ..Shape::default() });
+    rig.run(ms(6000));
+    let [writer, wiped, _] = rig.cast();
+    let bytes = rig.hosts[writer].disk.groups[&crate::rig::ZONE.into()].checkpoint.as_ref().unwrap().len();
+    // One request in six gets through, so each of the fifty pieces takes a second.
+    rig.hosts.iter_mut().for_each(|host| host.config.limits.piece_bytes = bytes / 50);
+    (0..3).for_each(|node| rig.restart(node));
+    rig.until("all are ready", ms(5000), Rig::is_ready);
+    let mut requests = 0;
+    rig.lose(move |_, _, note| {
+        requests += usize::from(matches!(note, Note::Fetch { .. }));
+        matches!(note, Note::Fetch { .. }) && requests % 6 != 0
+    });
+    rig.hosts[wiped].disk = Default::default();
+    rig.restart(wiped);
+    let took = rig.until("it has caught up", ms(120_000), |rig| rig.is_ready());
+    assert!(took > ms(40_000), "{took:?}");
+    rig.finish();
+}
+
+#[test]
+fn a_shared_shard_that_was_placed_on_a_dead_node_is_placed_afresh() {
+    use zonedb_model::operator::{DirectoryOrder, Order};
+    let mut rig = Rig::new(Shape { nodes: 4, columns: 1, repair_after: ms(4000), ..Shape::default() });
+    rig.run(ms(6000));
+    let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+    let dead = (0..4).find(|node| map.placements[0].nodes().all(|it| it.0 != *node)).unwrap() as usize;
+    let source = zonedb_script::DRIFTMERE.to_owned()
+        + "import { shared } from 'zonedb';\nexport const ware = shared({ id: t.key() });";
+    let game = zonedb_script::compile(&zonedb_script::Sources::single(&source), Some(&map.game)).unwrap();
+    let publish = Order::Directory(DirectoryOrder::Publish { game: game.into(), replacing: 1 });
+    rig.hosts[dead].crash();
+    let (alive, mut was_on_dead) = (Vec::from_iter((0..4).filter(|node| *node != dead)), false);
+    rig.until("the game is published", ms(30_000), |rig| {
+        alive.iter().for_each(|node| _ = rig.order(*node, publish.clone()));
+        rig.run(ms(200));
+        let map = rig.hosts[alive[0]].node.as_ref().unwrap().map().unwrap();
+        was_on_dead |= map.placements.get(1).is_some_and(|it| it.nodes().any(|it| it.0 as usize == dead));
+        map.game_version == 2
+    });
+    assert!(was_on_dead);
+    rig.finish();
+}

@@ -19,11 +19,12 @@ pub async fn run(args: Args) -> Result<()> {
     let operator = super::reach(&args.access).await?;
     let nodes = super::nodes_named(&*operator.latest_map().await?, &args.node)?;
     // All are marked first, or one's replicas would move to the next.
-    for &node in &nodes {
-        operator.set_draining(node, !args.undo).await?;
+    if !args.undo {
+        operator.start_draining(&nodes).await?;
     }
     for node in nodes {
         if args.undo {
+            operator.set_draining(node, false).await?;
             println!("Node {node} is in use again, and will be given its share.");
             continue;
         }

@@ -300,6 +300,7 @@ fn node(status: &Status, id: NodeId, zones: &[Zone]) -> Node {
         _ if member.draining && is_empty => "drained",
         None => "SILENT",
         Some(NodeReport { disk: Disk::Full, .. }) => "DISK FULL",
+        Some(NodeReport { disk: Disk::Hung, .. }) => "DISK HUNG",
         Some(NodeReport { is_damaged: true, .. }) => DAMAGED,
         Some(NodeReport { disk: Disk::Slow, .. }) => "DISK SLOW",
         Some(NodeReport { stopping: true, .. }) => "stopping",

@@ -76,3 +76,16 @@ async fn a_follower_whose_disk_is_nearly_full_fails_the_check() {
     cluster.nodes[follower].switch_now("disk_cramped off").await;
     eventually("the check to pass", async || check(&cluster).await.0.then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_hung_disk_fails_the_check() {
+    let mut cluster = Cluster::start(one_zone()).await;
+    let crowd = Crowd::start(&cluster).await;
+    let follower = cluster.followers(SHARD).await[0];
+    cluster.nodes[follower].switch_now("slow_disk 600000").await;
+    let text = wait_for_complaint(&cluster, "disk has hung, and its replicas store nothing").await;
+    assert!(text.contains("DISK HUNG"), "{text}");
+    cluster.nodes[follower].switch("slow_disk 0");
+    crowd.carry_on().await;
+    eventually("the check to pass", async || check(&cluster).await.0.then_some(())).await;
+}

@@ -172,6 +172,7 @@ impl Rig {
             silence: Duration::ZERO,
             health: Health::Well,
             shares: true,
+            is_blocked: false,
         }
         .write(&mut packet);
         item.into_iter().for_each(|item| codec::append(&item, &mut packet));

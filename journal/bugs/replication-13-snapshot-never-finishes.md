@@ -1,0 +1,24 @@
+# replication-13: A snapshot that took longer than the retention and 30 s began again for ever
+
+**Status:** fixed
+
+## How it showed
+
+A zone of 60 MB with light writes and a retention of 1 s was never copied over a link with a round trip of 80 ms.
+
+## Cause
+
+The writer kept entries for a follower for only 30 s beyond the retention, and dropped the snapshot once its log had been trimmed beyond it.
+
+## Fix
+
+The writer keeps its log for a follower that has asked for a piece, or acknowledged more entries, in the last 30 s. That also covers the catching up after the snapshot.
+It stops doing so when its disk is nearly full, or when the log has reached half the size at which calls are declined. A snapshot still moves one piece for each round trip.
+
+## Test
+
+`a_snapshot_that_takes_far_longer_than_the_retention_is_finished` in `crates/node/tests/node/repair.rs`.
+
+## Cost
+
+A writer may hold up to 1 GiB of a shard's log, in memory and on disk, while a slow follower catches up.
