@@ -10,11 +10,13 @@ use crate::replica::{Origin, Replica};
 use crate::scheduler::Scheduler;
 use bytes::Bytes;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::fencing::Fencing;
-use zonedb_model::logic::LoadLogic;
+use zonedb_model::logic::{LoadLogic, Logic};
 use zonedb_model::map::{GatewayReport, Holds, Map, MapUpdate, Member};
 use zonedb_model::operator::{DirectoryOrder, NodeReport, Order, REPORT_EVERY, Response};
+use zonedb_model::schema::Game;
 use zonedb_model::{Message, Moment, NodeId, Peer, codec, rare};
 
 /// How often a node asks for a map that it lacks.
@@ -30,6 +32,8 @@ const DIRECTORY_INFORMED_AFTER: Duration = REPORT_EVERY.saturating_mul(3);
 
 pub struct Cluster {
     load: LoadLogic,
+    /// The last game that it was asked to publish, loaded. Loading may take so long that the order must be sent again.
+    proposed: Option<(Arc<Game>, Box<dyn Logic>)>,
     /// The last game that it tried to load.
     game_tried: u64,
     /// If that failed: when it first did, and when to try again. Loading has a time limit, so a busy machine can fail.
@@ -57,6 +61,7 @@ impl Cluster {
         let (saved_at, ask_at, report_at) = (never, never, never);
         Self {
             load,
+            proposed: None,
             game_tried: 0,
             load_failure: None,
             saved_version,
@@ -70,6 +75,17 @@ impl Cluster {
             awaited: None,
             version_to_reach: None,
         }
+    }
+
+    fn take_or_load(&mut self, game: &Arc<Game>) -> Result<Box<dyn Logic>, String> {
+        let loaded = self.proposed.take_if(|(proposed, _)| proposed == game);
+        loaded.map_or_else(|| (self.load)(game), |(_, logic)| Ok(logic))
+    }
+
+    /// Checks that a game loads, before it is published.
+    fn try_out(&mut self, game: &Arc<Game>) -> Result<(), String> {
+        self.proposed = Some((game.clone(), self.take_or_load(game)?));
+        Ok(())
     }
 
     /// What would put the replicas that have not been recovered yet, but for their checkpoints, in an empty log.
@@ -157,7 +173,7 @@ impl Node {
             self.cluster.load_failure = None;
         } else if std::mem::replace(&mut self.cluster.game_tried, version) != version {
             let (now, failure) = (self.commons.now, self.cluster.load_failure.take());
-            match (self.cluster.load)(&game) {
+            match self.cluster.take_or_load(&game) {
                 Ok(logic) => {
                     let scheduler = Scheduler::new(logic, self.commons.now);
                     self.commons.game = Some(Loaded { version, game, scheduler });
@@ -422,7 +438,8 @@ impl Node {
                 map_version: self.commons.atlas.version(),
             },
             Order::Directory(DirectoryOrder::Publish { ref game, .. })
-                if let Err(error) = (self.cluster.load)(game) =>
+                if self.commons.game.as_ref().is_none_or(|running| running.game != *game)
+                    && let Err(error) = self.cluster.try_out(game) =>
             {
                 Response::Failed(format!("the game does not load: {error}"))
             }

@@ -212,3 +212,21 @@ fn a_node_takes_no_copy_of_the_shared_tables_that_a_later_game_may_have_written(
     rig.run(ms(3000));
     assert_eq!(version(&mut rig, laggard), version(&mut rig, writer));
 }
+
+/// A slow load can cost a node its lead of the directory. It would then never get further if each attempt loaded again.
+#[test]
+fn a_node_loads_a_game_once_however_often_its_publish_is_tried() {
+    let mut rig = Rig::new(Shape::default());
+    let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+    let game = zonedb_script::compile(&Sources::single(&format!("{DRIFTMERE}{NEWS}")), Some(&map.game));
+    let publish = Order::Directory(DirectoryOrder::Publish { game: game.unwrap().into(), replacing: 1 });
+    let keeper = map.directory.writer.0 as usize;
+    let other = (keeper + 1) % rig.hosts.len();
+    rig.order(other, publish.clone());
+    rig.hosts[other].loads_to_fail.set(1);
+    assert!(matches!(rig.order(other, publish.clone()), Response::NotWriter(_)));
+    rig.order(keeper, publish);
+    rig.run(ms(500));
+    let Response::Report(report) = rig.order(other, Order::Status) else { panic!("no report") };
+    assert_eq!((report.game_version, rig.hosts[other].loads_to_fail.get()), (2, 1));
+}
