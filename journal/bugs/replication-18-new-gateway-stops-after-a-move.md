@@ -20,4 +20,4 @@ Such addresses now count until the map has been corrected, though they are still
 
 ## Cost
 
-After such a move, nodes serve no gateway until the map has their new addresses, as after any other. Meanwhile the stored table of incarnations has a list at its end.
+After such a move, nodes serve no gateway until the map has their new addresses, as after any other. The stored table of incarnations has a list of those addresses at its end.

@@ -11,6 +11,10 @@ use std::cmp::Ordering;
 use zonedb_model::fencing::{Branch, CrashVector, Incarnation};
 use zonedb_model::{FastMap, Moment, NodeId, codec};
 
+/// A disk of format 2 has fewer moves than this, and a process that has taken an id over has more. So it outranks the
+/// machine that it replaces, even if no witness has an incarnation of that one.
+pub const MOVES_OF_A_TAKEOVER: u32 = 1 << 31;
+
 struct Known {
     incarnation: Incarnation,
     /// The write that makes it durable.
@@ -32,7 +36,7 @@ pub struct Incarnations {
     /// The addresses that the map still lists, though the whole cluster has left them. If the cluster is in fact
     /// a copy, its original may be there.
     vacated: Vec<(NodeId, String)>,
-    /// Those of them that other nodes of this cluster have moved to. They are stored after the rest, if there are any.
+    /// Those of them that other nodes of this cluster have moved to. They are stored after the rest.
     reused: Vec<String>,
     branch: Branch,
     is_unsaved: bool,
@@ -42,7 +46,13 @@ impl Incarnations {
     /// A table that is missing or unreadable is an empty one. Other nodes supply what it held.
     pub fn restore(bytes: Option<&[u8]>) -> Self {
         let mut bytes = bytes.unwrap_or_default();
-        let Ok(Stored { vector, vacated, branch }) = codec::take(&mut bytes) else { return Self::default() };
+        let Ok(Stored { mut vector, vacated, branch }) = codec::take(&mut bytes) else {
+            return Self::default();
+        };
+        if bytes.is_empty() {
+            // Release 0.2.0 wrote it, and counted takeovers from 0. Every node raises all counts alike, so they keep their order.
+            vector.iter_mut().for_each(|(_, it)| it.moves = it.moves.saturating_add(MOVES_OF_A_TAKEOVER));
+        }
         let reused = codec::decode(bytes).unwrap_or_default();
         let known =
             |(node, incarnation)| (node, Known { incarnation, write: WriteId::default(), heard: None });
@@ -118,9 +128,7 @@ impl Incarnations {
     pub fn transcribe(&self) -> DiskOp {
         let stored = Stored { vector: self.vector(), vacated: self.vacated.clone(), branch: self.branch };
         let mut bytes = codec::encode(&stored);
-        if !self.reused.is_empty() {
-            codec::append(&self.reused, &mut bytes);
-        }
+        codec::append(&self.reused, &mut bytes);
         DiskOp::Incarnations(bytes.into())
     }
 }

@@ -11,6 +11,7 @@
 use super::Node;
 use crate::commons::Commons;
 use crate::disk::GroupId;
+use crate::incarnations::MOVES_OF_A_TAKEOVER;
 use crate::members::Seat;
 use crate::wire::Note;
 use rand::Rng;
@@ -27,9 +28,6 @@ const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// What a witness reads this soon after its first answer may be the last packets of a process that has ended.
 /// The time counts from its answer because a witness that was frozen reads old packets when it wakes.
 const LAST_PACKETS: Duration = Duration::from_secs(1);
-/// A disk of format 2 has fewer moves than this, and a process that has taken an id over has more. So it outranks the
-/// machine that it replaces, even if no witness has an incarnation of that one.
-const MOVES_OF_A_TAKEOVER: u32 = 1 << 31;
 /// Further inquiries are dropped while the disk is behind, and their senders ask again.
 const DEFERRED_MAX: usize = 1 << 16;
 

@@ -6,7 +6,7 @@ use crate::promotions::{NEW, carries, drain, promotes};
 use crate::rig::{Rig, Shape, ZONE, ms};
 use std::cell::Cell;
 use std::rc::Rc;
-use zonedb_model::fencing::{Fencing, Incarnation};
+use zonedb_model::fencing::{Branch, Fencing, Incarnation};
 use zonedb_model::operator::Role;
 use zonedb_model::{Message, NodeId, Peer};
 use zonedb_node::wire::Note;
@@ -287,4 +287,32 @@ fn a_machine_that_was_replaced_during_the_upgrade_does_not_oust_its_replacement(
     rig.restart(0);
     rig.until("the old machine stops", ms(5000), |rig| core(rig, 0).fenced() == Some(Fenced::Superseded));
     assert_eq!([1, 2].map(|witness| known(&mut rig, witness, 0)), [replacement; 2]);
+}
+
+/// Release 0.2.0 gave such a replacement one move, and stored the table without the list that now ends it.
+#[test]
+fn nor_does_it_oust_a_replacement_that_the_last_release_made() {
+    let mut rig = one_zone();
+    rig.add_node();
+    rig.run(ms(6000));
+    let old = Recovered { incarnations: None, ..rig.hosts[0].disk.clone() };
+    let former = std::mem::replace(&mut rig.hosts[0].config.address, "elsewhere:7400".into());
+    rig.restart(0);
+    rig.until("it has taken over the id", ms(10_000), |rig| rig.is_ready() && rig.hosts[0].is_synced());
+    rig.run(ms(3000));
+    let stored = |node: usize| {
+        (NodeId(node as u32), Incarnation { moves: (node == 0).into(), ..core(&rig, node).incarnation() })
+    };
+    let table = (Vec::from_iter((0..4).map(stored)), Vec::<(NodeId, String)>::new(), Branch::default());
+    (0..4).for_each(|node| rig.hosts[node].crash());
+    rig.run(ms(100));
+    for node in 0..4 {
+        rig.hosts[node].disk.incarnations = Some(zonedb_model::codec::encode(&table).into());
+        rig.restart(node);
+    }
+    rig.until("they are ready", ms(5000), Rig::is_ready);
+
+    (rig.hosts[0].disk, rig.hosts[0].config.address) = (old, former);
+    rig.restart(0);
+    rig.until("the old machine stops", ms(5000), |rig| core(rig, 0).fenced() == Some(Fenced::Superseded));
 }
