@@ -1,6 +1,7 @@
-"""The extra `backup`: two agents that are killed during the faults, restores afterwards, and the check of B1 to B4."""
+"""The extra `backup`: two agents that are killed during the faults, restores afterwards, and the check of B1 to B5."""
 
 import asyncio
+import collections
 import copy
 import datetime
 import json
@@ -63,6 +64,9 @@ async def restore_moment(cluster, name, moment):
     times["end"] = time.time()
     for shard, position in enumerate(result["positions"]):
         parts["log"] += await tool("log", shard, "--after", position) or ""
+    await cluster.tool("export", f"{name}-export", "--from", "backup", "--at", moment, seconds=120)
+    parts["export"] = "".join(path.read_text() for path in (cluster.folder / f"{name}-export").glob("*.jsonl"))
+    shutil.rmtree(cluster.folder / f"{name}-export", ignore_errors=True)
     for part, text in parts.items():
         (cluster.folder / f"{name}-{part}.jsonl").write_text(text)
     node.look()
@@ -79,6 +83,7 @@ def check(history, findings):
             findings.seen["restores"] += 1
             if check_cut(history, findings, fact):
                 check_sequel(history.record, findings, fact)
+                check_export(history, findings, fact)
 
 
 def check_moments(record, findings, report):
@@ -108,6 +113,16 @@ def check_cut(history, findings, fact):
         if history.committed_by(shard, at + 1) < previous:
             findings.fail("B2", f"{name} lacks {shard}:{at + 1}, which was acknowledged before the previous moment")
     return True
+
+
+def check_export(history, findings, fact):
+    state = history.state(dict(enumerate(fact["result"]["positions"])))
+    true = collections.Counter((*step.row, step.value.get("ver")) for rows in state.values() for step in rows.values())
+    lines = history.record.parts[f"{fact['name']}-export"]
+    exported = collections.Counter((line["table"], line["row"]["id"], line["row"].get("ver")) for line in lines)
+    findings.seen["exported rows"] += len(lines)
+    if exported != true:
+        findings.fail("B5", f"the export of {fact['moment']} lacks {list(true - exported)[:3]}, and has {list(exported - true)[:3]} too many")
 
 
 def check_sequel(record, findings, fact):

@@ -15,7 +15,7 @@ from pathlib import Path
 
 JWT_SECRET = "only-for-the-record-check-0123456789"
 OLD_SECRET, NEW_SECRET = "the-old-signing-secret-0123456789", "the-new-signing-secret-0123456789"
-EXTRAS = "growth", "moves", "io", "jumps", "backup", "guests"
+EXTRAS = "growth", "moves", "io", "jumps", "backup", "guests", "loads"
 COLUMNS, ROWS, ZONE_METRES, WARES = 8, 4, 50, 200
 GATEWAYS, EDGES = 3, 2
 GAME = Path(__file__).with_name("game.ts").read_text()
@@ -131,6 +131,7 @@ class Cluster:
             output, _ = await asyncio.to_thread(process.communicate, timeout=seconds)
         except subprocess.TimeoutExpired:
             process.kill()
+            await asyncio.to_thread(process.wait)
             return None
         return output.decode() if process.returncode == 0 else None
 
@@ -179,6 +180,7 @@ class Cluster:
         """Each edition has one more start hook and reorders parameters, and some redefine a query."""
         parts = self.setup | {  # With `flip`, a hook that the set-up lacks comes and goes.
             "growth": "growth" in self.extras,
+            "loads": "loads" in self.extras,
             "has_door": self.setup["door"] or (self.setup["flip"] and self.edition % 2),
             "has_hooks": self.setup["hooks"] or (self.setup["flip"] and self.edition % 3),
         }
@@ -356,6 +358,9 @@ async def trouble(cluster, servers, rng, end):
         elif fault == "lag and publish":
             lag = hit(cluster, rng.choice(servers), rng.choice(["slow_net 150", "slow_net 400", "isolate in", "pause"]), 1 + seconds / 2)
             await asyncio.gather(lag, cluster.publish())
+        elif fault.startswith("flaky"):  # On most nodes at once, since one alone could lose all its files unnoticed.
+            victims = rng.sample(servers, rng.choice([1, len(servers) - 1, len(servers), len(servers)]))
+            await asyncio.gather(*(hit(cluster, server, fault, seconds) for server in victims))
         elif fault == "move and power":
             await cut_power_in_a_move(cluster, rng)
         elif fault == "all power":

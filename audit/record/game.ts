@@ -38,6 +38,10 @@ export const line = table({ id: t.key(), at: t.owner(guild), number: t.u32() });
 export const sheep = table({ id: t.key(), at: t.position(), ver: t.u32().default(0), sent: t.u32().default(0) }).visibleAcross(20);
 export const totem = table({ id: t.key(), at: t.position(), ver: t.u32().default(0), born: t.float() });
 export const rock = table({ id: t.key(), at: t.position(), ver: t.u32().default(0), pad: t.string() });
+// IF loads
+export const stone = table({ id: t.key(), at: t.position(), number: t.u32() });
+export const chip = table({ id: t.key(), at: t.owner(stone), number: t.u32() });
+// END
 export const ware = shared({ id: t.key(), v: t.u32().indexed(), pad: t.string() });
 export const dial = shared({ id: t.key(), v: t.u32() });
 

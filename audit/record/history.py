@@ -116,6 +116,11 @@ class History:
         for entry in record.log:
             self.replay(entry)
         self.link()
+        self.effects = collections.defaultdict(list)  # By the tag of a call: its changes, and those of its exchange.
+        for note in self.notes:
+            if note["what"] in ("call", "request", "replied", "returned"):
+                steps = self.shards[note["entry"]["shard"]].steps[note["entry"]["position"]]
+                self.effects[note.get("tag") or note["id"].split(":")[0]] += [step for step in steps if step.op != "event"]
         self.events_by_time = sorted(self.events, key=lambda step: step.time)
         self.event_times = [step.time for step in self.events_by_time]
         self.answered = collections.defaultdict(list)  # By shard: each answer's position and when it came, by position.

@@ -4,10 +4,11 @@ import backups
 import calls
 import growth
 import guests
+import loads
 import logs
 from streams import Stream
 
-PARTS = {"calls": calls, "logs": logs, "backups": backups, "growth": growth, "guests": guests}
+PARTS = {"calls": calls, "logs": logs, "backups": backups, "growth": growth, "guests": guests, "loads": loads}
 
 
 def check_one(history, findings, part):

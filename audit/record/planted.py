@@ -427,6 +427,30 @@ def a_moment_lacks_an_acknowledged_call(record):
     return "backups"
 
 
+@plant("B5")
+def an_export_has_a_row_twice(record):
+    lines = record.parts[next(facts(record, "restored"))["name"] + "-export"]
+    return lines.append(lines[0]) or "backups"
+
+
+@plant("O11")
+def a_load_doubles_a_row(record):
+    entry, change = next((entry, change) for entry in record.log for change in entry["changes"] if change["table"] == "stone")
+    return entry["changes"].append(change | {"key": 10**9}) or "loads"
+
+
+@plant("S5 (effects)")
+def a_snapshot_lacks_what_a_request_wrote(record):
+    """Makes some late calls the requests of an exchange that every client has had answered."""
+    for note, _, save in itertools.islice(notes(record, lambda note: note["what"] == "call"), 30):
+        save(note | {"what": "request", "tag": None, "id": "early:"})
+    for events in record.clients.values():
+        for event in events:
+            if event.get("m", {}).get("type") == "call":
+                event["m"]["args"]["tag"] = "early"
+    return "every client"
+
+
 @plant("B3")
 def the_backup_stops(record):
     del next(facts(record, "verified"))["report"]["moments"][2:]

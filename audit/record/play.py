@@ -12,6 +12,7 @@ import time
 
 import backups
 import guests
+import loads
 from cluster import COLUMNS, JUMP_SECONDS, JWT_SECRET, ROWS, ZONE_METRES, CannotRun, Cluster, reshape, shorten, trouble, until
 
 PLAYERS, GUILDS, TOTEMS = range(1, 25), range(101, 104), range(201, 205)
@@ -415,6 +416,7 @@ class World:
             if "guests" in cluster.extras:
                 tasks += [asyncio.create_task(guests.visit(self, n, lambda port: Socket().open(port))) for n in range(guests.GUESTS)]
             work += [backups.back_up(self)] if "backup" in cluster.extras else []
+            work += [loads.load(self)] if "loads" in cluster.extras else []
             work = [asyncio.create_task(each) for each in work]
             tasks += work
             has_joined = lambda client: client is master or {"committed", "rejected"} & set(client.outcomes.values())

@@ -20,6 +20,7 @@ class Stream:
     def __init__(self, history, findings, name):
         self.history, self.findings, self.name, self.seen = history, findings, name, findings.seen
         self.answered, self.asked, self.listening_since, self.stalls = collections.defaultdict(dict), {}, 0, []
+        self.tags, self.writes, self.writes_before = {}, collections.defaultdict(list), {}
 
     def fail(self, promise, evidence):
         self.findings.fail(promise, f"clients/{self.name}.jsonl:{self.line}: {evidence}")
@@ -41,9 +42,13 @@ class Stream:
             elif kind == "subscribe":
                 self.asked[message["id"]] = message["query"], message["args"]
                 self.waiting[message["id"]] = dict(self.answered[self.opening["session"]])
+                self.writes_before[message["id"]] = self.writes[self.opening["session"]][-50:]
+            elif kind == "call":
+                self.tags[message["number"]] = message["args"]["tag"]
             elif kind == "unsubscribe":
                 self.leaving.add(message["id"])
             elif kind == "answer" and "shard" in message:
+                self.writes[self.opening["session"]].append((self.tags.get(message.get("number")), self.opening))
                 answered = self.answered[self.opening["session"]]
                 answered[message["shard"]] = max(answered.get(message["shard"], 0), message["position"])
             elif kind == "welcome":
@@ -125,6 +130,8 @@ class Stream:
             if not section["fresh"]:
                 self.compare_changes(id, changes, state, frontier, end)
                 self.compare_passing_aims(id, changes, end)
+            else:
+                self.compare_writes(id, state, frontier)
             self.compare_result(id, results[id], state, frontier, self.waiting.pop(id) if section["fresh"] else {})
         self.compare_wait(frame, time, end)
         for id in frame["ended"]:
@@ -225,6 +232,21 @@ class Stream:
                 self.compare_access(name, change, end)
         for change in due.keys() - optional:
             self.fail("S8" if change[2] == "event" else "S2", f"{name} {id} did not get {change}, from {held.frontier} to {end}")
+
+    def compare_writes(self, id, state, frontier):
+        """The strong form of S5: a snapshot has a write that left for another zone, and what an exchange's steps wrote."""
+        name, selects = self.query(id)
+        for tag, opening in self.writes_before.pop(id, ()):
+            for step in self.history.effects.get(tag, ()):
+                if step.is_in(frontier) or (step.op == "depart" and step.after and step.after.is_in(frontier)):
+                    continue
+                held = state[step.row[0]].get(step.row[1])
+                if held and (held.age or 0) >= (step.age or 0) or (step.to if step.op == "depart" else step.shard) not in frontier:
+                    continue
+                then = collections.defaultdict(dict, state | {step.row[0]: state[step.row[0]] | {step.row[1]: step}})
+                if step.value and any(select.result(then) != select.result(state) for select in selects):
+                    where = "this" if opening is self.opening else "an earlier"
+                    self.fail("S5 (effects)", f"the snapshot of {name} {id} at {frontier} lacks the {step} by {tag}, answered on {where} connection")
 
     def compare_passing_aims(self, id, changes, end):
         """The strong form of S8: an event is heard wherever the player clearly was, or whichever guild it was in, at that time."""
