@@ -139,7 +139,8 @@ def timers(history, findings):
                     continue
                 times = (note["entry"]["time"] - set_by["entry"]["time"]) // (set_by["ms"] * 1000)
                 if times < 1 or (note["what"] == "beat" and times <= beats):
-                    fail("C9", f"the timer {note['id']} fired early, or twice for one time, at {place(note)}")
+                    is_repeating = history.record.skew and note["what"] == "beat"
+                    fail("C9 (clock)" if is_repeating else "C9", f"the timer {note['id']} fired early, or twice for one time, at {place(note)}")
                 beats = times if note["what"] == "beat" else beats
         for name, note in wound.items():
             if note and note["time"] + note["ms"] / 1000 * (1 + (beats if name == "beat" else 0)) < quiet:

@@ -127,6 +127,7 @@ def a_timer_fires_twice(record):
 
 @plant("C9")
 def a_repeating_timer_fires_twice_for_one_time(record):
+    record.skew = 0  # With wrong clocks it has a name of its own.
     return repeat_note(record, lambda note: note["what"] == "beat") or "logs"
 
 

@@ -174,7 +174,7 @@ class Stream:
         if frame["reset"] != "expired" and (self.is_redefined(self.held.results) or self.has_new_column()):
             return
         is_rotated = any(fact["what"] == "rotated" and fact["t"] < time for fact in self.history.record.facts)
-        if is_rotated and frame["reset"] != "redefined" and behind < retention - 0.5:
+        if is_rotated and (frame["reset"] == "bad_token" or (frame["reset"] == "expired" and behind < retention - 0.5)):
             return self.excuse("W16", f"the reset {frame['reset']}, {behind:.1f} s behind, after a new signing secret")
         if frame["reset"] == "bad_token" and any(map(self.lacks_role, self.held.results)):
             if others := [self.asked[id][0] for id in self.held.results if not self.lacks_role(id)]:
