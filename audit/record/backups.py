@@ -129,6 +129,7 @@ def check_sequel(record, findings, fact):
     """The old logs up to the cut and the restored world's logs must be one history that keeps the promises."""
     sequel, cut = copy.copy(record), fact["result"]["positions"]
     sequel.picture, sequel.dead_letters, log = (record.parts[f"{fact['name']}-{part}"] for part in ("picture", "dead-letters", "log"))
+    log = [entry for entry in log if entry["time"] / 1e6 < fact["times"]["end"]]  # The logs were read one after another.
     sequel.log = [entry for entry in record.log if entry["position"] <= cut[entry["shard"]]] + log
     sequel.times, sequel.clients = fact["times"], {}
     history = History(sequel, found := Findings())
@@ -141,4 +142,4 @@ def check_sequel(record, findings, fact):
     findings.seen["transactions of restored worlds"] += len(log)
     for promise, lines in found.broken.items():
         for line in lines:
-            findings.fail("B1", f"in the world restored on {fact['name']}, {promise}: {line}")
+            findings.fail(promise if "(clock)" in promise else "B1", f"in the world restored on {fact['name']}, {promise}: {line}")

@@ -131,7 +131,6 @@ class Cluster:
             output, _ = await asyncio.to_thread(process.communicate, timeout=seconds)
         except subprocess.TimeoutExpired:
             process.kill()
-            await asyncio.to_thread(process.wait)
             return None
         return output.decode() if process.returncode == 0 else None
 

@@ -5,7 +5,7 @@ import collections
 import json
 import random
 
-from cluster import COLUMNS, ROWS, ZONE_METRES
+from cluster import COLUMNS, ROWS, ZONE_METRES, until
 
 STONES = 60  # In each file. Half have keys, and each of those owns a chip that has none.
 
@@ -18,6 +18,16 @@ def lines(rng, number):
             yield {"table": "chip", "row": {"at": {"table": "stone", "key": n + 1}, "number": n}}
 
 
+async def attempt(cluster, path, seconds):
+    """Whether the command ended well, or at least said so before it was killed."""
+    with open(path.with_suffix(".out"), "w+b") as output:
+        process = cluster.spawn("tools", "load", path.name, stdout=output)
+        await until(lambda: process.poll() is not None, seconds, 0.003)
+        process.kill()
+        await asyncio.to_thread(process.wait)
+    return process.returncode == 0 or "Loaded" in path.with_suffix(".out").read_text()
+
+
 async def load(world):
     cluster, rng, number = world.cluster, random.Random(f"{world.seed} loads"), 0
     await world.started.wait()
@@ -28,7 +38,7 @@ async def load(world):
         while not done and calm_attempts < 3:
             calm_attempts += world.is_ending
             seconds = 15 if world.is_ending else rng.choice([0.01, 0.02, 0.04, 0.08, 0.15, 0.3, 1, 3])
-            done = await cluster.tool("load", path.name, seconds=seconds) is not None
+            done = await attempt(cluster, path, seconds)
             attempts.append(path.with_name(path.name + ".resume").exists())
         cluster.note("load", rows=[[row["table"], row["row"]["number"]] for row in rows], left_a_file=attempts, done=done)
         number += 1
