@@ -298,3 +298,18 @@ pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Contex
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_model::codec;
+
+    #[test]
+    fn a_silent_gateway_s_lease_and_a_kick_still_read_as_release_0_2_stored_them() {
+        let (lease, kick) = ([7, 1, 9, 3, 100], [5, 50, 1, b'x', 100, 1, 7]);
+        let leases: Leases = codec::decode(&[&[2, 1, 1][..], &lease, &kick].concat()).unwrap();
+        assert_eq!((leases.online, leases.held[0].status), (true, Status::Unheard(Timestamp(100))));
+        assert_eq!(leases.kick.as_ref().unwrap().kick.reason, "x");
+        assert_eq!(codec::decode(&codec::encode(&leases)), Ok(leases));
+    }
+}

@@ -32,9 +32,12 @@ impl Lease {
     }
 
     fn is_closed_by(&self, news: &Presence) -> bool {
-        (self.is_of(news.session, news) || news.is_last && self.is_of(OTHER_SESSIONS, news))
-            && self.connection <= news.connection
-            && !self.is_closed()
+        // A client may have chosen the shared lease's name for its own session.
+        let is_named = match self.session {
+            OTHER_SESSIONS => news.is_last && self.gateway == news.gateway,
+            _ => self.is_of(news.session, news),
+        };
+        is_named && self.connection <= news.connection && !self.is_closed()
     }
 }
 

@@ -203,7 +203,8 @@ fn a_game_that_had_only_on_admit_runs_its_first_on_connect_for_a_player_who_is_c
 fn sessions_that_find_a_row_full_are_admitted_and_keep_it_online_until_the_last_has_left() {
     let (mut world, key) = guarded(HOOKS);
     assert!((1..=40).all(|session| is_admitted(&mut world, arrival(key, session, 1))));
-    (1..40).for_each(|session| _ = tell(&mut world, key, session, 1, false));
+    assert!(is_admitted(&mut world, arrival(key, u64::MAX, 1)));
+    (1..40).chain([u64::MAX]).for_each(|session| _ = tell(&mut world, key, session, 1, false));
     world.wait(30);
     assert_eq!(world.call(key, "hooks", &[]), Ok(Value::Text("+".into())));
     outcome_of(&mut world, Presence { online: false, is_last: true, ..arrival(key, 40, 1) }).unwrap();
