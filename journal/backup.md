@@ -39,7 +39,7 @@ So the restore gives each empty node its checkpoints first, and then founds the 
 Shards keep their positions. That gave the best test for free: the old logs up to the cut, followed by the new world's logs, must pass the ordinary checker as one history.
 
 **Keys.** Deriving the counter of minted keys from the clock would need no record, but 2^38 keys a shard over 68 years is only 128 a second, and a town mints more than that.
-So a restore skips ahead of the highest count in the backup, and notes itself there so that a second restore skips further.
+So a restore skips ahead of the highest count in the backup, and notes itself there so that a second restore takes another part of the world's range.
 
 ## Exports and the record of commands
 
@@ -87,5 +87,4 @@ The host's load differed between partners, and the first set shows no such effec
 - A zone that has no writer for an hour leaves a gap of an hour for all zones, although their logs are copied meanwhile.
 - The cut respects what passed between shards, and not what passed through a client. Of two calls to different zones within one survey, it may have only the later.
 - One agent uploads the log in one stream, and a restore holds the whole world in one process.
-- Sixteen restores in a chain, each from the backup of the one before, reach the range of keys of a second restore from the first backup.
-- A load can give a minted key a second row, after the first was deleted. A home keeps no trail for a deleted minted key, so a client whose view of the old row's zone is still from before the deletion could see both.
+- A family of restores can use up its [ranges of keys](bugs/backup-10-keys-minted-twice.md).

@@ -1,20 +1,12 @@
 //! Choosing a restore point and rebuilding the world at it. Nothing here changes a cluster.
 
-use crate::format::{self, Landmark};
+use crate::format::Landmark;
 use crate::replay::{Attempt, Culprit, Failure};
 use crate::{Backup, Error, Result, show_time};
+use zonedb_model::Timestamp;
 use zonedb_model::map::{Map, World};
 use zonedb_model::schema::Game;
-use zonedb_model::{Key, ShardId, Timestamp};
 use zonedb_shard::Shard;
-
-/// A restored shard skips this many keys beyond the last that the backup knows of, because the world that it is copied
-/// from may have minted more.
-const KEYS_SKIPPED: u64 = 1 << 28;
-/// Each earlier restore from the same backup adds this many, for its world and for those that are restored from that.
-const KEYS_A_RESTORE: u64 = 1 << 32;
-/// How many keys one shard can ever mint.
-const KEYS_A_SHARD: u64 = Key::FIRST_MINTED / ShardId::LIMIT as u64;
 
 /// Which moment to restore.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -133,7 +125,7 @@ impl Backup<'_> {
         Ok(None)
     }
 
-    fn rebuild(&self, landmark: &Landmark) -> Attempt<Restored> {
+    pub(crate) fn rebuild(&self, landmark: &Landmark) -> Attempt<Restored> {
         let segment = self.segment(landmark.segment)?;
         let (world, mut failure) = (segment.catalog.world, None);
         let no_point =
@@ -198,36 +190,5 @@ impl Backup<'_> {
             };
         }
         Ok(None)
-    }
-
-    /// Moves every shard's counter of minted keys beyond all that the old world and earlier restores may have used.
-    /// Returns the number of this restore, for [`Backup::reserve_keys`].
-    pub fn skip_used_keys(&self, restored: &mut Restored) -> Result<u64> {
-        let earlier = self.store.list(format::RESTORES)?;
-        let number =
-            earlier.iter().filter_map(|name| format::number_in(name)).max().map_or(0, |last| last + 1);
-        let known = self.catalog()?.map_or(0, |catalog| catalog.minted);
-        let known = restored.shards.iter().map(Shard::minted).fold(known, u64::max);
-        let first = number.saturating_mul(KEYS_A_RESTORE).saturating_add(known).saturating_add(KEYS_SKIPPED);
-        if first > KEYS_A_SHARD - KEYS_A_RESTORE {
-            return Err(Error::Unusable(format!(
-                "after {number} restores from this backup, no range of unused keys is left. If none of those worlds \
-                 was ever played in, delete the backup's `{}` folder",
-                format::RESTORES
-            )));
-        }
-        restored.shards.iter_mut().for_each(|shard| shard.skip_keys(first));
-        Ok(number)
-    }
-
-    /// Records in the backup that a world is about to begin with the keys that [`Backup::skip_used_keys`] gave it.
-    pub fn reserve_keys(&self, number: u64, restored_to: Timestamp) -> Result<()> {
-        let name = format!("{}/{number:06}", format::RESTORES);
-        match self.store.create(&name, format::encode(&name, self.cluster(), &restored_to))? {
-            true => Ok(()),
-            false => {
-                Err(Error::Unusable("another restore from this backup has just begun: run this again".into()))
-            }
-        }
     }
 }

@@ -198,6 +198,10 @@ impl Planner {
                 DirectoryOrder::Overview => Verdict::Answer(Response::Overview(self.overview(now, map))),
                 DirectoryOrder::Join(node, member) => orders::join(map, *node, member),
                 DirectoryOrder::Publish { game, replacing } => self.publish(now, map, game, *replacing),
+                DirectoryOrder::AddSharedShard => match map.shared_shard() {
+                    Some(_) => Verdict::Answer(Response::Done { map_version: map.version }),
+                    None => self.place_shared_shard(now, map),
+                },
                 DirectoryOrder::Drain { node, draining } => orders::drain(map, &[*node], *draining, is_lost),
                 DirectoryOrder::DrainAll(nodes) => orders::drain(map, nodes, true, is_lost),
                 DirectoryOrder::Record(Command { id, name, details, .. }) => {

@@ -154,6 +154,11 @@ impl Key {
         Self(Self::FIRST_MINTED + count * ShardId::LIMIT as u64 + u64::from(shard.0))
     }
 
+    /// The shard that mints this key, in a world that has so many shards.
+    pub fn minter(self) -> Option<ShardId> {
+        self.is_minted().then_some(ShardId((self.0 % ShardId::LIMIT as u64) as u16))
+    }
+
     /// How many keys `shard` has minted before this one, if this is one that it mints.
     pub fn minted_count(self, shard: ShardId) -> Option<u64> {
         let (offset, shards) = (self.0.checked_sub(Self::FIRST_MINTED)?, ShardId::LIMIT as u64);

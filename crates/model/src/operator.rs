@@ -55,6 +55,8 @@ pub enum DirectoryOrder {
     Commands,
     /// Starts to empty all of these nodes, or fails and changes nothing. Answered as `Drain` is.
     DrainAll(Vec<NodeId>),
+    /// Gives the world its shared shard before it has a shared table. Answered with `Done` once that is on the map.
+    AddSharedShard,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

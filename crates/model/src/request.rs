@@ -34,7 +34,9 @@ impl Request {
             Ask::SearchArchives(search) => Some(search.id.caller),
             Ask::Await { call, .. } => Some(call.caller),
             Ask::Presence(presence) => Some(presence.row.key()),
-            Ask::Locate(_) | Ask::Load(_) | Ask::Upload(_) | Ask::DeadLetters { .. } => None,
+            Ask::Locate(_) | Ask::Load(_) | Ask::Upload(_) | Ask::AroundLoad(_) | Ask::DeadLetters { .. } => {
+                None
+            }
         }
     }
 }
@@ -62,6 +64,7 @@ pub enum Ask {
     },
     /// To the shared shard.
     Upload(Upload),
+    AroundLoad(AroundLoad),
 }
 
 impl Ask {
@@ -236,6 +239,17 @@ impl Load {
     pub fn job_of(id: u64) -> u64 {
         id % (1 << Self::JOB_BITS)
     }
+}
+
+/// What an operator asks of a shard before and after it loads rows. Each may be asked again safely.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AroundLoad {
+    /// Never to mint this key or an earlier one, because another shard is about to be given a row that has it.
+    SkipKey(Key),
+    /// Whether to remember how far this job has come, however many others follow it.
+    HoldJob(u64, bool),
+    /// The outcome's value says whether this job is held.
+    IsJobHeld(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,19 +2,25 @@
 //!
 //! The rows for each shard are cut into numbered parts, and each part is sent once the one before it has committed.
 //! The cuts depend only on the rows, and a shard remembers how far each recent job has come. So a job that is run again
-//! with the same rows creates only those that are missing.
+//! with the same rows creates only those that are missing. A job that may be run again is held by its shards until it is
+//! released, so that it stays among the recent ones.
 
 use crate::{Error, Operator, Result};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use zonedb_model::map::Map;
-use zonedb_model::request::{Ask, Load, NewRow, Outcome};
-use zonedb_model::{Key, NodeId, Place, RowId, ShardId, schema};
+use zonedb_model::operator::{DirectoryOrder, Response};
+use zonedb_model::request::{AroundLoad, Ask, Load, NewRow, Outcome};
+use zonedb_model::{Key, NodeId, Place, RowId, ShardId, Value, schema};
 
 /// A load is one transaction, and its writer runs no call meanwhile.
 const LOAD_ROWS_MAX: usize = 1000;
 const LOAD_BYTES_MAX: usize = 128 << 10;
+/// An owner's rows go in its load, unless they are nearly more than a transaction may write.
+const FAMILY_ROWS_MAX: usize = 48_000;
+const FAMILY_BYTES_MAX: usize = 7 << 20;
 /// Rows wait for their shard's load to fill. In a world of many zones, loads are smaller so as to keep within this.
 const WAITING_ROWS_MAX: usize = 1 << 20;
 const LOADS_QUEUED_MAX: usize = 512;
@@ -22,30 +28,104 @@ const LOADS_IN_FLIGHT_MAX: usize = 64;
 
 type Parsed = std::result::Result<NewRow, String>;
 
+/// All that, beside the rows, decides how a load is cut into parts and how those are named.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LoadJob {
+    /// A random number.
+    pub id: u64,
+    pub rows_a_part: usize,
+    /// Whether the shards hold the job until [`Operator::release_job`].
+    pub is_held: bool,
+}
+
+impl LoadJob {
+    /// A job that is not held.
+    pub fn new(map: &Map) -> Self {
+        let rows_a_part = LOAD_ROWS_MAX.min(WAITING_ROWS_MAX / map.placements.len());
+        Self { id: zonedb_net::random(), rows_a_part, is_held: false }
+    }
+}
+
 impl Operator {
     /// An owned row without a key must follow its owner, or another row of that owner. Returns how many rows were loaded.
     ///
     /// It is not one transaction: after an error, some of the rows are there. A row with a chosen key is made in
     /// that key's home, so it may still be on its way to its zone when this returns.
     pub async fn load(&self, rows: impl IntoIterator<Item = NewRow>) -> Result<u64> {
-        self.try_load(zonedb_net::random(), rows.into_iter().map(Ok)).await
+        let job = LoadJob::new(&*self.map().await?);
+        self.try_load(job, rows.into_iter().map(Ok)).await.map(|(count, _)| count)
     }
 
     /// The same, from a source that may say why it has no next row.
     ///
-    /// `job` is a random number. To finish a load that was interrupted, give its `job` again with exactly the same rows.
-    pub async fn try_load(&self, job: u64, rows: impl Iterator<Item = Parsed>) -> Result<u64> {
+    /// It also returns the shards that were given rows. To finish a load that was interrupted, give its `job` again with exactly the same rows.
+    pub async fn try_load(
+        &self,
+        job: LoadJob,
+        rows: impl Iterator<Item = Parsed>,
+    ) -> Result<(u64, BTreeSet<ShardId>)> {
         let map = self.latest_map().await?;
         let (mut loader, mut count) = (Loader::new(self, &map, job), 0);
         for routed in routed(&map, rows) {
             let (shard, is_owned, row) = routed?;
-            if !is_owned && loader.is_full(shard) {
+            if loader.is_full(shard, is_owned) {
                 loader.send(shard).await?;
             }
             loader.push(shard, row);
             count += 1;
         }
-        loader.finish().await.map(|()| count)
+        loader.finish().await.map(|shards| (count, shards))
+    }
+
+    /// Whether this world has rows of a job that has not been released, as when it was restored during that job.
+    pub async fn holds_job(&self, job: u64) -> Result<bool> {
+        let zones = self.map().await?.world.grid.shards();
+        let outcomes = self.ask_all(zones.map(|zone| (zone, AroundLoad::IsJobHeld(job)))).await?;
+        Ok(outcomes.contains(&Outcome::Committed(Value::Bool(true))))
+    }
+
+    /// Lets these shards forget a job that will not be run again.
+    pub async fn release_job(&self, job: u64, shards: BTreeSet<ShardId>) -> Result<()> {
+        self.ask_all(shards.into_iter().map(|shard| (shard, AroundLoad::HoldJob(job, false)))).await.map(drop)
+    }
+
+    /// Keeps the world from minting those of these keys that a shard other than `holder` would mint. They come from a
+    /// world of another grid, in which the shared shard had another number.
+    pub(crate) async fn skip_keys(&self, map: &Map, holder: ShardId, keys: Vec<Key>) -> Result<()> {
+        let (shared, mut last) = (map.world.grid.shared_shard(), BTreeMap::new());
+        for key in keys.into_iter().filter(|key| key.0 < Key::LOADED_LIMIT) {
+            if let Some(minter) = key.minter().filter(|minter| *minter != holder && *minter <= shared) {
+                last.entry(minter).and_modify(|last| *last = key.max(*last)).or_insert(key);
+            }
+        }
+        if last.is_empty() {
+            return Ok(());
+        }
+        if last.contains_key(&shared) && map.shared_shard().is_none() {
+            match self.direct(DirectoryOrder::AddSharedShard).await? {
+                Response::Done { map_version } => _ = self.hub.map(map_version).await?,
+                other => return Err(crate::orders::failure(other)),
+            }
+        }
+        self.ask_all(last.into_iter().map(|(shard, key)| (shard, AroundLoad::SkipKey(key)))).await.map(drop)
+    }
+
+    /// The outcomes are in no particular order.
+    async fn ask_all(&self, steps: impl Iterator<Item = (ShardId, AroundLoad)>) -> Result<Vec<Outcome>> {
+        let (map, mut asking) = (self.map().await?, JoinSet::new());
+        let turns = Arc::new(Semaphore::new(LOADS_IN_FLIGHT_MAX));
+        for (shard, step) in steps {
+            let (operator, turns, mut writer) = (self.clone(), turns.clone(), map.placement(shard).writer);
+            asking.spawn(async move {
+                let _turn = turns.acquire().await;
+                operator.ask_writer(shard, Ask::AroundLoad(step), &mut writer).await
+            });
+        }
+        let mut outcomes = Vec::new();
+        while let Some(outcome) = asking.join_next().await {
+            outcomes.push(outcome.expect("asking does not panic")?);
+        }
+        Ok(outcomes)
     }
 
     /// Finds what `try_load` would object to, but for keys that are taken, and loads nothing.
@@ -113,8 +193,8 @@ fn route(
 
 struct Loader<'a> {
     operator: &'a Operator,
-    job: u64,
-    rows_a_load: usize,
+    map: Arc<Map>,
+    job: LoadJob,
     /// By shard.
     lanes: Vec<Lane>,
     in_flight: Arc<Semaphore>,
@@ -131,7 +211,7 @@ struct Lane {
 }
 
 impl<'a> Loader<'a> {
-    fn new(operator: &'a Operator, map: &Map, job: u64) -> Self {
+    fn new(operator: &'a Operator, map: &Arc<Map>, job: LoadJob) -> Self {
         let lane = |first_writer| {
             let (ready, writer) = oneshot::channel();
             _ = ready.send(first_writer);
@@ -139,17 +219,23 @@ impl<'a> Loader<'a> {
         };
         Self {
             operator,
+            map: map.clone(),
             job,
-            rows_a_load: LOAD_ROWS_MAX.min(WAITING_ROWS_MAX / map.placements.len()),
             lanes: map.placements.iter().map(|placement| lane(placement.writer)).collect(),
             in_flight: Arc::new(Semaphore::new(LOADS_IN_FLIGHT_MAX)),
             deliveries: JoinSet::new(),
         }
     }
 
-    fn is_full(&self, shard: ShardId) -> bool {
+    /// Whether a part must be cut before the next row.
+    fn is_full(&self, shard: ShardId, is_owned: bool) -> bool {
         let lane = &self.lanes[usize::from(shard.0)];
-        lane.rows.len() >= self.rows_a_load || lane.bytes >= LOAD_BYTES_MAX
+        let (rows, bytes) = if is_owned {
+            (FAMILY_ROWS_MAX, FAMILY_BYTES_MAX)
+        } else {
+            (self.job.rows_a_part, LOAD_BYTES_MAX)
+        };
+        lane.rows.len() >= rows || lane.bytes >= bytes
     }
 
     fn push(&mut self, shard: ShardId, row: NewRow) {
@@ -162,16 +248,21 @@ impl<'a> Loader<'a> {
         let lane = &mut self.lanes[usize::from(shard.0)];
         let too_many =
             || Error::Failed(format!("shard {shard} has too many rows for one load: split the file"));
-        let id = Load::id_of(self.job, lane.parts).ok_or_else(too_many)?;
+        let id = Load::id_of(self.job.id, lane.parts).ok_or_else(too_many)?;
+        let hold = (self.job.is_held && lane.parts == 0).then_some(AroundLoad::HoldJob(self.job.id, true));
         let load = Load { id, rows: std::mem::take(&mut lane.rows) };
         (lane.bytes, lane.parts) = (0, lane.parts + 1);
         let (committed, next) = oneshot::channel();
         let previous = std::mem::replace(&mut lane.writer, next);
-        let (operator, in_flight) = (self.operator.clone(), self.in_flight.clone());
+        let (operator, map, in_flight) = (self.operator.clone(), self.map.clone(), self.in_flight.clone());
         self.deliveries.spawn(async move {
             // The part that failed reports the error.
             let Ok(mut writer) = previous.await else { return Ok(()) };
             let _permit = in_flight.acquire().await;
+            if let Some(hold) = hold {
+                operator.ask_writer(shard, Ask::AroundLoad(hold), &mut writer).await?;
+            }
+            operator.skip_keys(&map, shard, load.rows.iter().filter_map(|row| row.key).collect()).await?;
             operator.deliver(shard, load, &mut writer).await?;
             _ = committed.send(writer);
             Ok(())
@@ -181,13 +272,20 @@ impl<'a> Loader<'a> {
         self.wait_for_all_but(LOADS_QUEUED_MAX).await
     }
 
-    async fn finish(mut self) -> Result<()> {
+    /// Returns the shards that were given rows.
+    async fn finish(mut self) -> Result<BTreeSet<ShardId>> {
         for shard in 0..self.lanes.len() {
             if !self.lanes[shard].rows.is_empty() {
                 self.send(ShardId(shard as u16)).await?;
             }
         }
-        self.wait_for_all_but(0).await
+        self.wait_for_all_but(0).await?;
+        Ok((0..)
+            .map(ShardId)
+            .zip(&self.lanes)
+            .filter(|(_, lane)| lane.parts > 0)
+            .map(|(shard, _)| shard)
+            .collect())
     }
 
     async fn wait_for_all_but(&mut self, count: usize) -> Result<()> {

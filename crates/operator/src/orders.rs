@@ -190,7 +190,7 @@ impl Operator {
     }
 
     /// Finds the directory's writer, and gets its answer.
-    async fn direct(&self, order: DirectoryOrder) -> Result<Response> {
+    pub(crate) async fn direct(&self, order: DirectoryOrder) -> Result<Response> {
         let (started, mut hint, mut turn) = (Instant::now(), None, 0);
         let (mut error, mut was_unanswered) = (Error::DirectoryDown, false);
         while started.elapsed() < PATIENCE {

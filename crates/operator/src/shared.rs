@@ -31,9 +31,12 @@ impl Operator {
         for _ in 0..ATTEMPTS {
             let Some((base, rows)) = self.try_read_shared().await? else { continue };
             let present = rows.iter().map(|(id, cells)| (*id, cells));
-            let edits = contents.edits_from(&self.latest_map().await?.game.schema, present);
+            let map = self.latest_map().await?;
+            let edits = contents.edits_from(&map.game.schema, present);
             let deleted = edits.iter().filter(|(_, cells)| cells.is_none()).count();
             let written = edits.len() - deleted;
+            let created = edits.iter().filter(|(id, _)| !rows.contains_key(id)).map(|(id, _)| id.key());
+            self.skip_keys(&map, map.world.grid.shared_shard(), created.collect()).await?;
             let parts = Upload::parts(zonedb_net::random(), base, edits, PART_BYTES);
             if let Some(version) = self.upload(base, parts).await? {
                 self.wait_for_copies(version).await?;

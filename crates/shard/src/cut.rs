@@ -80,6 +80,11 @@ impl Shard {
         self.state().stamp
     }
 
+    /// Where the counts end that [`Shard::give_keys`] gave it, if it did. It does not stop minting there.
+    pub fn key_limit(&self) -> Option<u64> {
+        self.state().books.key_limit
+    }
+
     /// How many keys this shard has minted or skipped.
     pub fn minted(&self) -> u64 {
         self.state().books.minted

@@ -106,7 +106,7 @@ pub const OUTCOME_BYTES_PER_SESSION: usize = 256 << 10;
 pub const LEASES_PER_ROW: usize = 16;
 /// Messages to further rows are not parked, and wait in the queue to the shard that has stopped.
 pub const PARKED_ROWS: usize = 4096;
-/// A load that is sent again after this many other jobs of loading runs again.
+/// A load that is sent again after this many other jobs of loading runs again, unless its job is held.
 pub const LOADS_REMEMBERED: usize = 1024;
 /// A batch is sealed at the first transaction that takes it past this.
 pub const BATCH_BYTES: usize = 128 << 10;

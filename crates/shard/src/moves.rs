@@ -222,9 +222,20 @@ impl Transaction<'_> {
         if home != self.state.id {
             rare!("shard: row deleted away from home");
             obituaries.entry(home).or_default().push(self.hand_over(id, home, schema));
-        } else if id.key().is_minted() && self.state.books.trails.contains_key(&id) {
-            // Only a chosen key can have another row, which takes up the trail.
+        } else if let Some(trail) = self.state.books.trails.get(&id).filter(|_| id.key().is_minted()).cloned()
+        {
+            // A chosen key is likely to have another row, which takes up the trail.
             self.note(Note::Trail(id, None));
+            self.drop_trail(&trail);
+        }
+    }
+
+    /// Only a load can give a minted key another row. For that it is enough to know where such rows have been.
+    fn drop_trail(&mut self, trail: &Trail) {
+        for shard in trail.departures.shards() {
+            if !self.state.books.visited_by_deleted.contains_key(&shard) {
+                self.note(Note::VisitedByDeleted(shard, Some(())));
+            }
         }
     }
 
@@ -285,6 +296,8 @@ impl Transaction<'_> {
         }
         if self.state.rows.contains_key(&id) || !id.key().is_minted() {
             self.note(Note::Trail(id, Some(papers.trail.clone().into())));
+        } else {
+            self.drop_trail(&papers.trail);
         }
         if !Bug::LoseTimersInMove.is_planted() {
             self.set_timers(id, papers.timers.clone());

@@ -7,16 +7,18 @@ use crate::calls::{Called, Calls};
 use crate::draft::{Draft, Scene};
 use crate::limits::{DEAD_LETTER_PAGE_BYTES, LOADS_REMEMBERED, shorten};
 use crate::moves::Plan;
+use crate::papers::Trail;
 use crate::sessions::Ran;
 use crate::shard::{Context, Held};
 use crate::state::{Loaded, Note};
 use crate::transaction::Transaction;
+use std::sync::Arc;
 use zonedb_model::access::Claims;
 use zonedb_model::log::{Cause, Receipt};
 use zonedb_model::logic::{Entry, Host};
-use zonedb_model::request::{Answer, Ask, Call, Decline, Limit, Load, Outcome, Request};
+use zonedb_model::request::{Answer, AroundLoad, Ask, Call, Decline, Limit, Load, Outcome, Request};
 use zonedb_model::schema::{self, Schema};
-use zonedb_model::{Position, RowId, Value, codec, rare};
+use zonedb_model::{Key, Position, RowId, Value, codec, rare};
 
 impl Transaction<'_> {
     pub fn serve(self, context: &mut Context, request: &Request) -> Held {
@@ -25,6 +27,7 @@ impl Transaction<'_> {
                 return self.reply(Err(Decline::Overloaded));
             }
             Ask::Load(load) => return self.load(context.schema, load),
+            Ask::AroundLoad(step) => return self.around_load(*step),
             Ask::Upload(upload) => return self.upload(context.schema, upload),
             Ask::DeadLetters { after, clear } => return self.dead_letters(*after, *clear),
             Ask::SearchArchives(search) => return self.serve_search(search),
@@ -45,6 +48,7 @@ impl Transaction<'_> {
             | Ask::Await { .. }
             | Ask::Load(_)
             | Ask::Upload(_)
+            | Ask::AroundLoad(_)
             | Ask::DeadLetters { .. } => {
                 let exists = self.state.rows.contains_key(&row);
                 self.answer(Cause::Upkeep, Outcome::Committed(Value::Bool(exists)))
@@ -191,18 +195,58 @@ impl Transaction<'_> {
         let outcome = match self.plan_load(schema, load) {
             Ok(plan) if self.overloads(&plan) => return self.reply(Err(Decline::Overloaded)),
             Ok(plan) => {
+                self.revive_trails(load);
                 self.carry_out(plan, schema);
                 done
             }
             Err(reason) => Outcome::Rejected(shorten(reason)),
         };
-        if let Some(index) = last_part {
+        let books = &self.state.books;
+        let is_free = |loaded: &Loaded| !books.held_jobs.contains_key(&Load::job_of(loaded.id));
+        let is_full = books.loads.len() >= LOADS_REMEMBERED + books.held_jobs.len();
+        if let Some(index) = last_part.or_else(|| books.loads.iter().position(is_free).filter(|_| is_full)) {
             self.note(Note::LoadSuperseded(index));
-        } else if self.state.books.loads.len() >= LOADS_REMEMBERED {
-            self.note(Note::LoadForgotten);
         }
         self.note(Note::Loaded(Loaded { id: load.id, position: self.position(), outcome: outcome.clone() }));
         self.answer(Cause::Load, outcome)
+    }
+
+    fn around_load(mut self, step: AroundLoad) -> Held {
+        let (books, mut value) = (&self.state.books, Value::Null);
+        match step {
+            AroundLoad::SkipKey(key) => {
+                let count = key.minted_count(self.state.id).filter(|_| key.0 < Key::LOADED_LIMIT);
+                if let Some(count) = count.filter(|count| *count >= books.minted) {
+                    self.note(Note::Minted(count + 1));
+                }
+            }
+            AroundLoad::HoldJob(job, is_held) => {
+                self.note(Note::HeldJob(Load::job_of(job), is_held.then_some(())))
+            }
+            AroundLoad::IsJobHeld(job) => {
+                value = Value::Bool(books.held_jobs.contains_key(&Load::job_of(job)))
+            }
+        }
+        self.answer(Cause::Upkeep, Outcome::Committed(value))
+    }
+
+    /// A loaded key may have had a row here before, whose trail was dropped. The new row must come after that one
+    /// wherever it goes, so it is given a trail that covers those of all deleted rows.
+    fn revive_trails(&mut self, load: &Load) {
+        let (id, minted) = (self.state.id, self.state.books.minted);
+        let mut departures = self.state.needs.clone();
+        departures.retain(|shard| self.state.books.visited_by_deleted.contains_key(&shard));
+        if departures.is_empty() {
+            return;
+        }
+        // Old news of the earlier row must not count as later. No row makes a journey every microsecond.
+        let trail = Arc::new(Trail { departures, hops: self.txn.stamp.0 });
+        let may_be_old =
+            |key: &Key| key.is_minted() && key.minted_count(id).is_none_or(|count| count < minted);
+        for row in load.rows.iter().filter_map(|row| Some(RowId::new(row.table, row.key.filter(may_be_old)?)))
+        {
+            self.note(Note::Trail(row, Some(trail.clone())));
+        }
     }
 
     fn plan_load(&mut self, schema: &Schema, load: &Load) -> Result<Plan, String> {
@@ -220,6 +264,7 @@ impl Transaction<'_> {
             }
         }
         let effects = draft.effects;
-        self.plan(effects, None, false)
+        // They may be gifts that took their owner past what it may own, and any number of rows may wait for them.
+        self.plan(effects, None, true)
     }
 }

@@ -134,10 +134,10 @@ impl Shard {
         &mut self.state
     }
 
-    /// Makes a restored follower mint no key below the `count`-th, since the world that it was copied from may have.
-    pub fn skip_keys(&mut self, count: u64) {
-        assert!(!self.is_writer(), "a writer logs every change");
-        self.state.books.minted = self.state.books.minted.max(count);
+    /// Gives a restored follower the counts of keys that no other world with the same past has been given.
+    pub fn give_keys(&mut self, counts: std::ops::Range<u64>) {
+        let books = &mut self.state_to_restore().books;
+        (books.minted, books.key_limit) = (books.minted.max(counts.start), Some(counts.end));
     }
 
     pub fn dead_letter_count(&self) -> usize {

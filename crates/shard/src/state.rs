@@ -96,6 +96,15 @@ pub struct Books {
     /// For each of `ticks`, by its index: the periods of its earlier runs.
     #[serde(skip)]
     pub tick_pasts: FastMap<usize, Past>,
+    /// The jobs that are never dropped from `loads`, because they may yet be resumed.
+    #[serde(skip)]
+    pub held_jobs: FastMap<u64, ()>,
+    /// The shards that any deleted row has been in whose key was minted, and has its home here.
+    #[serde(skip)]
+    pub visited_by_deleted: FastMap<ShardId, ()>,
+    /// In a restored world: where the counts of keys begin that other restores were given.
+    #[serde(skip)]
+    pub key_limit: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -158,6 +167,9 @@ pub enum Note {
     TickPast(usize, Option<Past>),
     /// The period of the last run of the tick at this index, which has this length, joins its past.
     TickPeriodOver(usize, Interval),
+    HeldJob(u64, Option<()>),
+    VisitedByDeleted(ShardId, Option<()>),
+    KeyLimit(Option<u64>),
 }
 
 /// How to take back one step. They are applied last first.
@@ -371,6 +383,9 @@ impl Books {
         notes.extend(self.staged.iter().map(|(index, part)| Note::Staged(*index, Some(part.clone()))));
         notes.extend(self.withheld.iter().map(|(owner, count)| Note::Withheld(*owner, Some(*count))));
         notes.extend(self.tick_pasts.iter().map(|(index, past)| Note::TickPast(*index, Some(past.clone()))));
+        notes.extend(self.held_jobs.keys().map(|job| Note::HeldJob(*job, Some(()))));
+        notes.extend(self.visited_by_deleted.keys().map(|shard| Note::VisitedByDeleted(*shard, Some(()))));
+        notes.extend(self.key_limit.map(|limit| Note::KeyLimit(Some(limit))));
         notes
     }
 
@@ -396,6 +411,11 @@ impl Books {
             Note::EarlyReleased(row, slot) => self.release_early(row, slot)?,
             Note::TickPast(at, new) => Undo::Note(Note::TickPast(at, put(&mut self.tick_pasts, at, new))),
             Note::TickPeriodOver(index, interval) => self.end_tick_period(index, interval)?,
+            Note::HeldJob(job, new) => Undo::Note(Note::HeldJob(job, put(&mut self.held_jobs, job, new))),
+            Note::VisitedByDeleted(shard, new) => {
+                Undo::Note(Note::VisitedByDeleted(shard, put(&mut self.visited_by_deleted, shard, new)))
+            }
+            Note::KeyLimit(limit) => Undo::Note(Note::KeyLimit(replace(&mut self.key_limit, limit))),
             Note::Posted(envelope) => {
                 let to = envelope.to;
                 self.outbox.entry(to).or_default().push(envelope);

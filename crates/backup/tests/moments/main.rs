@@ -4,7 +4,7 @@ mod rig;
 
 use rig::{GRID, Rig, SECOND, key_at, keys};
 use zonedb_backup::{Error, Origin, Restored, Target};
-use zonedb_model::{ShardId, Timestamp};
+use zonedb_model::{Key, ShardId, Timestamp};
 use zonedb_shard::Shard;
 
 /// Restores every moment that a verification lists. The newest is recent, and is the one that the status names.
@@ -239,4 +239,44 @@ fn a_copy_of_the_world_cannot_claim_its_backup_and_the_world_itself_can_through_
     assert!(!claim(origin(2, "staging", "live")), "the copy has not yet changed its map");
     assert!(!claim(origin(2, "localhost", "staging")));
     assert!(claim(origin(3, "live", "live")) && claim(origin(3, "moved", "moved")));
+}
+
+/// What `zonedb restore` does.
+fn restore_with_keys(rig: &Rig, target: Target) -> Restored {
+    let mut restored = rig.restore(target).unwrap();
+    let number = rig.backup().skip_used_keys(&mut restored).unwrap();
+    rig.backup().reserve_keys(number, restored.time).unwrap();
+    // They go to the new nodes as checkpoints.
+    let reloaded = |it: &Shard| Shard::restore(it.id(), GRID, &it.image().encode()).unwrap();
+    Restored { shards: restored.shards.iter().map(reloaded).collect(), ..restored }
+}
+
+#[test]
+fn the_largest_key_that_can_be_loaded_hinders_no_restore_and_uses_up_the_keys_of_no_other_shard() {
+    let mut rig = Rig::new();
+    let (before, key) = (rig.agent.status().newest.unwrap(), Key(Key::LOADED_LIMIT - ShardId::LIMIT as u64));
+    rig.plant(key, 0);
+    rig.run(3);
+    let restored = restore_with_keys(&rig, Target::At(before));
+    assert!(Key::minted(ShardId(0), restored.shards[0].minted()) > key);
+    assert!(restored.shards[1].minted() < 1 << 30);
+    for _ in 0..20 {
+        let restored = restore_with_keys(&rig, Target::Latest);
+        assert!(Key::minted(ShardId(0), restored.shards[0].minted()) > key);
+        rig = Rig::of(restored.shards);
+    }
+}
+
+#[test]
+fn no_two_worlds_in_a_family_of_restores_mint_the_same_keys() {
+    let (mut generation, mut firsts) = (vec![Rig::new()], vec![0]);
+    for width in [3, 2, 2, 2] {
+        let children =
+            generation.iter().flat_map(|rig| (0..width).map(|_| restore_with_keys(rig, Target::Latest)));
+        let children = Vec::from_iter(children.inspect(|it| assert!(it.warnings.is_empty())));
+        firsts.extend(children.iter().map(|it| it.shards[0].minted()));
+        generation = children.into_iter().map(|it| Rig::of(it.shards)).collect();
+    }
+    firsts.sort_unstable();
+    assert!(firsts.windows(2).all(|pair| pair[1] - pair[0] >= 1 << 26), "{firsts:?}");
 }

@@ -148,6 +148,7 @@ impl Connection {
                 | Ask::SearchArchives(_)
                 | Ask::Load(_)
                 | Ask::Upload(_)
+                | Ask::AroundLoad(_)
                 | Ask::DeadLetters { .. },
                 _,
             ) => {}

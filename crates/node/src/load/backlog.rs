@@ -254,6 +254,7 @@ fn size(request: &Request) -> usize {
                 load.rows.iter().map(|row| size_of_val(row) + row.cells.view().bytes().len()).sum()
             }
             Ask::Locate(_)
+            | Ask::AroundLoad(_)
             | Ask::SearchArchives(_)
             | Ask::Await { .. }
             | Ask::Presence(_)

@@ -6,10 +6,15 @@ use base64::prelude::BASE64_STANDARD;
 use serde_json::{Map, Value as Json, json};
 use zonedb_model::request::NewRow;
 use zonedb_model::schema::{self, Enum, Field, Schema, Type};
-use zonedb_model::{Cells, Key, Point, RowId, Value};
+use zonedb_model::{Cells, Key, Point, Row, RowId, Value};
 
 /// From an object with a member for each argument, or null for none. The error is a sentence for a person.
 pub fn arguments(schema: &Schema, params: &[Field], given: &Json) -> Result<Cells, String> {
+    let cells = cells_of_any_size(schema, params, given)?;
+    schema::check(params, &cells).map(|()| cells)
+}
+
+fn cells_of_any_size(schema: &Schema, params: &[Field], given: &Json) -> Result<Cells, String> {
     let expected = || format!("it takes {}", describe_fields(params));
     if !given.is_object() && !given.is_null() {
         return Err(format!("the arguments must be an object: {}", expected()));
@@ -27,7 +32,7 @@ pub fn arguments(schema: &Schema, params: &[Field], given: &Json) -> Result<Cell
     if let Some(missing) = params.iter().find(|param| !param.admits(&param.read(&cells))) {
         return Err(format!("`{}` is missing: {}", missing.name, expected()));
     }
-    schema::check(params, &cells).map(|()| cells)
+    Ok(cells)
 }
 
 /// From an object with a member for each column, and perhaps one for the key. The error is a sentence for a person.
@@ -40,7 +45,14 @@ pub fn new_row(schema: &Schema, table: &str, mut row: Map<String, Json>) -> Resu
         return Err(format!("`{}` is an event, so it has no rows to load", table.name));
     }
     let key = row.remove(&table.key_name).map(|key| key.as_u64().map(Key).ok_or("a key is a whole number"));
-    let cells = arguments(schema, &table.columns, &Json::Object(row))?;
+    let mut cells = cells_of_any_size(schema, &table.columns, &Json::Object(row))?;
+    if cells.view().bytes().len() > Row::LIMIT_BYTES {
+        // An export also has the columns that were added after the row was written, and that it does not store.
+        let values = table.columns.iter().map(|column| (column, column.read(&cells)));
+        let stored = values.filter(|(column, value)| *value != column.read(&Cells::default()));
+        cells = Cells::new(stored.map(|(column, value)| (column.id, value)).collect::<Vec<_>>());
+    }
+    schema::check(&table.columns, &cells)?;
     Ok(NewRow { table: table.id, key: key.transpose()?, cells })
 }
 

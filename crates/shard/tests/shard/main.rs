@@ -8,6 +8,7 @@ mod exchanges;
 mod game;
 mod hostile;
 mod leases;
+mod loads;
 mod moves;
 mod properties;
 mod publishing;

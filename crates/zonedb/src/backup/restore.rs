@@ -45,10 +45,11 @@ pub async fn run(args: Args) -> Result<()> {
         let backup = Backup::open(&*read_from)?;
         when.check_cluster(&backup)?;
         let mut restored = backup.restore(when.target())?;
+        let positions: Vec<_> = restored.shards.iter().map(|shard| shard.position()).collect();
         let number = backup.skip_used_keys(&mut restored)?;
-        anyhow::Ok((restored, number))
+        anyhow::Ok((restored, positions, number))
     };
-    let (restored, number) = blocking(rebuild).await.context(UNCHANGED)?;
+    let (restored, positions, number) = blocking(rebuild).await.context(UNCHANGED)?;
     restored.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
 
     let (time, old) = (restored.time, restored.world.clone());
@@ -57,7 +58,6 @@ pub async fn run(args: Args) -> Result<()> {
     let mut map = zonedb_directory::found(world, founders).context(UNCHANGED)?;
     restored.complete_map(&mut map);
     eprintln!("Rebuilt the world as of {}. Sending it to {} nodes...", show_time(time), map.nodes.len());
-    let positions: Vec<_> = restored.shards.iter().map(|shard| shard.position()).collect();
     let images = blocking(move || images(restored)).await;
     operator.stage(&map, images.clone()).await.context("nothing was restored yet: run this again")?;
     if !args.copy {

@@ -8,9 +8,9 @@ use serde_json::{Map, Value as Json};
 use std::fs::File;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use zonedb_model::HistoryId;
 use zonedb_model::request::NewRow;
 use zonedb_model::schema::Schema;
+use zonedb_operator::{LoadJob, Operator};
 use zonedb_protocol::json;
 
 const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
@@ -45,23 +45,27 @@ pub async fn run(args: Args) -> Result<()> {
         if args.file.is_file() {
             let checked = operator.check_rows(rows(BufReader::new(open()?), &game.schema)).await;
             checked.context("nothing was loaded")?;
-            progress = Progress::open(&args.file, map.world.history)?;
+            progress = Progress::open(&args.file, &operator).await?;
         }
         Box::new(BufReader::new(open()?))
     };
     super::commands::record(&operator, "load", &args.file.display().to_string()).await;
     let spinner =
         ProgressBar::new_spinner().with_style(indicatif::ProgressStyle::with_template("{human_pos} rows")?);
-    let job = progress.as_ref().map_or_else(zonedb_net::random, |progress| progress.job);
+    let job = progress.as_ref().map_or_else(|| LoadJob::new(&map), |progress| progress.job);
     let loaded = operator.try_load(job, spinner.wrap_iter(rows(input, &game.schema))).await;
     spinner.finish_and_clear();
     let Some(progress) = progress else {
-        println!("Loaded {} rows.", loaded.context(INCOMPLETE)?);
+        println!("Loaded {} rows.", loaded.context(INCOMPLETE)?.0);
         return Ok(());
     };
     let advice = || format!("{INCOMPLETE}. Run this again with the same file, to load just the rest");
-    println!("Loaded {} rows.", loaded.with_context(advice)?);
-    progress.finish()
+    let (count, shards) = loaded.with_context(advice)?;
+    println!("Loaded {count} rows.");
+    progress.finish()?;
+    // A job that stays held takes a few bytes in each shard, and harms nothing.
+    _ = operator.release_job(job.id, shards).await;
+    Ok(())
 }
 
 /// A file beside the rows, with a line for each world into which a job is loading them. The shards know how far that
@@ -70,20 +74,27 @@ struct Progress {
     path: PathBuf,
     /// How this world's line begins.
     world: String,
-    job: u64,
+    job: LoadJob,
 }
 
 impl Progress {
     /// Takes up the unfinished job that was loading these rows into this world, or records a new one. Returns `None`
     /// if it cannot record one. It fails if the rows have changed since an unfinished job began.
-    fn open(rows: &Path, history: HistoryId) -> Result<Option<Self>> {
-        let mut path = rows.as_os_str().to_owned();
+    async fn open(rows: &Path, operator: &Operator) -> Result<Option<Self>> {
+        let (mut path, map) = (rows.as_os_str().to_owned(), operator.map().await?);
         path.push(".resume");
-        let (path, world) = (PathBuf::from(path), format!("world {} ", history.0));
-        let subject = format!("{world}rows {} job ", sha256(rows)?);
-        let mut lines = read_lines(&path)?;
-        if let Some(line) = lines.iter().find(|line| line.starts_with(&world)) {
-            let Some(job) = line.strip_prefix(&subject).and_then(|job| job.parse().ok()) else {
+        let (path, world) = (PathBuf::from(path), format!("world {} ", map.world.history.0));
+        let (subject, mut lines) = (format!("rows {} job ", sha256(rows)?), read_lines(&path)?);
+        let mut job = LoadJob { is_held: true, ..LoadJob::new(&map) };
+        let mut unfinished = lines.iter().find(|line| line.starts_with(&world));
+        // A restored world has a new id, and the jobs of the world that it was restored from.
+        for line in lines.iter().rev() {
+            if let (None, Some(other)) = (unfinished, job_in(line, job)) {
+                unfinished = operator.holds_job(other.id).await?.then_some(line);
+            }
+        }
+        if let Some(line) = unfinished {
+            let Some(earlier) = job_in(line, job).filter(|_| line.contains(&subject)) else {
                 bail!(
                     "nothing was loaded: {} has changed since an unfinished load of it, whose rows without keys \
                      would now be made a second time. Put it back as it was, or delete {} to load all of it anew",
@@ -92,10 +103,12 @@ impl Progress {
                 );
             };
             eprintln!("Continuing an unfinished load of these rows.");
-            return Ok(Some(Self { path, world, job }));
+            job = earlier;
+            if line.starts_with(&world) {
+                return Ok(Some(Self { path, world, job }));
+            }
         }
-        let job = zonedb_net::random();
-        lines.push(format!("{subject}{job}"));
+        lines.push(format!("{world}{subject}{} part {}", job.id, job.rows_a_part));
         let recorded = write_lines(&path, &lines)
             .inspect_err(|why| eprintln!("If this load is interrupted, it cannot be resumed: {why:#}"));
         Ok(recorded.is_ok().then_some(Self { path, world, job }))
@@ -106,6 +119,15 @@ impl Progress {
         lines.retain(|line| !line.starts_with(&self.world));
         write_lines(&self.path, &lines)
     }
+}
+
+/// The job that a line names. Earlier releases did not write the size of a part, which was then that of a `new` job.
+fn job_in(line: &str, new: LoadJob) -> Option<LoadJob> {
+    let (_, job) = line.split_once(" job ")?;
+    Some(match job.split_once(" part ") {
+        Some((id, rows)) => LoadJob { id: id.parse().ok()?, rows_a_part: rows.parse().ok()?, ..new },
+        None => LoadJob { id: job.parse().ok()?, ..new },
+    })
 }
 
 fn read_lines(path: &Path) -> Result<Vec<String>> {

@@ -1,10 +1,12 @@
 //! `zonedb load`, interrupted and run again.
 
 use crate::harness::{ADMIN_TOKEN, Cluster, Shape, eventually, zonedb};
-use serde_json::json;
+use serde_json::{Value as Json, json};
 use zonedb_model::log::Cause;
 use zonedb_model::map::Group;
-use zonedb_model::{Key, ShardId};
+use zonedb_model::request::NewRow;
+use zonedb_model::{Cells, Grid, Key, ShardId, Value};
+use zonedb_script::Sources;
 
 /// Enough for several transactions in each shard.
 const PLAYERS: usize = 4000;
@@ -89,4 +91,122 @@ async fn an_unfinished_load_is_not_forgotten_for_an_edit_or_for_a_load_into_anot
     assert!(load(&world, both).await.contains("Continuing an unfinished load"));
     assert!(load(&world, format!("{prop}\n")).await.contains("nothing was loaded"));
     assert!(count_rows(&world).await <= 2, "the prop was made twice");
+}
+
+const FOREST: &str = r#"
+import { call, shared, t, table } from "zonedb";
+export const tree = table({ id: t.key(), at: t.position() });
+export const nut = table({ id: t.key(), at: t.owner(tree), text: t.string(), kind: t.string().default("an acorn") });
+"#;
+const KINDS: &str = r#"
+export const kind = shared({ id: t.key() });
+export const invent = call(kind, {}, (ctx) => ctx.insert(kind, {})).requires("designer");
+"#;
+
+pub fn forest(columns: u16, rows: u16) -> Shape {
+    let game = Some(zonedb_script::compile(&Sources::single(FOREST), None).unwrap());
+    let grid = Grid { columns, rows, zone_mm: 100_000 };
+    Shape { game, grid, gateways: 0, nodes: 1, replicas: 1, ..Shape::default() }
+}
+
+pub async fn succeed(cluster: &Cluster, args: &[&str]) {
+    let output = cluster.cli(args).await;
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+pub async fn add_shared_table(cluster: &Cluster) {
+    std::fs::write(cluster.folder().join("index.ts"), [FOREST, KINDS].concat()).unwrap();
+    succeed(cluster, &["publish"]).await;
+}
+
+/// The key that the shared shard mints next.
+pub async fn invent(cluster: &mut Cluster) -> u64 {
+    cluster.add_gateway().start();
+    cluster.wait_ready().await;
+    let designer = crate::access::client(cluster, 1, json!({ "roles": ["designer"] })).await;
+    designer.call("invent", json!({})).await.unwrap().value.as_int().unwrap() as u64
+}
+
+/// Returns the file's path.
+fn write_rows(cluster: &Cluster, rows: impl IntoIterator<Item = (&'static str, Json)>) -> String {
+    let lines = rows.into_iter().map(|(table, row)| format!("{}\n", json!({ "table": table, "row": row })));
+    let path = cluster.folder().join("rows.jsonl");
+    std::fs::write(&path, lines.collect::<String>()).unwrap();
+    path.display().to_string()
+}
+
+fn tree(id: Option<u64>) -> (&'static str, Json) {
+    let at = json!({ "x": 1, "y": 1 });
+    ("tree", id.map_or(json!({ "at": at }), |id| json!({ "id": id, "at": at })))
+}
+
+/// Loads so many trees without keys into zone 0, in a load that can never finish. Returns its file.
+pub async fn begin_load(cluster: &Cluster, trees: usize) -> String {
+    let key = Key::minted(ShardId(0), 1 << 20).0;
+    succeed(cluster, &["load", &write_rows(cluster, [tree(Some(key))])]).await;
+    // The last row's key is taken. It is in a part of its own if the trees fill theirs.
+    let file = write_rows(cluster, vec![tree(None); trees].into_iter().chain([tree(Some(key))]));
+    go_on(cluster, &file, trees).await;
+    file
+}
+
+pub async fn go_on(cluster: &Cluster, file: &str, trees: usize) {
+    let output = cluster.cli(&["load", file]).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("exists already"), "{output:?}");
+    assert_eq!(cluster.rows(ShardId(0)).await.len(), trees + 1);
+}
+
+#[tokio::test]
+async fn an_unfinished_load_is_remembered_through_any_number_of_others() {
+    let cluster = Cluster::start(forest(2, 1)).await;
+    let file = begin_load(&cluster, 1000).await;
+    // These rows are made in zone 0, which is their home, and go to zone 1.
+    let table = cluster.game().schema.table_named("tree").unwrap().id;
+    for key in (1..).map(Key).filter(|key| cluster.shape.grid.home(*key) == ShardId(0)).take(1030) {
+        let cells = Cells::numbered([Value::Point(cluster.centre(ShardId(1)))]);
+        cluster.operator.load([NewRow { table, key: Some(key), cells }]).await.unwrap();
+    }
+    go_on(&cluster, &file, 1000).await;
+}
+
+#[tokio::test]
+async fn an_unfinished_load_is_cut_into_the_same_parts_after_the_first_shared_table() {
+    // A part has 953 rows in a world of 1,100 shards, and 952 in one of 1,101.
+    let cluster = Cluster::start(forest(44, 25)).await;
+    let file = begin_load(&cluster, 953).await;
+    add_shared_table(&cluster).await;
+    let output = cluster.cli(&["load", &file]).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("rejected 1 of the rows"), "{output:?}");
+}
+
+#[tokio::test]
+async fn keys_that_another_grid_gave_to_other_shards_are_not_minted_again() {
+    let mut cluster = Cluster::start(forest(2, 1)).await;
+    let [of_zone, of_shared] = [0, 2].map(|shard| Key::minted(ShardId(shard), 5000).0);
+    succeed(&cluster, &["load", &write_rows(&cluster, [tree(Some(of_shared))])]).await;
+    add_shared_table(&cluster).await;
+    assert!(invent(&mut cluster).await > of_shared);
+
+    std::fs::write(
+        cluster.folder().join("shared-tables.json"),
+        json!({ "kind": [{ "id": of_zone }] }).to_string(),
+    )
+    .unwrap();
+    succeed(&cluster, &["share"]).await;
+    succeed(&cluster, &["load", &write_rows(&cluster, [tree(None)])]).await;
+    assert!(cluster.rows(ShardId(0)).await.iter().all(|row| row.id.key().0 > of_zone));
+}
+
+#[tokio::test]
+async fn an_owner_with_sixty_thousand_rows_and_a_row_that_fits_only_without_its_defaults_are_loaded() {
+    let cluster = Cluster::start(forest(1, 1)).await;
+    let nut = |text: String| {
+        ("nut", json!({ "at": { "table": "tree", "key": 1 }, "text": text, "kind": "an acorn" }))
+    };
+    let small = vec![nut(String::new()); 60_000];
+    succeed(&cluster, &["load", &write_rows(&cluster, [tree(Some(1))].into_iter().chain(small))]).await;
+    let mut large = nut("x".repeat(65_520));
+    large.1["id"] = json!(2);
+    succeed(&cluster, &["load", &write_rows(&cluster, [large])]).await;
+    assert_eq!(count_rows(&cluster).await, 60_002);
 }

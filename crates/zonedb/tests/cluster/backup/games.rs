@@ -2,6 +2,7 @@
 
 use super::{Store, backed_up_past, now, stdout};
 use crate::harness::{Cluster, Shape, eventually, take_turn};
+use crate::loading::{add_shared_table, begin_load, forest, go_on, invent};
 use serde_json::{Value as Json, json};
 use zonedb_backup::show_time;
 use zonedb_model::Key;
@@ -144,4 +145,28 @@ export { up as "../outside", escaped as "..%2Foutside" };
     stdout(cluster.cli(&["export", "out"]).await);
     assert!(!cluster.folder().join("outside.jsonl").exists());
     assert_eq!(std::fs::read_dir(cluster.folder().join("out")).unwrap().count(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_world_goes_on_with_an_unfinished_load() {
+    let _turn = take_turn().await;
+    let (old, store) = (Cluster::start_out_of_turn(forest(2, 1)).await, Store::in_folder());
+    let (mut agent, file) = (store.agent(&old), begin_load(&old, 1000).await);
+    agent.start();
+    backed_up_past(&old, now()).await;
+    go_on(&store.restore(forest(2, 1), &[]).await.0, &file, 1000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_world_that_is_restored_to_before_its_first_shared_table_mints_new_keys_for_that() {
+    let _turn = take_turn().await;
+    let (mut old, store) = (Cluster::start_out_of_turn(forest(2, 1)).await, Store::in_folder());
+    let mut agent = store.agent(&old);
+    agent.start();
+    let before = show_time(backed_up_past(&old, now()).await);
+    add_shared_table(&old).await;
+    let first = invent(&mut old).await;
+    let (mut new, _) = store.restore(forest(2, 1), &["--at", &before]).await;
+    add_shared_table(&new).await;
+    assert!(invent(&mut new).await > first);
 }

@@ -1,0 +1,80 @@
+//! Giving a restored world keys that no other world with the same past mints.
+//!
+//! A shard mints its keys by counting, and has a range of counts to itself. In a founded world that is all there are. A
+//! restore is given a part of what its backup's world has left: the first gets half, the second a sixth, the third a
+//! twelfth, and so on. So the ranges of any two worlds in a family are apart, however they are related.
+
+use crate::format::{self, number_in};
+use crate::{Backup, Error, Restored, Result};
+use std::ops::Range;
+use zonedb_model::{Key, ShardId, Timestamp};
+use zonedb_shard::Shard;
+
+/// A restored shard skips this many keys beyond the last that the backup knows of, because the world that it is copied
+/// from may have minted more.
+const KEYS_SKIPPED: u64 = 1 << 28;
+/// How many keys one shard can ever mint. Its last one stands for the zone itself.
+const KEYS_A_SHARD: u64 = Key::FIRST_MINTED / ShardId::LIMIT as u64 - 1;
+
+/// The part of `left` for the restore with this number, which counts from 0.
+fn part(left: Range<u64>, number: u64) -> Range<u64> {
+    let border = |number: u64| left.end - (left.end - left.start) / number.saturating_add(1);
+    border(number)..border(number.saturating_add(1))
+}
+
+impl Backup<'_> {
+    /// Moves every shard's counter of minted keys beyond all that the old world and other restores may have used.
+    /// Returns the number of this restore, for [`Backup::reserve_keys`]. It fails only if the store does.
+    ///
+    /// It adds the shared shard if the world has none, because one that was added later would count from 0.
+    pub fn skip_used_keys(&self, restored: &mut Restored) -> Result<u64> {
+        let earlier = self.store.list(format::RESTORES)?;
+        let number = earlier.iter().filter_map(|name| number_in(name)).max().map_or(0, |last| last + 1);
+        let grid = restored.world.grid;
+        if restored.shards.len() == grid.zone_count() && grid.zone_count() < ShardId::LIMIT {
+            restored.shards.push(Shard::new(grid.shared_shard(), grid));
+        }
+        let (used, mut is_used_up) = (self.used_keys(restored)?, false);
+        for (shard, used) in restored.shards.iter_mut().zip(used) {
+            let own = shard.key_limit().unwrap_or(KEYS_A_SHARD);
+            let has_room = used + KEYS_SKIPPED < own;
+            let start = used + KEYS_SKIPPED.min(KEYS_A_SHARD.saturating_sub(used) / 2);
+            shard.give_keys(part(start..if has_room { own } else { KEYS_A_SHARD.max(start) }, number));
+            is_used_up |= !has_room;
+        }
+        restored.warnings.extend(is_used_up.then(|| {
+            "the old world has used up its own range of keys. This one mints no key that the backup knows of, but may \
+             mint those of a world that was restored from an earlier backup"
+                .to_owned()
+        }));
+        Ok(number)
+    }
+
+    /// By shard: a count that it had not passed by the end of the backup.
+    fn used_keys(&self, restored: &Restored) -> Result<Vec<u64>> {
+        let counts = |shards: &[Shard]| Vec::from_iter(shards.iter().map(Shard::minted));
+        let (catalog, then) = (self.catalog()?, counts(&restored.shards));
+        let most = then.iter().copied().fold(catalog.as_ref().map_or(0, |it| it.minted), u64::max);
+        // The catalog has only the greatest count. That will do for every shard, unless one is far ahead, as a loaded key
+        // can put it. The others are then judged by the newest moment.
+        let is_uneven = then.iter().any(|count| count + KEYS_SKIPPED < most);
+        let newest = catalog.and_then(|it| it.newest).filter(|it| is_uneven && it.time != restored.time);
+        let later =
+            self.newest_passing(newest, |it| Ok(counts(&self.rebuild(it)?.shards)))?.unwrap_or_default();
+        let used = |(index, count): (usize, &u64)| {
+            most.min(count.max(later.get(index).unwrap_or(count)) + KEYS_SKIPPED)
+        };
+        Ok(then.iter().enumerate().map(used).collect())
+    }
+
+    /// Records in the backup that a world is about to begin with the keys that [`Backup::skip_used_keys`] gave it.
+    pub fn reserve_keys(&self, number: u64, restored_to: Timestamp) -> Result<()> {
+        let name = format!("{}/{number:06}", format::RESTORES);
+        match self.store.create(&name, format::encode(&name, self.cluster(), &restored_to))? {
+            true => Ok(()),
+            false => {
+                Err(Error::Unusable("another restore from this backup has just begun: run this again".into()))
+            }
+        }
+    }
+}

@@ -1,0 +1,26 @@
+# backup-10: A restored world minted keys that another world of the same past had minted
+
+**Status:** fixed
+
+## How it showed
+
+After a restore to before the first shared table, the new shared shard minted the keys of the old one. After five restores among three backups, two worlds minted the same keys.
+
+## Cause
+
+A shard that was added after a restore counted from 0. The offsets of restores added up along the line of descent, so different lines met.
+
+## Fix
+
+Every restored world has a shared shard from the start. Each restored shard stores the end of its range of keys, and restore number n from its backup gets 1/((n+1)(n+2)) of what is left of that range.
+
+A shard has 2^38 keys, and backups do not know of each other, so no rule can give every world of every family a range of its own: sixty restores from each of seven generations are already more worlds than keys.
+Once a range is used up, which takes a chain of about ten first restores or four second ones, a restore goes on beyond it and warns. It still mints no key of the worlds that it descends from.
+
+## Test
+
+`no_two_worlds_in_a_family_of_restores_mint_the_same_keys`, in `crates/backup/tests/moments`, and `a_world_that_is_restored_to_before_its_first_shared_table_mints_new_keys_for_that`
+
+## Cost
+
+A restored world has one more shard, which is idle until a shared table is published. Its checkpoints have a new record, which earlier releases cannot read. The first seven restores from a backup get more keys than before, and later ones fewer: the sixtieth has 75 million for each shard.
