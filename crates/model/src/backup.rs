@@ -25,6 +25,8 @@ pub enum BackupOrder {
         at_least: Position,
         /// The id of the snapshot that the agent has begun to read, and how many of its bytes it has.
         resume: Option<(u64, u64)>,
+        /// The most bytes to send.
+        limit: usize,
     },
     /// Gives a node that is of no cluster one piece of a replica to start with. Answered with `Staged`
     /// or `Storing`.

@@ -8,8 +8,11 @@
 use crate::{Error, Operator, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 use zonedb_model::map::Map;
 use zonedb_model::operator::{DirectoryOrder, Response};
 use zonedb_model::request::{AroundLoad, Ask, Load, NewRow, Outcome};
@@ -25,6 +28,8 @@ const FAMILY_BYTES_MAX: usize = 7 << 20;
 const WAITING_ROWS_MAX: usize = 1 << 20;
 const LOADS_QUEUED_MAX: usize = 512;
 const LOADS_IN_FLIGHT_MAX: usize = 64;
+/// Fewer are sent at once while they take longer than this, or a slow link would fill with loads that are sent again.
+const LOAD_WITHIN: Duration = Duration::from_secs(1);
 
 type Parsed = std::result::Result<NewRow, String>;
 
@@ -197,8 +202,35 @@ struct Loader<'a> {
     job: LoadJob,
     /// By shard.
     lanes: Vec<Lane>,
-    in_flight: Arc<Semaphore>,
+    in_flight: Arc<Window>,
     deliveries: JoinSet<Result<()>>,
+}
+
+/// How many loads may be under way. It grows by one with each that is quick, and shrinks by one with each that is not.
+struct Window {
+    size: AtomicUsize,
+    turns: Semaphore,
+}
+
+impl Window {
+    fn new() -> Self {
+        Self { size: AtomicUsize::new(4), turns: Semaphore::new(4) }
+    }
+
+    async fn run<T>(&self, delivery: impl Future<Output = T>) -> T {
+        let (turn, began) = (self.turns.acquire().await.expect("it is never closed"), Instant::now());
+        let (result, is_quick) = (delivery.await, began.elapsed() < LOAD_WITHIN);
+        let resized = |size| {
+            Some(if is_quick { size + 1 } else { size - 1 })
+                .filter(|it| (1..=LOADS_IN_FLIGHT_MAX).contains(it))
+        };
+        match self.size.fetch_update(Relaxed, Relaxed, resized) {
+            Ok(_) if is_quick => self.turns.add_permits(1),
+            Ok(_) => turn.forget(),
+            Err(_) => {}
+        }
+        result
+    }
 }
 
 struct Lane {
@@ -222,7 +254,7 @@ impl<'a> Loader<'a> {
             map: map.clone(),
             job,
             lanes: map.placements.iter().map(|placement| lane(placement.writer)).collect(),
-            in_flight: Arc::new(Semaphore::new(LOADS_IN_FLIGHT_MAX)),
+            in_flight: Arc::new(Window::new()),
             deliveries: JoinSet::new(),
         }
     }
@@ -258,12 +290,11 @@ impl<'a> Loader<'a> {
         self.deliveries.spawn(async move {
             // The part that failed reports the error.
             let Ok(mut writer) = previous.await else { return Ok(()) };
-            let _permit = in_flight.acquire().await;
             if let Some(hold) = hold {
                 operator.ask_writer(shard, Ask::AroundLoad(hold), &mut writer).await?;
             }
             operator.skip_keys(&map, shard, load.rows.iter().filter_map(|row| row.key).collect()).await?;
-            operator.deliver(shard, load, &mut writer).await?;
+            in_flight.run(operator.deliver(shard, load, &mut writer)).await?;
             _ = committed.send(writer);
             Ok(())
         });

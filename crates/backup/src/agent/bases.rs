@@ -11,6 +11,11 @@ use zonedb_model::{Moment, NodeId, Position, ShardId, rare};
 /// How many snapshots are read at once from one node, and from all.
 const TRANSFERS_A_NODE: usize = 4;
 const TRANSFERS_MAX: usize = 64;
+/// The size of a piece follows the speed of the link, so that one comes in about this time. A survey's answer waits
+/// behind the pieces, and must still be in time.
+const PIECE_WITHIN: Duration = Duration::from_millis(400);
+pub const PIECE_BYTES_MIN: usize = 16 << 10;
+const PIECE_BYTES_MAX: usize = 1 << 20;
 /// A node that takes longer than this to make a snapshot is given up on.
 const MADE_WITHIN: Duration = Duration::from_secs(60);
 /// A new base is begun once the log since the last is this many times its size. That bounds the time of a restore.
@@ -42,6 +47,10 @@ struct Transfer {
     began: Moment,
     /// Set while a request is outstanding.
     ticket: Option<u64>,
+    /// When that request was made.
+    asked: Moment,
+    /// Whether a piece has come since a request last went unanswered.
+    is_advancing: bool,
     /// When to give up on that request, or else when to make the next.
     due: Moment,
     /// The node's id of the snapshot, once a piece has come.
@@ -53,6 +62,12 @@ impl NewBase {
     fn retry_elsewhere(&mut self, index: usize) {
         let wanted = self.transfers.swap_remove(index).wanted;
         self.waiting.push_back(Wanted { failures: wanted.failures + 1, ..wanted });
+    }
+
+    /// Gives the node until `deadline` for the requests that were made after the ticket `answered`.
+    pub fn wait_for(&mut self, node: NodeId, answered: u64, deadline: Moment) {
+        let waiting = self.transfers.iter_mut().filter(|it| it.node == node && it.ticket > Some(answered));
+        waiting.for_each(|transfer| transfer.due = deadline);
     }
 
     /// How many snapshots are stored, and how many there will be.
@@ -93,7 +108,12 @@ impl Agent {
         let Some(mut new) = self.new_base.take() else { return };
         let now = self.now;
         while let Some(index) = new.transfers.iter().position(|it| it.ticket.is_some() && now >= it.due) {
-            new.retry_elsewhere(index);
+            self.piece_bytes = PIECE_BYTES_MIN.max(self.piece_bytes / 2);
+            if std::mem::take(&mut new.transfers[index].is_advancing) {
+                new.transfers[index].ticket = None;
+            } else {
+                new.retry_elsewhere(index);
+            }
         }
         for _ in 0..new.waiting.len().min(TRANSFERS_MAX) {
             let wanted = new.waiting.pop_front().expect("it is not empty");
@@ -106,7 +126,17 @@ impl Agent {
                 Some(&node) if self.has_room() => {
                     let due = if wanted.failures > 0 { now + RETRY_AFTER } else { now };
                     let (ticket, id, image) = (None, None, Vec::new());
-                    new.transfers.push(Transfer { wanted, node, began: now, ticket, due, id, image });
+                    new.transfers.push(Transfer {
+                        wanted,
+                        node,
+                        began: now,
+                        ticket,
+                        asked: now,
+                        is_advancing: false,
+                        due,
+                        id,
+                        image,
+                    });
                 }
                 _ => new.waiting.push_back(wanted),
             }
@@ -114,9 +144,11 @@ impl Agent {
         for transfer in new.transfers.iter_mut().filter(|it| it.ticket.is_none() && now >= it.due) {
             let Wanted { shard, at_least, .. } = transfer.wanted;
             let resume = transfer.id.map(|id| (id, transfer.image.len() as u64));
-            transfer.ticket =
-                Some(self.order(transfer.node, BackupOrder::ReadSnapshot { shard, at_least, resume }));
-            transfer.due = now + ANSWER_WITHIN;
+            transfer.ticket = Some(self.order(
+                transfer.node,
+                BackupOrder::ReadSnapshot { shard, at_least, resume, limit: self.piece_bytes },
+            ));
+            (transfer.asked, transfer.due) = (now, now + ANSWER_WITHIN);
         }
         self.new_base = Some(new);
     }
@@ -140,6 +172,14 @@ impl Agent {
             return new.retry_elsewhere(index);
         }
         transfer.image.extend_from_slice(&piece.bytes);
+        transfer.is_advancing = true;
+        let fitting = piece.bytes.len() as f64 * PIECE_WITHIN.div_duration_f64(self.now - transfer.asked);
+        let (least, most) =
+            (PIECE_BYTES_MIN.max(self.piece_bytes / 2), PIECE_BYTES_MAX.min(2 * self.piece_bytes));
+        // A snapshot's last piece may be too short to say anything.
+        if (transfer.image.len() as u64) < piece.total {
+            self.piece_bytes = (fitting as usize).clamp(least, most);
+        }
         // A log that has no start is copied from here on, so that it is not trimmed while a large snapshot is read.
         let shard = transfer.wanted.shard;
         if self.catalog.tips[usize::from(shard.0)].is_none() {

@@ -23,8 +23,8 @@ pub struct Source {
 
 /// A node's one outstanding request for logs.
 pub struct LogRead {
-    ticket: u64,
-    deadline: Moment,
+    pub ticket: u64,
+    pub deadline: Moment,
     shards: Vec<ShardId>,
 }
 

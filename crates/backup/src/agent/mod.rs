@@ -109,6 +109,10 @@ pub struct Agent {
     sources: Vec<Source>,
     log_reads: BTreeMap<NodeId, LogRead>,
     new_base: Option<NewBase>,
+    /// How much of a snapshot is asked for at a time.
+    piece_bytes: usize,
+    /// The last ticket that each node has answered.
+    answered: BTreeMap<NodeId, u64>,
     /// By version, with whether each is in the store yet.
     games: BTreeMap<u64, (GameRef, bool)>,
     /// The version of the map that recorded the last command which has been read.
@@ -153,6 +157,8 @@ impl Agent {
             sources: Vec::new(),
             log_reads: BTreeMap::new(),
             new_base: None,
+            piece_bytes: bases::PIECE_BYTES_MIN,
+            answered: BTreeMap::new(),
             games: BTreeMap::new(),
             last_command: 0,
             next_segment,
@@ -187,6 +193,9 @@ impl Agent {
     pub fn on_message(&mut self, now: Moment, from: Peer, message: Message) {
         self.now = now;
         let Peer::Node(node) = from else { return };
+        if let Message::Response { ticket, .. } = message {
+            self.answered.insert(node, ticket);
+        }
         match message {
             Message::Map(update) => self.on_map(update),
             Message::Response { response: Response::Commands(commands), .. } => self.on_commands(commands),
@@ -203,6 +212,15 @@ impl Agent {
             },
             _ => {}
         }
+    }
+
+    /// Part of a large message has come from a node. A node answers in order, so its later answers are behind that.
+    pub fn on_receiving(&mut self, now: Moment, node: NodeId) {
+        let (answered, deadline) = (self.answered.get(&node).copied().unwrap_or(0), now + ANSWER_WITHIN);
+        if let Some(read) = self.log_reads.get_mut(&node).filter(|read| read.ticket > answered) {
+            read.deadline = deadline;
+        }
+        self.new_base.iter_mut().for_each(|new| new.wait_for(node, answered, deadline));
     }
 
     /// An upload is durable.

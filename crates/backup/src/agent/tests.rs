@@ -16,6 +16,11 @@ struct Rig {
     /// How many transactions the shard has, each of which fills a page, and how many of them it has trimmed.
     committed: u64,
     trimmed: u64,
+    image: Bytes,
+    page_bytes: usize,
+    /// How many bytes a millisecond reach the agent from all nodes, and the answers that are on their way.
+    speed: usize,
+    answers: VecDeque<(usize, NodeId, Message)>,
 }
 
 fn tip(position: u64) -> Tip {
@@ -43,7 +48,17 @@ impl Rig {
             game: Arc::default(),
         };
         let agent = Agent::new(settings, map, resumption, Moment(0), 0);
-        let mut rig = Self { agent, store, now: Moment(0), committed: 0, trimmed: 0 };
+        let mut rig = Self {
+            agent,
+            store,
+            now: Moment(0),
+            committed: 0,
+            trimmed: 0,
+            image: Bytes::new(),
+            page_bytes: PAGE_BYTES,
+            speed: usize::MAX,
+            answers: VecDeque::new(),
+        };
         assert!(rig.catches_up_within(Duration::from_secs(5)));
         rig
     }
@@ -71,16 +86,30 @@ impl Rig {
             BackupOrder::ReadLogs(tips) => {
                 let page = match tips[0].1.position.0 {
                     at if at < self.trimmed => LogPage::Lost,
-                    at => LogPage::Batches { batches: vec![0; PAGE_BYTES].into(), tip: tip(at + 1) },
+                    at => LogPage::Batches { batches: vec![0; self.page_bytes].into(), tip: tip(at + 1) },
                 };
                 BackupResponse::Logs(vec![(ShardId(0), page)])
             }
-            _ => {
-                let piece = Piece::of(&Bytes::new(), 0, 0);
+            BackupOrder::ReadSnapshot { resume, limit, .. } => {
+                let piece =
+                    Piece::of(&self.image, resume.map_or(0, |(_, offset)| offset), limit.min(1 << 20));
                 BackupResponse::Snapshot(SnapshotPage::Piece { id: 1, tip: tip(self.committed), piece })
             }
+            other => panic!("the agent has sent {other:?}"),
         };
         Message::Response { ticket, response: Response::Backup(response) }
+    }
+
+    fn pass_answers(&mut self) {
+        let mut room = self.speed;
+        while let Some((bytes, node, answer)) = self.answers.pop_front() {
+            if bytes > room {
+                self.agent.on_receiving(self.now, node);
+                return self.answers.push_front((bytes - room, node, answer));
+            }
+            room -= bytes;
+            self.agent.on_message(self.now, Peer::Node(node), answer);
+        }
     }
 
     /// Whether the present becomes restorable. Every answer and every upload takes a millisecond.
@@ -93,7 +122,7 @@ impl Rig {
                 match effect {
                     Effect::Send(node, message) => {
                         let answer = self.answer(node, message);
-                        self.agent.on_message(self.now, Peer::Node(node), answer);
+                        self.answers.push_back((codec::encode(&answer).len(), node, answer));
                     }
                     Effect::Upload(upload) => {
                         upload.store(&self.store).unwrap();
@@ -101,6 +130,7 @@ impl Rig {
                     }
                 }
             }
+            self.pass_answers();
             if self.agent.status().newest > Some(Timestamp(began.0)) {
                 return true;
             }
@@ -121,4 +151,20 @@ fn frequent_surveys_do_not_keep_it_from_finding_that_every_replica_has_trimmed_i
     let mut rig = Rig::new(Settings { interval: RETRY_AFTER, ..Settings::default() });
     (rig.committed, rig.trimmed) = (10, 5);
     assert!(rig.catches_up_within(Duration::from_secs(1)));
+}
+
+#[test]
+fn snapshots_come_over_a_slow_link_and_leave_room_for_surveys() {
+    let mut rig = Rig::new(Settings { snapshot_every: Duration::from_secs(5), ..Settings::default() });
+    (rig.image, rig.speed) = (vec![0; 6_000_000].into(), 200);
+    while rig.agent.catalog.bases[0].bytes == 0 {
+        assert!(rig.catches_up_within(Duration::from_secs(5)) && rig.now < Moment(60_000_000));
+    }
+}
+
+#[test]
+fn a_large_transaction_comes_over_a_slow_link() {
+    let mut rig = Rig::new(Settings::default());
+    (rig.committed, rig.page_bytes, rig.speed) = (1, 2_000_000, 200);
+    assert!(rig.catches_up_within(Duration::from_secs(20)));
 }

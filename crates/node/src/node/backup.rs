@@ -51,7 +51,8 @@ impl Node {
                 });
                 BackupResponse::Logs(pages.collect())
             }
-            BackupOrder::ReadSnapshot { shard, at_least, resume } => {
+            BackupOrder::ReadSnapshot { shard, at_least, resume, limit } => {
+                let budget = budget.min(limit);
                 let replica = Self::group_of(shard).and_then(|group| self.replicas.get_mut(group));
                 let page = replica.map(|it| it.read_snapshot(&mut self.commons, at_least, resume, budget));
                 BackupResponse::Snapshot(page.unwrap_or(SnapshotPage::Unavailable))

@@ -18,8 +18,10 @@ use zonedb_model::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Tip};
 use zonedb_model::codec::{self, Malformed, put_varint};
 use zonedb_model::{HistoryId, Moment, NodeId, Position, ReplicaId};
 
-/// A snapshot that nobody has read for this long is dropped.
+/// A snapshot that nobody has read for this long is dropped. It is kept for longer until it has been read to its end,
+/// because the agent's link may be busy.
 const KEPT_FOR: Duration = Duration::from_secs(3);
+const KEPT_UNREAD_FOR: Duration = Duration::from_secs(30);
 
 /// The snapshot that a replica is making or holding for the backup agent.
 #[derive(Default)]
@@ -32,12 +34,12 @@ struct Ready {
     id: u64,
     tip: Tip,
     image: Bytes,
-    used: Moment,
+    expires: Moment,
 }
 
 impl BackupSnapshot {
     pub fn expire(&mut self, now: Moment) {
-        self.ready.take_if(|ready| now - ready.used > KEPT_FOR);
+        self.ready.take_if(|ready| now > ready.expires);
     }
 }
 
@@ -98,9 +100,10 @@ impl Replica {
         limit: usize,
     ) -> SnapshotPage {
         if let Some(ready) = self.backup.ready.as_mut().filter(|ready| ready.tip.position >= at_least) {
-            ready.used = node.now;
             let offset = resume.filter(|(id, _)| *id == ready.id).map_or(0, |(_, offset)| offset);
             let piece = Piece::of(&ready.image, offset, limit);
+            let is_last = piece.offset + piece.bytes.len() as u64 >= piece.total;
+            ready.expires = node.now + if is_last { KEPT_FOR } else { KEPT_UNREAD_FOR };
             return SnapshotPage::Piece { id: ready.id, tip: ready.tip, piece };
         }
         let can_store = node.health() != Health::Gone && !node.writes.has_failed();
@@ -124,7 +127,7 @@ impl Replica {
             codec::take::<Cover>(&mut image).expect("this replica has just encoded it");
             let (id, tip, image) =
                 (node.random.random(), Tip::new(position, stamp), checkpoint.slice_ref(image));
-            self.backup.ready = Some(Ready { id, tip, image, used: node.now });
+            self.backup.ready = Some(Ready { id, tip, image, expires: node.now + KEPT_UNREAD_FOR });
         }
     }
 

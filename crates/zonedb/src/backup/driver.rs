@@ -48,6 +48,11 @@ impl Driver {
 
     /// Polls the agent, and waits for its next input. It is safe to cancel. After an error the driver is of no use.
     pub async fn turn(&mut self) -> Result<()> {
+        for peer in self.net.take_receiving() {
+            if let Peer::Node(node) = peer {
+                self.agent.on_receiving(self.clock.now(), node);
+            }
+        }
         let next = self.agent.poll(self.clock.now(), self.clock.wall());
         for effect in self.agent.effects().collect::<Vec<_>>() {
             match effect {
