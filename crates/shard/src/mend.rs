@@ -55,6 +55,8 @@ impl Shard {
                 if books.shared_version.position > shared.position {
                     books.shared_version = shared;
                 }
+                // The news that a large owner's rows have all come may be among what was lost.
+                books.withheld.clear();
             }
             let latest = drop_earlier_copies(shards);
             point_to(shards, &latest);

@@ -106,6 +106,7 @@ impl Sim {
             replicas: 3,
             has_keeper: false,
             has_backup: false,
+            is_restored: true,
             clients: 0,
             stormy_founding: Duration::ZERO,
             stormy_for: Duration::from_secs(3),

@@ -92,6 +92,8 @@ pub struct Scenario {
     pub is_timed: bool,
     /// That outage is aimed at the shared shard, and the gateways restart while their clients are away.
     pub stops_shared_shard: bool,
+    /// The world was restored from a backup.
+    pub is_restored: bool,
     /// For this long from the start, faults strike the founding too.
     pub stormy_founding: Duration,
     pub stormy_for: Duration,
@@ -164,6 +166,7 @@ impl Scenario {
             stormy_founding: millis(if dice.chance(0.15) { 2_000 } else { 0 }),
             is_timed: false,
             stops_shared_shard: false,
+            is_restored: false,
             has_keeper: replicas == 3
                 && machines[..founders].starts_with(&[0, 1, 2, 3, 4])
                 && dice.chance(0.3),
@@ -365,9 +368,10 @@ impl Scenario {
         self.has_wrong_clocks() && self.limits.shard != Default::default()
     }
 
-    /// The zones' shards, and the shared shard if the game has one.
+    /// The zones' shards, and the shared shard if the game has one or the world was restored.
     pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + use<> {
-        (0..self.grid.zone_count() as u16 + u16::from(self.edition == Edition::Sharing)).map(ShardId)
+        (0..self.grid.zone_count() as u16 + u16::from(self.edition == Edition::Sharing || self.is_restored))
+            .map(ShardId)
     }
 
     pub fn has_wrong_clocks(&self) -> bool {

@@ -42,7 +42,8 @@ fn a_minted_key_that_is_loaded_again_arrives_after_the_deletion_of_its_earlier_r
 
 #[test]
 fn owners_are_loaded_however_many_rows_are_waiting_for_them() {
-    let mut world = World::new(Limits { transaction_bytes: 20_000, ..Limits::default() });
+    let mut world =
+        World::new(Limits { transaction_bytes: 20_000, carried_bytes: 25_000, ..Limits::default() });
     let keys = Vec::from_iter((0..20).map(|n| key_at(A, n)));
     for (index, key) in (0..).zip(&keys) {
         load(&mut world, (0..20).map(|n| item(20 * index + n, Value::Row(player(*key)))));
