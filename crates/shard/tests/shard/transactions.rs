@@ -140,7 +140,7 @@ fn a_shard_that_has_minted_its_last_key_rejects_inserts_and_runs_on() {
     let key = world.join(shard, shard);
     world.zone(shard).writer.step_down();
     let zone = world.zone(shard);
-    [&mut zone.writer, &mut zone.follower].into_iter().for_each(|it| it.skip_keys((1 << 38) - 2));
+    [&mut zone.writer, &mut zone.follower].into_iter().for_each(|it| it.give_keys((1 << 38) - 2..1 << 38));
     world.fail_over(shard);
     let mut make = || world.call(key, "make", &[middle(shard)]);
     let results = [make(), make(), make()];
