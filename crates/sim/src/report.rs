@@ -118,6 +118,8 @@ fn judge(sim: &mut Sim) -> Report {
         client.record_results(sim.now);
         clients.push(client.transcript);
     }
+    // A restored world has a shared shard even if its game has no use for one.
+    sim.auditor.logs.truncate(setting.shard_count());
     let record = Record { setting, logs: std::mem::take(&mut sim.auditor.logs), clients };
     if sim.tracing {
         record.logs.iter().for_each(print_log);
