@@ -20,6 +20,11 @@ impl Past {
         self.spans.iter().any(|&(start, end)| start < period + interval.duration() && period < end)
     }
 
+    /// The latest time up to `limit` at which a recorded period may begin.
+    pub fn latest(&self, limit: Timestamp) -> Option<Timestamp> {
+        self.spans.iter().rfind(|span| span.0 <= limit).map(|span| Timestamp(span.1.0 - 1).min(limit))
+    }
+
     /// Records a period.
     pub fn add(&mut self, period: Timestamp, interval: Interval) {
         // The span ends just after the period's start, so that it bars no later period of a shorter interval.

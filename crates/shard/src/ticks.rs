@@ -337,6 +337,7 @@ impl Transaction<'_> {
             self.note(Note::TickRan(LastRun { name: name.clone(), period, row }));
             pass.record = self.state.books.ticks.iter().position(|last| last.name == *name);
         }
+        self.take_turn(row, name, period);
         self.carry_out(plan, context.schema);
         let delay_micros = self.wall.0 - period.0;
         self.finish(Cause::Tick(TickRun { name: name.clone(), row, interval: *interval, delay_micros }));
@@ -354,12 +355,13 @@ impl Books {
         }
     }
 
-    /// The last period in which a run of this tick for this row may have taken effect here.
-    pub(crate) fn last_turn(&self, name: &str, interval: Interval, row: RowId) -> Option<Timestamp> {
+    /// The latest period in which a run of this tick for this row may have taken effect here. If the clock has been set
+    /// back, the periods that it had reached count as far as `limit`.
+    pub(crate) fn last_turn(&self, name: &str, row: RowId, limit: Timestamp) -> Option<Timestamp> {
         let index = self.ticks.iter().position(|last| last.name == name)?;
         let (last, past) = (&self.ticks[index], self.tick_pasts.get(&index));
-        let has_had_turn = row <= last.row || past.is_some_and(|past| past.has(last.period, interval));
-        Some(Timestamp(last.period.0.saturating_sub(if has_had_turn { 0 } else { interval.0 * 1000 })))
+        let current = Some(last.period).filter(|period| row <= last.row && *period <= limit);
+        current.max(past.and_then(|past| past.latest(limit)))
     }
 
     pub(crate) fn end_tick_period(&mut self, index: usize, interval: Interval) -> Result<Undo, Malformed> {

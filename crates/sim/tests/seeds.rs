@@ -78,7 +78,7 @@ fn clients_that_are_always_moved_between_gateways_pass() {
 
 #[test]
 fn ticks_and_searches_over_borders_pass() {
-    let summary = all_pass_with(Some(Focus::Ticks), &Vec::from_iter(1..=100));
+    let summary = all_pass_with(Some(Focus::Ticks), &Vec::from_iter((1..=100).chain([1135, 1384])));
     for path in [
         "shard: a tick's period was begun by an earlier writer",
         "shard: a gap in a neighbour's updates",

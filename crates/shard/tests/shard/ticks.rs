@@ -388,3 +388,31 @@ fn a_row_that_crosses_a_border_is_not_run_again_by_a_zone_that_is_out_of_step() 
         "the row's turns are kept for ever"
     );
 }
+
+#[test]
+fn a_row_that_has_visited_a_zone_whose_clock_is_ahead_skips_only_the_periods_in_which_it_ran_there() {
+    let mut world = world("export const beat = everyRow(thing, 1000, (ctx, { id }) => add(ctx, id, 1));");
+    world.settle();
+    let key = world.join(A, A);
+    world.wait(1);
+    let step = |world: &mut World, from, to| {
+        let call = world.new_call(key, "move", &[middle(to)]);
+        world.ask(from, Ask::Call(call)).unwrap();
+        world.carry(from, to);
+        world.commit(to);
+    };
+    step(&mut world, A, B);
+    // The other zone runs it five seconds ahead, and then three ahead.
+    for seconds in [5, -2] {
+        world.wall.0 = world.wall.0.saturating_add_signed(seconds * 1_000_000);
+        world.tick(B);
+    }
+    step(&mut world, B, A);
+    world.wall.0 -= 3_000_000;
+    let mut seen = Vec::new();
+    for _ in 0..6 {
+        world.wait(1);
+        seen.extend(counts(&world, A));
+    }
+    assert_eq!(seen, [4, 5, 5, 5, 5, 6]);
+}
