@@ -34,24 +34,29 @@ is one truncation. That is what [the test switches](test-switches.md) and recove
 | Reading | Its cache of the last block is per thread and keyed by file number, so a reopened log could be read from the old one | Recovery reads on a new thread |
 | Reading | A trim is not kept when its file is purged, so rewritten records can come back | Each group stores its trim point as a value |
 | Reading | Every tenth purge or so copies the old records of busy groups, which are about to be trimmed anyway | Purge only when the log has doubled, and then [until it has shrunk](ten-minutes.md#the-disk) |
-| Reading | After a kill it reads writes that were never synced, and takes them for durable | Every file is synced as it is opened |
+| Reading | After a kill it reads writes that were never synced, and takes them for durable | Every file is synced as it is opened, and the ends of the newest are written again, since a sync may have failed |
+| Failing each call in turn | It takes an error for a missing or torn file, and syncs the folder itself, with a panic on failure | We keep [a patched copy](../vendor/raft-engine/README.md) |
 
 Our first rule for purging also counted a purge that had done nothing, and let a log with 5 MiB wanted grow past 128 MiB.
 `a_trimmed_log_gives_its_room_back_and_keeps_what_is_quiet` caught it.
 
 ## Damage
 
+**An error is never evidence about a file's contents, recovery never cuts or deletes what was synced, and what cannot be understood is set aside and reported.**
+`disk/tail.rs` decides where the newest files end, and raft-engine may cut nothing.
+
 | Where | What happens |
 |---|---|
-| The newest file's end, or the frame of any batch in it | The file is cut there. That makes an older disk, which every start suspects anyway |
+| The newest file's last batch, after a crash | It cannot be told from a torn write, so it is cut off, with a warning. That makes an older disk, which every start suspects anyway |
+| A purge's copy that the manifest does not cover yet | The copies end there, and the originals count |
 | A batch's records | The groups that have records in it are cleared and copied from other replicas |
 | A checkpoint | A copy goes to `corrupt/`, and the group is cleared and copied |
-| The frame of a batch in an older file | Nobody knows whose it was. Log and checkpoints go to `corrupt/`, and the node starts empty |
+| The frame of any other batch | Nobody knows whose it was. Log and checkpoints go to `corrupt/`, and the node starts empty |
 
 That is at a start. With one replica there is nobody to copy from.
 
 **A running node checks its files** every ten minutes, at 4 MiB a second and past the kernel's cache. A checkpoint holds its own checksum. For the log's
-files we keep a running one as they are written, since raft-engine checks a file only as it opens it, and parsing its format ourselves would tie us to it.
+files we keep a running one as they are written, since raft-engine checks a file only as it opens it.
 
 What is damaged is written again **from memory**, which holds everything. Our first version restarted the node from the damaged log, to be mended
 by the others as above. A review showed that this throws away a good copy, and that two bad disks could take turns to throw away the last.
@@ -76,8 +81,8 @@ Three nodes, each on a 200 MiB `tmpfs`, with 25 s of retention and a timer that 
 | Before | 200 MiB | 2,093, all in the first 25 s | All three disks failed |
 | Now | 165 MiB | 5,058, between pauses of up to 18 s | All up, with no failed write |
 
-The room was then looked at only once a second, and a purge could take the last of it. Now the log measures the room as it writes and keeps a reserve, into which a purge
-may copy only if all that it copies fits (`crates/zonedb/src/disk/log_files.rs`). The commit index is stored too, so nodes that all restart while cramped can still trim.
+The room was then looked at only once a second, and a purge could take the last of it. Now the log measures the room as it writes and keeps a reserve. A purge
+whose copies do not all fit beside that goes one file at a time (`crates/zonedb/src/disk/purger.rs`). The commit index is stored too, so nodes that all restart while cramped can still trim.
 A disk that something else fills still fails and waits for an operator.
 A node that is *started* on a full disk exits and says so.
 

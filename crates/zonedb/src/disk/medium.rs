@@ -48,7 +48,7 @@ struct State {
     /// A folder, and the bytes that may be stored under it.
     quota: Option<(PathBuf, u64)>,
     sync_delay: Duration,
-    /// The log's sizes and pauses are halved this many times.
+    /// The log's sizes are halved this many times.
     halvings: u32,
 }
 
@@ -85,6 +85,11 @@ impl Medium {
     /// Returns `amount`, unless a test has scaled the medium down.
     pub(super) fn scaled(&self, amount: u64) -> u64 {
         amount >> self.state().halvings
+    }
+
+    /// The opposite, for a timer that such a test must not race with.
+    pub(super) fn stretched(&self, span: Duration) -> Duration {
+        span * (1 << self.state().halvings)
     }
 
     /// A disk counts as working again once it takes this many bytes.
@@ -159,6 +164,7 @@ impl Medium {
     /// For tests: what is not synced is gone, and no file changes again.
     pub fn lose_power(&self) -> io::Result<()> {
         *self.powerless.write().expect("no holder of this lock panics") = true;
+        self.fail(io::ErrorKind::Other, "the power is off");
         self.drop_unsynced()
     }
 

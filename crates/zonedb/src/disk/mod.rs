@@ -321,7 +321,7 @@ fn do_chores(
 ) -> Result<()> {
     threads::give_way();
     loop {
-        match queue.recv_timeout(PURGE_EVERY) {
+        match queue.recv_timeout(shared.medium.stretched(PURGE_EVERY)) {
             Ok(Chore::Checkpoint(job)) => {
                 let (group, bytes) = (job.group, job.encode());
                 checkpoints.replace(group, &bytes)?;

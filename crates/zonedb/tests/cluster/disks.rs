@@ -197,6 +197,24 @@ async fn a_torn_end_on_every_node_is_recovered() {
     assert_eq!(crowd.audit(&cluster).await.resets, 0);
 }
 
+/// Otherwise its last batch could be lost to damage, and be taken for a torn write.
+#[tokio::test]
+async fn a_stop_records_how_much_of_the_log_is_synced() {
+    let mut cluster = Cluster::start(Shape { gateways: 0, ..Shape::default() }).await;
+    let node = &mut cluster.nodes[0];
+    node.terminate().await;
+    let file = node.data.join("log/0000000000000001.raftlog");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).unwrap() / 2);
+    fs::write(file, bytes).unwrap();
+    node.start();
+    cluster.wait_ready().await;
+    assert!(
+        cluster.nodes[0].log().contains("has been cut short")
+            && cluster.nodes[0].data.join("corrupt").exists()
+    );
+}
+
 #[tokio::test]
 async fn writers_leave_a_full_disk_and_its_node_comes_back_by_itself() {
     let mut cluster = Cluster::start(Shape::default()).await;

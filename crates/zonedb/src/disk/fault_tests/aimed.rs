@@ -87,6 +87,30 @@ fn a_node_that_restarts_after_a_failed_sync_keeps_what_it_syncs_afterwards() {
 }
 
 #[test]
+fn a_failed_stat_of_a_log_file_does_not_leave_it_out() {
+    for passes in 0.. {
+        let mut node = new_node();
+        node.work(1);
+        node.stop();
+        node.watch.set_faults(&[Fault { passes, ..Fault::once(Call::Stat, ".raftlog") }]);
+        node.start();
+        if node.watch.hits() == 0 {
+            return assert!(passes > 0);
+        }
+    }
+}
+
+#[test]
+fn the_switch_for_a_power_loss_raises_no_alarm_about_what_it_drops() {
+    let node = new_node();
+    let scrubber = Scrubber::start(&node.data(), &node.medium(), Duration::from_secs(3600)).unwrap();
+    // The header of the first file of copies is not synced until there is a copy.
+    node.medium().lose_power().unwrap();
+    scrubber.check_presence();
+    assert_eq!(scrubber.found(), 0);
+}
+
+#[test]
 fn a_failed_stat_does_not_make_a_node_forget_what_it_failed_to_sync() {
     for call in [Call::Stat, Call::Open, Call::Truncate] {
         let mut node = new_node();
@@ -131,15 +155,15 @@ fn an_error_in_the_sync_of_a_folder_does_not_end_the_process() {
 fn a_log_is_not_deleted_because_it_cannot_be_read() {
     let unreadable = [Fault::always(Call::Read, "manifest"), Fault::always(Call::Read, ".raftlog")];
     for (fault, is_log_damaged) in unreadable.into_iter().zip([false, true]) {
-        let mut node = started();
+        let mut node = new_node();
+        node.work(8);
         let (data, before) = (node.data(), log_files(&node.data()));
-        node.medium().set_size(&data, medium::stored_bytes(&data) + (300 << 10));
+        node.medium().set_size(&data, medium::stored_bytes(&data) + (150 << 10));
         node.watch.set_faults(&[Fault { failures: 30, ..fault }]);
         let found = node.reopen(is_log_damaged);
         assert!(holds(&found, node.state()) && node.watch.hits() == 30);
-        node.watch.replay(|step, _| {
-            assert!(!matches!(step, Step::Remove(path) if before.iter().any(|file| file.ends_with(path))));
-        });
+        let is_old = |path: &PathBuf| before.iter().any(|file| file.ends_with(path));
+        assert!(!node.watch.removed().iter().any(is_old));
     }
 }
 
@@ -314,6 +338,7 @@ fn with_small_batches() -> (StandIn, PathBuf, Vec<usize>) {
 fn assert_is_noticed(node: &StandIn, file: &Path, change: impl FnOnce(&mut Vec<u8>), what: &str) {
     let mut copy = StandIn::new(&node.watch.platter(), Recovered::default());
     edit(&copy.watch.root().join(file.strip_prefix(node.watch.root()).unwrap()), change);
+    copy.address = node.address;
     let found = copy.open();
     let is_reported =
         copy.data().join("corrupt").exists() || found.groups.values().any(|group| group.corrupt);
@@ -328,6 +353,17 @@ fn damage_before_the_last_batch_is_not_taken_for_a_torn_write() {
         assert_is_noticed(&node, &file, |bytes| bytes[at] ^= 1 << (at % 8), &format!("a bit of byte {at}"));
     }
     assert_is_noticed(&node, &file, |bytes| bytes[starts[1]..starts[2]].fill(0), "a batch of zeros");
+}
+
+/// At a new address the folder has another number, so its batches are like those of a release that wrote no seals.
+#[test]
+fn nor_is_it_in_a_file_without_seals() {
+    let (mut node, file, starts) = with_small_batches();
+    node.stop();
+    node.address = "there";
+    for at in starts[1]..starts[3] {
+        assert_is_noticed(&node, &file, |bytes| bytes[at] ^= 1, &format!("a bit of byte {at}"));
+    }
 }
 
 #[test]
@@ -421,6 +457,7 @@ fn records_that_are_replaced_while_a_purge_copies_them_do_not_end_the_process() 
         let ops = vec![node.keep(BUSY, 0), node.draw_append(BUSY, 140_000)];
         node.write(ops);
     }
+    node.checkpoint(BUSY, "rows".into());
     reached.recv().unwrap();
     node.write(vec![DiskOp::Clear(group), append(5, 8)]);
     release.send(()).unwrap();

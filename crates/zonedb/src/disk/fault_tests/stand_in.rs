@@ -2,7 +2,8 @@
 
 use super::power::Platter;
 use super::watch::Watch;
-use crate::disk::tests::contents;
+use crate::disk::manifest::{APPENDED, COPIED};
+use crate::disk::tests::{contents, files_of_kind};
 use crate::disk::{Disk, Folder, Medium, Memory, Report};
 use bytes::Bytes;
 use rand::rngs::SmallRng;
@@ -20,11 +21,18 @@ pub const SLOW: [GroupId; 3] = [GroupId(1), GroupId(2), GroupId::DIRECTORY];
 /// It is cleared now and then.
 const PASSING: GroupId = GroupId(3);
 
-/// A disk that has lost its power after several purges, and what it holds.
+/// A disk that has lost its power after purges of both kinds, with several files of each, and what it holds.
 pub static AGED: LazyLock<(Platter, Recovered)> = LazyLock::new(|| {
     let mut node = StandIn::new(&Platter::default(), Recovered::default());
-    node.start();
-    node.work(70);
+    loop {
+        node.start();
+        node.work(12);
+        node.stop();
+        let [appended, copied] = node.files();
+        if appended.len() >= 4 && copied.len() >= 3 && !copied[0].ends_with("0000000000000001.rewrite") {
+            break;
+        }
+    }
     node.cut_power()
 });
 
@@ -68,6 +76,11 @@ impl StandIn {
     /// The node has to make its parents too.
     pub fn data(&self) -> PathBuf {
         self.watch.root().join("var/lib/data")
+    }
+
+    /// The appended files and the files of copies, each in order.
+    pub fn files(&self) -> [Vec<PathBuf>; 2] {
+        [APPENDED, COPIED].map(|kind| files_of_kind(&self.data(), kind))
     }
 
     pub fn state(&self) -> &Recovered {

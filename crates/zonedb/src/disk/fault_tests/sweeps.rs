@@ -34,7 +34,9 @@ const RECOVERY_AND_PURGES: Scene = Scene {
     begin: StandIn::aged,
     play: |node| {
         node.start();
-        node.work(8);
+        while !has_purged_both_queues(node) {
+            node.work(4);
+        }
     },
     replaces_the_log: false,
 };
@@ -173,17 +175,11 @@ impl Drop for Named {
     }
 }
 
-fn assert_has_purged_both_queues(node: &StandIn) {
-    let mut removed = Vec::new();
-    node.watch.replay(|step, _| {
-        removed.extend(if let Step::Remove(path) = step { Some(path.clone()) } else { None })
-    });
-    for kind in ["raftlog", "rewrite"] {
-        assert!(
-            removed.iter().any(|path| path.extension().is_some_and(|it| it == kind)),
-            "no {kind} was purged"
-        );
-    }
+fn has_purged_both_queues(node: &StandIn) -> bool {
+    let removed = node.watch.removed();
+    ["raftlog", "rewrite"]
+        .iter()
+        .all(|kind| removed.iter().any(|path| path.extension().is_some_and(|it| it == *kind)))
 }
 
 macro_rules! sweep {
@@ -227,16 +223,8 @@ sweep!(a_reopening, REOPENING);
 sweep!(a_start_at_a_new_address, NEW_ADDRESS);
 
 #[test]
-fn the_scene_of_purges_has_both_kinds() {
-    let mut node = StandIn::aged();
-    (RECOVERY_AND_PURGES.play)(&mut node);
-    node.stop();
-    assert_has_purged_both_queues(&node);
-}
-
-#[test]
 fn a_purge_on_a_cramped_disk_loses_nothing_in_a_power_cut() {
-    assert_has_purged_both_queues(&CRAMPED_PURGES.cut_power_throughout());
+    assert!(has_purged_both_queues(&CRAMPED_PURGES.cut_power_throughout()));
 }
 
 #[test]

@@ -124,6 +124,12 @@ impl Watch {
         self.watched.record().hits
     }
 
+    /// What has been deleted so far.
+    pub fn removed(&self) -> Vec<PathBuf> {
+        let removed = |step: &Step| if let Step::Remove(path) = step { Some(path.clone()) } else { None };
+        self.watched.record().steps.iter().filter_map(removed).collect()
+    }
+
     pub fn acknowledge(&self) {
         self.watched.record().steps.push(Step::Acknowledged);
     }

@@ -1,0 +1,23 @@
+# storage-2: One failed `stat` made a node empty its own log
+
+**Status:** fixed
+
+## How it showed
+
+A single `EIO` from `stat` at a start turned 2 MB of log into 93 bytes, and nothing was logged.
+
+## Cause
+
+raft-engine left out a file whose `stat` had failed, and then created one of the same name.
+
+## Fix
+
+Our copy of raft-engine returns the error. `LogFiles::create` also refuses any name that exists.
+
+## Test
+
+`a_failed_stat_of_a_log_file_does_not_leave_it_out` and the sweeps `loses_nothing_to_any_other_failed_call`, in `crates/zonedb/src/disk/fault_tests`.
+
+## Cost
+
+The node exits with the error, and has to be started again.
