@@ -15,6 +15,7 @@ The zone ran no logic until all the rows were gone.
 The rows are withheld from logic at once, as in [logic-6](logic-6-reply-overtakes-a-large-owners-rows.md), and deleted in the background. Only what is addressed to the deleted key or its rows waits, and the zone's messages to itself.
 
 What is left: nothing bounds the gifts or their memory, and the deleting transaction still lists the rows' ids in one pass over the zone.
+With three million rows the zone now serves no call for 0.6 s, and one honest call was still refused.
 
 ## Test
 

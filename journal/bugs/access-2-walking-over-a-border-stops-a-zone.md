@@ -14,7 +14,10 @@ The rate of large moves was charged only to calls.
 
 A move that no call makes is charged to the row that moves. Beyond the rate a timer or a message waits, a request goes back, and a tick's run fails.
 
-What is left: a hook's move is never held back, so a game that moves players in `onConnect` allows one large move for each reconnection. A game that moves all its players in one `everyZone` loses
+With that the same attack wrote 686 MiB, and 1 of an honest player's 193 calls did not commit. The likely cause is that one such move is larger than the 16 MiB that a writer may have uncommitted,
+so that it declines everybody until the move has committed.
+
+What else is left: a hook's move is never held back, so a game that moves players in `onConnect` allows one large move for each reconnection. A game that moves all its players in one `everyZone` loses
 that run for everybody while one of them is over the rate. And the rate is for each row, so a player who can move many large rows gets it for each.
 
 ## Test
