@@ -91,6 +91,12 @@ one wiped machine unless it says otherwise, and a move has three memberships. Al
 | A move, two losses | 1.2 | 4 |
 | A move, with five memberships | 2.5 | 9 |
 | Two moves at once, as far as four memberships | 82.4 | 335 |
+| A move, a call, restores, forgotten commits | 9.4 | Not timed |
+| A move, two campaigns, forgotten commits | 7.3 | Not timed |
+| A move within a machine, a call, forgotten commits | 5.8 | Not timed |
+| Copied logs, with a restart and restores, or with the writer lost in a move | 0.8 | Not timed |
+
+Since the fix of replication-1, only the first three rows and the last four have been run again.
 
 The first version passed 4.6 million states at a depth of 12, with a move needing 30. What made it fit: a bound on campaigns, concluding in the same step as
 the last testimony (as the server does), and stopping where no further leader can arise.

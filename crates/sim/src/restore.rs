@@ -6,6 +6,7 @@
 
 use crate::agenda::Host;
 use crate::dice::Dice;
+use crate::disk::Harm;
 use crate::faults::Kind;
 use crate::network::{node_id, node_index};
 use crate::nodes::member;
@@ -165,11 +166,14 @@ impl Sim {
         }
         self.staging.transfers.remove(&ticket);
         if self.staging.transfers.is_empty() && self.staging.next.is_empty() && self.dice.chance(0.5) {
-            // It forgets what was staged, which counts as a lost disk.
+            // It keeps what was staged, unless it also loses its disk.
             let node = self.dice.roll(0..self.nodes.len());
             trace!(self, "Node({node}) restarts before the restored world is founded");
             self.harmed = Some(self.scenario.machines[node]);
             self.stop_node(node, self.now);
+            if self.dice.chance(0.5) {
+                self.nodes[node].disk.harm(Harm::Wipe, &mut self.dice);
+            }
         }
     }
 }
