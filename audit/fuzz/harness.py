@@ -178,5 +178,3 @@ class WebSocket:
         frame = buffer[0] >= 128, buffer[0] & 15, bytes(buffer[start:end])
         del buffer[:end]
         return frame
-
-

@@ -59,7 +59,11 @@ async def restore_moment(cluster, name, moment):
     times = {"quiet": time.time()}
     await asyncio.sleep(8)
     times["picture"] = time.time()
-    parts = {"picture": await tool("log", "--picture") or "", "dead-letters": await tool("dead-letters") or "", "log": ""}
+    parts = {
+        "picture": await tool("log", "--picture") or "",
+        "dead-letters": await tool("dead-letters") or "",
+        "log": "",
+    }
     await asyncio.sleep(2)
     times["end"] = time.time()
     for shard, position in enumerate(result["positions"]):
@@ -106,7 +110,9 @@ def check_cut(history, findings, fact):
     report = next(fact["report"] for fact in history.record.facts if fact["what"] == "verified")
     previous = max((time for time in map(seconds, report["moments"]) if time < moment), default=0)
     for shard, at in cut.items():
-        if behind := {other: needed for other, needed in history.shards[shard].needs[at].items() if cut[other] < needed}:
+        if behind := {
+            other: needed for other, needed in history.shards[shard].needs[at].items() if cut[other] < needed
+        }:
             findings.fail("B1", f"{name} has {shard}:{at}, which needs {behind}, and is the cut {cut}")
         if history.shards[shard].times[at] - history.record.skew > moment + 0.001:
             findings.fail("B2", f"{name} has {shard}:{at}, which ran later")
@@ -122,14 +128,21 @@ def check_export(history, findings, fact):
     exported = collections.Counter((line["table"], line["row"]["id"], line["row"].get("ver")) for line in lines)
     findings.seen["exported rows"] += len(lines)
     if exported != true:
-        findings.fail("B5", f"the export of {fact['moment']} lacks {list(true - exported)[:3]}, and has {list(exported - true)[:3]} too many")
+        findings.fail(
+            "B5",
+            f"the export of {fact['moment']} lacks {list(true - exported)[:3]}, and has {list(exported - true)[:3]} too many",
+        )
 
 
 def check_sequel(record, findings, fact):
     """The old logs up to the cut and the restored world's logs must be one history that keeps the promises."""
     sequel, cut = copy.copy(record), fact["result"]["positions"]
-    sequel.picture, sequel.dead_letters, log = (record.parts[f"{fact['name']}-{part}"] for part in ("picture", "dead-letters", "log"))
-    log = [entry for entry in log if entry["time"] / 1e6 < fact["times"]["end"]]  # The logs were read one after another.
+    sequel.picture, sequel.dead_letters, log = (
+        record.parts[f"{fact['name']}-{part}"] for part in ("picture", "dead-letters", "log")
+    )
+    log = [
+        entry for entry in log if entry["time"] / 1e6 < fact["times"]["end"]
+    ]  # The logs were read one after another.
     sequel.log = [entry for entry in record.log if entry["position"] <= cut[entry["shard"]]] + log
     sequel.times, sequel.clients = fact["times"], {}
     history = History(sequel, found := Findings())
@@ -142,4 +155,6 @@ def check_sequel(record, findings, fact):
     findings.seen["transactions of restored worlds"] += len(log)
     for promise, lines in found.broken.items():
         for line in lines:
-            findings.fail(promise if "(clock)" in promise else "B1", f"in the world restored on {fact['name']}, {promise}: {line}")
+            findings.fail(
+                promise if "(clock)" in promise else "B1", f"in the world restored on {fact['name']}, {promise}: {line}"
+            )

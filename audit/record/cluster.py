@@ -49,7 +49,10 @@ class Server:
         self.start()
 
     def start(self):
-        self.process, self.is_meant_to_run = self.cluster.spawn(self.name, *self.args, stdout=subprocess.PIPE, env=self.env), True
+        self.process, self.is_meant_to_run = (
+            self.cluster.spawn(self.name, *self.args, stdout=subprocess.PIPE, env=self.env),
+            True,
+        )
 
     def fail_calls(self, percent):
         """Sets the odds of flaky.c, and returns how many calls have failed since they were last set."""
@@ -107,7 +110,10 @@ class Cluster:
         if len(self.ports) < setup["nodes"] + 2 * GATEWAYS + EDGES:
             raise CannotRun(f"too few ports are free from {first} on")
         self.env = {name: value for name, value in os.environ.items() if not name.startswith("ZONEDB")}
-        self.env |= {"ZONEDB_JOIN": ",".join(f"127.0.0.1:{port}" for port in self.ports[: setup["nodes"]]), "RUST_BACKTRACE": "1"}
+        self.env |= {
+            "ZONEDB_JOIN": ",".join(f"127.0.0.1:{port}" for port in self.ports[: setup["nodes"]]),
+            "RUST_BACKTRACE": "1",
+        }
         self.processes, self.nodes, self.gateways, self.edges = [], [], [], []
         self.facts = open(folder / "facts.jsonl", "w", buffering=1)
         self.edition, self.share, self.drained = 0, 0, set()
@@ -120,7 +126,14 @@ class Cluster:
     def spawn(self, name, *args, stdout=None, env=None):
         with open(self.folder / f"{name}.txt", "ab") as text:
             command = [self.binary, *map(str, args)]
-            process = subprocess.Popen(command, cwd=self.folder, env=self.env | (env or {}), stdin=subprocess.PIPE, stdout=stdout or text, stderr=text)
+            process = subprocess.Popen(
+                command,
+                cwd=self.folder,
+                env=self.env | (env or {}),
+                stdin=subprocess.PIPE,
+                stdout=stdout or text,
+                stderr=text,
+            )
         self.processes.append(process)
         return process
 
@@ -141,7 +154,10 @@ class Cluster:
         setup, secret = self.setup, ["--edge-secret", "only-for-edges-0123456789abcdef"]
         self.note("setup", **setup)
         if "io" in self.extras:
-            subprocess.run(["cc", "-shared", "-fPIC", "-o", self.folder / "flaky.so", Path(__file__).with_name("flaky.c"), "-ldl"], check=True)
+            subprocess.run(
+                ["cc", "-shared", "-fPIC", "-o", self.folder / "flaky.so", Path(__file__).with_name("flaky.c"), "-ldl"],
+                check=True,
+            )
         for n in range(setup["nodes"]):
             flags = "--machine", f"m{n}", "--data", f"data/node{n}", "--repair-after", setup["repair_after"]
             self.nodes.append(Server(self, f"node{n}", self.ports.pop(0), *flags))
@@ -155,11 +171,22 @@ class Cluster:
         links = []
         for n in range(GATEWAYS):
             links.append(f"127.0.0.1:{self.ports.pop(0)}")
-            flags = "--jwt-secret", JWT_SECRET, "--threads", setup["threads"], "--redirects", "off", "--shortest-tick", setup["tick"]
+            flags = (
+                "--jwt-secret",
+                JWT_SECRET,
+                "--threads",
+                setup["threads"],
+                "--redirects",
+                "off",
+                "--shortest-tick",
+                setup["tick"],
+            )
             if "guests" in self.extras:
                 self.sign_with(OLD_SECRET, NEW_SECRET)
                 flags += "--secrets-file", "secrets.toml"
-            self.gateways.append(Server(self, f"gateway{n}", self.ports.pop(0), "--edge-listen", links[-1], *secret, *flags))
+            self.gateways.append(
+                Server(self, f"gateway{n}", self.ports.pop(0), "--edge-listen", links[-1], *secret, *flags)
+            )
         for n in range(EDGES):
             flags = "--threads", setup["threads"], "--gateways", ",".join(links)
             self.edges.append(Server(self, f"edge{n}", self.ports.pop(0), *secret, *flags))
@@ -183,10 +210,16 @@ class Cluster:
             "has_door": self.setup["door"] or (self.setup["flip"] and self.edition % 2),
             "has_hooks": self.setup["hooks"] or (self.setup["flip"] and self.edition % 3),
         }
-        game = re.sub(r"// IF (\w+)\n(.*?)// END\n", lambda found: found[2] if parts[found[1]] else "", GAME, flags=re.S)
-        game = game.replace("EDITION = 0", f"EDITION = {self.edition}").replace('SHUNNED = "a"', f'SHUNNED = "{shunned(self.setup, self.edition)}"')
+        game = re.sub(
+            r"// IF (\w+)\n(.*?)// END\n", lambda found: found[2] if parts[found[1]] else "", GAME, flags=re.S
+        )
+        game = game.replace("EDITION = 0", f"EDITION = {self.edition}").replace(
+            'SHUNNED = "a"', f'SHUNNED = "{shunned(self.setup, self.edition)}"'
+        )
         game = game.replace("PAD = 1", f"PAD = {8000 if self.setup['heavy'] else 1}")
-        charms = "".join(f"export const charm{n} = table({{ id: t.key(), at: t.owner(player) }});\n" for n in range(self.edition + 1))
+        charms = "".join(
+            f"export const charm{n} = table({{ id: t.key(), at: t.owner(player) }});\n" for n in range(self.edition + 1)
+        )
         game = game.replace("// CHARMS", f"{charms}const newestCharm = charm{self.edition};")
         for n in range(self.edition):
             game += f'export const later{n} = onZoneStart((ctx) => say(ctx, "start", {{ id: "later{n}" }}));\n'
@@ -200,7 +233,10 @@ class Cluster:
     async def share_wares(self, seconds=60):
         """A change of 200 KiB or more, which takes several steps. With little time, the command is killed on its way."""
         self.share += 1
-        rows = [{"id": n + 1, "v": self.share, "pad": f"{self.share:05}" * (1000 if self.setup["heavy"] else 200)} for n in range(WARES + self.share % 4)]
+        rows = [
+            {"id": n + 1, "v": self.share, "pad": f"{self.share:05}" * (1000 if self.setup["heavy"] else 200)}
+            for n in range(WARES + self.share % 4)
+        ]
         (self.folder / "wares.json").write_text(json.dumps({"ware": rows}))
         began, done = time.time(), await self.tool("share", "wares.json", seconds=seconds) is not None
         self.note("share", v=self.share, began=began, done=done)
@@ -215,7 +251,18 @@ class Cluster:
 # ---- Faults. Nodes, gateways and edges are hit independently, so faults of the three kinds overlap.
 
 ANY = ["kill", "kill", "term", "pause", "pause", "isolate both", "isolate in", "isolate out", "slow_net 150", "flap"]
-OF_NODES = ANY + ["wipe", "wipe", "old folder", "power", "slow_disk 300", "disk_full on", "two", "two", "all power", "drain"]
+OF_NODES = ANY + [
+    "wipe",
+    "wipe",
+    "old folder",
+    "power",
+    "slow_disk 300",
+    "disk_full on",
+    "two",
+    "two",
+    "all power",
+    "drain",
+]
 OF_NODES += ["replace", "delete files", "disk_cramped on", "wipe and another", "wipe and another", "wipe and all power"]
 LOSE_A_DISK = "wipe", "old folder", "replace", "delete files", "wipe and another", "wipe and all power"
 SKEW_SECONDS, JUMP_SECONDS = 4, 25
@@ -336,26 +383,42 @@ async def trouble(cluster, servers, rng, end):
         await asyncio.sleep(pace * (rng.uniform(1, 3) if servers is cluster.nodes else rng.uniform(2, 9)))
         if time.time() >= end:
             return
-        faults = (OF_NODES if servers is cluster.nodes else ANY + ["two"]) + [f"clock_ahead {SKEW_SECONDS * 1000}"] * 5 * cluster.setup["clocks"]
+        faults = (OF_NODES if servers is cluster.nodes else ANY + ["two"]) + [
+            f"clock_ahead {SKEW_SECONDS * 1000}"
+        ] * 5 * cluster.setup["clocks"]
         faults += extra_faults(cluster, servers)
-        fault, seconds = rng.choice(cluster.setup.get("only") or faults), pace * rng.choice([0.4, 1, 1, 2, 2, 3, 3, 6, 6, 16])
+        fault, seconds = (
+            rng.choice(cluster.setup.get("only") or faults),
+            pace * rng.choice([0.4, 1, 1, 2, 2, 3, 3, 6, 6, 16]),
+        )
         seconds = cluster.setup["outage"] if cluster.setup["outage"] and rng.random() < 0.5 else seconds
         if fault == "replace" and any("--id" in server.args for server in servers):
             fault = "kill"  # Only once, so that the addresses that servers were started with stay good.
-        if fault in LOSE_A_DISK:  # Nothing is promised if two of a shard's disks are lost, so each must be made good first.
+        if (
+            fault in LOSE_A_DISK
+        ):  # Nothing is promised if two of a shard's disks are lost, so each must be made good first.
             if cluster.lacks_a_disk and not await until(cluster.is_whole, min(15, end - time.time()), 0.3):
                 fault = "kill"
             cluster.lacks_a_disk = True
         if fault == "two":
             pair = rng.sample(servers, 2)
-            await asyncio.gather(*(hit(cluster, server, rng.choice(["kill", "pause", "isolate both"]), seconds) for server in pair))
+            await asyncio.gather(
+                *(hit(cluster, server, rng.choice(["kill", "pause", "isolate both"]), seconds) for server in pair)
+            )
         elif fault.startswith("wipe and"):
             wiped, *others = rng.sample(servers, 2 if fault.endswith("another") else len(servers))
             other = rng.choice(["kill", "pause", "isolate both", "power"]) if fault.endswith("another") else "power"
-            late = asyncio.create_task(hit(cluster, wiped, "wipe", rng.choice([0.1, seconds]), rng.choice([0, seconds / 3])))
+            late = asyncio.create_task(
+                hit(cluster, wiped, "wipe", rng.choice([0.1, seconds]), rng.choice([0, seconds / 3]))
+            )
             await asyncio.gather(late, *(hit(cluster, server, other, seconds) for server in others))
         elif fault == "lag and publish":
-            lag = hit(cluster, rng.choice(servers), rng.choice(["slow_net 150", "slow_net 400", "isolate in", "pause"]), 1 + seconds / 2)
+            lag = hit(
+                cluster,
+                rng.choice(servers),
+                rng.choice(["slow_net 150", "slow_net 400", "isolate in", "pause"]),
+                1 + seconds / 2,
+            )
             await asyncio.gather(lag, cluster.publish())
         elif fault.startswith("flaky"):  # On most nodes at once, since one alone could lose all its files unnoticed.
             victims = rng.sample(servers, rng.choice([1, len(servers) - 1, len(servers), len(servers)]))

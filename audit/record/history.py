@@ -13,7 +13,11 @@ ZONE = ZONE_METRES * 1000
 
 def read_lines(path):
     shortened = lambda row: shorten(row) or row
-    return [json.loads(line, object_hook=shortened if '"pad"' in line else None) for line in open(path) if line.endswith("\n")]
+    return [
+        json.loads(line, object_hook=shortened if '"pad"' in line else None)
+        for line in open(path)
+        if line.endswith("\n")
+    ]
 
 
 def millimetres(place):
@@ -83,7 +87,10 @@ class Step:
         self.shard, self.position, self.time = entry["shard"], entry["position"], entry["time"] / 1e6
         self.op, self.row, self.to, self.value = change["op"], (change["table"], change["key"]), change.get("to"), value
         place = value and (value.get("at") or value.get("to"))
-        self.point, self.owner = millimetres(place), (place["table"], place["key"]) if place and "key" in place else None
+        self.point, self.owner = (
+            millimetres(place),
+            (place["table"], place["key"]) if place and "key" in place else None,
+        )
         self.before = self.after = self.age = None
 
     def is_in(self, frontier):
@@ -120,7 +127,9 @@ class History:
         for note in self.notes:
             if note["what"] in ("call", "request", "replied", "returned"):
                 steps = self.shards[note["entry"]["shard"]].steps[note["entry"]["position"]]
-                self.effects[note.get("tag") or note["id"].split(":")[0]] += [step for step in steps if step.op != "event"]
+                self.effects[note.get("tag") or note["id"].split(":")[0]] += [
+                    step for step in steps if step.op != "event"
+                ]
         self.events_by_time = sorted(self.events, key=lambda step: step.time)
         self.event_times = [step.time for step in self.events_by_time]
         self.answered = collections.defaultdict(list)  # By shard: each answer's position and when it came, by position.
@@ -152,7 +161,11 @@ class History:
                 leaving.pop((row, change["to"], change["seq"]), None)
                 continue
             old = held.get(row)
-            step = Step(entry, change, None if op == "delete" else present(old.value | columns if op == "update" and old else columns))
+            step = Step(
+                entry,
+                change,
+                None if op == "delete" else present(old.value | columns if op == "update" and old else columns),
+            )
             steps.append(step)
             if op == "event":
                 self.events.append(step)
@@ -160,7 +173,9 @@ class History:
             is_new = op in ("insert", "arrive") or (op == "depart" and change["old"] is None)
             if is_new == bool(old):
                 fail("C6", f"{step}, but the shard {'already holds' if old else 'does not hold'} that row")
-            elif old and any(old.value.get(name) != value for name, value in (columns if op == "delete" else change["old"]).items()):
+            elif old and any(
+                old.value.get(name) != value for name, value in (columns if op == "delete" else change["old"]).items()
+            ):
                 fail("C2", f"{step} does not start from what {old} left")
             if op == "arrive":
                 self.arrivals.append((step, entry.get("received", {})))
@@ -173,14 +188,30 @@ class History:
             else:
                 held[row] = step
             if op == "depart":
-                leaving[row, change["to"], change["seq"]] = self.departures[row, step.shard, step.to, change["seq"]] = step
+                leaving[row, change["to"], change["seq"]] = self.departures[row, step.shard, step.to, change["seq"]] = (
+                    step
+                )
             if step.point and zone_of(step.point) != (step.to if op == "depart" else step.shard):
                 fail("G2", f"{step} puts the row in the wrong zone")
         for gone in (step for step in steps if step.op in ("delete", "depart") and step.row[0] in ("player", "guild")):
-            if left := [step for step in held.values() if step.owner == gone.row and step.position < gone.position and gone.before]:
+            if left := [
+                step
+                for step in held.values()
+                if step.owner == gone.row and step.position < gone.position and gone.before
+            ]:
                 fail("G2", f"the {gone} leaves behind what it owns: {left[0]}")
-        needs = shard.needs[-1] | {int(other): at for other, at in entry["needs"].items()} if "needs" in entry else shard.needs[-1]
-        for column, value in (shard.entries, entry), (shard.held, held), (shard.leaving, leaving), (shard.needs, needs), (shard.steps, steps):
+        needs = (
+            shard.needs[-1] | {int(other): at for other, at in entry["needs"].items()}
+            if "needs" in entry
+            else shard.needs[-1]
+        )
+        for column, value in (
+            (shard.entries, entry),
+            (shard.held, held),
+            (shard.leaving, leaving),
+            (shard.needs, needs),
+            (shard.steps, steps),
+        ):
             column.append(value)
         shard.times.append(max(shard.times[-1], entry["time"] / 1e6))
 
@@ -199,7 +230,11 @@ class History:
         for step in sorted(self.births, key=lambda step: step.position):  # A key is only ever given a row by one shard.
             life = self.lives[step.row]
             self.births_of[step.row].append(step)
-            if life and (life[-1].op != "delete" or life[-1].time > step.time + 0.1 + self.record.skew or life[0].shard != step.shard):
+            if life and (
+                life[-1].op != "delete"
+                or life[-1].time > step.time + 0.1 + self.record.skew
+                or life[0].shard != step.shard
+            ):
                 fail("G3", f"{step} makes a row whose key is in use: its other life goes on to the {life[-1]}")
             if life:
                 step.before, life[-1].after = life[-1], step
@@ -208,20 +243,30 @@ class History:
                 life.append(step)
                 step = step.after
         for note in self.notes:
-            if note.get("ver") is not None:  # Its place in its row's life, which unlike `ver` goes on rising after a deletion.
+            if (
+                note.get("ver") is not None
+            ):  # Its place in its row's life, which unlike `ver` goes on rising after a deletion.
                 steps = self.shards[note["entry"]["shard"]].steps[note["entry"]["position"]]
-                note["age"] = next((step.age or 0 for step in steps if step.row[1] == note["key"] and step.op != "event"), 0)
+                note["age"] = next(
+                    (step.age or 0 for step in steps if step.row[1] == note["key"] and step.op != "event"), 0
+                )
 
     def state(self, frontier):
         """The true state: for each table, the step that made each row what it is."""
         tables = collections.defaultdict(dict)
         for number, position in frontier.items():
             shard = self.shards[number]
-            leaving = [s for s in shard.leaving[position].values() if s.to in frontier and not (s.after and s.after.is_in(frontier))]
+            leaving = [
+                s
+                for s in shard.leaving[position].values()
+                if s.to in frontier and not (s.after and s.after.is_in(frontier))
+            ]
             for step in (*shard.held[position].values(), *leaving):
                 other = tables[step.row[0]].setdefault(step.row[1], step)
                 if other is not step:
-                    self.findings.fail("R3", f"{step.row} is in two places at {frontier}: by the {step}, and by the {other}")
+                    self.findings.fail(
+                        "R3", f"{step.row} is in two places at {frontier}: by the {step}, and by the {other}"
+                    )
         return tables
 
     def cut(self, time):

@@ -40,13 +40,17 @@ async def load(world):
             seconds = 15 if world.is_ending else rng.choice([0.01, 0.02, 0.04, 0.08, 0.15, 0.3, 1, 3])
             done = await attempt(cluster, path, seconds)
             attempts.append(path.with_name(path.name + ".resume").exists())
-        cluster.note("load", rows=[[row["table"], row["row"]["number"]] for row in rows], left_a_file=attempts, done=done)
+        cluster.note(
+            "load", rows=[[row["table"], row["row"]["number"]] for row in rows], left_a_file=attempts, done=done
+        )
         number += 1
         await asyncio.sleep(rng.uniform(1, 4))
 
 
 def check(history, findings):
-    made = collections.Counter((step.row[0], step.value["number"]) for step in history.births if step.row[0] in ("stone", "chip"))
+    made = collections.Counter(
+        (step.row[0], step.value["number"]) for step in history.births if step.row[0] in ("stone", "chip")
+    )
     for fact in (fact for fact in history.record.facts if fact["what"] == "load"):
         findings.seen["loads that were run again"] += any(fact["left_a_file"])
         wrong = {tuple(row): made[tuple(row)] for row in fact["rows"] if made[tuple(row)] != 1}
@@ -54,4 +58,6 @@ def check(history, findings):
         if not fact["done"]:
             findings.fail("O11", f"the load that begins with {fact['rows'][0]} cannot end: see tools.txt. {story}")
         elif wrong:
-            findings.fail("O11", f"{len(wrong)} rows of a load were not made once, such as {min(wrong.items())}. {story}")
+            findings.fail(
+                "O11", f"{len(wrong)} rows of a load were not made once, such as {min(wrong.items())}. {story}"
+            )

@@ -57,8 +57,15 @@ def final_state(history, findings):
             shard = history.shards[line["shard"]]
             held = {row: step.value for row, step in shard.held[min(line["position"], shard.end)].items()}
             if line["position"] > shard.end or held != rows[line["shard"]]:
-                wrong = [row for row in held.keys() | rows[line["shard"]].keys() if held.get(row) != rows[line["shard"]].get(row)]
-                findings.fail("C3", f"shard {line['shard']} at {line['position']} is not what its log of {shard.end} adds up to: {wrong[:3]}")
+                wrong = [
+                    row
+                    for row in held.keys() | rows[line["shard"]].keys()
+                    if held.get(row) != rows[line["shard"]].get(row)
+                ]
+                findings.fail(
+                    "C3",
+                    f"shard {line['shard']} at {line['position']} is not what its log of {shard.end} adds up to: {wrong[:3]}",
+                )
     if len(pictured) != SHARED + 1:
         findings.fail("L1", f"only {len(pictured)} shards gave a picture at the end")
     for row, life in history.lives.items():
@@ -75,11 +82,19 @@ def messages(history, findings):
     listed = {(letter["shard"], letter["position"]) for letter in history.record.dead_letters}
     for entry in history.record.log:
         if entry["cause"].get("fate") == "dead":
-            message, dead = entry["cause"]["message"], {"what": "back", "entry": entry, "time": entry["time"] / 1e6, "reason": entry["cause"]["reason"]}
+            message, dead = (
+                entry["cause"]["message"],
+                {"what": "back", "entry": entry, "time": entry["time"] / 1e6, "reason": entry["cause"]["reason"]},
+            )
             fates[message["args"].get("0")].append(dead)
             findings.seen["dead letters"] += 1
-            if not was_absent(history, tuple(message["from"][part] for part in ("table", "key")), dead["time"] - 60, dead["time"]):
-                fail("G6", f"a dead letter at {place(dead)}, though its sender could have taken it back: {dead['reason']}")
+            if not was_absent(
+                history, tuple(message["from"][part] for part in ("table", "key")), dead["time"] - 60, dead["time"]
+            ):
+                fail(
+                    "G6",
+                    f"a dead letter at {place(dead)}, though its sender could have taken it back: {dead['reason']}",
+                )
             if (entry["shard"], entry["position"]) not in listed and dead["time"] < history.record.times["quiet"]:
                 fail("O10", f"the dead letter of {place(dead)} is not listed")
     for note in notes:
@@ -92,16 +107,24 @@ def messages(history, findings):
                 fail("C7", f"the message {id} was taken by the wrong row at {place(fate[0])}")
             elif fate and fate[0]["what"] == "back" and not bounces:
                 if not was_absent(history, (table, key), note["time"], fate[0]["time"]):
-                    fail("G6", f"the message {id} came back at {place(fate[0])}, though its row existed: {fate[0]['reason']}")
+                    fail(
+                        "G6",
+                        f"the message {id} came back at {place(fate[0])}, though its row existed: {fate[0]['reason']}",
+                    )
     for id, fate in fates.items():
         if fate[0]["time"] < history.record.times["picture"]:
             fail("C7", f"the message {id} ran at {place(fate[0])}, and was never sent")
     taken = (note for note in notes if note["what"] == "taken" and note["ordered"])
-    for line in grouped(taken, lambda note: (note["id"].split("/")[0], note["table"], note["key"], note["born"])).values():
+    for line in grouped(
+        taken, lambda note: (note["id"].split("/")[0], note["table"], note["key"], note["born"])
+    ).values():
         findings.seen["ordered messages"] += len(line)
         for one, other in itertools.pairwise(sorted(line, key=lambda note: note["age"])):
             if other["seq"] <= one["seq"]:
-                fail("C12", f"{one['table']} {one['key']} took {one['id']} at {place(one)}, and then {other['id']} at {place(other)}")
+                fail(
+                    "C12",
+                    f"{one['table']} {one['key']} took {one['id']} at {place(one)}, and then {other['id']} at {place(other)}",
+                )
 
 
 def events(history, findings):
@@ -135,12 +158,18 @@ def timers(history, findings):
                 findings.seen["timers fired"] += 1
                 set_by = wound.pop("ring", None) if note["what"] == "rang" else wound.get("beat")
                 if not set_by or set_by["tag"] != note["id"]:
-                    fail("C9", f"the timer {note['id']} fired at {place(note)}, after it had fired or been cancelled, replaced or deleted")
+                    fail(
+                        "C9",
+                        f"the timer {note['id']} fired at {place(note)}, after it had fired or been cancelled, replaced or deleted",
+                    )
                     continue
                 times = (note["entry"]["time"] - set_by["entry"]["time"]) // (set_by["ms"] * 1000)
                 if times < 1 or (note["what"] == "beat" and times <= beats):
                     is_repeating = history.record.skew and note["what"] == "beat"
-                    fail("C9 (clock)" if is_repeating else "C9", f"the timer {note['id']} fired early, or twice for one time, at {place(note)}")
+                    fail(
+                        "C9 (clock)" if is_repeating else "C9",
+                        f"the timer {note['id']} fired early, or twice for one time, at {place(note)}",
+                    )
                 beats = times if note["what"] == "beat" else beats
         for name, note in wound.items():
             if note and note["time"] + note["ms"] / 1000 * (1 + (beats if name == "beat" else 0)) < quiet:
@@ -170,7 +199,9 @@ def hooks(history, findings):
 
 def ticks(history, findings):
     fail, record = findings.fail, history.record
-    runs = grouped((note for note in history.notes if note["what"] == "tick"), lambda note: (note["entry"]["shard"], note["id"]))
+    runs = grouped(
+        (note for note in history.notes if note["what"] == "tick"), lambda note: (note["entry"]["shard"], note["id"])
+    )
     newest = collections.defaultdict(float)
     for (shard, id), line in runs.items():
         findings.seen["ticks"] += len(line)
@@ -179,17 +210,37 @@ def ticks(history, findings):
         period = lambda note: (note["entry"]["time"] - note["entry"]["cause"]["delay_micros"]) // (note["ms"] * 1000)
         for twins in grouped(line, period).values() if record.skew and id in ("pulse", "toll") else ():
             if len(twins) > 1:
-                fail("T1 (clock)", f"{id} ran at {[place(note) for note in twins]} for one period, as a clock went back")
+                fail(
+                    "T1 (clock)", f"{id} ran at {[place(note) for note in twins]} for one period, as a clock went back"
+                )
         for one, other in itertools.pairwise(line):
-            if record.skew and (period(other) < period(one) or (period(other) == period(one) and id != "pulse" and one["ms"] < 1000)):
+            if record.skew and (
+                period(other) < period(one) or (period(other) == period(one) and id != "pulse" and one["ms"] < 1000)
+            ):
                 findings.excuse("W13", f"{id} went back in time with the clock, at {place(other)}")
             elif period(other) <= period(one) or other["entry"]["cause"]["delay_micros"] < 0:
                 fail("T1", f"{id} ran at {place(one)} and at {place(other)} for one period")
             elif other["now"] // other["ms"] == one["now"] // one["ms"] and not record.skew:
-                fail("T1 (late pass)", f"{id} ran at {place(one)}, a period late, and at {place(other)}, {other['now'] - one['now']} ms later")
-            if id == "pulse" and not record.skew and (other["elapsed"] % other["ms"] or not 0 < other["elapsed"] <= (period(other) - period(one)) * other["ms"]):
-                fail("T5", f"{id} at {place(other)} was told {other['elapsed']} ms, {period(other) - period(one)} periods after its last run")
-    for name in [*(("pulse", shard) for shard in range(SHARED) if shard % COLUMNS >= 3), *(f"graze {key}" for table, key in history.lives if table == "sheep")]:
+                fail(
+                    "T1 (late pass)",
+                    f"{id} ran at {place(one)}, a period late, and at {place(other)}, {other['now'] - one['now']} ms later",
+                )
+            if (
+                id == "pulse"
+                and not record.skew
+                and (
+                    other["elapsed"] % other["ms"]
+                    or not 0 < other["elapsed"] <= (period(other) - period(one)) * other["ms"]
+                )
+            ):
+                fail(
+                    "T5",
+                    f"{id} at {place(other)} was told {other['elapsed']} ms, {period(other) - period(one)} periods after its last run",
+                )
+    for name in [
+        *(("pulse", shard) for shard in range(SHARED) if shard % COLUMNS >= 3),
+        *(f"graze {key}" for table, key in history.lives if table == "sheep"),
+    ]:
         if newest[name] < record.times["picture"] - 2:
             fail("T1", f"the tick {name} has stopped")
     for shard in range(SHARED):
@@ -212,27 +263,54 @@ def borders(history, findings):
         if "scan" not in note:
             continue
         entry, (x, y) = note["entry"], millimetres(note["at"])
-        read = {int(shard): at for shard, at in entry.get("reads", {}).items() if int(shard) != SHARED} | {entry["shard"]: entry["position"] - 1}
+        read = {int(shard): at for shard, at in entry.get("reads", {}).items() if int(shard) != SHARED} | {
+            entry["shard"]: entry["position"] - 1
+        }
         if any(at > history.shards[shard].end for shard, at in read.items()):
             findings.fail("T3", f"the search at {place(note)} read {read}, which was never committed")
             continue
         findings.seen["searches over borders"] += len(read) > 1
         distance = lambda step: (step.point[0] - x) ** 2 + (step.point[1] - y) ** 2
-        steps = (s for n, at in read.items() for s in (*history.shards[n].held[at].values(), *history.shards[n].leaving[at].values()))
+        steps = (
+            s
+            for n, at in read.items()
+            for s in (*history.shards[n].held[at].values(), *history.shards[n].leaving[at].values())
+        )
         found, distances = dict(note["found"]), {}
-        for key, versions in grouped((step for step in steps if step.row[0] == note["scan"]), lambda step: step.row[1]).items():
+        for key, versions in grouped(
+            (step for step in steps if step.row[0] == note["scan"]), lambda step: step.row[1]
+        ).items():
             own = [step for step in versions if step.shard == entry["shard"] and step.op != "depart"]
             newest = own[0] if own else max(versions, key=lambda step: step.age)
-            step = next((step for step in own or versions if step.value["ver"] == found.get(key) and distance(step) <= 20_000**2), None)
+            step = next(
+                (
+                    step
+                    for step in own or versions
+                    if step.value["ver"] == found.get(key) and distance(step) <= 20_000**2
+                ),
+                None,
+            )
             has_come = newest.to == entry["shard"] and newest.after and newest.after.is_in(read)  # And has gone again.
-            if distance(newest) <= 20_000**2 and not (has_come and key not in found) and found.get(key) != newest.value["ver"]:
-                findings.fail("T3", f"the search at {place(note)}, which read {read}, found version {found.get(key)} and not the {newest}")
+            if (
+                distance(newest) <= 20_000**2
+                and not (has_come and key not in found)
+                and found.get(key) != newest.value["ver"]
+            ):
+                findings.fail(
+                    "T3",
+                    f"the search at {place(note)}, which read {read}, found version {found.get(key)} and not the {newest}",
+                )
             elif step and step.value["ver"] != newest.value["ver"]:
-                findings.fail("T3 (older)", f"the search at {place(note)}, which read {read}, found the {step} and not the newer {newest}")
+                findings.fail(
+                    "T3 (older)",
+                    f"the search at {place(note)}, which read {read}, found the {step} and not the newer {newest}",
+                )
             if step:
                 distances[key] = distance(step)
         if len(found) != len(note["found"]) or found.keys() != distances.keys():
-            findings.fail("T3", f"the search at {place(note)} found {note['found']}: a row twice, or one that {read} lacks")
+            findings.fail(
+                "T3", f"the search at {place(note)} found {note['found']}: a row twice, or one that {read} lacks"
+            )
         elif [distances[key] for key in found] != sorted(distances.values()):
             findings.fail("T7", f"the search at {place(note)} is not nearest first")
 
@@ -253,11 +331,17 @@ def shared_tables(history, findings):
         if note["read"] != [[value(("ware", 1))] * 3, [value(("dial", 1))] * 2]:
             fail("D1", f"the run at {place(note)} read {note['read']}, which is not version {at}, or that is not whole")
         if "wares" in note and note["wares"] != [value(("ware", 1)) and WARES + value(("ware", 1)) % 4] * 2:
-            fail("D1", f"the run at {place(note)} found {note['wares']} rows of the wares {note['read'][0][0]}, by the index and in all")
+            fail(
+                "D1",
+                f"the run at {place(note)} found {note['wares']} rows of the wares {note['read'][0][0]}, by the index and in all",
+            )
         for share in shares:
             if share["t"] + 0.2 + record.skew < note["time"] and note["read"][0][0] < share["v"]:
                 if not any(server.startswith("node") for server in record.troubled(share["began"] - 10, note["time"])):
-                    fail("D5", f"the run at {place(note)} read the wares {note['read'][0][0]}, after `zonedb share` of {share['v']} had returned")
+                    fail(
+                        "D5",
+                        f"the run at {place(note)} read the wares {note['read'][0][0]}, after `zonedb share` of {share['v']} had returned",
+                    )
     mixed = [len({step.value["v"] for row, step in held.items() if row[0] == "ware"}) > 1 for held in shared.held]
     for position, entry in enumerate(shared.entries[2:], 2):
         if mixed[position - 1] and (entry["cause"]["kind"] != "load" or (mixed[position] and position == shared.end)):
@@ -266,13 +350,26 @@ def shared_tables(history, findings):
     for number, shard in enumerate(history.shards[:SHARED]):
         versions = [0, *map(version, shard.entries[1:])]
         used.append(list(itertools.accumulate((each or 0 for each in versions), max)))
-        upcoming.append(list(itertools.accumulate(reversed(versions), lambda later, each: later if each is None else each))[::-1])
+        upcoming.append(
+            list(itertools.accumulate(reversed(versions), lambda later, each: later if each is None else each))[::-1]
+        )
         for position, each in enumerate(versions):
             if each is not None and each < used[-1][position]:
                 fail("D2", f"{number}:{position} uses version {each} after {used[-1][position]}")
     sent = {letter[0]: note["entry"] for note in history.notes for letter in note.get("letters", ())}
-    trips = [(step.before.shard, step.before.position, step.shard, step.position) for step, _ in history.arrivals if step.before]
-    trips += [(sent[n["id"]]["shard"], sent[n["id"]]["position"], n["entry"]["shard"], n["entry"]["position"]) for n in history.notes if n["what"] == "taken" and n["id"] in sent]
+    trips = [
+        (step.before.shard, step.before.position, step.shard, step.position)
+        for step, _ in history.arrivals
+        if step.before
+    ]
+    trips += [
+        (sent[n["id"]]["shard"], sent[n["id"]]["position"], n["entry"]["shard"], n["entry"]["position"])
+        for n in history.notes
+        if n["what"] == "taken" and n["id"] in sent
+    ]
     for source, left, target, came in trips:
         if upcoming[target][came] is not None and upcoming[target][came] < used[source][left]:
-            fail("D3", f"what left {source}:{left} under version {used[source][left]} reached {target}:{came}, which then used {upcoming[target][came]}")
+            fail(
+                "D3",
+                f"what left {source}:{left} under version {used[source][left]} reached {target}:{came}, which then used {upcoming[target][came]}",
+            )

@@ -43,7 +43,12 @@ def sections(record, names, is_fresh=False):
             if message.get("type") == "subscribe":
                 asked[message["id"]] = message["query"]
             for section in message.get("sections", ()):
-                if asked[section["subscription"]] in names and section["fresh"] == is_fresh and section["ops"] and not message["ended"]:
+                if (
+                    asked[section["subscription"]] in names
+                    and section["fresh"] == is_fresh
+                    and section["ops"]
+                    and not message["ended"]
+                ):
                     yield client, message, section
 
 
@@ -53,12 +58,19 @@ def ops(record, names, kind, is_fresh=False):
 
 
 def answers(record, wanted):
-    return (event["m"] for events in record.clients.values() for event in events if event.get("m", {}).get("type") == "answer" and wanted(event["m"]))
+    return (
+        event["m"]
+        for events in record.clients.values()
+        for event in events
+        if event.get("m", {}).get("type") == "answer" and wanted(event["m"])
+    )
 
 
 @plant("C3")
 def a_committed_call_is_not_in_the_log(record):
-    entry = next(entry for entry in record.log if entry["cause"].get("name") == "join" and "committed" in entry["cause"])
+    entry = next(
+        entry for entry in record.log if entry["cause"].get("name") == "join" and "committed" in entry["cause"]
+    )
     entry["cause"] = {"kind": "upkeep"}
     return "calls"
 
@@ -153,7 +165,10 @@ def ordered_messages_overtake(record):
     for note, _, save in notes(record, lambda note: note["what"] == "taken" and note["ordered"]):
         if (line := (note["id"].split("/")[0], note["key"], note["born"])) in seen:
             other, save_other = seen[line]
-            save(note | {"seq": other["seq"], "id": other["id"]}), save_other(other | {"seq": note["seq"], "id": note["id"]})
+            (
+                save(note | {"seq": other["seq"], "id": other["id"]}),
+                save_other(other | {"seq": note["seq"], "id": note["id"]}),
+            )
             return "logs"
         seen[line] = note, save
 
@@ -244,7 +259,10 @@ def a_change_comes_twice(record):
 @plant("S1")
 def changes_come_out_of_order(record):
     for client, _, section in sections(record, ["bag", "view"]):
-        if len({op.get("shard") for op in section["ops"]}) == 1 and len({op.get("position") for op in section["ops"]}) > 1:
+        if (
+            len({op.get("shard") for op in section["ops"]}) == 1
+            and len({op.get("position") for op in section["ops"]}) > 1
+        ):
             return section["ops"].reverse() or client
 
 
@@ -254,7 +272,14 @@ def a_snapshot_lacks_an_acknowledged_write(record):
     events = record.clients[client]
     for index in reversed([index for index, event in enumerate(events) if event["k"] == "open"]):
         for shard, position in frame["frontier"].items():
-            events.insert(index + 1, {"k": "get", "t": events[index]["t"], "m": {"type": "answer", "shard": int(shard), "position": position + 1}})
+            events.insert(
+                index + 1,
+                {
+                    "k": "get",
+                    "t": events[index]["t"],
+                    "m": {"type": "answer", "shard": int(shard), "position": position + 1},
+                },
+            )
     return client
 
 
@@ -328,7 +353,9 @@ def a_kicked_connection_lives_on(record):
 
 @plant("A4")
 def a_repeat_over_http_gets_another_answer(record):
-    fact = next(fact for fact in record.facts if fact["what"] == "http" and fact["status"] == 200 and fact["name"] == "grant")
+    fact = next(
+        fact for fact in record.facts if fact["what"] == "http" and fact["status"] == 200 and fact["name"] == "grant"
+    )
     record.facts.append(again := copy.deepcopy(fact))
     again["answer"]["position"] += 1
     return "calls"
@@ -349,7 +376,9 @@ def facts(record, what):
 @plant("G5")
 def a_player_is_seen_off_between_two_calls(record):
     if record.setup["hooks"]:
-        for note, _, save in itertools.islice(notes(record, lambda note: note["what"] == "taken" and note["table"] == "player"), 20):
+        for note, _, save in itertools.islice(
+            notes(record, lambda note: note["what"] == "taken" and note["table"] == "player"), 20
+        ):
             save(note | {"what": "disconnect"})
         record.skew = record.skew or 1  # So that only the check that needs no clock can notice.
         return "calls"
@@ -362,7 +391,9 @@ def one_frame_passes_over_a_whole_journey(record):
         kept, due, resumed = [], 0, {event.get("resumes") for event in events}
         for event in events:
             frame = event.get("m", {})
-            is_plain = frame.get("type") == "frame" and not (frame["reset"] or frame["ended"] or any(s["fresh"] for s in frame["sections"]))
+            is_plain = frame.get("type") == "frame" and not (
+                frame["reset"] or frame["ended"] or any(s["fresh"] for s in frame["sections"])
+            )
             if not is_plain or frame["n"] in resumed or event["t"] > due:
                 kept.append(event)
                 due = event["t"] + 8 if is_plain else due
@@ -417,7 +448,9 @@ def a_restore_loses_a_row(record):
 @plant("B1")
 def a_restored_world_takes_a_message_again(record):
     fact = next(facts(record, "restored"))
-    taken = (change for entry in record.log for change in entry["changes"] if '"taken"' in change["columns"].get("text", ""))
+    taken = (
+        change for entry in record.log for change in entry["changes"] if '"taken"' in change["columns"].get("text", "")
+    )
     record.parts[fact["name"] + "-log"][0]["changes"].append(next(taken))
     return "backups"
 
@@ -436,7 +469,9 @@ def an_export_has_a_row_twice(record):
 
 @plant("O11")
 def a_load_doubles_a_row(record):
-    entry, change = next((entry, change) for entry in record.log for change in entry["changes"] if change["table"] == "stone")
+    entry, change = next(
+        (entry, change) for entry in record.log for change in entry["changes"] if change["table"] == "stone"
+    )
     return entry["changes"].append(change | {"key": 10**9}) or "loads"
 
 
@@ -478,7 +513,11 @@ def try_one(index):
         part = function(spoilt)
     except StopIteration:
         part = None
-    return function.__name__.replace("_", " "), promise, part and bool(set(count(promise, part)) - set(before.broken.get(promise, ())))
+    return (
+        function.__name__.replace("_", " "),
+        promise,
+        part and bool(set(count(promise, part)) - set(before.broken.get(promise, ()))),
+    )
 
 
 def try_all(record, findings, jobs):

@@ -13,7 +13,19 @@ import time
 import backups
 import guests
 import loads
-from cluster import COLUMNS, JUMP_SECONDS, JWT_SECRET, ROWS, ZONE_METRES, CannotRun, Cluster, reshape, shorten, trouble, until
+from cluster import (
+    COLUMNS,
+    JUMP_SECONDS,
+    JWT_SECRET,
+    ROWS,
+    ZONE_METRES,
+    CannotRun,
+    Cluster,
+    reshape,
+    shorten,
+    trouble,
+    until,
+)
 
 PLAYERS, GUILDS, TOTEMS = range(1, 25), range(101, 104), range(201, 205)
 OUTLAWS, TWO_TABS, NOBODY, MASTER, SERVICE = range(19, 25), (1, 2, 19, 20), 999, 900, 901
@@ -25,7 +37,9 @@ NICKS = ["", "a", "b", "B", "é", "z" * 64 + "b", "z" * 64 + "a", "\uffff", "\U0
 
 def jwt(key, roles):
     encode = lambda data: base64.urlsafe_b64encode(data).rstrip(b"=")
-    claims = {"sub": str(key), "exp": int(time.time()) + 3600, "roles": roles} | {f"claim{n}": f"claim {n}" for n in range(64)}
+    claims = {"sub": str(key), "exp": int(time.time()) + 3600, "roles": roles} | {
+        f"claim{n}": f"claim {n}" for n in range(64)
+    }
     signed = encode(b'{"alg":"HS256","typ":"JWT"}') + b"." + encode(json.dumps(claims).encode())
     return (signed + b"." + encode(hmac.digest(JWT_SECRET.encode(), signed, "sha256"))).decode()
 
@@ -45,7 +59,13 @@ class Socket:
 
     def send(self, payload, opcode=1):
         size = len(payload)
-        length = bytes([128 + size]) if size < 126 else struct.pack(">BH", 254, size) if size < 65536 else struct.pack(">BQ", 255, size)
+        length = (
+            bytes([128 + size])
+            if size < 126
+            else struct.pack(">BH", 254, size)
+            if size < 65536
+            else struct.pack(">BQ", 255, size)
+        )
         if not self.writer.is_closing():
             self.writer.write(bytes([128 + opcode]) + length + bytes(4) + payload)
 
@@ -70,7 +90,10 @@ def somewhere(rng):
     x, y = rng.choice(CORNERS)
     if rng.random() < 0.15:
         return {"x": rng.randrange(WIDTH), "y": rng.randrange(HEIGHT)}
-    return {"x": x + rng.randint(-4, 4) * 5, "y": y + rng.randint(-4, 4) * 5}  # A coarse grid gives ties, and rows on edges.
+    return {
+        "x": x + rng.randint(-4, 4) * 5,
+        "y": y + rng.randint(-4, 4) * 5,
+    }  # A coarse grid gives ties, and rows on edges.
 
 
 def plan(rng, tag, depth=0):
@@ -118,7 +141,9 @@ class Client:
     def call(self, name, tag=None, **args):
         self.number += 1
         args["tag"] = tag or self.tag()
-        self.unanswered[self.number] = dict(type="call", number=self.number, name=name, args=args, born=time.time_ns() // 1000)
+        self.unanswered[self.number] = dict(
+            type="call", number=self.number, name=name, args=args, born=time.time_ns() // 1000
+        )
         self.send(self.unanswered[self.number])
         return args["tag"]
 
@@ -131,7 +156,9 @@ class Client:
         while True:
             world = self.world
             servers = world.cluster.edges if self.rng.random() < 0.85 else world.cluster.gateways
-            server = min(servers, key=lambda server: (max(self.failed.get(server.name, 0), time.time() - 3), self.rng.random()))
+            server = min(
+                servers, key=lambda server: (max(self.failed.get(server.name, 0), time.time() - 3), self.rng.random())
+            )
             began = time.time()
             try:
                 socket = await asyncio.wait_for(Socket().open(server.port), 1.5)
@@ -169,7 +196,9 @@ class Client:
         frame, self.live = None, {}
         if self.tokens:
             frame, hello["token"], self.live = self.tokens[-1]
-        self.record("open", server=server.name, began=began, key=self.key, session=self.session, roles=roles, resumes=frame)
+        self.record(
+            "open", server=server.name, began=began, key=self.key, session=self.session, roles=roles, resumes=frame
+        )
         self.socket = socket
         socket.send(json.dumps(hello).encode())
         for id in self.live.keys() - self.wanted.keys():
@@ -197,7 +226,11 @@ class Client:
                     shorten(op.get("row"))
                 self.live = {} if message["reset"] else dict(self.live)
                 self.live |= {section["subscription"]: True for section in message["sections"] if section["fresh"]}
-                self.live = {id: True for id in self.live if id not in message["ended"] and id not in self.world.failures[self.name]}
+                self.live = {
+                    id: True
+                    for id in self.live
+                    if id not in message["ended"] and id not in self.world.failures[self.name]
+                }
                 self.tokens.append((self.frames, message.pop("token"), self.live))
                 self.frontier, message["n"] = message["frontier"], self.frames
                 self.world.failures[self.name].clear()
@@ -206,7 +239,9 @@ class Client:
                 if call:
                     self.outcomes[call["args"]["tag"]] = message["outcome"]
                 if "shard" in message:
-                    self.answered[str(message["shard"])] = max(self.answered.get(str(message["shard"]), 0), message["position"])
+                    self.answered[str(message["shard"])] = max(
+                        self.answered.get(str(message["shard"]), 0), message["position"]
+                    )
             elif kind == "subscription_failed":
                 self.wanted.pop(message["id"], None)
                 self.world.failures[self.name].add(message["id"])
@@ -245,15 +280,33 @@ class Client:
 
     def want_something(self):
         rng, x, y = self.rng, *self.rng.choice(CORNERS)
-        box = dict(min={"x": x - 50, "y": y - 50}, max={"x": x + rng.choice([10, 49]), "y": y + rng.choice([0, 20, 49])})
+        box = dict(
+            min={"x": x - 50, "y": y - 50}, max={"x": x + rng.choice([10, 49]), "y": y + rng.choice([0, 20, 49])}
+        )
         count = rng.randint(1, 5)
         queries = dict(
-            view=dict(radius=rng.choice([10, 25, 45])), closest=dict(k=count), louder=dict(than=1, **box), bag={},
-            best=dict(who=rng.choice(PLAYERS), count=rng.randint(1, 2)), leaders=dict(count=count, **box),
-            names={"from": rng.choice(["", "b", "z"]), "count": count}, chat=dict(count=count), decrees={}, roster={},
-            friends=dict(count=count), totems=dict(ids=rng.sample(TOTEMS, 2)), inspect=dict(who=rng.choice(PLAYERS)),
-            dials={}, shop=dict(count=count), quarry=dict(count=count * 4, **box), catalogue={},
-            treasures={}, pals={}, vigil=dict(id=rng.choice(TOTEMS)), elders=dict(count=count, **box), latest=dict(count=count, **box),
+            view=dict(radius=rng.choice([10, 25, 45])),
+            closest=dict(k=count),
+            louder=dict(than=1, **box),
+            bag={},
+            best=dict(who=rng.choice(PLAYERS), count=rng.randint(1, 2)),
+            leaders=dict(count=count, **box),
+            names={"from": rng.choice(["", "b", "z"]), "count": count},
+            chat=dict(count=count),
+            decrees={},
+            roster={},
+            friends=dict(count=count),
+            totems=dict(ids=rng.sample(TOTEMS, 2)),
+            inspect=dict(who=rng.choice(PLAYERS)),
+            dials={},
+            shop=dict(count=count),
+            quarry=dict(count=count * 4, **box),
+            catalogue={},
+            treasures={},
+            pals={},
+            vigil=dict(id=rng.choice(TOTEMS)),
+            elders=dict(count=count, **box),
+            latest=dict(count=count, **box),
         )
         name = rng.choice(list(queries))
         self.subscribe(name, **queries[name])
@@ -261,7 +314,9 @@ class Client:
     def do_something(self):
         rng, who = self.rng, self.rng.choice([*PLAYERS, NOBODY])
         if self.rejoin and self.rejoin < time.time():
-            self.rejoin = time.time() + 2 if rng.random() < 0.2 else None  # Sometimes twice, in case the first is refused.
+            self.rejoin = (
+                time.time() + 2 if rng.random() < 0.2 else None
+            )  # Sometimes twice, in case the first is refused.
             self.call("join", to=self.step())
         to = self.step() if rng.random() < 0.4 else None
         if "growth" in self.world.setup["extras"] and rng.random() < 0.2:
@@ -278,25 +333,45 @@ class Client:
             friends = rng.sample([*PLAYERS, NOBODY], rng.randint(0, 4)) if rng.random() < 0.5 else None
             self.call("act", to=to, guild=rng.choice([0, *GUILDS, *GUILDS, None]), friends=friends)
         elif kind == "handle":
-            self.call("handle", how=rng.choice("take take burn give give drop forge forge polish polish".split()), who=rng.choice(PLAYERS), to=self.step())
+            self.call(
+                "handle",
+                how=rng.choice("take take burn give give drop forge forge polish polish".split()),
+                who=rng.choice(PLAYERS),
+                to=self.step(),
+            )
         elif kind == "speak":
             how = rng.choice(["shout", "whisper", "decree"])
             self.call("speak", how=how, who=rng.choice(GUILDS) if how == "decree" else who, at=somewhere(rng), to=to)
         elif kind == "rule":
             members = rng.sample(PLAYERS, rng.randint(0, 4)) if rng.random() < 0.15 else None
-            self.call("rule", guild=rng.choice(GUILDS), to=somewhere(rng) if rng.random() < 0.2 else None, members=members)
+            self.call(
+                "rule", guild=rng.choice(GUILDS), to=somewhere(rng) if rng.random() < 0.2 else None, members=members
+            )
         elif kind == "carve":
             self.call("carve", totem=rng.choice(TOTEMS), to=somewhere(rng) if rng.random() < 0.75 else None)
         elif kind == "write":
-            table, who = rng.choice([("player", self.key % 8 + 1)] * 4 + [("player", who), ("totem", TOTEMS[self.key % 4])])
+            table, who = rng.choice(
+                [("player", self.key % 8 + 1)] * 4 + [("player", who), ("totem", TOTEMS[self.key % 4])]
+            )
             for _ in range(rng.choice([1, 3])):
-                self.call("write", table=table, who=who, count=rng.randint(1, 3), to=self.step() if rng.random() < 0.5 else None)
+                self.call(
+                    "write",
+                    table=table,
+                    who=who,
+                    count=rng.randint(1, 3),
+                    to=self.step() if rng.random() < 0.5 else None,
+                )
         elif kind == "deal":
             tag = self.tag()
             self.call("deal", tag=tag, plan=json.dumps(plan(rng, tag + ":")), who=self.key)
         elif kind == "wind":
             timer = rng.choice(["ring", "beat"])
-            self.call("wind", timer=timer, ms=rng.choice([0, 20, 200, 900, 3000] if timer == "ring" else [0, 0, 250, 700]), to=to)
+            self.call(
+                "wind",
+                timer=timer,
+                ms=rng.choice([0, 20, 200, 900, 3000] if timer == "ring" else [0, 0, 250, 700]),
+                to=to,
+            )
         elif kind == "scan":
             self.call("scan", table=rng.choice(["sheep", "player"]))
         elif kind == "chisel":
@@ -327,7 +402,10 @@ class Client:
                 for _ in range(300 if world.setup["bursts"] and rng.random() < 0.02 / world.rate else 1):
                     self.do_something()
             if self.restless and rng.random() < 0.3 / world.rate:
-                self.interrupt, self.away = rng.choice(["half open", "hung up"]), rng.choice([0, 0, 0, 0, 0, 0, 0, 1, 1, 3, 3, 13, 25])
+                self.interrupt, self.away = (
+                    rng.choice(["half open", "hung up"]),
+                    rng.choice([0, 0, 0, 0, 0, 0, 0, 1, 1, 3, 3, 13, 25]),
+                )
             elif rng.random() < 0.01 / world.rate:
                 self.deaf_until = time.time() + rng.choice([2, 5])
                 self.record("deaf", until=self.deaf_until)
@@ -342,7 +420,9 @@ class Client:
                 self.call("turn", id=1)
                 if world.setup["door"] and rng.random() < 0.8:
                     how = rng.choice(["kick"] * 4 + ["ban", "bar"] + ["pardon"] * 6)
-                    self.call("judge", who=rng.choice(OUTLAWS), how=how, to=somewhere(rng) if rng.random() < 0.4 else None)
+                    self.call(
+                        "judge", who=rng.choice(OUTLAWS), how=how, to=somewhere(rng) if rng.random() < 0.4 else None
+                    )
 
 
 async def serve_orders(world, name):
@@ -382,39 +462,74 @@ async def operate(world):
     rng = random.Random(f"{world.seed} operator")
     while not world.is_ending:
         await asyncio.sleep(rng.uniform(1, 4))
-        await (world.cluster.publish() if rng.random() < 0.4 else world.cluster.share_wares(rng.choice([60, rng.uniform(0.01, 0.15)])))
+        await (
+            world.cluster.publish()
+            if rng.random() < 0.4
+            else world.cluster.share_wares(rng.choice([60, rng.uniform(0.01, 0.15)]))
+        )
 
 
 class World:
     def __init__(self, binary, folder, seed, overrides):
         rng = random.Random(seed)
         self.folder, self.seed, self.is_ending = folder, seed, False
-        self.setup = dict(
-            seed=seed, door=rng.random() < 0.6, hooks=rng.random() < 0.6, retention=rng.choice([12, 600]), rate=6,
-            threads=rng.choice([1, 2, 3]), tick=rng.choice([15, 40]), repair_after=rng.choice([3, 300]), redefine=rng.random() < 0.4,
-            clocks=rng.random() < 0.25, faults=rng.choice(["nodes gateways edges"] * 3 + ["nodes gateways", "nodes"]),
-            heavy=rng.random() < 0.4, brisk=rng.random() < 0.5, churn=rng.choice([0.04, 0.3]), nodes=rng.choice([3, 4, 4, 6]),
-            reshape=rng.random() < 0.4, slow=rng.random() < 0.3, flip=rng.random() < 0.5, bursts=rng.random() < 0.4,
-            outage=0, extras=[],
-        ) | overrides
+        self.setup = (
+            dict(
+                seed=seed,
+                door=rng.random() < 0.6,
+                hooks=rng.random() < 0.6,
+                retention=rng.choice([12, 600]),
+                rate=6,
+                threads=rng.choice([1, 2, 3]),
+                tick=rng.choice([15, 40]),
+                repair_after=rng.choice([3, 300]),
+                redefine=rng.random() < 0.4,
+                clocks=rng.random() < 0.25,
+                faults=rng.choice(["nodes gateways edges"] * 3 + ["nodes gateways", "nodes"]),
+                heavy=rng.random() < 0.4,
+                brisk=rng.random() < 0.5,
+                churn=rng.choice([0.04, 0.3]),
+                nodes=rng.choice([3, 4, 4, 6]),
+                reshape=rng.random() < 0.4,
+                slow=rng.random() < 0.3,
+                flip=rng.random() < 0.5,
+                bursts=rng.random() < 0.4,
+                outage=0,
+                extras=[],
+            )
+            | overrides
+        )
         if "moves" in self.setup["extras"]:
             self.setup["nodes"] = max(self.setup["nodes"], 4)
         self.is_rotated = False
         self.cluster, self.rate = Cluster(binary, folder, self.setup), self.setup["rate"]
-        self.failures = collections.defaultdict(set)  # By client: the subscriptions that have failed since its last frame.
+        self.failures = collections.defaultdict(
+            set
+        )  # By client: the subscriptions that have failed since its last frame.
 
     async def run(self, seconds):
         (self.folder / "clients").mkdir()
         cluster, self.started, clients, tasks = self.cluster, asyncio.Event(), [], []
         try:
             await cluster.start()
-            clients += [Client(self, f"p{key}", key) for key in PLAYERS] + [Client(self, f"t{key}", key) for key in TWO_TABS]
+            clients += [Client(self, f"p{key}", key) for key in PLAYERS] + [
+                Client(self, f"t{key}", key) for key in TWO_TABS
+            ]
             master = Client(self, "master", MASTER)
-            work = [client.play() for client in clients] + [master.govern(), serve_orders(self, "h1"), serve_orders(self, "h2")]
+            work = [client.play() for client in clients] + [
+                master.govern(),
+                serve_orders(self, "h1"),
+                serve_orders(self, "h2"),
+            ]
             clients.append(master)
-            tasks += [asyncio.create_task(each) for client in clients for each in (client.stay_connected(), client.ping())]
+            tasks += [
+                asyncio.create_task(each) for client in clients for each in (client.stay_connected(), client.ping())
+            ]
             if "guests" in cluster.extras:
-                tasks += [asyncio.create_task(guests.visit(self, n, lambda port: Socket().open(port))) for n in range(guests.GUESTS)]
+                tasks += [
+                    asyncio.create_task(guests.visit(self, n, lambda port: Socket().open(port)))
+                    for n in range(guests.GUESTS)
+                ]
             work += [backups.back_up(self)] if "backup" in cluster.extras else []
             work += [loads.load(self)] if "loads" in cluster.extras else []
             work = [asyncio.create_task(each) for each in work]
@@ -425,7 +540,10 @@ class World:
             self.started.set()
             cluster.note("playing")
             end, work = time.time() + seconds, work + [asyncio.create_task(operate(self))]
-            lanes = [trouble(cluster, getattr(cluster, kind), random.Random(f"{self.seed} {kind}"), end) for kind in self.setup["faults"].split()]
+            lanes = [
+                trouble(cluster, getattr(cluster, kind), random.Random(f"{self.seed} {kind}"), end)
+                for kind in self.setup["faults"].split()
+            ]
             lanes += [reshape(cluster, random.Random(f"{self.seed} reshape"), end)] if self.setup["reshape"] else []
             lanes += [guests.begin_rotation(self, seconds)] if "guests" in cluster.extras else []
             await asyncio.gather(asyncio.sleep(seconds), *lanes)
@@ -459,7 +577,9 @@ class World:
         await asyncio.sleep(4)  # So that the last kicks can be judged.
         if "guests" in cluster.extras:
             await guests.end_rotation(self)
-        if "jumps" in cluster.extras:  # The true time must pass every time in the logs, and so must timers that were set then.
+        if (
+            "jumps" in cluster.extras
+        ):  # The true time must pass every time in the logs, and so must timers that were set then.
             await asyncio.sleep(self.calm + JUMP_SECONDS + 3 - time.time())
         for who in OUTLAWS if self.setup["door"] else []:
             await master.must("judge", who=who, how="pardon")
@@ -474,7 +594,12 @@ class World:
         is_served = lambda client: client.socket and client.wanted.keys() <= client.live.keys()
         await until(lambda: all(map(is_served, clients)), 30)
         for client in clients:
-            client.record("end", connected=bool(client.socket), wanted=list(client.wanted), unanswered=list(client.unanswered.values()))
+            client.record(
+                "end",
+                connected=bool(client.socket),
+                wanted=list(client.wanted),
+                unanswered=list(client.unanswered.values()),
+            )
         for server in cluster.nodes + cluster.gateways + cluster.edges:
             server.look()
         await asyncio.sleep(3)  # The log must reach further than any client's record.

@@ -9,7 +9,9 @@ from cluster import shunned
 from history import SHARED, present
 
 MARGIN = 0.3  # Seconds by which two transactions of different shards must differ to count as one after the other.
-Held = collections.namedtuple("Held", "frontier floors results state shunned edition", defaults=({}, {}, {}, None, None, None))
+Held = collections.namedtuple(
+    "Held", "frontier floors results state shunned edition", defaults=({}, {}, {}, None, None, None)
+)
 
 
 def positions(frontier):
@@ -37,7 +39,11 @@ class Stream:
             if "edition" in message:
                 self.edition, self.shunned = message["edition"], shunned(self.history.record.setup, message["edition"])
             if kind == "open":
-                self.opening, self.held, self.is_resuming = event, tokens[event["resumes"]], event["resumes"] is not None
+                self.opening, self.held, self.is_resuming = (
+                    event,
+                    tokens[event["resumes"]],
+                    event["resumes"] is not None,
+                )
                 self.waiting, self.leaving, self.failed, self.stalled, self.is_welcome = {}, set(), set(), [], False
             elif kind == "subscribe":
                 self.asked[message["id"]] = message["query"], message["args"]
@@ -101,8 +107,13 @@ class Stream:
         self.is_welcome or self.fail("P1", "a frame before the welcome")
         for shard, position in end.items():
             if position < max(start.get(shard, 0), held.floors.get(shard, 0)):
-                self.fail("S1", f"shard {shard} goes back to {position}, from {start.get(shard)} with the floor {held.floors.get(shard)}")
-            if behind := {other: at for other, at in history.shards[shard].needs[position].items() if end.get(other, at) < at}:
+                self.fail(
+                    "S1",
+                    f"shard {shard} goes back to {position}, from {start.get(shard)} with the floor {held.floors.get(shard)}",
+                )
+            if behind := {
+                other: at for other, at in history.shards[shard].needs[position].items() if end.get(other, at) < at
+            }:
                 self.fail("R2", f"{shard}:{position} needs {behind}, and the frame ends at {end}")
         results = {id: result for id, result in held.results.items() if id not in self.failed}
         if frame["reset"]:
@@ -117,13 +128,20 @@ class Stream:
         state, sections = history.state(frontier), {section["subscription"]: section for section in frame["sections"]}
         for id in sorted(results.keys() | sections.keys()):
             section = sections.get(id, {"fresh": False, "ops": []})
-            if id in self.failed or section["fresh"] == (id in results) or (section["fresh"] and id not in self.waiting):
+            if (
+                id in self.failed
+                or section["fresh"] == (id in results)
+                or (section["fresh"] and id not in self.waiting)
+            ):
                 self.fail("P3", f"subscription {id} has a section that it should not have, or is wrongly fresh")
                 continue
             if id in frame["ended"] and id not in sections:
                 continue
             if self.lacks_role(id) and (section["ops"] or section["fresh"]):
-                self.fail("A1", f"subscription {id} requires a role that the connection lacks, and is shown {section['ops'][:1]}")
+                self.fail(
+                    "A1",
+                    f"subscription {id} requires a role that the connection lacks, and is shown {section['ops'][:1]}",
+                )
             results[id], changes = self.apply(id, results.get(id, {}), section)
             if id in frame["ended"]:
                 continue
@@ -139,13 +157,28 @@ class Stream:
             results.pop(id, None)
         if frame["reset"] and (late := held.results.keys() - results.keys() - self.failed - self.leaving):
             names = {self.asked[id][0] for id in late}
-            (self.excuse("W2", f"the reset has no snapshot of {names}") if names <= {"dials", "shop", "catalogue"} else self.fail("S6", f"the reset has no snapshot of {names}"))
-        used = (history.shards[shard].entries[at].get("reads", {}).get(str(SHARED), 0) for shard, at in frontier.items() if at)
+            (
+                self.excuse("W2", f"the reset has no snapshot of {names}")
+                if names <= {"dials", "shop", "catalogue"}
+                else self.fail("S6", f"the reset has no snapshot of {names}")
+            )
+        used = (
+            history.shards[shard].entries[at].get("reads", {}).get(str(SHARED), 0)
+            for shard, at in frontier.items()
+            if at
+        )
         if SHARED in frontier and max(used, default=0) > frontier[SHARED]:
-            self.excuse("W3", f"a zone of {frontier} has used a version of the shared tables that the frame does not show")
-        if len({step.value["v"] for step in state["ware"].values()}) > 1 and any(self.asked[id][0] == "catalogue" for id in results):
+            self.excuse(
+                "W3", f"a zone of {frontier} has used a version of the shared tables that the frame does not show"
+            )
+        if len({step.value["v"] for step in state["ware"].values()}) > 1 and any(
+            self.asked[id][0] == "catalogue" for id in results
+        ):
             self.excuse("W3", f"the catalogue shows part of one change from a file, at {SHARED}:{frontier[SHARED]}")
-        floors = {shard: max(held.floors.get(shard, 0), start.get(shard, 0), end.get(shard, 0)) for shard in {*held.floors, *start, *end}}
+        floors = {
+            shard: max(held.floors.get(shard, 0), start.get(shard, 0), end.get(shard, 0))
+            for shard in {*held.floors, *start, *end}
+        }
         self.held = Held(frontier, floors, results, state, self.shunned, self.edition)
         self.seen["frames"] += 1
         self.seen["frames through edges"] += self.opening["server"].startswith("edge")
@@ -155,16 +188,31 @@ class Stream:
 
     def compare_wait(self, frame, time, end):
         """A stream may wait for seconds only for a shard that it touches, and must then be told (L3, P4)."""
-        ops = (op for section in frame["sections"] for op in section["ops"] if op.get("shard", SHARED) != SHARED and op["shard"] in self.held.frontier)
-        since = max(self.listening_since, min((self.history.committed_by(op["shard"], op["position"]) for op in ops), default=time))
+        ops = (
+            op
+            for section in frame["sections"]
+            for op in section["ops"]
+            if op.get("shard", SHARED) != SHARED and op["shard"] in self.held.frontier
+        )
+        since = max(
+            self.listening_since,
+            min((self.history.committed_by(op["shard"], op["position"]) for op in ops), default=time),
+        )
         if time - since < 4:
             return
-        faults = [(server, fault) for server, began, healed, fault in self.history.record.faults if began < time and healed > since - 2]
+        faults = [
+            (server, fault)
+            for server, began, healed, fault in self.history.record.faults
+            if began < time and healed > since - 2
+        ]
         if all(server.startswith("node") for server, _ in faults):
             told = set(self.stalled).union(*(shards for at, shards in self.stalls if at > since))
             self.seen["long waits of streams"] += 1
             if not told & (end.keys() - {SHARED}):
-                self.excuse("W4", f"a committed change came {time - since:.1f} s late, at {end}. The client was told of stalls on {told}. Faults: {faults}")
+                self.excuse(
+                    "W4",
+                    f"a committed change came {time - since:.1f} s late, at {end}. The client was told of stalls on {told}. Faults: {faults}",
+                )
 
     def reset(self, frame, time):
         self.seen[f"resets ({frame['reset']})"] += 1
@@ -178,9 +226,13 @@ class Stream:
             return self.excuse("W16", f"the reset {frame['reset']}, {behind:.1f} s behind, after a new signing secret")
         if frame["reset"] == "bad_token" and any(map(self.lacks_role, self.held.results)):
             if others := [self.asked[id][0] for id in self.held.results if not self.lacks_role(id)]:
-                self.fail("S6 (role)", f"{others} are cut, {behind:.1f} s behind, because another query has lost its role")
+                self.fail(
+                    "S6 (role)", f"{others} are cut, {behind:.1f} s behind, because another query has lost its role"
+                )
         elif frame["reset"] != "expired" or behind < retention - 0.5 - 2 * self.history.record.skew:
-            self.fail("S6", f"the reset {frame['reset']} for an honest client that is {behind:.1f} s behind, of {retention}")
+            self.fail(
+                "S6", f"the reset {frame['reset']} for an honest client that is {behind:.1f} s behind, of {retention}"
+            )
 
     def apply(self, id, result, section):
         """The new result, and the changes as (shard, position, op, row, the row afterwards)."""
@@ -214,7 +266,15 @@ class Stream:
             for key in [steady, *({key} for key in keys - steady)]:
                 for step, old, new in select.changes(history, held.state, held.frontier, end, key):
                     if old != new:
-                        op = "event" if step.op == "event" else "insert" if old is None else "remove" if new is None else "update"
+                        op = (
+                            "event"
+                            if step.op == "event"
+                            else "insert"
+                            if old is None
+                            else "remove"
+                            if new is None
+                            else "update"
+                        )
                         due[change := (step.shard, step.position, op, step.row)] = new
                         if key is not steady:
                             optional.add(change)
@@ -225,13 +285,19 @@ class Stream:
             if (change := tuple(change)) in empty:
                 self.fail("S3 (empty update)", f"{name} {id} got {change}, which alters none of its columns")
             elif change not in due:
-                self.fail("R7" if aimed else "S8" if change[2] == "event" else "S3", f"{name} {id} got {change}, which is not due")
+                self.fail(
+                    "R7" if aimed else "S8" if change[2] == "event" else "S3",
+                    f"{name} {id} got {change}, which is not due",
+                )
             elif due.pop(change) != value:
                 self.fail("S2", f"{name} {id} got {change} with the wrong value {value}")
             elif change in optional and name in ("chat", "decrees") and not history.record.skew:
                 self.compare_access(name, change, end)
         for change in due.keys() - optional:
-            self.fail("S8" if change[2] == "event" else "S2", f"{name} {id} did not get {change}, from {held.frontier} to {end}")
+            self.fail(
+                "S8" if change[2] == "event" else "S2",
+                f"{name} {id} did not get {change}, from {held.frontier} to {end}",
+            )
 
     def compare_writes(self, id, state, frontier):
         """The strong form of S5: a snapshot has a write that left for another zone, and what an exchange's steps wrote."""
@@ -241,12 +307,19 @@ class Stream:
                 if step.is_in(frontier) or (step.op == "depart" and step.after and step.after.is_in(frontier)):
                     continue
                 held = state[step.row[0]].get(step.row[1])
-                if held and (held.age or 0) >= (step.age or 0) or (step.to if step.op == "depart" else step.shard) not in frontier:
+                if (
+                    held
+                    and (held.age or 0) >= (step.age or 0)
+                    or (step.to if step.op == "depart" else step.shard) not in frontier
+                ):
                     continue
                 then = collections.defaultdict(dict, state | {step.row[0]: state[step.row[0]] | {step.row[1]: step}})
                 if step.value and any(select.result(then) != select.result(state) for select in selects):
                     where = "this" if opening is self.opening else "an earlier"
-                    self.fail("S5 (effects)", f"the snapshot of {name} {id} at {frontier} lacks the {step} by {tag}, answered on {where} connection")
+                    self.fail(
+                        "S5 (effects)",
+                        f"the snapshot of {name} {id} at {frontier} lacks the {step} by {tag}, answered on {where} connection",
+                    )
 
     def compare_passing_aims(self, id, changes, end):
         """The strong form of S8: an event is heard wherever the player clearly was, or whichever guild it was in, at that time."""
@@ -256,7 +329,9 @@ class Stream:
         steps = queries.life(history, ("player", self.opening["key"]), held.state, end, held.frontier)
         heard = {(shard, position) for shard, position, op, _, _ in changes if op == "event"}
         for step, following in zip(steps, steps[1:]):
-            first, last = (bisect.bisect(history.event_times, time) for time in (step.time + MARGIN, following.time - MARGIN))
+            first, last = (
+                bisect.bisect(history.event_times, time) for time in (step.time + MARGIN, following.time - MARGIN)
+            )
             for event in history.events_by_time[first:last] if step.value else ():
                 if name == "view":
                     is_due = event.row[0] == "shout" and math.dist(event.point, step.point) < args["radius"] * 1000
@@ -270,16 +345,30 @@ class Stream:
         """The strong form of R7: nothing of a guild from a time when the player was clearly out of it."""
         me, time = self.held.state["player"][self.opening["key"]], self.history.shards[change[0]].times[change[1]]
         steps = list(queries.onward(me, end))
-        around = [step for step in steps if step.time < time - 0.2][-1:] + [step for step in steps if abs(step.time - time) <= 0.2]
+        around = [step for step in steps if step.time < time - 0.2][-1:] + [
+            step for step in steps if abs(step.time - time) <= 0.2
+        ]
         if all((step.value or {}).get("guild") != me.value["guild"] for step in around) and me.time < time - 0.2:
-            self.fail("R7 (W8)", f"{name} got {change}, from a time when the player was not in guild {me.value['guild']}")
+            self.fail(
+                "R7 (W8)", f"{name} got {change}, from a time when the player was not in guild {me.value['guild']}"
+            )
 
     def compare_result(self, id, result, state, frontier, answered):
         name, selects = self.query(id)
         true = {row: value for select in selects for row, value in select.result(state).items()}
         if result != true:
-            wrong = {row: (result.get(row), true.get(row)) for row in result.keys() | true.keys() if result.get(row) != true.get(row)}
-            promise = "R7" if selects[0].path and not selects[0].limit else "R6" if selects[0].limit and name != "closest" else "R1"
+            wrong = {
+                row: (result.get(row), true.get(row))
+                for row in result.keys() | true.keys()
+                if result.get(row) != true.get(row)
+            }
+            promise = (
+                "R7"
+                if selects[0].path and not selects[0].limit
+                else "R6"
+                if selects[0].limit and name != "closest"
+                else "R1"
+            )
             self.fail(promise, f"{name} {id} differs at {frontier}, as (shown, true): {wrong}")
         shards = set().union(*(select.shards(state) for select in selects))
         if shards - frontier.keys():
@@ -288,13 +377,18 @@ class Stream:
             if queries.is_lost(self.history, row, state, frontier):
                 self.fail("R4", f"{name} {id} follows {row}, which is nowhere at {frontier}")
         if behind := [shard for shard in shards & frontier.keys() if frontier[shard] < answered.get(shard, 0)]:
-            self.fail("S5", f"the snapshot of {name} {id} at {frontier} is behind the answer at {behind[0]}:{answered[behind[0]]}")
+            self.fail(
+                "S5",
+                f"the snapshot of {name} {id} at {frontier} is behind the answer at {behind[0]}:{answered[behind[0]]}",
+            )
         self.seen["results"] += 1
         self.seen["results at their limit"] += len(result) == selects[0].limit
 
     def finish(self, event):
         if not event["connected"] or self.stalled:
-            return self.fail("L1", f"long after the last fault the client has no connection, or is stalled on {self.stalled}")
+            return self.fail(
+                "L1", f"long after the last fault the client has no connection, or is stalled on {self.stalled}"
+            )
         for id in event["wanted"]:
             if id not in self.held.results:
                 self.fail("L1", f"{self.asked[id][0]} {id} never got a result")
