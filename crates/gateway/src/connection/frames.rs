@@ -303,8 +303,10 @@ impl Connection {
             Lack::Time => {}
             Lack::Search(row) => self.stream.end_search(row, None),
             Lack::Rows(rows) => {
-                cx.config.rates.with(self.caller, cx.config.limits_of(self.is_guest), |rates| {
-                    self.stream.want_rows(&rows, || rates.anchors.take(cx.now));
+                let limits = cx.config.limits_of(self.is_guest);
+                let later = self.stream.rows_named_later(feeds, limits.keys_a_query);
+                cx.config.rates.with(self.caller, limits, |rates| {
+                    self.stream.want_rows(&rows, &later, || rates.anchors.take(cx.now));
                 });
                 self.search(cx, services);
                 return None;

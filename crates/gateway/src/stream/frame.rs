@@ -249,7 +249,7 @@ impl Stream {
             self.live.sort_by_key(|query| query.subscription.id);
         }
         if !(next.0.is_empty() && cutoffs.is_empty() && self.named.is_empty()) {
-            self.take_aims(next, cutoffs);
+            self.take_aims(next, cutoffs, is_cut_short);
         }
         too_large.iter().for_each(|id| _ = self.remove(*id));
         if has_snapshots || draft.may_shrink {
@@ -271,7 +271,12 @@ impl Stream {
     }
 
     /// Gives the live queries the plans and the cutoffs that a finished frame has found for them.
-    fn take_aims(&mut self, next: NextPlans, cutoffs: Vec<(SubscriptionId, usize, Option<Rank>)>) {
+    fn take_aims(
+        &mut self,
+        next: NextPlans,
+        cutoffs: Vec<(SubscriptionId, usize, Option<Rank>)>,
+        is_cut_short: bool,
+    ) {
         let index_of =
             |live: &[Query], id| live.binary_search_by_key(&id, |query| query.subscription.id).ok();
         for (id, mut plan) in next.0 {
@@ -286,7 +291,7 @@ impl Stream {
                 limit.cutoff = cutoff;
             }
         }
-        let (awaited, anchors) = (self.has_snapshots_ready(), &self.anchors);
+        let (awaited, anchors) = (is_cut_short || self.has_snapshots_ready(), &self.anchors);
         self.named
             .retain(|row, _| awaited && anchors.binary_search_by_key(row, |anchor| anchor.row).is_err());
     }

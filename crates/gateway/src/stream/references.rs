@@ -5,14 +5,15 @@
 //! column (`pivots`), so a client gets a guild's changes from just the times when its column named that guild, however
 //! old a token it brings.
 
-use super::cut::Cut;
+use super::cut::{Cut, counted_marks};
 use super::earlier::anchor_before;
 use super::follow::{Anchor, Whereabouts};
 use super::section::Section;
 use super::survey::{Survey, anchor_from, index_of};
 use super::{Lack, Query, Search, Stream};
 use crate::Limits;
-use crate::feeds::Want;
+use crate::feeds::{Feeds, Want};
+use crate::mirror::Clue;
 use crate::plan::{Plan, Reference, Resolved, Scope, Selection};
 use crate::work::Step;
 use zonedb_model::feed::Since;
@@ -113,13 +114,48 @@ impl Stream {
         rows.map(|row| self.anchors[index_of(&self.anchors, *row)].whereabouts.shard())
     }
 
-    /// Searches for the rows of a `Lack::Rows`, as far as `may_search` allows for each new one.
-    pub fn want_rows(&mut self, rows: &[RowId], mut may_search: impl FnMut() -> bool) {
+    /// Up to `most` of the rows that columns name after the frontier. Each change of a column ends a frame, so a stream
+    /// that searched for them one change at a time could fall ever further behind.
+    pub fn rows_named_later(&self, feeds: &Feeds, most: usize) -> Vec<RowId> {
+        let mut rows = Vec::new();
+        for selection in self.live.iter().flat_map(|query| &query.plan.selections) {
+            let Some(reference) = &selection.reference else { continue };
+            for (level, (&row, (_, column))) in
+                reference.found.through.iter().zip(&reference.columns).enumerate()
+            {
+                let shard = self.anchors[index_of(&self.anchors, row)].whereabouts.shard();
+                let Some((mirror, after)) = feeds.mirror(shard).zip(self.frontier.get(shard)) else {
+                    continue;
+                };
+                let (history, next) = (&mirror.history, reference.columns.get(level + 1).map(|it| it.0));
+                let tables = next.or(reference.owner).map_or(selection.tables.to_vec(), |table| vec![table]);
+                let marks = counted_marks(
+                    history,
+                    after.max(history.oldest()),
+                    history.head(),
+                    Clue::Row(row),
+                    &feeds.work,
+                );
+                let changes =
+                    marks.filter(|(mark, event)| mark.id == row && event.changed.contains(column.id));
+                let keys = changes.flat_map(|(_, event)| Reference::keys_in(column, event.new.as_ref()));
+                let named = keys.flat_map(|key| tables.iter().map(move |table| RowId::new(*table, key)));
+                rows.extend(named.take(most - rows.len()));
+            }
+        }
+        feeds.work.add(Step::Lookup, rows.len());
+        rows.retain(|row| self.anchors.binary_search_by_key(row, |anchor| anchor.row).is_err());
+        rows
+    }
+
+    /// Searches for the rows of a `Lack::Rows` and then for `later` ones, as far as `may_search` allows for each new one.
+    pub fn want_rows(&mut self, rows: &[RowId], later: &[RowId], mut may_search: impl FnMut() -> bool) {
         // A survey without snapshots does not know of the rows that those wait for.
         if !self.has_snapshots_ready() {
-            self.named.retain(|row, _| rows.binary_search(row).is_ok());
+            let wanted: FastSet<_> = rows.iter().chain(later).collect();
+            self.named.retain(|row, _| wanted.contains(row));
         }
-        for row in rows {
+        for row in rows.iter().chain(later) {
             if !self.named.contains_key(row) && may_search() {
                 self.named.insert(*row, Search::Wanted);
             }
@@ -256,7 +292,6 @@ impl<'k, 'a> Keyed<'k, 'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::feeds::Feeds;
     use zonedb_model::feed::{FeedEvent, FeedId, Outline, Part};
     use zonedb_model::{Frontier, NodeId, Position, TableId};
 

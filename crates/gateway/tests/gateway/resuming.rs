@@ -19,6 +19,8 @@ export const near = query({ at: t.point() }, (q, { at }) => q.from(sign).within(
 export const inbox = query({}, (q) => q.from(notice).ownedBy(player, q.caller));
 export const hall = query({}, (q) => q.from(decree).ownedBy(guild, q.row(player, q.caller).guild));
 export const signs = query({ at: t.point() }, (q, { at }) => q.from(sign).within(30).of(at)).requires("gm");
+export const line = table({ id: t.key(), of: t.owner(guild), text: t.string() });
+export const lines = query({}, (q) => q.from(line).ownedBy(guild, q.row(player, q.caller).guild));
 export const shop = query({}, (q) => q.from(ware).all());
 "#;
 
@@ -342,4 +344,37 @@ fn a_stopped_zone_that_has_answered_a_client_does_not_keep_it_from_snapshots_of_
     world.subscribe("near", [at(middle(EAST))]);
     world.pass(2);
     assert_eq!(world.heard(), ["there"]);
+}
+
+#[test]
+fn a_column_that_changes_faster_than_rows_are_found_does_not_leave_its_stream_behind() {
+    let guilds: Vec<_> = (100..).filter(|key| World::grid().home(Key(*key)) == WEST).take(100).collect();
+    let mut world = watching(WEST, None, &["hall"]);
+    guilds.iter().for_each(|guild| found(&mut world, *guild));
+    world.rig.latency = std::time::Duration::from_millis(200);
+    for ten in guilds.chunks(10) {
+        for &guild in ten {
+            join(&mut world, Some(guild));
+            decree(&mut world, WEST, guild, "welcome");
+        }
+        world.pass(1);
+    }
+    assert_eq!(world.heard().len(), guilds.len());
+}
+
+/// The guild's zone would join at the floor, while the player's stayed at the time when it was a member.
+#[test]
+fn floors_do_not_show_a_former_member_what_its_guild_has_now() {
+    let guild = key_at_home_in(EAST);
+    let mut world = watching(WEST, None, &["lines"]);
+    found(&mut world, guild);
+    let token = world.token();
+    join(&mut world, Some(guild));
+    join(&mut world, None);
+    world
+        .insert(EAST, world.row("line", 7, &[("of", world.owner("guild", guild)), ("text", text("secret"))]));
+    world.resume(token, [world.head(EAST)].into_iter().collect());
+    world.pass(3);
+    assert_eq!(world.token().frontier.get(WEST), Some(world.head(WEST).1));
+    assert_eq!(world.heard(), [""; 0]);
 }
