@@ -21,6 +21,7 @@ so their mirrors fetch the past. A step of a view's centre is a pivot only if it
 
 The checker (`promises/pivots.rs`) and the audit (`View.misjudged`) hold frames to the new rule. The cutoff of a limit and the reach of a nearest K are still those of the frame's start.
 Ending a frame at each change of those would take a frame for nearly every transaction in a crowd.
+A client that forges a floor can still make one frame run past a move, and so see a place that its player has left within the retention.
 
 ## Test
 

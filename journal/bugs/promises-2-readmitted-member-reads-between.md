@@ -14,12 +14,13 @@ The aiming column was compared only at a frame's two ends.
 
 Each change of an aiming column is a pivot ([promises-1](promises-1-resume-hears-the-wrong-place.md)). What came before it gets one frame, and the change itself the next. A search tells only where a newly named row is now,
 so `stream/earlier.rs` traces it back to the pivot, also if it has been deleted since. A client can force a longer frame with its floors. In such a frame a key that was not named throughout leaves and enters again, with no changes.
+Our first version let a forged floor bring in the guild's shard as it is now, while the player's stayed at the time of its membership. Such a floor now takes every shard along.
 
 The test `no_old_token_shows_a_former_member_anything_more` required that a former member get nothing even of the time before its expulsion. That contradicts S8, so it now requires those changes, and still forbids all later ones.
 
 ## Test
 
-In `crates/gateway/tests/gateway/resuming.rs`: `it_hears_a_guild_for_just_the_times_that_it_was_a_member`, `it_hears_a_guild_that_has_since_moved_and_been_deleted` and `floors_that_force_a_long_frame_do_not_show_what_was_said_in_between`.
+In `crates/gateway/tests/gateway/resuming.rs`: `it_hears_a_guild_for_just_the_times_that_it_was_a_member`, `it_hears_a_guild_that_has_since_moved_and_been_deleted`, `floors_do_not_show_a_former_member_what_its_guild_has_now` and `floors_that_force_a_long_frame_do_not_show_what_was_said_in_between`.
 In the simulator: `it_finds_a_frame_that_runs_on_after_its_column_has_changed`.
 
 ## Cost

@@ -122,10 +122,11 @@ impl<'h> Frame<'_, 'h> {
             joined.filter_map(|(shard, last)| Some((history.timeline(shard)?, last))).collect();
         // A shard cannot join below where the client has seen it, nor below what the others need of it already.
         let floors = joined.iter().filter_map(|(it, _)| Some(it.stamp(seen.get(it.shard)?)));
+        let is_forced = floors.clone().any(|floor| floor >= pivot.stamp());
         let starts =
             self.spans().map(|(timeline, after, _)| timeline.stamp(after)).filter(|_| !joined.is_empty());
         let span = (floors.chain(starts).fold(pivot.stamp(), Stamp::max), until);
-        let flaw = self.flaw_in_start(pivot, span).or_else(|| self.flaw_before(pivot));
+        let flaw = self.flaw_in_start(pivot, span).or_else(|| self.flaw_before(pivot).filter(|_| !is_forced));
         let flaw = flaw.or_else(|| joined.iter().find_map(|it| self.flaw_in_joined(pivot, span, *it)));
         flaw.map(|(timeline, edit, what)| {
             let promise = if self.lens.reads_a_column() { Promise::R7 } else { Promise::S2 };

@@ -58,6 +58,8 @@ pub struct Stream {
     frontier: Frontier,
     /// No shard may join the frontier below this: the client has seen it there.
     floors: Frontier,
+    /// The floors that the client came with, which may be forged.
+    claimed: Frontier,
     /// No snapshot may be below this: the client has had answers from there.
     answered: Frontier,
     /// The shards of those answers that the next snapshot must read, for what they have sent elsewhere.
@@ -140,7 +142,13 @@ pub enum Lack {
 impl Stream {
     /// Its first snapshot reads up to `most_sources` of the shards that have answered the client before.
     pub fn new(floors: Frontier, answered: Frontier, most_sources: usize) -> Self {
-        Self { floors, sources: answered.shards().take(most_sources).collect(), answered, ..Self::default() }
+        Self {
+            claimed: floors.clone(),
+            floors,
+            sources: answered.shards().take(most_sources).collect(),
+            answered,
+            ..Self::default()
+        }
     }
 
     pub fn frontier(&self) -> &Frontier {

@@ -88,7 +88,8 @@ impl Stream {
                     }
                     feeds.work.add(Step::Lookup, lowest.len());
                     cap.map_or(Ok(()), |cap| self.check_past_of_joining(feeds, lowest, cap))?;
-                    let end = Cut::latest(feeds, &self.frontier, lowest, *cap)?;
+                    let reach = cap.map(|cap| cap.max(self.stamp_of_claimed_floors(feeds, lowest)));
+                    let end = Cut::latest(feeds, &self.frontier, lowest, reach)?;
                     let pivot = self.first_pivot(feeds, &end, partial.changes_max)?;
                     if let Some(pivot) = pivot.filter(|pivot| cap.is_none_or(|cap| *pivot < cap)) {
                         partial.start_again_up_to(pivot, &self.frontier);
@@ -168,6 +169,18 @@ impl Stream {
             }
         }
         Ok(())
+    }
+
+    /// How far a frame must go in every shard, for the floors at which shards join it. Otherwise a client could forge a
+    /// floor, and see a guild as it is now with the access that its column gave earlier (R7).
+    fn stamp_of_claimed_floors(&self, feeds: &Feeds, lowest: &Frontier) -> Stamp {
+        let is_aimed = self.live.iter().any(|query| query.plan.has_references);
+        let joining = lowest.shards().filter(|shard| is_aimed && !self.frontier.contains(*shard));
+        let stamps = joining.filter_map(|shard| {
+            let (history, floor) = (&feeds.mirror(shard)?.history, self.claimed.get(shard)?);
+            (history.oldest()..=history.head()).contains(&floor).then(|| history.stamp_at(floor))
+        });
+        stamps.max().unwrap_or_default()
     }
 
     /// Fills in a survey whose end has been chosen.

@@ -203,7 +203,7 @@ impl World {
         (self.rig.token, self.rig.floors, self.feeds, self.told) =
             (Some(token), floors, Vec::new(), Vec::new());
         self.rig.claims = access::Claims { roles: self.roles.clone(), values: Vec::new() }.into();
-        self.client = self.rig.connect(1, None);
+        self.client = self.rig.connect(1, Some(1));
     }
 
     /// The texts of all the events and rows that the client has been sent, in order.
