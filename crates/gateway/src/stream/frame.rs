@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use std::time::Duration;
 use zonedb_model::feed::Since;
 use zonedb_model::order::Rank;
-use zonedb_model::{Frontier, ShardId, rare};
+use zonedb_model::{Frontier, ShardId, Stamp, rare};
 use zonedb_protocol::{Frame, SubscriptionId};
 
 /// What a connection asks of its stream in one turn.
@@ -119,7 +119,8 @@ impl Stream {
     ) -> Result<Option<Progress>, Lack> {
         let mut partial = self.surveying.take().map_or_else(
             || {
-                let cap = self.cap(request.feeds, &workbench.logs, changes_max);
+                let cap =
+                    self.cap(request.feeds, &workbench.logs, changes_max).into_iter().chain(self.goal).min();
                 PartialSurvey {
                     with_snapshots: request.with_snapshots && cap.is_none(),
                     cap,
@@ -135,6 +136,13 @@ impl Stream {
                 self.owes_frame |= request.even_if_empty;
                 self.surveying = Some(partial.into());
                 return Err(Lack::Time);
+            }
+            Err(lack @ (Lack::Shards(_) | Lack::Past(..)))
+                if partial.cap.is_none() && !partial.with_snapshots =>
+            {
+                let head = |shard| request.feeds.mirror(shard).map(|it| it.history.stamp_at(it.head()));
+                self.goal = self.frontier.shards().map(head).try_fold(Stamp(0), |all, it| Some(all.max(it?)));
+                return Err(lack);
             }
             survey => survey?,
         };
@@ -240,6 +248,7 @@ impl Stream {
         // A followed row's step within its zone is not news by itself, since the query may hide its position.
         let is_news = !sections.is_empty() || has_turned || anchors_travelled || end.len() != frontier.len();
         self.note_untold(request.feeds, &frontier, is_news);
+        self.goal = None;
         (self.frontier, self.anchors, self.may_shrink) = (frontier, anchors, may_shrink || draft.may_shrink);
         let has_snapshots = sections.iter().any(|section| section.fresh);
         if has_snapshots {

@@ -94,6 +94,9 @@ pub struct Stream {
     owes_frame: bool,
     /// The frame that is being written, if that takes more than one turn.
     suspended: Option<Box<draft::Suspended>>,
+    /// The next frame ends at this stamp, since it has had to wait for mirrors. Followed rows that keep moving could
+    /// otherwise keep it waiting for ever new ones.
+    goal: Option<Stamp>,
     /// The survey for the next frame, if that takes more than one turn.
     surveying: Option<Box<partial::PartialSurvey>>,
 }
@@ -286,7 +289,7 @@ impl Stream {
             self.floors.raise(shard, position);
         }
         self.anchors.clear();
-        self.is_unverified = false;
+        (self.is_unverified, self.goal) = (false, None);
         for query in std::mem::take(&mut self.live) {
             self.cut.push(query.subscription.id);
             self.subscribe(query.subscription, query.plan);

@@ -88,7 +88,7 @@ impl Stream {
         }
         drop(lenses);
         self.note_untold(feeds, &end.frontier, !sections.is_empty());
-        self.frontier = end.frontier;
+        (self.frontier, self.goal) = (end.frontier, None);
         let frame = (!sections.is_empty() || request.even_if_empty).then(|| {
             let seal = self.seal(request, workbench);
             Frame { frontier: self.frontier.clone(), seal, sections, ..Frame::default() }

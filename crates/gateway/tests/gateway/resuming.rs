@@ -21,6 +21,7 @@ export const hall = query({}, (q) => q.from(decree).ownedBy(guild, q.row(player,
 export const signs = query({ at: t.point() }, (q, { at }) => q.from(sign).within(30).of(at)).requires("gm");
 export const line = table({ id: t.key(), of: t.owner(guild), text: t.string() });
 export const lines = query({}, (q) => q.from(line).ownedBy(guild, q.row(player, q.caller).guild));
+export const track = query({}, (q) => q.from(sign).keys(7));
 export const shop = query({}, (q) => q.from(ware).all());
 "#;
 
@@ -377,4 +378,20 @@ fn floors_do_not_show_a_former_member_what_its_guild_has_now() {
     world.pass(3);
     assert_eq!(world.token().frontier.get(WEST), Some(world.head(WEST).1));
     assert_eq!(world.heard(), [""; 0]);
+}
+
+#[test]
+fn a_frame_that_has_waited_for_a_mirror_does_not_also_wait_for_later_moves() {
+    let mut world = watching(WEST, None, &["around"]);
+    world.insert(WEST, world.row("sign", 7, &[("at", at(10))]));
+    world.subscribe("track", []);
+    world.pass(1);
+    world.silent = vec![MIDDLE, EAST];
+    shout(&mut world, 256, "near");
+    world.travel(WEST, MIDDLE, world.row("sign", 7, &[("at", at(middle(MIDDLE)))]));
+    world.pass(1);
+    world.travel(MIDDLE, EAST, world.row("sign", 7, &[("at", at(middle(EAST)))]));
+    world.silent = vec![EAST];
+    world.pass(1);
+    assert_eq!(world.heard(), ["near"]);
 }
