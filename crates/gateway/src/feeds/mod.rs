@@ -39,6 +39,7 @@ pub struct Feeds {
     /// The shards that have one.
     supplied: BTreeSet<ShardId>,
     next_renewal: Moment,
+    last_upkeep: Moment,
     /// Rises whenever any mirror may have changed.
     pub version: u64,
     /// Counts the work that is done for the connection whose turn it is.
@@ -53,6 +54,7 @@ impl Feeds {
             supplies,
             supplied: BTreeSet::new(),
             next_renewal: Moment(0),
+            last_upkeep: Moment(0),
             version: 0,
             work: Work::default(),
         }
@@ -112,6 +114,11 @@ impl Feeds {
         self.supplies[usize::from(shard.0)].as_ref().is_some_and(|supply| supply.has_all_past())
     }
 
+    /// Whether what was mirrored at this moment was older than the retention at the last upkeep.
+    pub fn is_beyond_retention(&self, mirrored: Moment) -> bool {
+        self.last_upkeep - mirrored > self.world.retention
+    }
+
     /// Keeps the history after `position` for a little longer than the retention says.
     pub fn pin(&mut self, now: Moment, shard: ShardId, position: Position) {
         if let Some(supply) = self.supply(shard) {
@@ -166,6 +173,7 @@ impl Feeds {
     /// Call every few tens of milliseconds. Streams say what they want about once a `round` of the sweep.
     pub fn upkeep(&mut self, cx: &mut Context, round: Duration) {
         let now = cx.now;
+        self.last_upkeep = now;
         let mut idle = None;
         for &shard in &self.supplied {
             let supply = self.supplies[usize::from(shard.0)].as_mut().expect("it is supplied");

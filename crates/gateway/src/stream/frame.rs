@@ -151,6 +151,7 @@ impl Stream {
             let frame = Frame {
                 frontier: self.frontier.clone(),
                 seal: self.seal(request, workbench),
+                ended: std::mem::take(&mut self.ended),
                 ..Frame::default()
             };
             return Ok(Some(Progress { frame: Some(frame), is_cut_short: true, ..Progress::default() }));

@@ -161,10 +161,18 @@ impl Stream {
     /// Whether the shards that join a frame can do so at its cap. What they had before they joined is never sent.
     fn check_past_of_joining(&self, feeds: &Feeds, lowest: &Frontier, cap: Stamp) -> Result<(), Lack> {
         for (shard, low) in lowest.iter().filter(|(shard, _)| !self.frontier.contains(*shard)) {
-            let history = &feeds.mirror(shard).expect("it is mirrored").history;
-            let oldest = history.oldest();
-            // All the history of a shard whose clock was once far ahead can be later than the cap.
-            if low < oldest && history.stamp_at(oldest) > cap && !feeds.has_all_past(shard) {
+            let mirror = feeds.mirror(shard).expect("it is mirrored");
+            let oldest = mirror.history.oldest();
+            if low >= oldest || mirror.history.stamp_at(oldest) <= cap {
+                continue;
+            }
+            // All the history of a shard whose clock was once far ahead can be later than the cap. It is truly too short
+            // if it begins after something that the stream has yet to pass, or if that is older than the retention.
+            let is_expired = |(other, had)| {
+                let next = feeds.mirror(other).and_then(|it| it.history.mirrored_after(had));
+                mirror.need_at(oldest, other) > had || next.is_some_and(|it| feeds.is_beyond_retention(it))
+            };
+            if !feeds.has_all_past(shard) || self.frontier.iter().any(is_expired) {
                 return Err(Lack::Past(shard, Since::Stamp(cap)));
             }
         }

@@ -19,6 +19,8 @@ pub const ZONES: usize = 3;
 #[derive(Clone, Default)]
 pub struct Log {
     txns: Vec<Txn>,
+    /// How many of them no picture has any more.
+    pub trimmed: usize,
     rows: BTreeMap<RowId, Cells>,
     outline: Outline,
     sent: BTreeMap<ShardId, u64>,
@@ -226,7 +228,11 @@ impl World {
 
     /// Plays the node for this many seconds. It sends every row, whatever the sieve.
     pub fn pass(&mut self, seconds: u64) {
-        for _ in 0..seconds * 100 {
+        self.pass_briefly(seconds * 100);
+    }
+
+    pub fn pass_briefly(&mut self, hundredths: u64) {
+        for _ in 0..hundredths {
             let (logs, answer) = (&self.logs, self.answer);
             self.told.extend(self.rig.pass(Duration::from_millis(10), |ask| serve(logs, answer, ask)));
             for request in std::mem::take(&mut self.rig.feed_requests) {
@@ -239,11 +245,16 @@ impl World {
             for (feed, _) in self.feeds.extract_if(.., |(it, _)| self.stopped.contains(&it.shard)) {
                 self.rig.hear(Message::FeedEvent(FeedEvent::Ended { feed, why: Ending::Leaderless }));
             }
-            for (feed, start) in self.feeds.iter_mut().filter(|(it, _)| !self.silent.contains(&it.shard)) {
-                let log = &self.logs[usize::from(feed.shard.0)];
-                let events = log.feed(*feed, std::mem::replace(start, Start::After(log.outline.position)));
-                events.into_iter().for_each(|event| self.rig.hear(Message::FeedEvent(event)));
-            }
+            self.feed();
+        }
+    }
+
+    /// Sends each feed all that it lacks.
+    pub fn feed(&mut self) {
+        for (feed, start) in self.feeds.iter_mut().filter(|(it, _)| !self.silent.contains(&it.shard)) {
+            let log = &self.logs[usize::from(feed.shard.0)];
+            let events = log.feed(*feed, std::mem::replace(start, Start::After(log.outline.position)));
+            events.into_iter().for_each(|event| self.rig.hear(Message::FeedEvent(event)));
         }
     }
 }
@@ -282,6 +293,7 @@ impl Log {
             Start::Picture(Some(Since::Position(position))) => self.txns.len().min(position.0 as usize),
             Start::Picture(Some(Since::Stamp(stamp))) => self.txns.partition_point(|txn| txn.stamp <= stamp),
         };
+        let skipped = skipped.max(self.trimmed);
         let stamp_before_past = self.txns[..skipped].last().map_or(Stamp(0), |txn| txn.stamp);
         let rows = self.rows.iter().map(|(id, cells)| Row { id: *id, cells: cells.clone() });
         let parts = [

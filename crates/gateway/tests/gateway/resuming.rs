@@ -2,7 +2,7 @@
 
 use crate::logs::{World, ZONES, at, text};
 use zonedb_model::{Cells, Frontier, Key, ShardId, Timestamp, Value};
-use zonedb_protocol::{Call, ClientMessage, Reset, ServerMessage};
+use zonedb_protocol::{Call, ClientMessage, Reset, ServerMessage, SubscriptionId};
 
 const GAME: &str = r#"
 import { call, event, query, shared, t, table } from "zonedb";
@@ -394,4 +394,38 @@ fn a_frame_that_has_waited_for_a_mirror_does_not_also_wait_for_later_moves() {
     world.silent = vec![EAST];
     world.pass(1);
     assert_eq!(world.heard(), ["near"]);
+}
+
+#[test]
+fn a_zone_whose_history_begins_after_the_player_came_there_is_not_skipped_in_silence() {
+    let mut world = watching(WEST, None, &["around"]);
+    let token = world.token();
+    step(&mut world, 500);
+    shout(&mut world, 520, "lost");
+    world.hear_from(MIDDLE, WEST);
+    world.log(MIDDLE).trimmed = 2;
+    world.resume(token, Frontier::default());
+    world.pass(3);
+    assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)));
+}
+
+/// The stream passes a change in the east without a frame, and then hears of an earlier step in the west.
+#[test]
+fn every_frame_whose_seal_lacks_a_subscription_says_that_it_has_ended() {
+    let mut world = watching(WEST, None, &["around"]);
+    world.subscribe("near", [at(middle(EAST))]);
+    world.subscribe("inbox", []);
+    world.pass(1);
+    world.silent.push(WEST);
+    step(&mut world, 300);
+    while world.token().frontier.get(EAST) == Some(world.head(EAST).1) {
+        shout(&mut world, 1030, "far away");
+        world.pass_briefly(15);
+    }
+    world.silent.clear();
+    world.feed();
+    world.told.clear();
+    world.send(ClientMessage::Unsubscribe(SubscriptionId(3)));
+    world.pass(1);
+    assert_eq!(world.frames().next().unwrap().ended, [SubscriptionId(3)]);
 }
