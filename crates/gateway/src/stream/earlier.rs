@@ -61,5 +61,15 @@ pub fn anchor_before(
             _ => lead(home, reached),
         }
     }
-    Ok(is_complete.then(|| anchor(Whereabouts::Gone(home), None)))
+    let gone = || Whereabouts::Gone(last_to_delete(row, &leads, end).unwrap_or(home));
+    Ok(is_complete.then(|| anchor(gone(), None)))
+}
+
+/// The shard that must stay in the frontier for a row that does not exist, since its home may not have heard yet.
+fn last_to_delete(row: RowId, leads: &[(ShardId, Position)], end: &Cut) -> Option<ShardId> {
+    let marks = leads
+        .iter()
+        .flat_map(|&(shard, _)| end.marks(shard, end.at(shard).0.history.oldest(), Clue::Row(row)));
+    let deletions = marks.filter(|(mark, event)| mark.id == row && event.new.is_none());
+    deletions.max_by_key(|(_, event)| event.stamp).map(|(_, event)| event.at.shard)
 }

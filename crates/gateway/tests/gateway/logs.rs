@@ -21,6 +21,8 @@ pub struct Log {
     txns: Vec<Txn>,
     /// How many of them no picture has any more.
     pub trimmed: usize,
+    /// How many more a picture has than were asked for.
+    pub extra_past: usize,
     rows: BTreeMap<RowId, Cells>,
     outline: Outline,
     sent: BTreeMap<ShardId, u64>,
@@ -140,12 +142,17 @@ impl World {
 
     /// The row's home hears of it.
     pub fn delete(&mut self, id: RowId) {
-        let (shard, home) = (self.holder(id).unwrap(), Self::grid().home(id.key()));
-        let cells = self.log(shard).rows.remove(&id).unwrap();
-        self.commit(shard, Some(Change::Delete(Row { id, cells })), None);
+        let (shard, home) = (self.delete_unheard(id), Self::grid().home(id.key()));
         if home != shard {
             self.hear_from(home, shard);
         }
+    }
+
+    pub fn delete_unheard(&mut self, id: RowId) -> ShardId {
+        let shard = self.holder(id).unwrap();
+        let cells = self.log(shard).rows.remove(&id).unwrap();
+        self.commit(shard, Some(Change::Delete(Row { id, cells })), None);
+        shard
     }
 
     /// A transaction that takes a message from another shard.
@@ -281,7 +288,6 @@ impl Log {
         Some(Batch { first, count: txns.len() as u32, stamp, txns: bytes.into(), ..Batch::default() })
     }
 
-    /// A picture has no more of the past than was asked for.
     fn feed(&self, feed: FeedId, start: Start) -> Vec<FeedEvent> {
         let skipped = match start {
             Start::After(position) => {
@@ -293,7 +299,7 @@ impl Log {
             Start::Picture(Some(Since::Position(position))) => self.txns.len().min(position.0 as usize),
             Start::Picture(Some(Since::Stamp(stamp))) => self.txns.partition_point(|txn| txn.stamp <= stamp),
         };
-        let skipped = skipped.max(self.trimmed);
+        let skipped = skipped.saturating_sub(self.extra_past).max(self.trimmed);
         let stamp_before_past = self.txns[..skipped].last().map_or(Stamp(0), |txn| txn.stamp);
         let rows = self.rows.iter().map(|(id, cells)| Row { id: *id, cells: cells.clone() });
         let parts = [

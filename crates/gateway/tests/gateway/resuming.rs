@@ -429,3 +429,20 @@ fn every_frame_whose_seal_lacks_a_subscription_says_that_it_has_ended() {
     world.pass(1);
     assert_eq!(world.frames().next().unwrap().ended, [SubscriptionId(3)]);
 }
+
+#[test]
+fn a_frontier_has_the_zone_that_deleted_a_named_row_until_its_home_has_heard() {
+    let guild = key_at_home_in(MIDDLE);
+    let mut world = watching(WEST, None, &["hall"]);
+    found(&mut world, guild);
+    world.travel(MIDDLE, EAST, world.row("guild", guild, &[("at", at(middle(EAST)))]));
+    let token = world.token();
+    world.delete_unheard(world.row("guild", guild, &[]).id);
+    join(&mut world, Some(guild));
+    world.hear_from(MIDDLE, EAST);
+    world.log(EAST).extra_past = 1;
+    world.resume(token, Frontier::default());
+    world.pass(3);
+    let named = world.frames().find(|frame| frame.frontier.contains(MIDDLE)).unwrap();
+    assert_eq!(named.frontier.get(EAST), Some(world.head(EAST).1));
+}
