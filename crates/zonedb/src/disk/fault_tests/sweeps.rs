@@ -9,11 +9,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use zonedb_node::Recovered;
 
-const CALLS: [Call; 11] = {
-    use Call::*;
-    [Open, Read, Write, Truncate, Sync, SyncFolder, Rename, MakeFolder, Remove, List, Stat]
-};
-
 struct Scene {
     begin: fn() -> StandIn,
     play: fn(&mut StandIn),
@@ -198,9 +193,20 @@ macro_rules! sweep {
             }
 
             #[test]
-            fn loses_nothing_to_any_other_failed_call() {
-                let others = CALLS.into_iter().filter(|call| ![Call::Read, Call::List].contains(call));
-                $scene.fail_each(&others.collect::<Vec<_>>(), Errno::EIO, 1, false);
+            fn loses_nothing_to_a_failed_open() {
+                $scene.fail_each(&[Call::Open], Errno::EIO, 1, false);
+            }
+
+            #[test]
+            fn loses_nothing_to_a_failed_stat() {
+                $scene.fail_each(&[Call::Stat], Errno::EIO, 1, false);
+            }
+
+            #[test]
+            fn loses_nothing_to_a_failed_change() {
+                use Call::*;
+                let changes = [Write, Truncate, Sync, SyncFolder, Rename, MakeFolder, Remove];
+                $scene.fail_each(&changes, Errno::EIO, 1, false);
             }
 
             #[test]
