@@ -142,3 +142,7 @@ pub const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
 pub const SHUTDOWN_SPREAD: Duration = Duration::from_secs(4);
 /// The clients that an edge looks at in one go, for heartbeats and timeouts.
 pub const CLIENTS_A_SCAN: usize = 256;
+
+/// A client that has sent nothing for this long is closed, as by a gateway. The edge looks once in so many checks.
+pub const IDLE_AFTER: Duration = zonedb_protocol::PING_EVERY.saturating_mul(6);
+pub const IDLE_CHECKS: u32 = 20;

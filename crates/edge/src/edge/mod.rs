@@ -6,8 +6,8 @@ mod table;
 use crate::gateways::Gateways;
 use crate::limits::{
     BACKED_UP_LASTS, BUFFERED_BYTES_MAX, CHECK_EVERY, CLIENTS_A_SCAN, CUT_OFF_AFTER, CUT_OFF_CHECKS,
-    DISCOVER_CHECKS, HEARTBEATS_END_AFTER, HELD_REFUSALS_CHECKS, Limits, SHUTDOWN_GRACE, SHUTDOWN_SPREAD,
-    UNITS_A_TURN,
+    DISCOVER_CHECKS, HEARTBEATS_END_AFTER, HELD_REFUSALS_CHECKS, IDLE_AFTER, IDLE_CHECKS, Limits,
+    SHUTDOWN_GRACE, SHUTDOWN_SPREAD, UNITS_A_TURN,
 };
 use crate::link::{Down, Received, Route, Turns, units};
 use crate::session::{Output, Session};
@@ -21,7 +21,9 @@ use zonedb_model::map::GatewayEntry;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::{EdgeId, FastSet, GatewayId, Moment, Peer, rare};
-use zonedb_protocol::{ClientMessage, ConnectionId, Error, ErrorCode, HEARTBEAT_EVERY, Hello, ServerMessage};
+use zonedb_protocol::{
+    ClientMessage, ConnectionId, Error, ErrorCode, HEARTBEAT_EVERY, Hello, PING_EVERY, ServerMessage,
+};
 
 /// A client is looked at once in each check, and its edge may be a little late, so heartbeats go out early.
 const HEARTBEAT_AFTER: Duration =
@@ -162,7 +164,8 @@ impl Edge {
             false => Err(unavailable("this server is starting, stopping or cut off from the cluster")),
         };
         match session {
-            Ok(session) => {
+            Ok(mut session) => {
+                session.heard = now;
                 let slot = self.sessions.insert(session);
                 self.attach_anywhere(slot);
             }
@@ -174,7 +177,10 @@ impl Edge {
     pub fn on_client(&mut self, now: Moment, id: ConnectionId, message: ClientMessage) {
         self.now = now;
         if let Some(slot) = self.sessions.slot_of(id) {
-            self.with(slot, |session, out| session.on_client(message, out));
+            self.with(slot, |session, out| {
+                session.heard = now;
+                session.on_client(message, out)
+            });
         }
     }
 
@@ -433,6 +439,9 @@ impl Edge {
                     .for_each(|it| it.release_held_refusals(&mut self.effects));
             }
         }
+        if self.checks.is_multiple_of(IDLE_CHECKS) {
+            self.close_idle();
+        }
         let has_gateway = self.gateways.usable().next().is_some();
         if !has_gateway || self.checks.is_multiple_of(DISCOVER_CHECKS) {
             let discover = |seed| Effect::Send(Peer::Seed(seed), EdgeMessage::Discover(self.config.id));
@@ -455,6 +464,17 @@ impl Edge {
                     rare!("edge: cut off from every gateway");
                     self.close(slot, ServerMessage::Goodbye(unavailable("this edge can reach no gateway")));
                 }
+            }
+        }
+    }
+
+    /// A gateway does this too, but it counts a client's silence only from the last move.
+    fn close_idle(&mut self) {
+        for slot in self.sessions.slots() {
+            if self.sessions.get(slot).is_some_and(|session| self.now - session.heard > IDLE_AFTER) {
+                let error =
+                    Error::new(ErrorCode::Idle, format!("send something at least every {PING_EVERY:?}"));
+                self.close(slot, ServerMessage::Goodbye(error));
             }
         }
     }

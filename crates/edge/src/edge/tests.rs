@@ -427,3 +427,17 @@ fn the_new_guests_of_one_address_all_go_to_one_gateway_whatever_sessions_they_ch
     assert_eq!(rig.hellos.len(), 39);
     assert!(rig.hellos[1..].iter().all(|(gateway, ..)| *gateway == rig.hellos[1].0));
 }
+
+#[test]
+fn a_move_does_not_give_a_silent_client_another_minute() {
+    let mut rig = Rig::new(2);
+    rig.run(Duration::from_secs(20));
+    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
+    rig.run(Duration::from_secs(50));
+    rig.hand_over(Ok(1 - rig.hellos[0].0));
+    rig.welcome();
+    rig.run(Duration::from_secs(9));
+    assert_eq!(rig.closed, None);
+    rig.run(Duration::from_secs(3));
+    assert!(matches!(rig.closed, Some(ServerMessage::Goodbye(error)) if error.code == ErrorCode::Idle));
+}

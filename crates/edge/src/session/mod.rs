@@ -57,6 +57,8 @@ pub struct Session {
     pub returns: u32,
     /// When it was last attached to a gateway.
     pub attached_at: Moment,
+    /// When the client last sent anything.
+    pub heard: Moment,
     /// Its socket is full.
     pub is_blocked: bool,
     /// Its gateway has lately said that its answers are piling up.
@@ -125,6 +127,7 @@ impl Session {
             asked: Vec::new(),
             returns: 0,
             attached_at: Moment(0),
+            heard: Moment(0),
             is_blocked: false,
             refuses_calls_until: Moment(0),
             held_refusals: Vec::new(),
