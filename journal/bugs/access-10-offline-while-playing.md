@@ -12,14 +12,17 @@ A session had one lease, which belonged to the connection with the highest numbe
 
 ## Fix
 
-A lease belongs to one session at one gateway, and only that gateway's news changes it. The gateway counts the connections that need the lease, and closes it ten seconds after the last. The client's numbers play no part. Ending the superseded connection was rejected, because that news can be late too.
+A lease belongs to one session at one gateway, and only that gateway's news changes it. The gateway counts the connections that need the lease, and closes it ten seconds after the last. The client's numbers play no part.
+
+The first version let a half-open connection at another gateway keep its player online for over a minute, which the simulator found. So a node now also tells that gateway that the session has connected again, and the gateway closes a connection with a lower number. That is only a hint, on which nothing but the hook's punctuality depends.
 
 ## Test
 
 - `a_session_s_connection_to_one_gateway_does_not_end_its_lease_at_another` (shard)
 - `a_session_s_lease_is_closed_only_after_the_last_of_its_connections_whatever_their_numbers` (gateway)
+- `a_gateway_is_told_when_one_of_its_sessions_arrives_through_another` (node) and `a_connection_is_closed_once_its_session_has_made_a_later_one_elsewhere` (gateway)
 - `it_finds_a_connection_whose_end_closes_the_lease_of_another` (simulator). It replaces the test of an edge that does not raise the connection number, which no longer does harm
 
 ## Cost
 
-A move between gateways takes two more small transactions, to close and remove the old lease. A half-open connection at another gateway now keeps its player online until that gateway closes it, after a minute of silence.
+A move between gateways takes two more small transactions, to close and remove the old lease. If the hint is lost, a half-open connection keeps its player online until its gateway closes it, after a minute of silence.

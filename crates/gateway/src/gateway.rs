@@ -24,7 +24,7 @@ use zonedb_model::map::{GatewayReport, Map, MapUpdate};
 use zonedb_model::request::{Ask, Relay, Relayed};
 use zonedb_model::schema::Schema;
 use zonedb_model::usage::Cost;
-use zonedb_model::{FastMap, FastSet, Key, Message, Moment, NodeId, Peer, Timestamp, rare};
+use zonedb_model::{FastMap, FastSet, Key, Message, Moment, NodeId, Peer, SessionId, Timestamp, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(50);
@@ -107,6 +107,9 @@ impl Gateway {
             (Message::Kicks(kicks), _) => {
                 let taken = Message::KicksTaken { gateway: cx.config.id, kicks: self.take_kicks(kicks) };
                 self.cx.effects.send(node, taken);
+            }
+            (Message::Reconnected { player, session, number }, _) => {
+                self.close_earlier(player, session, number)
             }
             (Message::Relay(relay), _) => self.on_relay(node, relay),
             (Message::Map(update), _) => self.on_map(update),
@@ -250,16 +253,7 @@ impl Gateway {
             return self
                 .close(id, unavailable("no game has been published, or this gateway has yet to hear of it"));
         }
-        let earlier = self
-            .clients
-            .of_session(admitted.caller, hello.session)
-            .filter(|old| old.number < hello.connection);
-        if let Some(earlier) = earlier.map(|old| old.id) {
-            self.close(
-                earlier,
-                Error::new(ErrorCode::Unavailable, "this session has connected again").into(),
-            );
-        }
+        self.close_earlier(admitted.caller, hello.session, hello.connection);
         let client = self
             .clients
             .insert(|client| Connection::new(&self.cx, (id, client), wall, &admitted, &hello))
@@ -267,6 +261,14 @@ impl Gateway {
         self.with(client, |connection, cx, services| {
             connection.greet(cx, services, admitted.credential, hello.token)
         });
+    }
+
+    /// Closes a session's connection if its number is lower than that of a new one.
+    fn close_earlier(&mut self, player: Key, session: SessionId, number: u64) {
+        let earlier = self.clients.of_session(player, session).filter(|old| old.number < number);
+        if let Some(id) = earlier.map(|old| old.id) {
+            self.close(id, Error::new(ErrorCode::Unavailable, "this session has connected again").into());
+        }
     }
 
     /// Inputs for a connection that the core has closed are ignored.

@@ -8,7 +8,7 @@ use crate::map::{GatewayReport, MapUpdate};
 use crate::operator::{NodeReport, Order, Response};
 use crate::request::{PresenceAck, PresenceReport, Relay, Reply, Request};
 use crate::shared::CopyMessage;
-use crate::{EdgeId, GatewayId, NodeId, RowId, ShardId};
+use crate::{EdgeId, GatewayId, Key, NodeId, RowId, SessionId, ShardId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -89,4 +89,11 @@ pub enum Message {
     Shared(CopyMessage),
     /// From a gateway or a node to a third party, which passes it on once.
     Relay(Relay),
+    /// A hint from a node to a gateway that has a lease of this session: it has made a connection of this number to
+    /// another. One with a lower number is probably half-open, and would keep the player online.
+    Reconnected {
+        player: Key,
+        session: SessionId,
+        number: u64,
+    },
 }

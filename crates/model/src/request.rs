@@ -139,6 +139,8 @@ pub struct Searched {
 pub struct Presence {
     pub row: RowId,
     pub session: SessionId,
+    /// The client's own number for the connection. It decides nothing about the lease.
+    pub number: u64,
     /// Puts one gateway's news in order. The gateway chooses it, and no client. Earlier news than the lease's is ignored.
     pub connection: u64,
     pub gateway: GatewayId,

@@ -12,7 +12,7 @@ use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::request::{Answer, Decline, Outcome, Presence};
-use zonedb_model::{RowId, SessionId, Value, rare};
+use zonedb_model::{GatewayId, RowId, SessionId, Value, rare};
 
 /// In a game with `onAdmit`, the sessions that find a row full share one more lease at each gateway, under this name.
 pub const OTHER_SESSIONS: SessionId = SessionId(u64::MAX);
@@ -44,6 +44,12 @@ impl Lease {
 impl Leases {
     pub fn is_changed_by(&self, closing: &Presence) -> bool {
         self.held.iter().any(|lease| lease.is_closed_by(closing))
+    }
+
+    /// The other gateways at which an arrival's session has a lease that is not closed.
+    pub fn other_gateways(&self, arrival: &Presence) -> impl Iterator<Item = GatewayId> {
+        let own = self.held.iter().filter(|lease| lease.session == arrival.session && !lease.is_closed());
+        own.map(|lease| lease.gateway).filter(|gateway| *gateway != arrival.gateway)
     }
 
     /// Whether an arrival needs another lease, and there is no room for it.

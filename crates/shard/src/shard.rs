@@ -31,7 +31,7 @@ use zonedb_model::planted::Bug;
 use zonedb_model::request::{Answer, Decline, Presence, Request};
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{TickCounts, TickTrouble};
-use zonedb_model::{Grid, Key, Position, RowId, Seq, ShardId, Timestamp, prefetch, rare};
+use zonedb_model::{GatewayId, Grid, Key, Position, RowId, Seq, ShardId, Timestamp, prefetch, rare};
 
 /// More rows than this would push each other out of the cache.
 const EXPECTED_MAX: usize = 256;
@@ -190,6 +190,16 @@ impl Shard {
     /// Whether this news would close a lease that is here.
     pub fn has_lease_for(&self, closing: &Presence) -> bool {
         self.state.books.leases.get(&closing.row).is_some_and(|leases| leases.is_changed_by(closing))
+    }
+
+    /// The other gateways that may have a connection of this arrival's session.
+    pub fn other_gateways(&self, arrival: &Presence) -> impl Iterator<Item = GatewayId> {
+        self.state
+            .books
+            .leases
+            .get(&arrival.row)
+            .into_iter()
+            .flat_map(|leases| leases.other_gateways(arrival))
     }
 
     pub fn is_writer(&self) -> bool {

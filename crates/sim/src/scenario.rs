@@ -280,14 +280,18 @@ impl Scenario {
         self
     }
 
-    fn into_episode(self, episode: Episode) -> Self {
+    fn into_episode(mut self, episode: Episode) -> Self {
         let stormy_for = millis(36_000);
+        if episode == Episode::LateArrivals {
+            // The paused node must keep its replicas. Those of a destroyed one would not be rebuilt before the run ends.
+            self.repair_after = stormy_for;
+            self.faults.retain(|(kind, _)| *kind != Kind::Destroy);
+        }
         Self {
             episode: Some(episode),
             edition: if episode == Episode::FirstHooks { Edition::Admitting } else { self.edition },
             clock_error: if episode == Episode::ClockJump { JUMP } else { Duration::ZERO },
             gateways: self.gateways.max(2),
-            repair_after: stormy_for,
             deed_gap: self.deed_gap * 4,
             stormy_for,
             fault_gap: stormy_for / 3,

@@ -199,6 +199,7 @@ impl Connection {
         Presence {
             row: RowId::new(table, self.caller),
             session: self.session,
+            number: self.number,
             connection: self.connected.0.0,
             gateway: cx.config.id,
             online,

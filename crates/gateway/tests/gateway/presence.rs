@@ -420,3 +420,13 @@ fn a_node_that_does_not_answer_is_sent_its_reports_and_the_overdue_closings_thro
     };
     assert!(matches!(closings[..], [Presence { online: false, .. }]), "{closings:?}");
 }
+
+#[test]
+fn a_connection_is_closed_once_its_session_has_made_a_later_one_elsewhere() {
+    let mut rig = with_one_player();
+    let ends = [1, 2].map(|number| {
+        rig.hear(Message::Reconnected { player: Key(1), session: SessionId(1), number });
+        goodbye(&rig.pass(Duration::from_millis(100), |_| Ok(done())))
+    });
+    assert_eq!(ends, [None, Some(ErrorCode::Unavailable)]);
+}

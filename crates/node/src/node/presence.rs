@@ -11,6 +11,7 @@ use zonedb_model::access::Kick;
 use zonedb_model::planted::Bug;
 use zonedb_model::request::{Ask, Decline, Presence, PresenceAck, PresenceReport, Relay, Relayed, Request};
 use zonedb_model::{Message, NodeId, Peer, ShardId, rare};
+use zonedb_shard::Shard;
 
 impl Node {
     /// Returns the answer.
@@ -83,6 +84,14 @@ impl Node {
 }
 
 impl Commons {
+    /// Lets the gateways that an arrival's session has left close what may be left of its connections there.
+    pub(crate) fn tell_of_reconnection(&mut self, shard: &Shard, arrival: &Presence) {
+        let (player, session, number) = (arrival.row.key(), arrival.session, arrival.number);
+        for gateway in shard.other_gateways(arrival) {
+            self.send(Peer::Gateway(gateway.process()), Message::Reconnected { player, session, number });
+        }
+    }
+
     /// Sends a shard's kicks to the gateways that lack them. A gateway that goes on serving players for long hears a
     /// majority of each zone's replicas, so one of the others can reach it.
     pub(crate) fn send_kicks(&mut self, shard: ShardId, kicks: &[Kick]) {

@@ -16,7 +16,7 @@ use crate::scheduler::Work;
 use rand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
-use zonedb_model::request::{Ask, Decline, Reply, Request};
+use zonedb_model::request::{Ask, Decline, Presence, Reply, Request};
 use zonedb_model::ticks::TickTrouble;
 use zonedb_model::usage::{Cost, Usage};
 use zonedb_model::{Message, Moment, Peer, Position, RowId, ShardId, rare};
@@ -169,6 +169,9 @@ impl Replica {
             node.send(from, Message::Reply(reply));
         } else {
             writer.held.push_back((held.until, node.now, from, reply));
+        }
+        if let Ask::Presence(news @ Presence { online: true, .. }) = &request.ask {
+            node.tell_of_reconnection(shard, news);
         }
         Ok((shard.uncommitted_bytes() - uncommitted) as u64)
     }

@@ -323,6 +323,19 @@ fn a_kick_for_a_gateway_that_its_node_does_not_hear_goes_through_the_other_repli
     assert_eq!(world.rig.received.iter().filter(is_relayed).count(), 2);
 }
 
+#[test]
+fn a_gateway_is_told_when_one_of_its_sessions_arrives_through_another() {
+    let Parting { mut rig, writer, .. } = Parting::new();
+    let told = [2, 1].map(|gateway| {
+        let mut request = presence(2, true);
+        let news = request.ask.arrival_mut().unwrap();
+        (news.gateway, news.number) = (GatewayId(gateway), 7);
+        let hint = Message::Reconnected { player: Key(2), session: SessionId(1), number: 7 };
+        rig.ask(writer, Message::Request(request)).contains(&hint)
+    });
+    assert_eq!(told, [false, true]);
+}
+
 /// A cluster at rest, and a shard that has no replica beside the directory's.
 struct Apart {
     rig: Rig,
