@@ -1,4 +1,4 @@
-# clients-1: Arguments changed their names in another world (also backup-7)
+# clients-1 = backup-7: Arguments changed their names in another world
 
 **Status:** fixed
 
