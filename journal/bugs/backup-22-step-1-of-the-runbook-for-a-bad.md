@@ -1,0 +1,20 @@
+# backup-22: Step 1 of the runbook for a bad publish is refused if the bad version added anything
+
+**Status:** open
+
+## How it showed, and its likely cause
+
+This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+
+If the bad version added a column, a table or a handler, or widened an integer, the last good source is refused, and the bad version goes on spoiling data. The runbook has no word of this.
+Broken: "Publish the last good source again. It takes effect within a second and drops no player."
+Cause: `may_follow` (`script/src/migrate.rs`) and `check_handlers` treat a rollback as any other publish.
+Fix: add a way to run an earlier version's logic while keeping the newer tables, columns and handlers. At the least, have the runbook say what to keep.
+
+## Fix
+
+No fix has been tried yet.
+
+## Test
+
+[`backup/last_good_source_refused.py`](../../known-bugs/backup/last_good_source_refused.py), which is expected to fail.
