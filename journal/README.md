@@ -18,46 +18,40 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 ## Still missed or unproven
 
+[The known issues](../docs/known-issues.md) list the open bugs, and [bugs.md](bugs.md) is the index of all bugs. This list is of the other gaps, and repeats a few of those bugs.
+
 ### Safety and staying up
 - Changes of members have had the most bugs, and a model found four more that the simulator had not. It checks only safety, at small bounds,
   and leaves out snapshots, founding and raft-rs itself ([membership-model.md](membership-model.md)).
 - Which of two processes with one id stops is decided by a 2 s probe, so a copy can replace a node that is only cut off. No call is lost by that.
   Two such copies at once count as two lost disks, and a shard with one replica has only the probe ([fencing.md](fencing.md#not-covered)).
-- Seeds 1 to 100,000 pass at `4bd1a4d`. Two seeds of other kinds fail there, and have not been traced: 1609 of `--focus kicks` (L4, 1 of 2,000), and 799 of `--focus shared-outage` (L3, 1 of 1,200).
-- The simulator has no check of its own that a committed Raft entry survives. It reported a loss of committed entries only as a node that never became ready, and the model of memberships does not cover a map that changes its mind ([restart-rule.md](restart-rule.md)).
-- A node's clock that jumps ahead can shorten the wait before `onDisconnect`.
 - In a game with `onAdmit`, L4 holds only while the player's row can be reached.
 - New faults change what the simulator's old seeds do, so a bug whose only test is its seed is weakly guarded.
   Few seeds reach a window that a row moves into. The simulator's disk has no files, so it does not purge.
 - Dead letters are kept until an operator clears them. A zone that has 64 MiB of them stops their senders, but each new caller can add more ([moves.md](moves.md#dead-letters-have-no-bound)).
-- Nothing bounds what gifts from other zones can make a row own. It can always move and be deleted, but its zone serves no calls while it deletes the rows in steps ([large-transactions.md](large-transactions.md#owners-that-gifts-have-made-too-large)).
+- Nothing bounds what gifts from other zones can make a row own. It can always move and be deleted, in steps ([large-transactions.md](large-transactions.md#owners-that-gifts-have-made-too-large)).
 - Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
   Calls that always overlap inherit such a birth from each other, and are refused until there is a gap between them.
 - A caller's share of the log counts its calls and exchanges, but not the handlers of its plain messages. From reading the code, a small call whose handler writes a large row could fill a zone's log.
   To try it, change `large_replies_to_small_calls_cannot_fill_a_zones_log` to use `ctx.send`.
 - The outcomes of exchanges do not count towards a caller's 4 MiB of unsettled outcomes, and are kept for ten minutes if the row has moved or the session never settles them. Only the share of the log bounds them.
   This too is from reading the code. To try it, ask for replies of 16 KB from a new session each time, and watch the checkpoint's size.
-  To see it, call `goOffline()` on a query with `.ownedBy(guild, q.row(player, q.caller).guild)`, change the column and change it back with an event between the two, and call `goOnline()`.
-- `zonedb test` never ends if a test loops without waiting, as in `for (;;);`. The TypeScript client refuses a struct that leaves out an optional field with a name such as `valueOf`.
-  `t.list(t.int().optional())` drops the `.optional()` without a word.
 - A disk that something other than the log fills waits for an operator ([log-and-sync.md](log-and-sync.md#a-full-disk)).
 - One run of a script can hold its node's thread for about 270 ms ([stopping-scripts.md](stopping-scripts.md#not-covered)).
 - A gateway shares its time among identities, but some work is still done in one go, such as copying one very large snapshot ([gateway-isolation.md](gateway-isolation.md#not-covered)).
-- A gateway that a node cannot hear delays `onDisconnect` in that node's zones, for as long as the gateway is on the map ([seeing-players-off.md](seeing-players-off.md#one-rule-in-place-of-the-exceptions)).
-  A gateway that some node has never answered, or that has had no directory for 10 s, refuses the players whose own zone it cannot reach ([seeing-players-off.md](seeing-players-off.md#a-gateway-that-a-node-does-not-know)).
+- A gateway that some node has never answered, or that has had no directory for 10 s, refuses the players whose own zone it cannot reach ([seeing-players-off.md](seeing-players-off.md#a-gateway-that-a-node-does-not-know)).
 - Messages go round a stopped home only once the directory has noticed the stop, after about 3 s. Those sent earlier, and rows given to an owner in another zone, wait for that home ([keys-and-homes.md](keys-and-homes.md#when-the-home-has-stopped)).
 - `audit/run --short` once saw no `BadToken` reset for a token of another query. The audit's forger skipped frames that came in pieces, which would explain it, and it now joins them.
   The record does not show whether that was the cause ([independent-audit.md](independent-audit.md#four-checks-that-had-become-too-loose)).
 - The independent audit has not passed in one full run through edges: its runs so far were on a busy host, and some waits were too long. It does not reach load balancers, public keys, `stop-waiting` or clocks that are far ahead: see [its README](../audit/README.md).
   It meets a row that is full of leases only by chance.
 - An exchange of requests has no timeout, and a client is told *unknown* after 30 s. If a game's `.replied()` fails, the two sides can disagree until an operator acts on the dead letter ([requests-and-replies.md](requests-and-replies.md#not-covered)).
-- `zonedb load` puts an owner and the keyless rows after it into one transaction. With 50,000 such rows it fails, and wrongly advises running the command again.
 - The C# client has not been run in Unity, Godot or .NET, and Mono's TLS makes garbage for it ([csharp-client.md](csharp-client.md#not-covered)).
 - `zonedb generate --lang csharp` writes code that does not compile if a type has the name of a generated member: an enum with fields called `Kind` or `Untyped`, a struct called `Create` or `Untyped`,
   or an enum without fields called `ToValue`, or `ReadA` beside a type `A`. To see it, use `export const Kind = t.enum({ idle: {}, walk: { n: t.u8() } })` as a call's parameter, and compile the bindings.
   `--namespace My-Game` is not refused, and does not compile either.
 - Some bindings compile with a warning: in C#, those of a game with no calls or no queries (CS0414), and in Rust, those of an enum with a variant called exactly `Unknown` (an unreachable pattern).
-- After `db.restore()` with nothing saved, `useQuery` says `"ready"` with no rows until the client is online again. Arguments that follow a slider can make it fail and recover by turns, since it does not debounce them.
+- Arguments that follow a slider can make `useQuery` fail and recover by turns, since it does not debounce them.
 - The documents in the tarball and the Debian package link to files that only the repository has. In the tarball, 66 of 190 relative links lead nowhere, such as those to the units in `docs/operations.md`.
 - One zone without a writer makes a gap in the backup of the whole world, and a backup is not encrypted ([backup.md](backup.md#not-covered)).
 
@@ -93,6 +87,5 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 
 ### Security
 - One JWT cannot be revoked before it expires, except by the game's `onAdmit` hook. Only a game that has that hook can ban a player ([kicks-and-bans.md](kicks-and-bans.md#not-covered)). Limits are for each gateway, not for the cluster.
-- A gateway refuses an `edge-secret` that equals `secret`, but takes one that equals `admin-token` or `jwt-secret`, which gives every edge those powers.
 - Whoever has the cluster's secret can claim to be any node.
 - A new signing secret reaches resume tokens only when a gateway restarts, and then resets streams. After its leak, a forged guest cannot be told from a real one ([rotating-secrets.md](rotating-secrets.md#not-covered)).

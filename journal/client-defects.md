@@ -1,7 +1,7 @@
 # What the clients got wrong
 
 **The problem.** The simulator and the checker judge what a gateway sends. Nothing judged what an application is then told, and nothing changed an account, a world or the
-speed of a link under a client. Using both clients as an application would found about twenty defects, which [bugs.md](bugs.md) lists. Two clients that agree can both be wrong:
+speed of a link under a client. Using both clients as an application would found about twenty defects, which [earlier-bugs.md](earlier-bugs.md) lists. Two clients that agree can both be wrong:
 the shared vectors passed throughout. The recorder now also checks, after every step, that what the Rust core told its observer adds up to the rows that it holds.
 
 The options below were weighed by reasoning. Only the figures that say so were measured.

@@ -41,7 +41,7 @@ The voter judges the old canvass, and the candidate counts the ballot. To lose a
 be overtaken by a whole inquiry, so it is far-fetched. But we say that any packet may be late. Our first fix had a ballot name the least log that
 it was for. That still counted the ballot of a voter that had been wiped along with the candidate. Now a ballot names the start of the candidate that it answers.
 
-Each has a direct test as well, in [bugs.md](bugs.md).
+Each has a direct test as well, in [earlier-bugs.md](earlier-bugs.md).
 
 **One trace made us change the model and not the server.** It let a second disk be lost as soon as the first had reached its floor. An entry can commit on
 the strength of an acknowledgement from a disk that is already gone, and if the writer then loses it unsynced, it is on one disk and under nobody's floor.

@@ -1,6 +1,6 @@
 # Seeing players off
 
-`onDisconnect` runs when a row's last lease has ended. The independent audit found more bugs here than anywhere else, and [bugs.md](bugs.md) lists them.
+`onDisconnect` runs when a row's last lease has ended. The independent audit found more bugs here than anywhere else, and [earlier-bugs.md](earlier-bugs.md) lists them.
 Most have one shape: the news that a player is back is late, and the news that it had left is not.
 
 Most of the remedies below have since been replaced by [one rule](#one-rule-in-place-of-the-exceptions), and by [a chain of holds](#a-chain-of-holds), which closed the gaps that the sections before it list as left.
@@ -36,7 +36,7 @@ that has moved, the call goes past it. No check had looked, because no document 
 
 On fresh clusters of `zonedb dev`, 15 of 360 new players' first calls were rejected before, and none of 360 after. The simulator's new check failed 59 of 1,000 seeds before.
 
-Reviewing that turned up three more, all in [bugs.md](bugs.md). In one, a gateway's absence from the map was taken for its death, though there was no directory to put it there.
+Reviewing that turned up three more, all in [earlier-bugs.md](earlier-bugs.md). In one, a gateway's absence from the map was taken for its death, though there was no directory to put it there.
 A node now believes that only while the directory takes its reports and can commit, and has for three seconds.
 The first version (`c512560`) missed a directory that answers with its disks stalled, and never believed one that answers later than 300 ms. The price is that a dead gateway's players stay online for as long as the directory is down.
 The simulator's games always have the same hooks, so publishing others is tested only in the cores.

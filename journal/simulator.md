@@ -33,9 +33,9 @@ At 704beff, after windows, the node's queue of pictures and the fixes that the m
 At 6e5960e, with cramped disks and partings, seed 96006 failed: a change took 4.5 s to reach a client that was catching up. A quarter of that was the gateway's, which refilled a drained
 socket only at the next sweep. The rest was the link's, which held six changes at a time. Widening such links passed, but a reviewer saw that it tested less. So they stay, and only the time in which one is full is excused.
 At 2c19b59 none of the 100,000 failed, all 96 rare paths were reached, and 7,672 seeds saw a player off.
-At e6909ec seed 68868 failed, by [a bug in the clients](bugs.md). At 077a67e and at 547f7fa none failed, and all 97 rare paths were reached.
+At e6909ec seed 68868 failed, by [a bug in the clients](earlier-bugs.md). At 077a67e and at 547f7fa none failed, and all 97 rare paths were reached.
 
-The widened simulator has not yet passed all 100,000 seeds at one commit. Seeds 1 to 47,500 ran just before a46df10, on a shared host, and 23844 and 31445 failed by [one bug in trimming](bugs.md).
+The widened simulator has not yet passed all 100,000 seeds at one commit. Seeds 1 to 47,500 ran just before a46df10, on a shared host, and 23844 and 31445 failed by [one bug in trimming](earlier-bugs.md).
 With that fixed, at 14dc78d, those two passed, and so did seeds 1 to 2,500 and 47,501 to 100,000. The slowest of these took 25.5 s of the 28 s allowed to heal.
 They never reached 8 of the 127 rare paths: the four of slow scripts, and the four limits on sizes and unsettled outcomes. Those have only their direct tests.
 
