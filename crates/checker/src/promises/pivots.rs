@@ -6,7 +6,8 @@
 use crate::stream::{Part, Step};
 use crate::truth::{Aim, Cut, Debt, Edit, Lens, Middle, Shape, Timeline};
 use crate::{Promise, Verdict, Violation};
-use zonedb_model::{Position, RowId, Stamp};
+use std::collections::BTreeSet;
+use zonedb_model::{Position, RowId, Stamp, Value};
 
 /// A change of a row that aims a query, and the aim from then on.
 struct Pivot<'h> {
@@ -40,6 +41,12 @@ pub fn s2_as_aimed_then(step: &Step, verdict: &mut Verdict) {
 
 /// An edit, and what went wrong with it.
 type Flaw<'h> = (&'h Timeline, &'h Edit, &'static str);
+
+/// The keys that a column's value names, in whatever order.
+fn keys(value: Value) -> BTreeSet<i64> {
+    let values = if let Value::List(values) = value { values } else { vec![value] };
+    values.iter().filter_map(Value::as_int).collect()
+}
 
 /// One frame of one select, with its aim at the start.
 struct Frame<'f, 'h> {
@@ -87,8 +94,8 @@ impl<'h> Frame<'_, 'h> {
         for (id, column) in self.lens.columns_read(self.aim) {
             changes.extend(self.edits_of(id).into_iter().find(|(timeline, edit)| {
                 let [old, new] = [edit.before(), edit.after()]
-                    .map(|version| version.map(|it| column.read(&timeline.version(it).cells)));
-                old != new && !edit.is_arrival()
+                    .map(|version| version.map(|it| keys(column.read(&timeline.version(it).cells))));
+                old.unwrap_or_default() != new.unwrap_or_default() && !edit.is_arrival()
             }));
         }
         if let Shape::OwnedBy(owner) = self.lens.shape(self.aim) {
@@ -100,7 +107,9 @@ impl<'h> Frame<'_, 'h> {
         let pivot = first.and_then(|(timeline, edit)| {
             let history = self.from.history;
             let mut then = history.frontier_by_stamp(timeline.stamp(edit.position));
-            self.from.frontier.iter().for_each(|(shard, position)| then.raise(shard, position));
+            for (timeline, after, last) in self.spans() {
+                then.set(timeline.shard, then.get(timeline.shard).unwrap_or(after).min(last).max(after));
+            }
             Some(Pivot { timeline, position: edit.position, aim: self.lens.aim(&history.cut(&then)?) })
         });
         pivot.into_iter().collect()

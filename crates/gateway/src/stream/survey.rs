@@ -31,6 +31,8 @@ pub struct Survey<'a> {
     pub frontier: Frontier,
     /// Whether that has a shard only for the sake of a row in transit, or of one that is apart from its owner.
     pub may_shrink: bool,
+    /// Whether some row is apart from its own owner. Another anchor beside it may go at any time.
+    has_strays: bool,
     pub anchors: SmallVec<[Anchor; 1]>,
     /// One for each of the stream's old anchors.
     pub paths: SmallVec<[Path<'a>; 1]>,
@@ -228,9 +230,10 @@ impl Stream {
             let has_travelled = path.iter().any(|event| !self.frontier.contains(event.at.shard));
             if self.may_shrink || has_travelled || owner.is_touched(&survey.start, &survey.end) {
                 let whereabouts = self.anchors[index].whereabouts;
-                survey
-                    .belongings
-                    .push((selection, owner.follow(&survey.start, &survey.end, whereabouts, path, grid)?));
+                let belongings = owner.follow(&survey.start, &survey.end, whereabouts, path, grid)?;
+                let now = survey.anchors[index_of(&survey.anchors, row)].whereabouts;
+                survey.has_strays |= belongings.whereabouts().any(|at| at != now);
+                survey.belongings.push((selection, belongings));
             }
         }
         let is_settled = survey.anchors == self.anchors
@@ -487,6 +490,7 @@ impl<'a> Survey<'a> {
             frontier: end.frontier.clone(),
             end,
             may_shrink: false,
+            has_strays: false,
             anchors: SmallVec::new(),
             paths: SmallVec::new(),
             belongings: Vec::new(),
@@ -554,8 +558,7 @@ impl<'a> Survey<'a> {
             let want = |shard| Want { shard, since: None, sieve: reads.sieve(shard) };
             return Err(Lack::Shards(missing.into_iter().map(want).collect()));
         }
-        let has_strays = owned().any(|at| self.anchors.iter().all(|anchor| anchor.whereabouts != at));
-        (self.may_shrink, self.frontier) = (has_strays || needed.len() > lasting, needed);
+        (self.may_shrink, self.frontier) = (self.has_strays || needed.len() > lasting, needed);
         Ok(())
     }
 }
