@@ -22,7 +22,7 @@ DOOR = {
     "129 keys of a guest": ["limit"],
     "96 zones of a guest": ["taken", "taken", "limit"],
     "33 subscriptions of a guest": ["taken"] * 32 + ["limit"],
-    "too many connections of a guest": ["closed", "taken"],
+    "too many connections of a guest": ["closed"] + ["taken"] * 4,
 }
 
 
@@ -55,6 +55,8 @@ def check(history, notes):
             case "stranded" if fact["is_ready"]:
                 raise Broken("sent elsewhere", f"an edge with no gateway said that it was ready: {fact}")
             case "forgotten":
+                if ran := [answer for answer in fact.get("late", []) if answer["outcome"] in ("committed", "rejected")]:
+                    raise Broken("at most once", f"a call ran after a later one of its session: {ran}")
                 for before, after in zip(fact["before"], fact["after"]):
                     if after != before and after["outcome"] != "unknown":
                         raise Broken("at most once", f"a forgotten call got {before}, and then {after}")

@@ -62,15 +62,13 @@ async def verdicts(url, credential, messages, pause_s=0):
         return await verdicts(*elsewhere.args, credential, messages, pause_s)
 
 
-async def one_connection_too_many(url, credential, threads):
-    """Some thread must get one more than its limit. Returns what became of the older ones and of the newest."""
+async def one_connection_too_many(url, credential, **more):
+    """The oldest of five must be closed, and no other. Returns what became of each."""
     async with AsyncExitStack() as stack:
-        count = GUEST_CONNECTIONS * threads + 1
-        sockets = [(await stack.enter_async_context(knock(url, credential)))[0] for _ in range(count)]
+        knocks = (knock(url, credential, **more) for _ in range(GUEST_CONNECTIONS + 1))
+        sockets = [(await stack.enter_async_context(one))[0] for one in knocks]
         await asyncio.sleep(1)
-        are_open = [await verdict(socket, call()) == "taken" for socket in sockets]
-        older, newest = are_open[:-GUEST_CONNECTIONS], are_open[-GUEST_CONNECTIONS:]
-        return ["taken" if all(group) else "closed" for group in (older, newest)]
+        return ["taken" if await verdict(socket, call()) == "taken" else "closed" for socket in sockets]
 
 
 def call(name="unwind", **more):
@@ -123,8 +121,7 @@ async def try_the_door(cluster, url):
     async with knock(url, "") as (_, welcome):
         guest, key, now_us = welcome["credential"], welcome["caller"], welcome["time"]
     member, nobodies = jwt(secret, member_key), list(range(FIRST_KEY + 1, FIRST_KEY + 1026))
-    lines = (await cluster.status())["gateways"]  # An edge may use them all.
-    threads = sum(line["url"] == url for line in lines) or len(lines)
+    one_gateway = {"session": 1} if url in cluster.edge_urls else {}  # An edge chooses a gateway by the session.
     cities = [subscribe(id, "city", **WORLD) for id in range(1, 10)]
     knocks = {
         "another guest's key": verdicts(url, guest.replace(str(key), str(key ^ 1)), [call()]),
@@ -142,7 +139,7 @@ async def try_the_door(cluster, url):
         "129 keys of a guest": verdicts(url, "", [subscribe(1, "follow", players=nobodies[:129])]),
         "96 zones of a guest": verdicts(url, "", cities[:3], pause_s=1),
         "33 subscriptions of a guest": verdicts(url, "", [subscribe(id, "inventory") for id in range(1, 34)], 0.11),
-        "too many connections of a guest": one_connection_too_many(url, guest, threads),
+        "too many connections of a guest": one_connection_too_many(url, guest, **one_gateway),
     }
     async with asyncio.timeout(PATIENCE_S):
         cluster.note("door", codes=dict(zip(knocks, await asyncio.gather(*knocks.values()))))

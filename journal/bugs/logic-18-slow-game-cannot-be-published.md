@@ -18,7 +18,7 @@ What is left: each node still does nothing else while it loads, so such a publis
 
 ## Test
 
-`a_node_loads_a_game_once_however_often_its_publish_is_tried`.
+`a_node_loads_a_game_once_however_often_its_publish_is_tried`. What is left is shown by `players_play_on_while_nodes_load_a_slow_game`, which is expected to fail.
 
 ## Cost
 

@@ -31,6 +31,11 @@ impl Watch {
         self.lenses.as_deref().unwrap_or_default()
     }
 
+    /// What a token is tied to.
+    fn definition(&self) -> (SubscriptionId, &Option<QueryDef>, &[Type]) {
+        (self.subscription.id, &self.query, &self.compound_types)
+    }
+
     pub fn aims(&self, cut: &Cut) -> Vec<Aim> {
         self.lenses().iter().map(|lens| lens.aim(cut)).collect()
     }
@@ -268,7 +273,11 @@ impl<'h> Stream<'h> {
         let count = watches.len();
         watches.retain(|watch| token.subscriptions.contains(&watch.subscription));
         let is_current = token.frontier == self.frontier
-            && self.watches.keys().copied().eq(watches.iter().map(|watch| watch.subscription.id));
+            && self
+                .watches
+                .values()
+                .map(|(watch, _)| watch.definition())
+                .eq(watches.iter().map(|it| it.definition()));
         let older = !is_current || matches!(self.presented, Presented::Good { older: true });
         self.presented = if watches.len() < count { Presented::Outdated } else { Presented::Good { older } };
         if !is_current {

@@ -205,3 +205,35 @@ impl Cluster {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_gateways_do_not_all_turn_to_the_same_node() {
+        let first_asked = |id| {
+            let mut effects = Effects::default();
+            Cluster::new(GatewayId(id), 3, Moment(0)).poll(Moment(0), &mut effects);
+            let Effect::Send(Peer::Seed(seed), _) = effects.0[0] else { panic!("it asks no seed") };
+            seed
+        };
+        assert_eq!(std::collections::BTreeSet::from([1, 2, 3].map(first_asked)).len(), 3);
+    }
+
+    /// An overloaded gateway once took itself for cut off, and its clients' reconnects then kept it overloaded.
+    #[test]
+    fn a_gateway_whose_pongs_are_late_is_not_cut_off_while_other_messages_come() {
+        for is_heard in [true, false] {
+            let mut cx = crate::testing::context();
+            for _ in 0..CUT_OFF_AFTER_PINGS + 5 {
+                cx.now = cx.now + PING_EVERY;
+                cx.cluster.poll(cx.now, &mut cx.effects);
+                if is_heard {
+                    cx.cluster.hear(NodeId(1));
+                }
+            }
+            assert_eq!(cx.cluster.is_cut_off(), !is_heard);
+        }
+    }
+}

@@ -414,8 +414,14 @@ impl Gateway {
         {
             let served = self.draft_to_finish_first(client).unwrap_or(client);
             let cost = self.work_on(served, |connection, cx, services| {
-                connection.is_urgent &= served != client;
-                connection.on_queued_turn(cx, services)
+                connection.is_urgent = false;
+                connection.on_queued_turn(cx, services)?;
+                // One that is served out of turn keeps its place in the queue. If it has to wait, it must not keep the
+                // others' turns as well.
+                if served != client && !std::mem::replace(&mut connection.is_urgent, true) {
+                    connection.discard_draft();
+                }
+                Ok(())
             });
             let again = self.clients.get(client).filter(|connection| connection.is_urgent);
             let again = again.map(|connection| connection.stream().draft_bytes().is_some());
@@ -441,10 +447,10 @@ impl Gateway {
         rare!("gateway: the largest draft is finished first");
         let largest = *self.drafts.iter().max_by_key(|(_, bytes)| **bytes)?.0;
         let connection = self.clients.get(largest).expect("a closed connection has no draft");
-        if connection.is_blocked || connection.is_postponed {
+        if connection.is_blocked || connection.is_postponed || !connection.is_urgent {
             connection.discard_draft();
             self.drafts.remove(&largest);
-            // It is not in the queue, so nothing would finish a draft that it began in this turn.
+            // It waits for something and is not in the queue, so nothing would finish what it began in this turn.
             return None;
         }
         Some(largest)

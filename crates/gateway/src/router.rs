@@ -149,6 +149,8 @@ struct Dispatch {
     pauses: u32,
     /// It has an entry in the router's `pauses`. A second would be renewed along with the first, for ever.
     is_paused: bool,
+    /// Its client is about to be given up, so it is refused as soon as it has no open attempt.
+    is_called_off: bool,
     /// The last attempt, until it is declined or thought lost.
     flying: Option<(ShardId, NodeId, Moment)>,
     /// The archives that are still to be searched for its call. The last is next.
@@ -252,6 +254,7 @@ impl Router {
             late_declines: 0,
             pauses: 0,
             is_paused: false,
+            is_called_off: false,
             flying: None,
             archives_to_search: Vec::new(),
         };
@@ -402,7 +405,7 @@ impl Router {
         }
         // Upkeep alone might find an attempt under way every time that it looked.
         let dispatch = &self.dispatches[&serial];
-        if dispatch.open.is_empty() && self.is_stuck(cx.now, dispatch) {
+        if dispatch.open.is_empty() && (dispatch.is_called_off || self.is_stuck(cx.now, dispatch)) {
             return self.finish(cx, serial, Err(Refusal::Unavailable));
         }
         if is_news { self.retry(cx, serial) } else { self.pause(cx.now, serial) }
@@ -436,7 +439,7 @@ impl Router {
         }
     }
 
-    /// Refuses those of these clients' calls that have no open attempt.
+    /// Refuses these clients' calls: at once if they have no open attempt, and otherwise when that is declined.
     pub fn refuse_calls_of(&mut self, cx: &mut Context, clients: &FastSet<ClientId>) {
         let calls = self
             .dispatches
@@ -446,6 +449,7 @@ impl Router {
         // From the back, so that ending one does not send the next.
         serials.sort_unstable_by_key(|serial| Reverse(*serial));
         for serial in serials {
+            self.dispatch(serial).is_called_off = true;
             if self.dispatches[&serial].open.is_empty() {
                 self.finish(cx, serial, Err(Refusal::Unavailable));
             }

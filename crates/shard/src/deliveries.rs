@@ -25,7 +25,12 @@ impl Transaction<'_> {
             Content::Letter(letter) => {
                 self.need(envelope.from, envelope.position);
                 self.need(letter.id.shard, letter.id.position);
-                self.deliver(context, letter)
+                if self.would_circle(envelope.from, letter) {
+                    rare!("shard: letter kept from circling");
+                    Cause::Message { letter: letter.clone(), fate: self.hold(letter) }
+                } else {
+                    self.deliver(context, letter)
+                }
             }
             Content::Notices(rows) => {
                 rows.iter().for_each(|&(row, hops)| self.take_notice(row, envelope.from, hops));
@@ -45,6 +50,16 @@ impl Transaction<'_> {
             }
         };
         self.finish(cause);
+    }
+
+    /// Whether a message comes from its row's home and would go straight back, because this shard has forgotten where
+    /// the row went. The home learns more only from the row's next shard, which may have stopped.
+    fn would_circle(&self, source: ShardId, letter: &Letter) -> bool {
+        let row = letter.addressee();
+        self.state.route(row) == Some(source)
+            && !self.state.books.pointers.contains_key(&row)
+            && !matches!(letter.leg, Leg::Conclusion(..))
+            && self.may_hold(letter)
     }
 
     fn arrive(&mut self, source: ShardId, rows: &[(Cells, Papers)], origin: Option<CallId>) -> Cause {

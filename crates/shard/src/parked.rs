@@ -7,7 +7,8 @@
 //!
 //! What a writer hears of stopped shards and of rows is only a hint. A wrong one costs time and nothing else.
 //!
-//! A message also waits here while its row is withheld (see `large_owners`) or its run is blocked (see `completing`).
+//! A message also waits here while its row is withheld (see `large_owners`) or its run is blocked (see `completing`),
+//! and between its rounds if it is going to and fro between two shards that do not know where its row is.
 
 use crate::limits::{CHORES_PER_TICK, PARKED_ROWS};
 use crate::shard::{Context, Writer};
@@ -120,7 +121,7 @@ impl Transaction<'_> {
         true
     }
 
-    /// Parks a message that has reached its row's shard, until the next review at least.
+    /// Parks a message that has no better place to wait, until the next review at least.
     pub fn hold(&mut self, letter: &Letter) -> Fate {
         rare!("shard: message held in its row's shard");
         self.writer.detours.ready.remove(&letter.addressee());

@@ -32,7 +32,7 @@ impl Sim {
     pub fn watch_members(&mut self, node: usize, effects: &[Effect]) {
         let mut written = memberships(effects);
         for (group, members) in &written {
-            self.outages.note_members(self.now, node, *group, members.clone());
+            self.note_members(node, *group, members.clone());
         }
         let Some((group, members)) = written.pop() else { return };
         trace!(self, "Node({node}) writes for {group} {members:?}");

@@ -9,10 +9,14 @@ use crate::faults::{Mishap, What};
 use crate::network::node_index;
 use crate::sim::Sim;
 use std::collections::BTreeMap;
+use std::time::Duration;
 use zonedb_checker::Outage;
 use zonedb_model::Moment;
 use zonedb_node::GroupId;
 use zonedb_node::members::Members;
+
+/// A writer that does not yet know of a failure may begin a swap that needs the failed nodes. It knows after this long.
+const NOTICED_AFTER: Duration = millis(1_000);
 
 #[derive(Default)]
 pub struct Outages {
@@ -20,14 +24,15 @@ pub struct Outages {
     pub record: Vec<Outage>,
     /// The last membership that each node has written for each group.
     written: BTreeMap<GroupId, BTreeMap<usize, Members>>,
-    /// The nodes that the outage has struck, and when they come back.
+    /// The nodes that the outage has struck, when it did, and when they come back.
     struck: Vec<usize>,
+    from: Moment,
     until: Moment,
 }
 
 impl Outages {
     /// Notes a membership that a node writes. During the outage, that may give a group a majority or take it away.
-    pub fn note_members(&mut self, now: Moment, node: usize, group: GroupId, members: Members) {
+    fn note_members(&mut self, now: Moment, node: usize, group: GroupId, members: Members) {
         self.written.entry(group).or_default().insert(node, members);
         if now < self.until {
             self.judge(now, group);
@@ -35,7 +40,7 @@ impl Outages {
     }
 
     fn begin(&mut self, now: Moment, struck: Vec<usize>, until: Moment) {
-        (self.struck, self.until) = (struck, until);
+        (self.struck, self.from, self.until) = (struck, now, until);
         for group in Vec::from_iter(self.written.keys().copied()) {
             self.judge(now, group);
         }
@@ -50,7 +55,9 @@ impl Outages {
         let shard = group.shard();
         match self.record.iter_mut().find(|outage| outage.shard == shard && now < outage.until) {
             Some(outage) if has_majority => outage.until = now,
-            None if !has_majority => self.record.push(Outage { shard, from: now, until: self.until }),
+            None if !has_majority && now - self.from <= NOTICED_AFTER => {
+                self.record.push(Outage { shard, from: now, until: self.until })
+            }
             _ => {}
         }
     }
@@ -85,6 +92,17 @@ impl Sim {
         }
     }
 
+    /// Notes a membership that a node writes.
+    pub fn note_members(&mut self, node: usize, group: GroupId, members: Members) {
+        self.outages.note_members(self.now, node, group, members);
+        // The checker would not excuse the silence of a shard that has regained its majority.
+        let shared = self.scenario.grid.shared_shard();
+        let outage = self.outages.record.iter().rfind(|outage| outage.shard == Some(shared));
+        if let Some((outage, held_until)) = outage.zip(self.network.feeds_held_until.get_mut(&shared)) {
+            *held_until = outage.until.min(*held_until);
+        }
+    }
+
     /// Stops, pauses or fills the disk of each node of two machines.
     pub fn put_out(&mut self, machines: [usize; 2], until: Moment) {
         let nodes = machines.map(|machine| self.scenario.nodes_on(machine)).concat();
@@ -100,6 +118,44 @@ impl Sim {
                 1 => self.nodes[index].disk.full_until = until,
                 _ => self.stop_node(index, until),
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::network::node_id;
+    use crate::{Focus, Options};
+    use zonedb_model::{ReplicaId, ShardId};
+    use zonedb_node::members::Seat;
+
+    fn members(index: u64, nodes: [usize; 3]) -> Members {
+        let seat = |node| Seat { replica: ReplicaId(node as u64 + 1), node: node_id(node) };
+        Members { index, voters: nodes.map(seat).into(), ..Members::default() }
+    }
+
+    #[test]
+    fn the_shared_shard_s_feeds_are_held_back_only_until_it_has_a_majority_again() {
+        let mut sim = Sim::new(1, Options { focus: Some(Focus::SharedOutage), ..Options::default() });
+        sim.scenario.machines = (0..sim.nodes.len()).collect();
+        let (shared, until) = (sim.scenario.grid.shared_shard(), Moment(9_000_000));
+        sim.note_members(2, shared.into(), members(1, [0, 1, 2]));
+        sim.put_out([0, 1], until);
+        assert_eq!(sim.network.feeds_held_until[&shared], until);
+        sim.now = Moment(10_000);
+        sim.note_members(2, shared.into(), members(2, [1, 2, 3]));
+        assert_eq!(sim.network.feeds_held_until[&shared], sim.now);
+    }
+
+    #[test]
+    fn a_group_is_excused_for_giving_up_its_majority_only_before_its_writer_can_have_noticed_the_outage() {
+        for (after, is_excused) in [(millis(11), true), (millis(2000), false)] {
+            let (mut outages, began, group) = (Outages::default(), Moment(5_000_000), ShardId(0).into());
+            outages.note_members(Moment(0), 2, group, members(1, [1, 2, 3]));
+            outages.begin(began, vec![0, 1], began + millis(9000));
+            outages.note_members(began + after, 2, group, members(2, [0, 1, 2]));
+            assert_eq!(outages.record.len(), usize::from(is_excused));
         }
     }
 }

@@ -125,6 +125,9 @@ impl Sim {
         let Some(twin) = &mut self.twin else { return };
         twin.core.take_if(|core| self.now >= twin.killed_at || core.fenced().is_some());
         let Some(core) = &mut twin.core else { return trace!(self, "the twin has stopped") };
+        // It may be a shard's writer, which no gateway can then reach.
+        let troubled_until = &mut self.nodes[twin.node].process.troubled_until;
+        *troubled_until = self.now.max(*troubled_until);
         let now = twin.process.steady(self.now);
         twin.unsynced.take().into_iter().for_each(|write| core.on_synced(now, write));
         twin.inbox.drain(..).for_each(|(from, message)| core.on_message(now, from, message));
@@ -173,5 +176,36 @@ impl Sim {
         if why == Fenced::Superseded && self.twin.as_ref().is_some_and(|twin| twin.node == index) {
             self.nodes[index].disk.harm(Harm::Wipe, &mut self.dice);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Focus, Options};
+
+    /// The twin may be a shard's writer, which no gateway could then reach. So the check of L4 must not count on it.
+    #[test]
+    fn a_node_counts_as_troubled_for_as_long_as_its_twin_runs() {
+        let mut sim = Sim::new(1, Options { focus: Some(Focus::Kicks), ..Options::default() });
+        sim.start_node(0);
+        let core = sim.nodes[0].core.take().unwrap();
+        sim.twin = Some(Twin {
+            node: 0,
+            incarnation: core.incarnation(),
+            core: Some(core),
+            process: Process { origin: sim.nodes[0].process.origin, ..Process::default() },
+            wakes_at: Moment(0),
+            killed_at: Moment(8_000_000),
+            reaches: Vec::new(),
+            inbox: Vec::new(),
+            unsynced: None,
+        });
+        let troubled_until = [5_000_000, 9_000_000].map(|now| {
+            sim.now = Moment(now);
+            sim.wake_twin();
+            sim.nodes[0].process.troubled_until
+        });
+        assert_eq!(troubled_until, [Moment(5_000_000); 2]);
     }
 }

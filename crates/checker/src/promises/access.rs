@@ -15,6 +15,8 @@ use zonedb_protocol::{Answer, ClientMessage, ErrorCode, ServerMessage};
 /// A shard keeps a kicked session from resuming for ten seconds, which it may measure from one clock to another.
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(3);
 
+const KEPT_OUT_FOR: Duration = Duration::from_secs(10);
+
 /// A1. A call or query that requires a role does nothing for a client that lacks it.
 pub fn a1_roles(history: &History, client: &Transcript, calls: &[CallStory], verdict: &mut Verdict) {
     let rules = history.setting.schema.access();
@@ -85,7 +87,8 @@ pub fn check_kicks(history: &History, clients: &[Transcript], verdict: &mut Verd
         for visit in &visits {
             let broken =
                 a2_admission(history, &kicks, visit).map(|what| Promise::A2.broken(what)).or_else(|| {
-                    a3_kicks(history, &kicks, visits[0].hello, visit).map(|what| Promise::A3.broken(what))
+                    let what = a3_kicks(history, &kicks, visits[0].hello, visit);
+                    what.or_else(|| a3_no_return(&kicks, &visits, visit)).map(|what| Promise::A3.broken(what))
                 });
             broken
                 .into_iter()
@@ -123,6 +126,18 @@ fn a3_kicks(
         welcome < kick.sent && kick.committed.zip(setting.due).is_some_and(|(at, due)| at < due)
     };
     kicks.iter().any(found_it).then_some("a connection outlived a kick")
+}
+
+/// A3. A session that a kick has found connected, and has stopped, cannot resume for ten seconds.
+fn a3_no_return(kicks: &[&Kick], visits: &[Visit], visit: &Visit) -> Option<&'static str> {
+    let welcome = visit.welcome?;
+    let keeps_out = |kick: &&Kick| {
+        let last_before = visits.iter().rfind(|earlier| Some(earlier.hello) < kick.committed);
+        let was_found = last_before
+            .is_some_and(|it| it.welcome.is_some_and(|at| at < kick.sent) && it.forbidden.is_some());
+        was_found && kick.committed < Some(visit.hello) && welcome < kick.sent + KEPT_OUT_FOR
+    };
+    kicks.iter().any(keeps_out).then_some("a kicked session was welcomed again")
 }
 
 fn kicks_by(client: &Transcript) -> Vec<Kick> {

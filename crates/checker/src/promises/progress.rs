@@ -4,8 +4,10 @@ use crate::calls::CallStory;
 use crate::stream::{Step, Stream};
 use crate::truth::{Due, Held, History, Shape};
 use crate::{Promise, Setting, Verdict, Violation};
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
-use zonedb_model::{Frontier, Moment, ShardId, Timestamp};
+use zonedb_model::{Frontier, Moment, Position, ShardId, Timestamp};
 
 /// Transactions of this time or earlier are due, whichever way their writers' clocks were off.
 pub fn due(setting: &Setting) -> Option<Timestamp> {
@@ -161,9 +163,10 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
     let Some(from) = dues.filter_map(made).min() else { return };
     let is_cut = step.frame.reset.is_some()
         && step.parts.iter().any(|part| part.watch.lenses().iter().any(|lens| lens.is_shared));
+    let passed = LazyCell::new(|| shards_passed(step, from));
     let touches = |shard| {
         (of_shared || is_cut || shard != shared)
-            && (step.end.contains(shard) || stream.frontier.contains(shard))
+            && (step.end.contains(shard) || stream.frontier.contains(shard) || passed.contains(&shard))
     };
     let (mut not_ours, mut counted_to) = (Duration::ZERO, from);
     for &(since, until) in &stream.link_full {
@@ -172,7 +175,35 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
     }
     let wait = Wait { from, until: step.now, touches: &touches };
     let is_ours = setting.patience.is_some_and(|patience| step.now - from > patience + not_ours);
-    if let Some(promise) = broken_by(setting, &wait).filter(|_| is_ours) {
+    if is_ours && let Some(promise) = broken_by(setting, &wait) {
         verdict.add(step.breaks(promise, format!("a change took {:?} to come", step.now - from)));
     }
+}
+
+/// The shards that a stream's queries rested on at any time from `from` until this frame, by the logs alone: those that
+/// their areas overlapped, and those that their rows were in or bound for. A row's home counts only while it has no row.
+fn shards_passed(step: &Step, from: Moment) -> BTreeSet<ShardId> {
+    let (history, setting) = (step.stream.history, &step.stream.history.setting);
+    let stamp_at = |when| {
+        let stamps = history.timelines().map(|it| it.stamp(it.position_at(setting.surely_before(when))));
+        stamps.max().unwrap_or_default()
+    };
+    let (first, last) = (stamp_at(from), stamp_at(step.now));
+    let later = history.timelines().flat_map(|timeline| {
+        let positions = timeline.position_by_stamp(first).next().0..=timeline.position_by_stamp(last).0;
+        positions.map(|position| timeline.stamp(Position(position)))
+    });
+    let stamps: BTreeSet<_> = later.chain([first]).collect();
+    let mut shards = BTreeSet::new();
+    for cut in stamps.into_iter().filter_map(|stamp| history.cut(&history.frontier_by_stamp(stamp))) {
+        for lens in step.parts.iter().flat_map(|part| part.watch.lenses()) {
+            let aim = lens.aim(&cut);
+            shards.extend(aim.area.zones(&setting.grid));
+            shards.extend(lens.anchors(&aim).filter_map(|row| match cut.row(row) {
+                Some(held) => Some(held.version.bound().map_or(held.timeline.shard, |(to, _)| to)),
+                None => history.is_whole().then(|| setting.home(row)),
+            }));
+        }
+    }
+    shards
 }

@@ -37,12 +37,12 @@ impl Edge {
 
     /// Picks a gateway for a client that every usable gateway has turned away: the one that was asked longest ago.
     /// Its reason may have passed, and a client that waits for a shard there loses nothing by staying with this edge.
+    /// A client that has not been welcomed goes back only to a gateway that will not make it wait for that again (C8).
     fn pick_again(&mut self, slot: Slot) -> Option<GatewayId> {
-        let session = self
-            .sessions
-            .get(slot)
-            .filter(|session| session.is_welcomed() && session.returns < RETURNS_MAX)?;
-        let asked = self.gateways.usable().filter_map(|id| Some((session.asked_at(id)?, id)));
+        let session = self.sessions.get(slot).filter(|session| session.returns < RETURNS_MAX)?;
+        let delays = |id| self.gateways.iter().any(|(other, gateway)| other == id && gateway.may_delay);
+        let candidates = self.gateways.usable().filter(|id| session.is_welcomed() || !delays(*id));
+        let asked = candidates.filter_map(|id| Some((session.asked_at(id)?, id)));
         let (_, id) = asked.min().filter(|(at, _)| self.now - *at >= ASK_AGAIN_AFTER)?;
         rare!("edge: a client goes back to a gateway that has turned it away");
         Some(id)

@@ -441,3 +441,17 @@ fn a_move_does_not_give_a_silent_client_another_minute() {
     rig.run(Duration::from_secs(3));
     assert!(matches!(rig.closed, Some(ServerMessage::Goodbye(error)) if error.code == ErrorCode::Idle));
 }
+
+#[test]
+fn a_new_client_goes_back_to_a_gateway_that_has_turned_it_away_if_that_one_welcomes_at_once() {
+    for may_delay in [false, true] {
+        let mut rig = Rig::new(2);
+        let first = rig.hellos[0].0;
+        rig.links[first].set_may_delay(may_delay);
+        rig.links[1 - first].set_may_delay(true);
+        rig.hand_over(Err(unavailable("it has yet to hear of the game")));
+        rig.run(zonedb_model::map::WELCOME_WAIT_MAX);
+        let (last, _) = rig.hand_over(Err(unavailable("it cannot confirm the player")));
+        assert_eq!((last == first, rig.closed.is_none()), (!may_delay, !may_delay));
+    }
+}

@@ -200,3 +200,65 @@ fn a_client_that_names_new_rows_all_the_time_keeps_no_other_clients_row_from_bei
     }
     assert_eq!(honest, BTreeSet::new());
 }
+
+fn start_call(cx: &mut Context, router: &mut Router, number: u64) {
+    let call = Call {
+        id: CallId { caller: Key(1), session: SessionId(1), number },
+        row: RowId::new(TableId(0), Key(1)),
+        name: "".into(),
+        args: Cells::default(),
+        after: None,
+        arrival: None,
+        settled_below: 0,
+        born: Timestamp(0),
+        searched: None,
+        game_version: 1,
+        claims: None,
+    };
+    router.start(cx, ClientId { slot: 0, serial: 1 }, call.row, Ask::Call(call));
+}
+
+/// The tickets of the calls that have been sent since this was last called.
+fn take_tickets(cx: &mut Context) -> Vec<u64> {
+    let ticket = |effect| match effect {
+        Effect::Send(_, Message::Request(Request { ticket, ask: Ask::Call(_), .. })) => Some(ticket),
+        _ => None,
+    };
+    cx.effects.0.drain(..).filter_map(ticket).collect()
+}
+
+/// Each upkeep may find an attempt under way. The client would then be handed over with its call's outcome unknown (C8).
+#[test]
+fn a_call_that_was_under_way_when_its_client_was_given_up_is_refused_at_its_next_decline() {
+    for is_declined in [true, false] {
+        let (mut cx, mut router) = one_request();
+        start_call(&mut cx, &mut router, 1);
+        router.refuse_calls_of(&mut cx, &FastSet::from_iter([ClientId { slot: 0, serial: 1 }]));
+        assert!(router.next_finished().is_none(), "it may have taken effect");
+        let done =
+            Answer::Done { shard: ShardId(0), position: Position(1), outcome: Outcome::Failed("".into()) };
+        let result = if is_declined { Err(Decline::NotWriter(None)) } else { Ok(done) };
+        let ticket = take_tickets(&mut cx)[0];
+        router.on_reply(&mut cx, Reply { ticket, result });
+        assert_eq!(router.next_finished().map(|it| it.result.is_err()), Some(is_declined));
+    }
+}
+
+/// They once were, which made 188,000 requests for 2,000 answers.
+#[test]
+fn the_calls_behind_a_declined_one_are_not_sent_again_with_each_of_its_attempts() {
+    let (mut cx, mut router) = one_request();
+    (1..=10).for_each(|number| start_call(&mut cx, &mut router, number));
+    let mut attempts = BTreeSet::new();
+    for _ in 0..40 {
+        for ticket in take_tickets(&mut cx) {
+            attempts.insert(ticket);
+            router.on_reply(&mut cx, Reply { ticket, result: Err(Decline::Early) });
+        }
+        cx.now = cx.now + Duration::from_millis(10);
+        router.poll(&mut cx);
+    }
+    let head = attempts.first().unwrap() >> ATTEMPT_BITS;
+    let behind = attempts.iter().filter(|ticket| **ticket >> ATTEMPT_BITS != head).count();
+    assert!(behind == 9 && attempts.len() > 15, "{behind} of {} attempts", attempts.len());
+}

@@ -239,9 +239,14 @@ impl World {
     }
 
     pub fn pass_briefly(&mut self, hundredths: u64) {
-        for _ in 0..hundredths {
+        self.pass_in_steps(hundredths, Duration::from_millis(10));
+    }
+
+    /// The node serves its feeds at the end of each step.
+    pub fn pass_in_steps(&mut self, steps: u64, step: Duration) {
+        for _ in 0..steps {
             let (logs, answer) = (&self.logs, self.answer);
-            self.told.extend(self.rig.pass(Duration::from_millis(10), |ask| serve(logs, answer, ask)));
+            self.told.extend(self.rig.pass(step, |ask| serve(logs, answer, ask)));
             for request in std::mem::take(&mut self.rig.feed_requests) {
                 let (FeedRequest::Open { feed, .. } | FeedRequest::Close(feed)) = request else { continue };
                 self.feeds.retain(|(other, _)| (other.shard, other.track) != (feed.shard, feed.track));

@@ -430,3 +430,16 @@ fn a_connection_is_closed_once_its_session_has_made_a_later_one_elsewhere() {
     });
     assert_eq!(ends, [None, Some(ErrorCode::Unavailable)]);
 }
+
+/// The bug checks-5 is open: a move runs `onAdmit` again, so L4 holds only while the player's own shard can commit.
+#[test]
+#[should_panic(expected = "the admitted player was sent away")]
+fn an_admitted_player_can_be_moved_to_another_gateway_while_its_own_shard_has_no_writer() {
+    drop(with_admitted_player());
+    let mut other = Rig::new(guarded(0), |_| {});
+    list(&mut other);
+    answer_report(&mut other);
+    other.connect(1, Some(2));
+    let told = other.pass(Duration::from_secs(3), |_| Err(Decline::NotWriter(None)));
+    assert_eq!(goodbye(&told), None, "the admitted player was sent away");
+}

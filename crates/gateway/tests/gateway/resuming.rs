@@ -446,3 +446,47 @@ fn a_frontier_has_the_zone_that_deleted_a_named_row_until_its_home_has_heard() {
     let named = world.frames().find(|frame| frame.frontier.contains(MIDDLE)).unwrap();
     assert_eq!(named.frontier.get(EAST), Some(world.head(EAST).1));
 }
+
+/// While drafts hold too much memory, the largest gets the others' turns. This one cannot use them for a while.
+#[test]
+fn a_large_snapshot_that_has_to_wait_holds_up_no_other_and_is_finished_afterwards() {
+    let counts = Vec::from_iter((980..1020).step_by(3).map(rows_sent_around_a_stop));
+    assert!(counts.iter().all(|counts| *counts == (4000, 40_000)), "{counts:?}");
+}
+
+/// The first client asks for its snapshot this long after the stop. Returns how many rows the second has been sent during
+/// the stop, and the first in the end.
+fn rows_sent_around_a_stop(delay_ms: u64) -> (usize, usize) {
+    let mut world = World::new(GAME, |config| {
+        (config.draft_bytes, config.slice) = (0, std::time::Duration::from_micros(5));
+        config.shortest_tick = config.longest_tick;
+    });
+    let guild = key_at_home_in(MIDDLE);
+    found(&mut world, guild);
+    world.insert(
+        WEST,
+        world.row("player", 1, &[("at", at(middle(WEST))), ("guild", Value::Int(guild as i64))]),
+    );
+    for key in 0..44_000 {
+        let (place, words) = if key < 40_000 { (middle(EAST), "many") } else { (middle(EAST) + 100, "few") };
+        world.insert(EAST, world.row("sign", 1000 + key, &[("at", at(place)), ("text", text(words))]));
+    }
+    let count = |world: &World, words: &str| world.heard().iter().filter(|it| *it == words).count();
+    world.subscribe("hall", []);
+    world.pass(1);
+    // The first client's stream comes to wait for the zone of the column that aims it, in mid-snapshot.
+    world.stopped.push(WEST);
+    let millisecond = std::time::Duration::from_millis(1);
+    world.pass_in_steps(delay_ms, millisecond);
+    world.subscribe("near", [at(middle(EAST))]);
+    world.pass_in_steps(2000, millisecond);
+    let (other, args) = (world.rig.connect(2, None), Cells::numbered([at(middle(EAST) + 100)]));
+    let id = zonedb_protocol::SubscriptionId(1);
+    let subscription = zonedb_protocol::Subscription { id, query: "near".into(), args };
+    world.rig.gateway.on_client(world.rig.now, other, ClientMessage::Subscribe(subscription));
+    world.pass(3);
+    let while_stopped = count(&world, "few");
+    world.stopped.clear();
+    world.pass(15);
+    (while_stopped, count(&world, "many"))
+}

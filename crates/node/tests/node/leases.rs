@@ -409,3 +409,12 @@ fn but_not_because_the_directory_s_answers_are_late() {
     }
     assert!(!apart.stays_for(ms(0)));
 }
+
+/// The bug checks-11 is open: this took at most 12 s until nodes began to wait for a silent gateway. That wait keeps
+/// `onDisconnect` from running early, so it must not simply be cut.
+#[test]
+#[should_panic(expected = "not within 12s: the lease ends")]
+fn the_players_of_a_dead_gateway_go_offline_within_twelve_seconds() {
+    let mut rig = Parting::new().rig;
+    rig.until("the lease ends", ms(12_000), |rig| rig.auditor.has_seen_off(row_of(1)));
+}

@@ -230,3 +230,25 @@ fn a_node_loads_a_game_once_however_often_its_publish_is_tried() {
     let Response::Report(report) = rig.order(other, Order::Status) else { panic!("no report") };
     assert_eq!((report.game_version, rig.hosts[other].loads_to_fail.get()), (2, 1));
 }
+
+/// The bug logic-18 is open in part: a node does nothing else while it loads a game.
+#[test]
+#[should_panic(expected = "the publish held a call up")]
+fn players_play_on_while_nodes_load_a_slow_game() {
+    let mut rig = Rig::new(Shape::default());
+    let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+    let game = zonedb_script::compile(&Sources::single(&format!("{DRIFTMERE}{NEWS}")), Some(&map.game));
+    let publish = Order::Directory(DirectoryOrder::Publish { game: game.unwrap().into(), replacing: 1 });
+    let keeper = map.directory.writer.0 as usize;
+    // The writer of the directory loads it at once, so that the publish is taken at the first attempt.
+    for node in (0..rig.hosts.len()).filter(|node| *node != keeper) {
+        rig.hosts[node].load_time.set(ms(2000));
+    }
+    rig.order(keeper, publish);
+    rig.run(ms(6000));
+    assert!(
+        rig.players.longest_wait < ms(1000),
+        "the publish held a call up for {:?}",
+        rig.players.longest_wait
+    );
+}

@@ -80,3 +80,31 @@ fn requests_that_are_never_answered_are_reported_without_a_known_cause() {
     });
     rig.until("it is over once the requests stop", ms(3000), |rig| causes(rig).is_empty());
 }
+
+/// Six players call for three minutes, and a zone's log may hold what they add in two. The rig fails if one is refused.
+fn assert_that_calls_go_on(retention: std::time::Duration) {
+    let mut rig = Rig::new(Shape { columns: 1, retention, ..Shape::default() });
+    let before = rig.metrics(0).log_bytes;
+    rig.run(ms(2000));
+    let limit = 60 * (rig.metrics(0).log_bytes - before) as usize;
+    for node in 0..3 {
+        rig.hosts[node].config.limits.log_bytes = limit;
+        rig.restart(node);
+    }
+    rig.run(ms(180_000));
+    let acknowledged = rig.players.acknowledged.len();
+    rig.run(ms(5000));
+    assert!(rig.players.acknowledged.len() > acknowledged, "the zone takes no more calls");
+}
+
+#[test]
+fn ordinary_load_does_not_fill_a_log_with_a_short_retention() {
+    assert_that_calls_go_on(ms(1000));
+}
+
+/// The bug hooks-17 is open: a log is trimmed only by age, so the zone refuses calls until the retention has passed.
+#[test]
+#[should_panic(expected = "was declined with Limit(LogBytes)")]
+fn ordinary_load_does_not_fill_a_log_with_a_retention_of_a_day() {
+    assert_that_calls_go_on(ms(86_400_000));
+}

@@ -230,3 +230,18 @@ proptest! {
         prop_assert_eq!(runs, 1 + answers.len());
     }
 }
+
+/// The bug hooks-18 is open: the row needs the zone that it has left until the time of that birth comes (L3).
+#[test]
+#[should_panic(expected = "a new call needs the zone that the row has left")]
+fn one_call_from_a_gateway_whose_clock_is_a_day_ahead_does_not_tie_a_row_to_its_old_zone() {
+    let mut world = World::new(Limits { carried_call_bytes: 0, ..Limits::default() });
+    let key = world.join(A, A);
+    let call = mark(&mut world, key, VISITOR, 1);
+    world.send(&Call { born: call.born + Duration::from_secs(86_400), ..call });
+    world.call(key, "move", &[middle(B)]).unwrap();
+    world.wait(3600);
+    let call = mark(&mut world, key, VISITOR + 1, 1);
+    let is_tied = matches!(offer(&mut world, B, call), Err(Decline::SearchFirst(_)));
+    assert!(!is_tied, "a new call needs the zone that the row has left");
+}

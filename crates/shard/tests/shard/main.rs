@@ -14,5 +14,6 @@ mod properties;
 mod publishing;
 mod sizes;
 mod ticks;
+mod trails;
 mod transactions;
 mod world;

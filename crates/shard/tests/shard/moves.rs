@@ -229,3 +229,74 @@ fn a_message_goes_round_a_stopped_home_once_although_its_sender_changes_writers(
         "only the home says that a row is absent"
     );
 }
+
+/// A row goes from its home to a second zone and on to a third, which stops before its home has heard of the arrival.
+/// A message to that row has to wait. It must not keep the two healthy zones busy meanwhile (L3).
+#[test]
+fn a_message_to_a_row_in_a_stopped_zone_does_not_circle_between_healthy_zones() {
+    let [home, passed, stopped, _] = SHARDS;
+    let mut world = World::default();
+    let (walker, giver) = (world.join(home, passed), world.join(home, home));
+    let call = world.new_call(walker, "move", &[middle(stopped)]);
+    world.ask(passed, Ask::Call(call)).unwrap();
+    world.carry(passed, stopped);
+    world.commit(stopped);
+    world.carry_ack(stopped, passed);
+
+    // From here on the third zone does nothing, and the others know that it has stopped.
+    let exchange = |world: &mut World| {
+        for (from, to) in [(home, passed), (passed, home)] {
+            world.zone(from).writer.set_stopped([stopped].into());
+            world.tick(from);
+            world.commit(from);
+            world.carry(from, to);
+            world.commit(to);
+            world.carry_ack(to, from);
+        }
+    };
+    for _ in 0..90 {
+        world.wall = world.wall + std::time::Duration::from_secs(1);
+        _ = world.ask(passed, Ask::Locate(player(key_at(passed, 99))));
+        exchange(&mut world);
+    }
+
+    let call = world.new_call(giver, "give", &[Value::Int(walker as i64), Value::Int(1)]);
+    world.ask(home, Ask::Call(call)).unwrap();
+    let transactions = |world: &mut World| world.history(home).len() + world.history(passed).len();
+    let before = transactions(&mut world);
+    for _ in 0..1000 {
+        world.wall = world.wall + std::time::Duration::from_millis(1);
+        exchange(&mut world);
+    }
+    let made = transactions(&mut world) - before;
+    assert!(made < 100, "one waiting message made {made} transactions in the healthy zones in a second");
+
+    for zone in [home, passed] {
+        world.zone(zone).writer.set_stopped([].into());
+    }
+    world.wait(2);
+    assert_eq!(int(&world.find(player(walker)).unwrap().1, GOLD), STARTING_GOLD + 1);
+}
+
+/// The bug calls-10 is open: one caller can take every place for parked messages.
+#[test]
+#[should_panic(expected = "the gift waits for the stopped home")]
+fn messages_to_thousands_of_absent_keys_keep_no_other_caller_s_from_going_round_a_stopped_home() {
+    let mut world = World::default();
+    let (spammer, giver, taker) = (world.join(A, A), world.join(A, A), world.join(D, B));
+    world.zone(A).writer.set_stopped([D].into());
+    for absent in (1_000_000..).filter(|&key| GRID.home(Key(key)) == D).take(4096) {
+        let call = world.new_call(spammer, "give", &[Value::Int(absent as i64), Value::Int(0)]);
+        let call = zonedb_model::request::Call { settled_below: call.id.number, ..call };
+        world.request(&Request { ticket: 0, shard: A, awaiting: None, ask: Ask::Call(call) }).result.unwrap();
+    }
+    let gift = world.new_call(giver, "give", &[Value::Int(taker as i64), Value::Int(1)]);
+    world.ask(A, Ask::Call(gift)).unwrap();
+    world.zone(A).writer.on_rows_found(&[(player(taker), B)]);
+    world.tick(A);
+    world.commit(A);
+    world.carry(A, B);
+    world.commit(B);
+    let gold = int(&world.find(player(taker)).unwrap().1, GOLD);
+    assert_eq!(gold, STARTING_GOLD + 1, "the gift waits for the stopped home");
+}

@@ -89,6 +89,8 @@ fn play_with(steps: Vec<Step>, usual: Limits) -> World {
         }
     }
     world.settle();
+    // A message that was kept from circling goes on at the next review.
+    world.wait(1);
     world
 }
 

@@ -27,6 +27,8 @@ pub struct Host {
     pub gets_no_fencing: bool,
     /// So many of its next attempts to load a game fail.
     pub loads_to_fail: Rc<Cell<u32>>,
+    /// How long its thread takes to load a game.
+    pub load_time: Rc<Cell<Duration>>,
     /// What its games have logged.
     pub lines: Vec<String>,
     pub inbox: Vec<(Peer, Message)>,
@@ -112,6 +114,7 @@ impl Host {
             gets_no_maps: false,
             gets_no_fencing: false,
             loads_to_fail: Rc::default(),
+            load_time: Rc::default(),
             lines: Vec::new(),
             inbox: Vec::new(),
             writes: VecDeque::new(),
@@ -129,7 +132,9 @@ impl Host {
         self.crash();
         self.config.random_seed += 1 << 32;
         let (total, loads_to_fail) = (self.script_time.clone(), self.loads_to_fail.clone());
+        let load_time = self.load_time.clone();
         let load = Box::new(move |game: &_| {
+            total.update(|total| total + load_time.get());
             if loads_to_fail.replace(loads_to_fail.get().saturating_sub(1)) > 0 {
                 return Err("loading took too long".into());
             }

@@ -61,7 +61,9 @@ async fn tour_in_json(cluster: &Cluster, entrance: &Process) -> usize {
                     kind => assert!(["heartbeat", "stalled"].contains(&kind), "{message}"),
                 }
             }
-            (has_result && clients_of(&cluster.gateways[gateway]).await == 1).then_some(())
+            // The figures are not quite current, so the gateway that the client has left may still count it.
+            let (wanted, other) = (&cluster.gateways[gateway], &cluster.gateways[1 - gateway]);
+            (has_result && clients_of(other).await == 0 && clients_of(wanted).await == 1).then_some(())
         };
         eventually("the client to be served by the gateway of its region", step).await;
     }

@@ -1,0 +1,222 @@
+//! The checker's verdicts on short records that are written by hand. Each looks at one promise only.
+
+use std::sync::Arc;
+use std::time::Duration;
+use zonedb_checker::{Detail, Event, Outage, Promise, Record, Rules, Setting, ShardLog, Transcript, check};
+use zonedb_model::log::{Batch, Change, Story, Transit, Txn};
+use zonedb_model::schema::Schema;
+use zonedb_model::*;
+use zonedb_protocol::*;
+use zonedb_script::Sources;
+
+const GAME: &str = r#"
+import { call, onAdmit, query, t, table } from "zonedb";
+export const player = table({ id: t.key(), at: t.position(), friend: t.key().optional() });
+export const act = call(player, {}, () => {});
+export const me = query({}, (q) => q.from(player).keys(q.caller));
+export const friend = query({}, (q) => q.from(player).keys(q.row(player, q.caller).friend));
+export const admit = onAdmit(player, () => {});
+"#;
+const GRID: Grid = Grid { columns: 3, rows: 1, zone_mm: 1000 };
+const EPOCH: Timestamp = Timestamp(1 << 50);
+const ZONES: [ShardId; 3] = [ShardId(0), ShardId(1), ShardId(2)];
+const ME: Key = Key(1);
+
+fn ms(count: u64) -> Moment {
+    Moment(count * 1000)
+}
+
+fn schema_of(game: &str) -> Schema {
+    zonedb_script::compile(&Sources::single(game), None).unwrap().schema
+}
+
+fn player(key: Key, zone: ShardId) -> Row {
+    let at = Value::Point(Point { x: 500 + 1000 * i32::from(zone.0), y: 500 });
+    Row { id: RowId::new(TableId(0), key), cells: Cells::numbered([at]) }
+}
+
+fn key_at_home_in(zone: ShardId) -> Key {
+    (100..).map(Key).find(|key| GRID.home(*key) == zone).unwrap()
+}
+
+fn subscription(query: &str) -> Subscription {
+    Subscription { id: SubscriptionId(1), query: query.into(), args: Cells::default() }
+}
+
+/// A world whose clients may wait for 3 s. Its first client is `ME`, whose row is in the first zone.
+struct Scene(Record);
+
+impl Scene {
+    fn new(game: &str) -> Self {
+        let mut setting = Setting::new(GRID, schema_of(game), Rules::Any, Duration::from_secs(60), EPOCH);
+        setting.patience = Some(Duration::from_secs(3));
+        let logs = ZONES.map(|shard| ShardLog { shard, ..ShardLog::default() }).into();
+        let clients =
+            [ME, Key(2)].map(|key| Transcript::new(key, SessionId(key.0), Detail::Everything)).into();
+        let mut scene = Self(Record { setting, logs, clients });
+        scene.commit(ms(1), ZONES[0], Change::Insert(player(ME, ZONES[0])));
+        scene
+    }
+
+    fn commit(&mut self, now: Moment, zone: ShardId, change: Change) {
+        let (log, time) = (&mut self.0.logs[usize::from(zone.0)], Timestamp(EPOCH.0 + now.0));
+        let txn = Txn { stamp: Stamp(time.0), changes: [change].into_iter().collect(), ..Txn::default() };
+        let (txns, stories) =
+            (codec::encode(&txn).into(), codec::encode(&Story { time, ..Story::default() }).into());
+        let first = Position(log.batches.len() as u64 + 1);
+        log.batches.push(Batch { first, count: 1, stamp: txn.stamp, txns, stories, ..Batch::default() });
+    }
+
+    fn update(&mut self, now: Moment, column: u8, [old, new]: [Value; 2]) {
+        let [old, new] = [old, new].map(|value| Cells::new([(ColumnId(column), value)]));
+        self.commit(now, ZONES[0], Change::Update { id: player(ME, ZONES[0]).id, old, new });
+    }
+
+    fn stop(&mut self, zone: ShardId) {
+        self.0.setting.outages = vec![Outage { shard: Some(zone), from: ms(900), until: ms(9000) }];
+    }
+
+    fn send(&mut self, now: Moment, message: ClientMessage) {
+        self.0.clients[0].sent(now, &message);
+    }
+
+    fn receive(&mut self, now: Moment, message: ServerMessage) {
+        self.0.clients[0].received(now, &message);
+    }
+
+    fn connect(&mut self, now: Moment, token: Option<Token>) {
+        let (credential, floors, answered) = Default::default();
+        let (session, known) = (SessionId(ME.0), None);
+        let hello =
+            Hello { credential, session, connection: 0, redirected: false, known, floors, answered, token };
+        self.send(now, ClientMessage::Hello(Box::new(hello)));
+        let (history, time) = (HistoryId(1), EPOCH);
+        let welcome = Welcome {
+            caller: ME,
+            credential: None,
+            history,
+            grid: GRID,
+            time,
+            game_version: 1,
+            schema: None,
+        };
+        self.receive(now, ServerMessage::Welcome(Box::new(welcome)));
+    }
+
+    /// A snapshot at the head of the first zone. Its rows are left out. Returns its token.
+    fn snapshot(&mut self, now: Moment, query: &str, reset: Option<Reset>) -> Token {
+        let frontier = Frontier::from_iter([(ZONES[0], Position(self.0.logs[0].batches.len() as u64))]);
+        let seal = bytes::Bytes::from(now.0.to_le_bytes().to_vec());
+        let sections = vec![Section { subscription: SubscriptionId(1), fresh: true, ops: Ops::default() }];
+        let frame =
+            Frame { reset, frontier: frontier.clone(), seal: seal.clone(), sections, ..Frame::default() };
+        self.receive(now, ServerMessage::Frame(frame));
+        Token { subscriptions: vec![subscription(query)], frontier, seal }
+    }
+
+    fn subscribe(&mut self, query: &str) -> Token {
+        self.connect(ms(10), None);
+        self.send(ms(10), ClientMessage::Subscribe(subscription(query)));
+        self.snapshot(ms(20), query, None)
+    }
+
+    /// The second client kicks the first, and hears after 1,010 ms that this has committed.
+    fn kick(&mut self) {
+        let answer = Answer::Committed { shard: ZONES[0], position: Position(1), value: Value::Null };
+        self.0.clients[1].push(ms(1000), &Event::Kicks { number: 1, player: ME, ban: Duration::ZERO });
+        self.0.clients[1].push(ms(1010), &Event::Reported { number: 1, answer });
+        self.0.setting.due = Some(ms(30_000));
+    }
+
+    fn be_sent_away(&mut self, now: Moment) {
+        self.receive(now, ServerMessage::Goodbye(Error::new(ErrorCode::Forbidden, "kicked")));
+    }
+
+    fn breaks(&self, promise: Promise) -> bool {
+        check(&self.0).broken.contains_key(&promise)
+    }
+}
+
+#[test]
+fn l3_excuses_a_stream_whose_column_named_a_row_in_a_stopped_zone_for_a_while() {
+    for (stopped, is_late) in [(ZONES[1], false), (ZONES[2], true)] {
+        // The friend's home is no excuse, since the friend exists.
+        let (mut scene, friend) = (Scene::new(GAME), key_at_home_in(ZONES[2]));
+        let neighbour = key_at_home_in(ZONES[0]);
+        let [named, other] = [friend, neighbour].map(|key| Value::Int(key.0 as i64));
+        scene.commit(ms(2), ZONES[1], Change::Insert(player(friend, ZONES[1])));
+        scene.update(ms(3), 1, [Value::Null, other.clone()]);
+        scene.subscribe("friend");
+        scene.stop(stopped);
+        scene.commit(ms(1000), ZONES[0], Change::Insert(player(neighbour, ZONES[0])));
+        scene.update(ms(1001), 1, [other.clone(), named.clone()]);
+        scene.update(ms(8000), 1, [named, other]);
+        scene.snapshot(ms(9000), "friend", Some(Reset::Expired));
+        assert_eq!(scene.breaks(Promise::L3), is_late);
+    }
+}
+
+#[test]
+fn l3_excuses_a_stream_whose_row_left_for_a_stopped_zone_though_the_next_frame_is_a_reset() {
+    for (stopped, is_late) in [(ZONES[1], false), (ZONES[2], true)] {
+        let mut scene = Scene::new(GAME);
+        scene.subscribe("me");
+        scene.stop(stopped);
+        scene.update(ms(1000), 1, [Value::Null, Value::Int(5)]);
+        let transit = Transit { row: player(ME, ZONES[1]), to: ZONES[1], seq: Seq(1) };
+        scene.commit(ms(1001), ZONES[0], Change::Depart { transit, old: Some(player(ME, ZONES[0]).cells) });
+        scene.snapshot(ms(9000), "me", Some(Reset::Expired));
+        assert_eq!(scene.breaks(Promise::L3), is_late);
+    }
+}
+
+/// The bug checks-1 is open: the check of L3 takes a refusal for a prompt answer.
+#[test]
+#[should_panic(expected = "the refusal was not judged")]
+fn l3_is_broken_by_the_refusal_of_a_call_that_touches_no_stopped_zone() {
+    let mut scene = Scene::new(GAME);
+    scene.stop(ZONES[1..].iter().copied().find(|zone| *zone != GRID.home(ME)).unwrap());
+    let call = Call { number: 1, name: "act".into(), args: Cells::default(), settled_below: 1, born: EPOCH };
+    scene.send(ms(5000), ClientMessage::Call(call));
+    let answer = Answer::Refused(Error::new(ErrorCode::Unavailable, "the zone cannot commit now"));
+    scene.receive(ms(6500), ServerMessage::Answer { number: 1, answer });
+    assert!(scene.breaks(Promise::L3), "the refusal was not judged");
+}
+
+#[test]
+fn s6_allows_a_reset_for_a_token_from_before_a_query_was_redefined_and_not_for_a_later_one() {
+    for is_from_before in [true, false] {
+        let mut scene = Scene::new(GAME);
+        let before = scene.subscribe("me");
+        let redefined = GAME
+            .replace("q.from(player).keys(q.caller)", r#"q.from(player.without("friend")).keys(q.caller)"#);
+        scene.receive(ms(100), ServerMessage::Game { version: 2, schema: Arc::new(schema_of(&redefined)) });
+        let after = scene.snapshot(ms(100), "me", Some(Reset::Redefined));
+        scene.connect(ms(200), Some(if is_from_before { before } else { after }));
+        scene.snapshot(ms(210), "me", Some(Reset::BadToken));
+        assert_eq!(scene.breaks(Promise::S6), !is_from_before);
+    }
+}
+
+#[test]
+fn a3_is_broken_by_a_kicked_session_that_is_welcomed_again_within_ten_seconds() {
+    for (returns, is_broken) in [(ms(5000), true), (ms(12_000), false)] {
+        let mut scene = Scene::new(GAME);
+        scene.connect(ms(10), None);
+        scene.kick();
+        scene.be_sent_away(ms(1100));
+        scene.connect(returns, None);
+        assert_eq!(scene.breaks(Promise::A3), is_broken);
+    }
+}
+
+/// The bug checks-15 is open in part: the check of A3 has no clock.
+#[test]
+#[should_panic(expected = "the delay was not judged")]
+fn a3_is_broken_by_a_kick_that_takes_twenty_seconds_while_nothing_has_failed() {
+    let mut scene = Scene::new(GAME);
+    scene.connect(ms(10), None);
+    scene.kick();
+    scene.be_sent_away(ms(21_000));
+    assert!(scene.breaks(Promise::A3), "the delay was not judged");
+}

@@ -1,0 +1,23 @@
+# checks-4: When a gateway gave a player up, a call to a stopped shard could end as unknown
+
+**Status:** fixed
+
+## How it showed
+
+In one of 2,400 simulated runs with long outages, a call was declined a dozen times and then answered *unknown* after 3.1 s, where C8 promises a refusal within 2 s.
+
+## Cause
+
+`Router::refuse_calls_of` refused only the calls that had no attempt under way at an upkeep, and every upkeep found one.
+
+## Fix
+
+It marks the other calls, and each is refused when its attempt is declined.
+
+## Test
+
+`a_call_that_was_under_way_when_its_client_was_given_up_is_refused_at_its_next_decline`.
+
+## Cost
+
+None.
