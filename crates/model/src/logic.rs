@@ -102,6 +102,10 @@ pub trait Host {
     fn row(&self) -> RowId;
     /// For a message: the row of the transaction that sent it.
     fn sender(&self) -> Option<RowId>;
+    /// Whether this is a reply, a returned message, a timer or a hook, whose failure nobody could undo.
+    fn is_completing(&self) -> bool {
+        false
+    }
     fn now(&self) -> Timestamp;
     fn random(&mut self) -> u64;
     /// The world's grid, and the zone that this transaction runs in.

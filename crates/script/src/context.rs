@@ -27,6 +27,8 @@ use zonedb_model::{Cells, Key, Point, Rect, Row, RowId, Value};
 /// What reading or writing a row is worth, besides a step for every few of its bytes.
 const ROW_STEPS: i64 = 50;
 const ROW_BYTES_PER_STEP: usize = 4;
+/// Others can add to what a search finds, so those rows cost this many times less in a run that must not fail.
+const COMPLETING_SEARCH_DIVISOR: i64 = 10;
 const LOG_STEPS: i64 = 1000;
 const DELAY_LIMIT_MS: f64 = 100.0 * 365.0 * 86_400_000.0;
 
@@ -161,6 +163,10 @@ pub(crate) fn uncatchable(cx: &Cx, message: &str) -> JsResult {
     Ok(error)
 }
 
+fn row_steps(cells: &Cells) -> i64 {
+    ROW_STEPS + (cells.view().bytes().len() / ROW_BYTES_PER_STEP) as i64
+}
+
 fn pay(cx: &Cx, budget: &Budget, steps: i64) -> JsResult<()> {
     if budget.charge(steps) { Ok(()) } else { Err(cx.throw(uncatchable(cx, "over budget")?)) }
 }
@@ -240,7 +246,7 @@ impl<'a> Run<'a> {
     }
 
     fn pay_for(&self, cells: &Cells) -> JsResult<()> {
-        self.pay(ROW_STEPS + (cells.view().bytes().len() / ROW_BYTES_PER_STEP) as i64)
+        self.pay(row_steps(cells))
     }
 
     fn key(&self, key: Option<Key>) -> JsResult {
@@ -324,8 +330,9 @@ impl<'a> Run<'a> {
         };
         *found = rows;
         self.pay(ROW_STEPS)?;
+        let divisor = if self.host().is_completing() { COMPLETING_SEARCH_DIVISOR } else { 1 };
         self.convert.array(found.iter().map(|row| {
-            self.pay_for(&row.cells)?;
+            self.pay(row_steps(&row.cells) / divisor)?;
             self.convert.row(&table.shape, row.id.key(), &row.cells)
         }))
     }

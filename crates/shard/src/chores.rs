@@ -18,7 +18,8 @@ pub fn next_deadline(state: &State, writer: &Writer, wall: Timestamp) -> Option<
     let errand = state.books.errands.front().map(|_| Timestamp(0));
     let timer = writer.agenda.next_deadline(wall);
     let leases = (!state.books.leases.is_empty()).then_some(writer.lease_watch.next_check(wall));
-    let parked = (!state.books.parked.is_empty()).then(|| writer.detours.next_deadline(wall));
+    let is_waiting = !state.books.parked.is_empty() || !state.books.detained.is_empty();
+    let parked = is_waiting.then(|| writer.detours.next_deadline(wall));
     [errand, timer, writer.ticks.next_deadline(wall), leases, parked].into_iter().flatten().min()
 }
 

@@ -5,9 +5,20 @@
 //!
 //! - The limits on what a row owns and on the size of a transaction do not apply to it.
 //! - Where another run would fail for a full queue or for the rate of large moves, it is *blocked*. It then takes no effect, and is made again later.
-//!   A hook cannot wait, since its lease has changed already, and goes past those limits.
+//! - Others can also add to the rows that its searches find. If it goes beyond the limits of a run after a large search,
+//!   it is *swamped*. A reply or a returned message then waits too, until those rows or the game have changed.
+//!
+//! What waits takes memory, and messages can multiply. So once a zone is full of waiting messages, those of the caller and
+//! handler that filled it become dead letters, whose own bound then stops them at their source.
 
 use crate::draft::Scene;
+use crate::limits::LARGE_SEARCH_BYTES;
+use crate::moves::Plan;
+use crate::shard::Context;
+use crate::transaction::Transaction;
+use zonedb_model::Value;
+use zonedb_model::leg::Leg;
+use zonedb_model::log::Letter;
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 
@@ -22,5 +33,36 @@ impl Scene {
             Entry::Call(_) | Entry::Request(_) | Entry::Admit | Entry::Tick(_) => false,
         };
         is_completing && !Bug::LimitCompletingSteps.is_planted()
+    }
+}
+
+/// Whether a run that has failed may have done so only because of how much a search has found.
+pub fn is_swamped(reason: &str, largest_search_bytes: usize) -> bool {
+    let limits = ["for one transaction", "a transaction may "];
+    largest_search_bytes >= LARGE_SEARCH_BYTES && limits.iter().any(|words| reason.contains(words))
+}
+
+impl Transaction<'_> {
+    /// Runs the logic that takes a message. Returns `None` if the message has to wait instead.
+    pub fn run_for(
+        &mut self,
+        context: &mut Context,
+        entry: Entry,
+        letter: &Letter,
+    ) -> Option<Result<(Value, Plan), String>> {
+        let run = self.run(context, entry, &letter.args, Scene::of(letter));
+        if !self.is_blocked && !self.is_swamped {
+            return Some(run);
+        }
+        if !letter.is_returning() {
+            return (!self.may_hold_again(letter)).then_some(run);
+        }
+        let why = "it has to wait, and this zone is full of waiting messages like this one";
+        self.is_crowded_by(letter).then(|| Err(why.into()))
+    }
+
+    /// An ordered message counts as taken once its handler has been tried.
+    fn may_hold_again(&self, letter: &Letter) -> bool {
+        !matches!(letter.leg, Leg::Ordered { .. }) && self.may_hold(letter)
     }
 }

@@ -7,14 +7,13 @@
 use crate::state::State;
 use std::collections::BTreeMap;
 use zonedb_model::Key;
-use zonedb_model::log::DeadLetter;
+use zonedb_model::log::{DeadLetter, Letter};
 
 /// A writer's count of its shard's dead letters.
 #[derive(Default)]
 pub struct DeadLetterCounts {
     bytes: usize,
-    /// By the caller whose call led to them, if any, and by handler.
-    by_source: BTreeMap<(Option<Key>, String), usize>,
+    by_source: BTreeMap<Source, usize>,
 }
 
 impl DeadLetterCounts {
@@ -26,12 +25,12 @@ impl DeadLetterCounts {
 
     pub fn add(&mut self, dead: &DeadLetter) {
         self.bytes += bytes(dead);
-        *self.by_source.entry(source(dead)).or_default() += 1;
+        *self.by_source.entry(source(&dead.letter)).or_default() += 1;
     }
 
     pub fn remove(&mut self, dead: &DeadLetter) {
         self.bytes -= bytes(dead);
-        let source = source(dead);
+        let source = source(&dead.letter);
         let count = self.by_source.get_mut(&source).expect("the letter was counted");
         *count -= 1;
         if *count == 0 {
@@ -45,8 +44,11 @@ impl DeadLetterCounts {
     }
 }
 
-fn source(dead: &DeadLetter) -> (Option<Key>, String) {
-    (dead.letter.origin.map(|call| call.caller), dead.letter.handler.clone())
+/// The caller whose call led to a message, if any, and its handler.
+pub type Source = (Option<Key>, String);
+
+pub fn source(letter: &Letter) -> Source {
+    (letter.origin.map(|call| call.caller), letter.handler.clone())
 }
 
 /// About what it takes in memory.

@@ -129,7 +129,7 @@ impl Transaction<'_> {
     }
 
     /// Once too many are waiting, a message that can be sent back does not wait.
-    fn may_hold(&self, letter: &Letter) -> bool {
+    pub fn may_hold(&self, letter: &Letter) -> bool {
         letter.is_returning() || self.state.books.parked.bytes() < self.writer.limits.runaway_bytes()
     }
 
@@ -145,12 +145,10 @@ impl Transaction<'_> {
         if !(self.state.rows.contains_key(&scene.row) || letter.is_returning() && scene.row.is_zone()) {
             return self.send_back(letter, format!("there is no row with the key {}", scene.row.key()));
         }
-        // An ordered message counts as taken by now.
-        let may_wait = !matches!(letter.leg, Leg::Ordered { .. }) && self.may_hold(letter);
-        match self.run(context, entry, &letter.args, scene) {
-            _ if self.is_blocked && may_wait => return self.hold(letter),
-            Ok((_, plan)) => self.carry_out(plan, context.schema),
-            Err(reason) => return self.send_back(letter, reason),
+        match self.run_for(context, entry, letter) {
+            None => return self.hold(letter),
+            Some(Ok((_, plan))) => self.carry_out(plan, context.schema),
+            Some(Err(reason)) => return self.send_back(letter, reason),
         }
         Fate::Handled
     }

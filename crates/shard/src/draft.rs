@@ -10,6 +10,7 @@ use crate::limits::{
 };
 use crate::shard::Writer;
 use crate::shared::SharedTables;
+use crate::sizes::owned_bytes;
 use crate::state::State;
 use crate::timers::{Timer, insert_timer};
 use rand::RngCore;
@@ -90,6 +91,8 @@ pub struct Draft<'a> {
     pub is_completing: bool,
     /// Whether the run has met an obstacle that will pass, so that it had better be made later.
     pub is_blocked: bool,
+    /// For a completing step: the most that one of its searches has found in this shard.
+    pub largest_search_bytes: Cell<usize>,
     pub claims: Option<&'a Claims>,
     /// The position of each neighbour whose rows the logic has searched.
     pub neighbours_read: Frontier,
@@ -119,6 +122,7 @@ impl<'a> Draft<'a> {
             cascaded_bytes: 0,
             is_completing: false,
             is_blocked: false,
+            largest_search_bytes: Cell::new(0),
             claims: None,
             neighbours_read: Frontier::default(),
             shared: None,
@@ -174,6 +178,10 @@ impl<'a> Draft<'a> {
         let passing = unwritten.chain(written).filter(|(id, cells)| test(*id, cells));
         let mut rows: Vec<_> = passing.map(|(id, cells)| Row { id, cells: cells.clone() }).collect();
         rows.sort_unstable_by_key(|row| row.id);
+        if self.is_completing {
+            let bytes = rows.iter().map(|row| owned_bytes(&row.cells, &[])).sum();
+            self.largest_search_bytes.update(|largest| largest.max(bytes));
+        }
         rows
     }
 
@@ -347,6 +355,10 @@ impl Host for Draft<'_> {
 
     fn sender(&self) -> Option<RowId> {
         self.scene.sender
+    }
+
+    fn is_completing(&self) -> bool {
+        self.is_completing
     }
 
     fn claims(&self) -> &Claims {

@@ -65,10 +65,7 @@ impl Transaction<'_> {
             Ok(value) => Entry::Replied(&letter.handler, value),
             Err(reason) => Entry::Failed(&letter.handler, reason),
         };
-        let run = self.run(context, entry, &letter.args, Scene::of(letter));
-        if self.is_blocked {
-            return self.hold(letter);
-        }
+        let Some(run) = self.run_for(context, entry, letter) else { return self.hold(letter) };
         let (result, fate) = match run.and_then(|run| self.step(context, run, letter, waiting)) {
             Ok(None) => return Fate::Handled,
             Ok(Some(value)) => (reply.clone().and(Ok(value)), Fate::Handled),

@@ -7,6 +7,9 @@
 //! Meanwhile the owner and its rows are *withheld* in each shard that has some of them. The game's logic does not find
 //! them there, as if they were still in transit or deleted already, and whatever is addressed to them waits. So logic
 //! never sees the move or the deletion half done, and the rest of the zone runs on.
+//!
+//! A row is also withheld if another row's run, or its zone's, has moved it beyond its rate of large moves. To hold that run
+//! back would punish everybody whom it serves. So the row moves, and is *detained* on arrival until its move is paid for.
 
 use crate::draft::Effects;
 use crate::index::owner_of;
@@ -21,7 +24,7 @@ use std::sync::Arc;
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
-use zonedb_model::{CallId, RowId, ShardId, rare};
+use zonedb_model::{CallId, RowId, ShardId, Timestamp, rare};
 
 impl State {
     /// The deleted owner whose rows are being deleted now, if there is one.
@@ -158,6 +161,14 @@ impl Transaction<'_> {
         self.writer.detours.review_soon();
     }
 
+    /// Has the shard `to` withhold a row that is about to be sent there, until `release_detained`.
+    pub fn detain(&mut self, row: RowId, to: ShardId) {
+        if !self.state.books.detained.contains_key(&(row, to)) {
+            self.note(Note::Detained((row, to), Some(())));
+            self.post(to, Content::Coming(row));
+        }
+    }
+
     /// Runs an [`Errand::Delete`].
     pub fn delete_owned(&mut self, context: &Context, owner: RowId, rows: &[RowId]) -> Cause {
         let effects = Effects {
@@ -167,5 +178,17 @@ impl Transaction<'_> {
         };
         self.carry_out(effects.into(), context.schema);
         Cause::Cascade { owner }
+    }
+}
+
+/// Lets the rows go on whose moves are paid for. A new writer knows of no debts, so it releases them all.
+pub fn release_detained(state: &mut State, writer: &mut Writer, wall: Timestamp) {
+    let detained = state.books.detained.keys().copied();
+    let paid: Vec<_> = detained.filter(|(row, _)| !writer.move_budgets.is_used_up(row.key(), wall)).collect();
+    for (row, to) in paid {
+        let mut release = Transaction::new(state, writer, wall);
+        release.note(Note::Detained((row, to), None));
+        release.post(to, Content::Came(row));
+        release.finish(Cause::Upkeep);
     }
 }

@@ -12,6 +12,7 @@
 use crate::admission::{OldKick, PendingKick};
 use crate::draft::Scene;
 use crate::limits::CHORES_PER_TICK;
+use crate::moves::Plan;
 use crate::shard::{Context, Writer};
 use crate::state::{Note, State};
 use crate::stopwatch::{Reading, Stopwatch};
@@ -249,16 +250,25 @@ impl LeaseWatch {
 }
 
 impl Transaction<'_> {
-    pub fn hook(&mut self, context: &mut Context, entry: Entry, row: RowId) {
-        if context.schema.presence == Some(row.table()) {
-            // What it sends has the player as its caller. No call has the number 0.
-            let origin = Some(CallId { caller: row.key(), session: SessionId(0), number: 0 });
-            let scene = Scene { row, caller: Some(row.key()), sender: None, origin };
-            self.run_unasked(context, entry, &Cells::default(), scene);
+    /// Runs a hook, and returns what to carry out once the leases have changed. If it is blocked, they must not change yet.
+    pub fn plan_hook(&mut self, context: &mut Context, entry: Entry, row: RowId) -> Option<Plan> {
+        if context.schema.presence != Some(row.table()) {
+            return Some(Plan::default());
+        }
+        // What it sends has the player as its caller. No call has the number 0.
+        let origin = Some(CallId { caller: row.key(), session: SessionId(0), number: 0 });
+        let scene = Scene { row, caller: Some(row.key()), sender: None, origin };
+        match self.run(context, entry, &Cells::default(), scene) {
+            _ if self.is_blocked => None,
+            Ok((_, plan)) => Some(plan),
+            Err(reason) => {
+                self.log_failure(entry, row, &reason);
+                Some(Plan::default())
+            }
         }
     }
 
-    /// Makes no transaction if nothing has changed, or if the row has moved on.
+    /// Makes no transaction if nothing has changed, if the row has moved on, or if its hook is blocked.
     fn review_leases(mut self, context: &mut Context, row: RowId, review: Review) {
         let leases = self.state.books.leases.get(&row);
         let Some(leases) = leases.filter(|it| it.needs_review(row, review)) else { return };
@@ -270,10 +280,14 @@ impl Transaction<'_> {
         }
         let (online, disconnects) = (leases.online && !held.is_empty(), leases.online && held.is_empty());
         let is_kept = !held.is_empty() || kick.is_some();
+        let hook = if disconnects { self.plan_hook(context, Entry::Disconnect, row) } else { None };
+        if disconnects && hook.is_none() {
+            return;
+        }
         self.note(Note::Leases(row, is_kept.then_some(Leases { online, held, kick })));
-        if disconnects {
+        if let Some(plan) = hook {
             rare!("shard: last lease expired");
-            self.hook(context, Entry::Disconnect, row);
+            self.carry_out(plan, context.schema);
         }
         self.finish(if disconnects { Cause::Disconnect(row) } else { Cause::Upkeep });
     }

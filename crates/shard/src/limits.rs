@@ -95,6 +95,9 @@ pub const LARGE_MOVE_BYTES: usize = 16 << 10;
 pub const MOVE_BYTES_A_SECOND: usize = 1 << 20;
 pub const MOVE_BURST_BYTES: usize = 64 << 20;
 
+/// A search is large if its rows come to this much, each counted as an owned row is. That is 1,024 small rows.
+pub const LARGE_SEARCH_BYTES: usize = 512 << 10;
+
 /// A rejection's text, or a line of the game's log, is cut here.
 pub const TEXT_BYTES: usize = 2048;
 /// Further lines of the game's log are dropped until these have been taken, unless more failures than this may be logged.

@@ -36,9 +36,9 @@ pub enum Content {
     Notices(Vec<(RowId, u64)>),
     /// To their home: these rows were deleted at the sender.
     Obituaries(Vec<Papers>),
-    /// This large owner is about to come, and its rows will follow it.
+    /// This large owner is about to come, and its rows will follow it. Or this row is about to come, and is detained.
     Coming(RowId),
-    /// All the rows of this large owner have come.
+    /// All the rows of this large owner have come, or its move is paid for.
     Came(RowId),
 }
 

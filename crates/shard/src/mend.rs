@@ -57,6 +57,7 @@ impl Shard {
                 }
                 // The news that a large owner's rows have all come may be among what was lost.
                 books.withheld.clear();
+                books.detained.clear();
             }
             let latest = drop_earlier_copies(shards);
             point_to(shards, &latest);

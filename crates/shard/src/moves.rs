@@ -29,6 +29,8 @@ pub struct Plan {
     departures: BTreeMap<ShardId, Vec<Row>>,
     /// What becomes of the rows of the large owners that it moves or deletes.
     following: Vec<Errand>,
+    /// The departing rows that are beyond their rate of large moves, with their destinations.
+    pub detained: Vec<(RowId, ShardId)>,
     origin: Option<CallId>,
     /// What the departures that the game asked for will add to the log.
     pub moved_bytes: usize,
@@ -78,16 +80,13 @@ impl State {
 }
 
 impl Transaction<'_> {
-    /// Fails if the effects go beyond a limit on size.
+    /// Fails if the effects go beyond the limit on a transaction's size, which is wider for a completing step.
     pub fn plan(
         &self,
         mut effects: Effects,
         origin: Option<CallId>,
         is_completing: bool,
     ) -> Result<Plan, String> {
-        if !is_completing {
-            self.check_owners(&effects)?;
-        }
         let (mut departures, mut large_owners) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         let mut carried_bytes = 0;
         for (&id, cells) in &effects.writes {
@@ -115,7 +114,7 @@ impl Transaction<'_> {
         // A move logs each row three times.
         let later = large_owners.keys().map(|&id| 3 * self.writer.indexes.bytes_owned_by(self.state, id));
         let moved_bytes = self.measure(&effects, &departures, is_completing)? + later.sum::<usize>();
-        Ok(Plan { effects, departures, following, origin, moved_bytes })
+        Ok(Plan { effects, departures, following, detained: Vec::new(), origin, moved_bytes })
     }
 
     /// Plans to send rows on after their owners, by the pointers however old, or they could go in circles.
@@ -190,6 +189,7 @@ impl Transaction<'_> {
         }
         // The destination must hear that a large owner is coming before it comes.
         plan.following.into_iter().for_each(|errand| self.queue_following(errand));
+        plan.detained.into_iter().for_each(|(row, to)| self.detain(row, to));
         for (to, rows) in plan.departures {
             let rows = rows.into_iter().map(|row| self.depart(row, to, schema)).collect();
             self.post(to, Content::Bundle { rows, origin: plan.origin });

@@ -10,6 +10,8 @@
 //! A message also waits here while its row is withheld (see `large_owners`) or its run is blocked (see `completing`),
 //! and between its rounds if it is going to and fro between two shards that do not know where its row is.
 
+use crate::dead_letters::{Source, source};
+use crate::large_owners::release_detained;
 use crate::limits::{CHORES_PER_TICK, PARKED_ROWS};
 use crate::shard::{Context, Writer};
 use crate::state::{Note, State};
@@ -23,6 +25,8 @@ use zonedb_model::logic::Entry;
 use zonedb_model::{RowId, ShardId, Timestamp, rare};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
+/// A swamped run has used a whole budget, so its row's messages are tried this seldom.
+const REST_WHEN_SWAMPED: Duration = Duration::from_secs(30);
 
 /// The parked messages of a shard.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -79,9 +83,29 @@ pub struct Detours {
     /// The rows whose messages can go on, each with the shard in which it was found, if it was.
     ready: BTreeMap<RowId, Option<ShardId>>,
     last_review: Timestamp,
+    /// The rows for which a run has lately been swamped, and when.
+    resting: BTreeMap<RowId, Timestamp>,
+    /// The bytes of the parked messages.
+    by_source: BTreeMap<Source, usize>,
 }
 
 impl Detours {
+    pub fn of(state: &State) -> Self {
+        let mut detours = Self::default();
+        state.books.parked.letters.values().flatten().for_each(|letter| detours.count(letter));
+        detours
+    }
+
+    fn count(&mut self, letter: &Letter) {
+        *self.by_source.entry(source(letter)).or_default() += weight(letter);
+    }
+
+    fn uncount(&mut self, letter: &Letter) {
+        let source = source(letter);
+        let bytes = self.by_source.remove(&source).expect("the letter was counted") - weight(letter);
+        self.by_source.extend((bytes > 0).then_some((source, bytes)));
+    }
+
     fn is_stopped(&self, shard: ShardId) -> bool {
         self.stopped.binary_search(&shard).is_ok()
     }
@@ -117,15 +141,28 @@ impl Transaction<'_> {
         }
         rare!("shard: message parked");
         self.writer.detours.wanted.extend(is_new.then_some(row));
-        self.note(Note::Parked(Arc::new(letter.clone())));
+        self.keep_parked(letter);
         true
+    }
+
+    fn keep_parked(&mut self, letter: &Letter) {
+        self.writer.detours.count(letter);
+        self.note(Note::Parked(Arc::new(letter.clone())));
+    }
+
+    /// Whether the shard is full of parked messages, of which over a thousandth have this one's caller and handler.
+    pub fn is_crowded_by(&self, letter: &Letter) -> bool {
+        let (limit, by_source) = (self.writer.limits.runaway_bytes(), &self.writer.detours.by_source);
+        self.state.books.parked.bytes >= limit
+            && by_source.get(&source(letter)).is_some_and(|bytes| *bytes > limit / 1000)
     }
 
     /// Parks a message that has no better place to wait, until the next review at least.
     pub fn hold(&mut self, letter: &Letter) -> Fate {
         rare!("shard: message held in its row's shard");
         self.writer.detours.ready.remove(&letter.addressee());
-        self.note(Note::Parked(Arc::new(letter.clone())));
+        self.writer.detours.resting.extend(self.is_swamped.then_some((letter.addressee(), self.wall)));
+        self.keep_parked(letter);
         self.record_held(letter);
         Fate::Forwarded
     }
@@ -133,6 +170,7 @@ impl Transaction<'_> {
     /// Sends a row's oldest parked message to the shard in which the row was found, or else the usual way.
     fn unpark(mut self, context: &mut Context, letter: &Letter, found_in: Option<ShardId>) {
         let row = letter.addressee();
+        self.writer.detours.uncount(letter);
         self.note(Note::Unparked(row));
         let cause = match self.state.route(row) {
             None => self.deliver(context, letter),
@@ -154,13 +192,15 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
     if !(detours.last_review..detours.last_review + REVIEW_EVERY).contains(&wall) {
         detours.last_review = wall;
         detours.wanted.clear();
+        detours.resting.retain(|_, since| (*since..*since + REST_WHEN_SWAMPED).contains(&wall));
         for &row in state.books.parked.letters.keys() {
             match state.route(row) {
                 Some(via) if detours.is_stopped(via) => detours.wanted.push(row),
-                None if state.is_withheld(row) => {}
+                None if state.is_withheld(row) || detours.resting.contains_key(&row) => {}
                 _ => _ = detours.ready.entry(row).or_default(),
             }
         }
+        release_detained(state, writer, wall);
     }
     for _ in 0..CHORES_PER_TICK {
         let Some((&row, &found_in)) = writer.detours.ready.first_key_value() else { break };

@@ -114,13 +114,17 @@ impl Transaction<'_> {
         if connects && context.must_wait(self.state, Entry::Connect) {
             return self.reply(Err(Decline::Early));
         }
+        let hook = if connects { self.plan_hook(context, Entry::Connect, row) } else { None };
+        if connects && hook.is_none() {
+            return self.reply(Err(Decline::Overloaded));
+        }
         if is_new || connects {
             leases.held.push(lease);
             leases.online |= connects;
             self.note(Note::Leases(row, Some(leases)));
         }
-        if connects {
-            self.hook(context, Entry::Connect, row);
+        if let Some(plan) = hook {
+            self.carry_out(plan, context.schema);
         }
         self.answer(if connects { Cause::Connect(row) } else { Cause::Upkeep }, done)
     }

@@ -273,7 +273,7 @@ impl Shard {
             tick_health: TickHealth::default(),
             borders: None,
             lease_watch: LeaseWatch::new(&self.state),
-            detours: Detours::default(),
+            detours: Detours::of(&self.state),
             last_pruned: Timestamp(0),
             age: Age::default(),
             move_budgets: MoveBudgets::default(),

@@ -8,7 +8,7 @@
 //!    That row is bounded too: beyond `Limits::carried_bytes` its rows follow it in later transactions.
 //! 3. One caller's large moves out of a shard are limited to a rate. Those that no call makes count as the moving row's.
 //!
-//! The first two do not refuse a completing step (see `completing`).
+//! The first two do not refuse a completing step (see `completing`), and the second does not refuse a run for the whole zone.
 
 use crate::draft::Effects;
 use crate::index::owner_of;
@@ -57,6 +57,15 @@ impl State {
     }
 }
 
+/// A row that a run moves out of the shard, with about what that adds to the log.
+pub struct LargeMove {
+    pub row: RowId,
+    pub to: ShardId,
+    pub bytes: usize,
+    pub is_beyond_rate: bool,
+    pub is_owned: bool,
+}
+
 impl Transaction<'_> {
     /// Fails if these effects would make some row own more than it may. What shrinks is never refused.
     pub fn check_owners(&self, effects: &Effects) -> Result<(), String> {
@@ -89,16 +98,18 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// The rows that these effects move out of the shard and that count as large, with about what each adds to the log.
-    pub fn large_moves(&self, effects: &Effects) -> Vec<(Key, usize)> {
+    /// The moves of these effects that count as large.
+    pub fn large_moves(&self, effects: &Effects) -> Vec<LargeMove> {
         let written = effects.writes.iter().filter_map(|(&id, cells)| Some((id, cells.as_ref()?)));
-        let leaving = written.filter(|(id, cells)| self.destination(effects, *id, cells) != self.state.id);
-        let sized = leaving.map(|(id, cells)| {
-            let owned = self.writer.indexes.bytes_owned_by(self.state, id);
+        let placed = written.map(|(id, cells)| (id, cells, self.destination(effects, id, cells)));
+        let sized = placed.filter(|(.., to)| *to != self.state.id).map(|(row, cells, to)| {
+            let owned = self.writer.indexes.bytes_owned_by(self.state, row);
             // A move logs each row three times.
-            (id.key(), 3 * (length(cells) + owned) + timer_bytes(self.state.timers_of(id)))
+            let bytes = 3 * (length(cells) + owned) + timer_bytes(self.state.timers_of(row));
+            let is_beyond_rate = self.writer.move_budgets.is_used_up(row.key(), self.wall);
+            LargeMove { row, to, bytes, is_beyond_rate, is_owned: owner_of(cells).is_some() }
         });
-        sized.filter(|(_, bytes)| *bytes >= LARGE_MOVE_BYTES).collect()
+        sized.filter(|it| it.bytes >= LARGE_MOVE_BYTES).collect()
     }
 
     /// Fails if a plan would add too much to the log. Otherwise it returns how many bytes its departures add.
@@ -170,11 +181,17 @@ impl MoveBudgets {
         if bytes < LARGE_MOVE_BYTES {
             return true;
         }
-        let owed = self.spent.get(&caller).map_or(0, |spent| still_owed(*spent, wall));
-        if owed < MOVE_BURST_BYTES {
-            self.spent.insert(caller, (owed + bytes, wall));
+        let may_move = !self.is_used_up(caller, wall);
+        if may_move {
+            self.charge(caller, bytes, wall);
         }
-        owed < MOVE_BURST_BYTES
+        may_move
+    }
+
+    /// Adds a large move to a debt, however great that is.
+    pub fn charge(&mut self, key: Key, bytes: usize, wall: Timestamp) {
+        let owed = self.spent.get(&key).map_or(0, |spent| still_owed(*spent, wall));
+        self.spent.insert(key, (owed + bytes, wall));
     }
 
     /// Whether `spend` would refuse a large move.

@@ -93,6 +93,9 @@ pub struct Books {
     /// The large owners that are being moved or deleted, each with the number of those that are under way.
     #[serde(skip)]
     pub withheld: FastMap<RowId, u32>,
+    /// The rows that have left beyond their rate of large moves, each with the shard that withholds it meanwhile.
+    #[serde(skip)]
+    pub detained: FastMap<(RowId, ShardId), ()>,
     /// For each of `ticks`, by its index: the periods of its earlier runs.
     #[serde(skip)]
     pub tick_pasts: FastMap<usize, Past>,
@@ -170,6 +173,7 @@ pub enum Note {
     HeldJob(u64, Option<()>),
     VisitedByDeleted(ShardId, Option<()>),
     KeyLimit(Option<u64>),
+    Detained((RowId, ShardId), Option<()>),
 }
 
 /// How to take back one step. They are applied last first.
@@ -383,6 +387,7 @@ impl Books {
         notes.extend(self.staged.iter().map(|(index, part)| Note::Staged(*index, Some(part.clone()))));
         notes.extend(self.withheld.iter().map(|(owner, count)| Note::Withheld(*owner, Some(*count))));
         notes.extend(self.tick_pasts.iter().map(|(index, past)| Note::TickPast(*index, Some(past.clone()))));
+        notes.extend(self.detained.keys().map(|row| Note::Detained(*row, Some(()))));
         notes.extend(self.held_jobs.keys().map(|job| Note::HeldJob(*job, Some(()))));
         notes.extend(self.visited_by_deleted.keys().map(|shard| Note::VisitedByDeleted(*shard, Some(()))));
         notes.extend(self.key_limit.map(|limit| Note::KeyLimit(Some(limit))));
@@ -408,6 +413,7 @@ impl Books {
             Note::Upload(upload) => Undo::Note(Note::Upload(replace(&mut self.upload, upload))),
             Note::Staged(index, part) => Undo::Note(Note::Staged(index, put(&mut self.staged, index, part))),
             Note::Withheld(row, new) => Undo::Note(Note::Withheld(row, put(&mut self.withheld, row, new))),
+            Note::Detained(row, new) => Undo::Note(Note::Detained(row, put(&mut self.detained, row, new))),
             Note::EarlyReleased(row, slot) => self.release_early(row, slot)?,
             Note::TickPast(at, new) => Undo::Note(Note::TickPast(at, put(&mut self.tick_pasts, at, new))),
             Note::TickPeriodOver(index, interval) => self.end_tick_period(index, interval)?,

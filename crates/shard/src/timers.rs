@@ -265,7 +265,7 @@ impl Transaction<'_> {
             self.set_timers(row, timers);
             match result {
                 Ok((_, plan)) => self.carry_out(plan, context.schema),
-                Err(reason) if !context.logic.accepts(&timer.handler, &timer.args) => {
+                Err(reason) if self.is_swamped || !context.logic.accepts(&timer.handler, &timer.args) => {
                     self.bury_timer(row, &timer, reason)
                 }
                 Err(reason) => self.log_failure(entry, row, &reason),
@@ -274,7 +274,7 @@ impl Transaction<'_> {
         self.finish(Cause::Timer { row, handler: timer.handler });
     }
 
-    /// Keeps a timer that the game no longer has a handler for as a dead letter from its row to itself.
+    /// Keeps a timer that is swamped, or has no handler any more, as a dead letter from its row to itself.
     fn bury_timer(&mut self, row: RowId, timer: &Timer, reason: String) {
         let (id, Timer { handler, args, .. }) = (self.state.letter_id(u16::MAX), timer.clone());
         self.bury(&Letter { id, from: row, to: row, handler, args, origin: None, leg: Leg::Sent }, reason);

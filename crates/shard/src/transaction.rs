@@ -3,6 +3,7 @@
 //! Each step changes the state at once, and leaves in the tail its record and its undoing. So once a step
 //! has been taken the transaction must be finished. `run` takes none, and may be walked away from.
 
+use crate::completing::is_swamped;
 use crate::draft::{Draft, Effects, Scene};
 use crate::limits::{RESULT_BYTES, shorten};
 use crate::mail::{Content, Envelope, Errand};
@@ -40,6 +41,8 @@ pub struct Transaction<'a> {
     pub payer: Option<(Key, usize)>,
     /// Its run has met an obstacle that will pass. A completing step then waits, whatever the run's result.
     pub is_blocked: bool,
+    /// Its run was a completing step, and went beyond the limits of a run after a large search.
+    pub is_swamped: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -59,6 +62,7 @@ impl<'a> Transaction<'a> {
             shared_version: None,
             payer: None,
             is_blocked: false,
+            is_swamped: false,
         }
     }
 
@@ -111,6 +115,8 @@ impl<'a> Transaction<'a> {
         draft.is_completing = scene.is_completing(entry);
         let value = context.logic.run(entry, args, &mut draft);
         self.is_blocked = draft.is_blocked;
+        self.is_swamped = draft.is_completing
+            && value.as_ref().is_err_and(|reason| is_swamped(reason, draft.largest_search_bytes.get()));
         // A rejection, too, may rest on what the run has read.
         if let Some(version) = version.filter(|_| draft.has_read_shared.get()) {
             self.reads.set(draft.state.grid.shared_shard(), version.position);
@@ -128,21 +134,29 @@ impl<'a> Transaction<'a> {
         }
         draft.neighbours_read.iter().for_each(|(shard, position)| self.reads.set(shard, position));
         self.searches.append(&mut draft.searches);
-        // A call's moves are charged to its caller. A hook cannot wait.
+        let plan = self.plan_run(effects, entry, scene);
+        Ok((value, plan.map_err(|details| self.rejection_for(entry, details))?))
+    }
+
+    /// Holds a run's effects against the limits on sizes, and charges its large moves.
+    fn plan_run(&mut self, effects: Effects, entry: Entry, scene: Scene) -> Result<Plan, String> {
+        // A call's moves are charged to its caller.
         let moves = if let Entry::Call(_) = entry { Vec::new() } else { self.large_moves(&effects) };
-        if moves.iter().any(|(key, _)| self.writer.move_budgets.is_used_up(*key, self.wall))
-            && !matches!(entry, Entry::Connect | Entry::Disconnect)
-        {
+        // An owned row cannot be detained, because its owner may move or be deleted meanwhile.
+        if moves.iter().any(|it| it.is_beyond_rate && (it.row == scene.row || it.is_owned)) {
             self.is_blocked = true;
             return Err("it moves a row that owns much and has lately left this zone too often".into());
         }
-        let plan = self.plan(effects, scene.origin, scene.is_completing(entry));
-        if plan.is_ok() && !self.is_blocked {
-            moves
-                .into_iter()
-                .for_each(|(key, bytes)| _ = self.writer.move_budgets.spend(key, bytes, self.wall));
+        let is_completing = scene.is_completing(entry);
+        if !is_completing {
+            self.check_owners(&effects)?;
         }
-        Ok((value, plan.map_err(|details| self.rejection_for(entry, details))?))
+        let mut plan = self.plan(effects, scene.origin, is_completing || scene.row.is_zone())?;
+        for moved in moves.into_iter().filter(|_| !(self.is_blocked && is_completing)) {
+            self.writer.move_budgets.charge(moved.row.key(), moved.bytes, self.wall);
+            plan.detained.extend(moved.is_beyond_rate.then_some((moved.row, moved.to)));
+        }
+        Ok(plan)
     }
 
     /// A call's rejection goes to its caller, so the sizes and keys in it go to the log instead.
@@ -154,14 +168,6 @@ impl<'a> Transaction<'a> {
             self.writer.log_details(self.wall, &format!("the {kind} `{name}` failed: {details}"));
         }
         public
-    }
-
-    /// Runs logic that nobody waits for, and puts its failure in the game's log.
-    pub fn run_unasked(&mut self, context: &mut Context, entry: Entry, args: &Cells, scene: Scene) {
-        match self.run(context, entry, args, scene) {
-            Ok((_, plan)) => self.carry_out(plan, context.schema),
-            Err(reason) => self.log_failure(entry, scene.row, &reason),
-        }
     }
 
     pub fn log_failure(&mut self, entry: Entry, row: RowId, reason: &str) {

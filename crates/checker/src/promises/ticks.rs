@@ -13,8 +13,8 @@ use zonedb_model::{FastMap, FastSet, RowId, Timestamp};
 /// What one shard's log has shown so far.
 #[derive(Default)]
 pub struct Runs {
-    /// For each tick: the period and the row of its last run, and whether that was of the period's second pass.
-    last: FastMap<String, (Timestamp, RowId, bool)>,
+    /// For each tick: the period, the row and the interval of its last run, and whether that was of the period's second pass.
+    last: FastMap<String, (Timestamp, RowId, u64, bool)>,
     /// For each tick, interval and row: the spans of time that the periods of its runs cover.
     periods: FastMap<(String, u64, RowId), Vec<Range<Timestamp>>>,
     started: FastSet<String>,
@@ -51,14 +51,16 @@ pub fn t1_ticks(transaction: &Transaction, runs: &mut Runs, verdict: &mut Verdic
     // A pass goes through the rows in order, and a period has at most the end of one and the beginning of the next.
     // A period that is more than one interval back comes from a corrected clock.
     let mut is_second = false;
-    if let Some(&(last_period, last_row, was_second)) = runs.last.get(name) {
+    if let Some(&(last_period, last_row, last_interval, was_second)) = runs.last.get(name) {
         let begins_again = period == last_period && *row <= last_row;
-        if begins_again && was_second || period < last_period && last_period <= end {
+        // The spans above do not compare runs under different intervals.
+        let may_begin_again = !was_second && last_interval == interval.0;
+        if begins_again && !may_begin_again || period < last_period && last_period <= end {
             broken("ran twice in one period, or went back to an earlier one");
         }
         is_second = begins_again || was_second && period == last_period;
     }
-    runs.last.insert(name.clone(), (period, *row, is_second));
+    runs.last.insert(name.clone(), (period, *row, interval.0, is_second));
 }
 
 /// T2. A start hook succeeds at most once in a zone.

@@ -16,7 +16,7 @@ const D: ShardId = SHARDS[3];
 const COUNT: ColumnId = ColumnId(1);
 const ITEM: TableId = TableId(1);
 
-const HEAD: &str = r#"import { call, everyRow, handler, request, t, table } from "zonedb";
+const HEAD: &str = r#"import { call, everyRow, everyZone, handler, onConnect, onDisconnect, request, t, table } from "zonedb";
 export const player = table({ id: t.key(), at: t.position(), count: t.int().default(0).indexed() });
 export const item = table({ id: t.key(), at: t.owner(player) });
 const add = (ctx, more, id = ctx.key) => ctx.update(player, id, { count: ctx.get(player, id).count + more });
@@ -36,29 +36,29 @@ export const ring = handler({}, (ctx) => complete(ctx));
 "#;
 
 /// A row may own 20 items, and takes 30 along.
-fn limits() -> Limits {
+pub fn limits() -> Limits {
     Limits { owned_bytes: 20 * 512, carried_bytes: 30 * 512, ..Limits::default() }
 }
 
 /// A game in which each kind of completing step runs `body`.
-fn world(limits: Limits, body: &str, more: &str) -> World {
+pub fn world(limits: Limits, body: &str, more: &str) -> World {
     World::running_within(limits, &format!("{HEAD} function complete(ctx) {{ {body} }} {more}"))
 }
 
-fn number(key: u64) -> Value {
+pub fn number(key: u64) -> Value {
     Value::Int(key as i64)
 }
 
-fn count(world: &World, key: u64) -> i64 {
+pub fn count(world: &World, key: u64) -> i64 {
     int(&world.find(player(key)).unwrap().1, COUNT)
 }
 
-fn items_in(world: &World, zone: ShardId) -> usize {
+pub fn items_in(world: &World, zone: ShardId) -> usize {
     world.rows().iter().filter(|(shard, id, _)| *shard == zone && id.table() == ITEM).count()
 }
 
 /// Commits a call in one shard, and lets nothing follow from it yet.
-fn begin(
+pub fn begin(
     world: &mut World,
     shard: ShardId,
     key: u64,
@@ -79,12 +79,12 @@ fn begin_each_kind(world: &mut World, shard: ShardId, key: u64, other: u64) {
     begin(world, shard, key, "arm", &[]).unwrap();
 }
 
-fn dead_letters(world: &World) -> usize {
+pub fn dead_letters(world: &World) -> usize {
     world.zones.iter().map(|zone| zone.writer.dead_letter_count()).sum()
 }
 
 /// Gives `to` a hundred items.
-fn burden(world: &mut World, giver: u64, to: u64) {
+pub fn burden(world: &mut World, giver: u64, to: u64) {
     (0..10).for_each(|_| _ = world.call(giver, "give", &[number(to), Value::Int(10)]).unwrap());
 }
 
@@ -342,4 +342,36 @@ fn a_row_that_owns_megabytes_cannot_fill_the_log_whatever_moves_it_to_and_fro() 
         world.wait(2);
         assert!(count(&world, key) > steps, "it has stopped for good");
     }
+}
+
+/// The rows of a zone, as a gateway is given them for a new subscription.
+fn shown(world: &mut World, zone: ShardId, table: TableId) -> usize {
+    let (_, rows) = world.zone(zone).writer.picture(zonedb_model::Sieve::ALL);
+    rows.filter(|row| row.id.table() == table).count()
+}
+
+/// Bug logic-131 is open.
+#[test]
+#[should_panic(expected = "subscribers see items whose owner is deleted")]
+fn subscribers_see_the_deletion_of_a_large_owner_whole() {
+    let mut world = world(limits(), "", "");
+    let (key, giver) = (world.join(A, A), world.join(B, B));
+    burden(&mut world, giver, key);
+    begin(&mut world, A, key, "quit", &[]).unwrap();
+    let seen = [TableId(0), ITEM].map(|table| shown(&mut world, A, table));
+    assert!([[1, 100], [0, 0]].contains(&seen), "subscribers see items whose owner is deleted");
+}
+
+/// Bug logic-131 is open.
+#[test]
+#[should_panic(expected = "subscribers see an owner without its items")]
+fn subscribers_see_the_move_of_a_large_owner_whole() {
+    let mut world = world(limits(), "", "");
+    let (key, giver) = (world.join(A, A), world.join(C, C));
+    burden(&mut world, giver, key);
+    begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
+    world.carry(A, B);
+    world.commit(B);
+    let seen = [TableId(0), ITEM].map(|table| shown(&mut world, B, table));
+    assert!([[1, 100], [0, 0]].contains(&seen), "subscribers see an owner without its items");
 }

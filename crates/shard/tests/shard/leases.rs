@@ -11,7 +11,7 @@ const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
 
 /// Returns whether the shard took the news.
-fn tell(world: &mut World, key: u64, session: u64, gateway: u64, online: bool) -> bool {
+pub fn tell(world: &mut World, key: u64, session: u64, gateway: u64, online: bool) -> bool {
     let (row, session, gateway) = (player(key), SessionId(session), GatewayId(gateway));
     let news =
         Presence { row, session, connection: 1, gateway, online, game_version: 1, ..Presence::default() };

@@ -16,4 +16,5 @@ mod sizes;
 mod ticks;
 mod trails;
 mod transactions;
+mod waiting;
 mod world;

@@ -416,3 +416,36 @@ fn a_row_that_has_visited_a_zone_whose_clock_is_ahead_skips_only_the_periods_in_
     }
     assert_eq!(seen, [4, 5, 5, 5, 5, 6]);
 }
+
+/// A world whose clock has been a minute fast for over a minute, and has just been corrected.
+fn after_a_correction(source: &str) -> World {
+    let mut world = world(source);
+    world.settle();
+    world.join(A, A);
+    world.wall = world.wall + Duration::from_secs(60);
+    world.wait(70);
+    world.wall.0 -= 60_000_000;
+    world
+}
+
+const BEAT: &str = "export const beat = everyRow(thing, 1000, (ctx, { id }) => add(ctx, id, 1));";
+
+/// Bug hooks-203 is open. Every period that such a clock shows has had its run, so T1 allows no other.
+#[test]
+#[should_panic(expected = "the tick waits")]
+fn a_tick_carries_on_after_a_clock_that_was_fast_for_long_has_been_corrected() {
+    let mut world = after_a_correction(BEAT);
+    world.wait(10);
+    assert!(counts(&world, A)[0] > 70, "the tick waits");
+}
+
+#[test]
+fn a_tick_waits_only_for_the_periods_that_it_has_run_and_not_at_all_under_a_new_name() {
+    let mut world = after_a_correction(BEAT);
+    world.wait(61);
+    assert_eq!(counts(&world, A), [71]);
+    let mut world = after_a_correction(BEAT);
+    world.replace_game(&format!("{HEAD}{}", BEAT.replace("beat", "pulse")));
+    world.wait(10);
+    assert_eq!(counts(&world, A), [80]);
+}

@@ -1,0 +1,191 @@
+//! What bounds the steps that wait, and what keeps one burdened row from failing the runs of others.
+
+use crate::completing::{begin, count, dead_letters, items_in, limits, number, world};
+use crate::game::player;
+use crate::leases::tell;
+use crate::world::{SHARDS, World, key_at};
+use std::time::Duration;
+use zonedb_model::request::Ask;
+use zonedb_model::{GatewayId, Position, ShardId, Value};
+use zonedb_shard::Limits;
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+const D: ShardId = SHARDS[3];
+
+/// Lets zone `A` run by itself, and keeps no log.
+fn run_alone(world: &mut World, rounds: usize) {
+    for _ in 0..rounds {
+        world.wall = world.wall + Duration::from_millis(100);
+        world.tick(A);
+        let writer = &mut world.zone(A).writer;
+        while let Some(batch) = writer.seal() {
+            writer.commit(batch.last());
+        }
+    }
+}
+
+#[test]
+fn messages_that_multiply_as_they_come_back_take_bounded_memory() {
+    let more = format!(
+        "const twice = (ctx) => {{ for (const _ of [1, 2]) ctx.send(player, {}, echo, {{ text }}); }};
+         const text = 'x'.repeat(60000);
+         export const echo = handler({{ text: t.string() }}, () => {{}}).returned(twice);
+         export const shout = call(player, {{}}, twice);",
+        key_at(A, 50)
+    );
+    let limits = Limits { queue_bytes: 1 << 20, dead_letter_bytes: 1 << 20, ..Limits::default() };
+    let mut world = world(limits, "", &more);
+    let key = world.join(A, A);
+    begin(&mut world, A, key, "shout", &[]).unwrap();
+    run_alone(&mut world, 12_000);
+    // The queue and the waiting messages may take 64 MiB each. What is in the queue can still become dead letters.
+    let bytes = world.zone(A).writer.image().encode().len();
+    assert!(bytes < 140 << 20, "the zone has grown to {bytes} bytes");
+    assert!(dead_letters(&world) > 0);
+}
+
+#[test]
+fn a_hook_waits_for_room_to_send() {
+    let more = "export const hello = onConnect(player, complete), bye = onDisconnect(player, complete);";
+    let body = format!("ctx.send(player, {}, nothing); add(ctx, 1);", key_at(D, 0));
+    let mut world = world(Limits { dead_letter_bytes: 1, ..limits() }, &body, more);
+    let clear = |world: &mut World| {
+        world.ask(A, Ask::DeadLetters { after: Position(u64::MAX), clear: true }).unwrap();
+    };
+    world.gateways = vec![GatewayId(1)];
+    let key = world.join(A, A);
+    assert!(tell(&mut world, key, 1, 1, true));
+    world.settle();
+    assert!(tell(&mut world, key, 1, 1, false));
+    world.wait(5);
+    assert_eq!((count(&world, key), dead_letters(&world)), (1, 1), "`onDisconnect` went past the limit");
+    world.fail_over(A);
+    clear(&mut world);
+    world.wait(5);
+    assert_eq!(count(&world, key), 2);
+    assert!(!tell(&mut world, key, 2, 1, true), "`onConnect` went past the limit");
+    clear(&mut world);
+    assert!(tell(&mut world, key, 2, 1, true));
+    assert_eq!(count(&world, key), 3);
+}
+
+const BOOKS: &str = "export const book = table({ id: t.key(), at: t.owner(player), text: t.string() });
+    export const write = call(player, {}, (ctx) => {
+      for (let n = 0; n < 20; n++) ctx.insert(book, { at: { owner: ctx.key }, text: 'x'.repeat(60000) });
+    });
+    const cross = (ctx, { id, at }) => { add(ctx, 1, id); ctx.update(player, id, { at: { x: 2 - at.x, y: at.y } }); };";
+
+/// A player each of whose moves is 36 MB of log. A zone allows it 64 MiB, and then 1 MiB a second.
+fn join_with_books(world: &mut World) -> u64 {
+    let key = world.join(A, A);
+    (0..10).for_each(|_| _ = world.call(key, "write", &[]).unwrap());
+    key
+}
+
+#[test]
+fn reconnecting_does_not_move_a_heavy_row_beyond_its_rate() {
+    let more = format!("{BOOKS} export const hello = onConnect(player, complete);");
+    let mut world = world(Limits::default(), "cross(ctx, ctx.get(player, ctx.key));", &more);
+    world.gateways = vec![GatewayId(1)];
+    let key = join_with_books(&mut world);
+    for session in 1..=8 {
+        tell(&mut world, key, session, 1, true);
+        world.settle();
+        tell(&mut world, key, session, 1, false);
+        world.wait(2);
+    }
+    assert!((4..=6).contains(&count(&world, key)), "it has moved {} times", count(&world, key));
+}
+
+#[test]
+fn heavy_rows_neither_fail_a_run_that_moves_everybody_nor_fill_the_log_by_it() {
+    let more = format!(
+        "{BOOKS} export const walk = everyZone(1000, (ctx) => {{
+           for (const row of ctx.all(player)) if (row.count > 0) row.at.y < 0.9 ? cross(ctx, row) : add(ctx, 1, row.id);
+         }});
+         export const set = call(player, {{}}, (ctx) => add(ctx, 1));"
+    );
+    for heavy_count in [1, 2] {
+        let mut world = world(Limits::default(), "", &more);
+        let heavy: Vec<_> = (0..heavy_count).map(|_| join_with_books(&mut world)).collect();
+        let bystander = world.join(A, A);
+        world.call(bystander, "move", &[crate::world::point(500, 950)]).unwrap();
+        heavy.iter().chain([&bystander]).for_each(|key| _ = world.call(*key, "set", &[]).unwrap());
+        world.wait(15);
+        assert_eq!(count(&world, bystander), 16, "beside {heavy_count} heavy rows");
+        let steps = count(&world, heavy[0]) - 1;
+        assert!((4..=7).contains(&steps), "{steps} steps");
+        [A, A, B, B].into_iter().for_each(|zone| world.fail_over(zone));
+        world.wait(3);
+        assert!(count(&world, heavy[0]) - 1 > steps, "it has stopped for good");
+    }
+}
+
+#[test]
+fn a_row_that_another_run_has_moved_beyond_its_rate_goes_on_once_it_has_paid() {
+    let more = format!(
+        "{BOOKS} export const walk = everyZone(1000, (ctx) => {{
+           for (const row of ctx.all(player)) if (row.count > 0) cross(ctx, row);
+         }});"
+    );
+    let mut world = world(Limits::default(), "add(ctx, 1);", &more);
+    let key = join_with_books(&mut world);
+    world.call(key, "arm", &[]).unwrap();
+    world.wait(12);
+    let steps = count(&world, key);
+    world.wall = world.wall + Duration::from_secs(80);
+    world.wait(2);
+    assert!(count(&world, key) > steps);
+}
+
+/// A player in `A` to whom a player in `B` has given so many thousands of items, and that giver.
+fn stuff(world: &mut World, thousands: usize) -> (u64, u64) {
+    let (key, giver) = (world.join(A, A), world.join(B, B));
+    for _ in 0..thousands / 5 {
+        world.call(giver, "give", &[number(key), Value::Int(5000)]).unwrap();
+    }
+    (key, giver)
+}
+
+#[test]
+fn a_reply_can_list_more_rows_than_a_call_can() {
+    let mut world = world(Limits::default(), "add(ctx, ctx.ownedBy(item, ctx.key).length);", "");
+    let (key, giver) = stuff(&mut world, 25);
+    begin(&mut world, A, key, "trade", &[number(giver)]).unwrap();
+    world.settle();
+    assert_eq!((count(&world, key), dead_letters(&world)), (25_000, 0));
+}
+
+#[test]
+fn a_reply_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone() {
+    let tidy = "export const tidy = call(player, {}, (ctx) => { for (const { id } of ctx.all(item)) ctx.delete(item, id); });";
+    for work in
+        ["for (let n = 0; n < 400; n++);", "kept.push('x'.repeat(20000));", "ctx.send(player, 1, nothing);"]
+    {
+        let body =
+            format!("const kept = []; for (const _ of ctx.ownedBy(item, ctx.key)) {{ {work} }} add(ctx, 1);");
+        let mut world = world(Limits::default(), &body, tidy);
+        let (key, giver) = stuff(&mut world, 5);
+        for (name, to) in [("trade", giver), ("post", key_at(A, 50))] {
+            begin(&mut world, A, key, name, &[number(to)]).unwrap();
+        }
+        world.wait(1);
+        let position = world.zone(A).writer.position();
+        world.wait(5);
+        assert_eq!((count(&world, key), dead_letters(&world)), (0, 0), "{work}");
+        assert_eq!(world.zone(A).writer.position(), position, "a run this dear is not repeated so soon");
+        world.call(key, "tidy", &[]).unwrap();
+        world.wait(30);
+        assert_eq!((count(&world, key), dead_letters(&world), items_in(&world, A)), (2, 0, 0), "{work}");
+    }
+}
+
+#[test]
+fn a_reply_that_goes_beyond_its_limits_by_itself_fails() {
+    let mut world = world(Limits::default(), "for (;;) ctx.all(player);", "");
+    let (key, other) = (world.join(A, A), world.join(B, B));
+    begin(&mut world, A, key, "trade", &[number(other)]).unwrap();
+    world.settle();
+    assert_eq!((world.holder(player(key)), dead_letters(&world)), (Some(A), 1));
+}
