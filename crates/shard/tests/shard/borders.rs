@@ -164,3 +164,21 @@ fn a_search_does_not_find_a_stale_copy_of_a_row_that_has_come_and_gone_again() {
     run(&mut world, A, walker, "move", &[point(1290, 500)]);
     assert_eq!(look(&mut world, A, watcher), [900]);
 }
+
+/// Bug logic-180 is open.
+#[test]
+#[should_panic(expected = "it found the older version")]
+fn a_search_does_not_find_a_row_in_one_neighbour_that_it_has_read_to_be_far_away_in_another() {
+    const C: ShardId = SHARDS[2];
+    let mut world = World::running(&GAME.replace("0.3", "0.6"));
+    let (watcher, walker) = (world.join(B, B), world.join(A, A));
+    world.call(walker, "move", &[point(950, 500)]).unwrap();
+    for zone in [A, C] {
+        world.zone(zone).writer.send_border_snapshot(B);
+        carry(&mut world, zone);
+    }
+    assert_eq!(look(&mut world, B, watcher), [1500, 950]);
+    world.call(walker, "move", &[point(2900, 500)]).unwrap();
+    carry(&mut world, C);
+    assert_eq!(look(&mut world, B, watcher), [1500], "it found the older version");
+}

@@ -449,3 +449,22 @@ fn a_tick_waits_only_for_the_periods_that_it_has_run_and_not_at_all_under_a_new_
     world.wait(10);
     assert_eq!(counts(&world, A), [80]);
 }
+
+/// Bug hooks-180 is open.
+#[test]
+#[should_panic(expected = "it fired twice for one time")]
+fn a_repeating_timer_skips_the_times_for_which_it_fired_while_the_clock_was_ahead() {
+    let mut world = world(PULSE);
+    let key = world.join(A, A);
+    world.call(key, "begin", &[Value::Int(1000)]).unwrap();
+    pass(&mut world, 25_000);
+    world.wait(4);
+    world.wall.0 -= 25_000_000;
+    world.settle();
+    world.wait(30);
+    let firings =
+        world.history(A).into_iter().filter(|(_, story)| matches!(story.cause, Cause::Timer { .. }));
+    let times: Vec<_> = firings.map(|(_, story)| story.time).collect();
+    let distinct: std::collections::BTreeSet<_> = times.iter().collect();
+    assert_eq!(times.len(), distinct.len(), "it fired twice for one time");
+}
