@@ -17,8 +17,7 @@ A move that no call makes is charged to the row that moves. Beyond the rate a ti
 With that the same attack wrote 686 MiB, and 1 of an honest player's 193 calls did not commit. The likely cause is that one such move is larger than the 16 MiB that a writer may have uncommitted,
 so that it declines everybody until the move has committed.
 
-What else is left: a hook's move is never held back, so a game that moves players in `onConnect` allows one large move for each reconnection. A game that moves all its players in one `everyZone` loses
-that run for everybody while one of them is over the rate. And the rate is for each row, so a player who can move many large rows gets it for each.
+What else is left: the rate is for each row, so a player who can move many large rows gets it for each.
 
 ## Test
 
@@ -27,3 +26,7 @@ In `crates/shard/tests/shard/completing.rs`: `a_row_that_owns_megabytes_cannot_f
 ## Cost
 
 A row that has been given 32 MiB can leave a given zone about once in 100 s, whatever moves it.
+
+## Review
+
+An independent review moved heavy rows by hooks and by `everyZone`. It found and fixed [hooks-201](hooks-201-hooks-pass-the-limits.md) and [logic-202](logic-202-heavy-row-fails-a-zones-tick.md).

@@ -22,3 +22,7 @@ In `crates/shard/tests/shard/ticks.rs`: `a_repeating_timer_goes_on_after_a_clock
 ## Cost
 
 A new writer, or one whose clock goes back by over a second, makes one more pass over its timers.
+
+## Review
+
+An independent review reproduced on the cores that the timer then repeats some of its times: see [hooks-180](hooks-180-repeating-timer-repeats-a-time.md).

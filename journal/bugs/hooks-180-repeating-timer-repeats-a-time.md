@@ -19,6 +19,7 @@ None yet. The timer could keep its phase and skip the times that have taken effe
 
 ## Test
 
+`a_repeating_timer_skips_the_times_for_which_it_fired_while_the_clock_was_ahead`, in `crates/shard/tests/shard/ticks.rs`, is expected to fail.
 The command above. Any run of the record check with wrong clocks can show it.
 
 ## Cost

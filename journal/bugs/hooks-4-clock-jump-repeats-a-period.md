@@ -23,3 +23,7 @@ In `crates/shard/tests/shard/ticks.rs`: `no_period_runs_again_whichever_way_the_
 
 Availability: if a clock that has run an hour fast for over an hour is corrected, the ticks of its zones wait for that hour. A clock that shows a period again leaves only the choice between waiting and running twice.
 The log has about 4 more bytes for each period in which a tick takes effect.
+
+## Review
+
+An independent review confirmed that the wait covers only the periods that have run, and that T1 cannot be kept without it. Release 0.2.0 promised no wait, so it is listed as [hooks-203](hooks-203-ticks-wait-after-a-clock-is-set-back.md).

@@ -17,7 +17,8 @@ For a deletion, mirrors could drop an owner's rows at the owner's deletion. Both
 
 ## Test
 
-None yet. `--focus owners` of the simulator makes such owners, and its check of C4 excuses them (`Setting::carried_rows`).
+In `crates/shard/tests/shard/completing.rs`: `subscribers_see_the_deletion_of_a_large_owner_whole` and `subscribers_see_the_move_of_a_large_owner_whole`, which are expected to fail.
+`--focus owners` of the simulator makes such owners, and its check of C4 excuses them (`Setting::carried_rows`).
 
 ## Cost
 

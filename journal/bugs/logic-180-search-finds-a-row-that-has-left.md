@@ -18,6 +18,7 @@ None yet. The second neighbour's position needs a later position of the first, s
 
 ## Test
 
+`a_search_does_not_find_a_row_in_one_neighbour_that_it_has_read_to_be_far_away_in_another`, in `crates/shard/tests/shard/borders.rs`, is expected to fail.
 The command above. It depends on a race, and showed in one run of about 40.
 
 ## Cost

@@ -28,3 +28,8 @@ In the simulator: `it_finds_a_late_pass_whose_rows_run_again_in_the_same_period`
 ## Cost
 
 The move of a row whose table has a tick logs that tick's name and periods three more times. A failover in a period that two passes share skips the rest of that period.
+
+## Review
+
+An independent review examined the checker's new T1. Allowing two passes in a period is sound, because each row's periods are now remembered, which is stricter than before.
+It had lost one case, a row that runs again in a period that begins at the same time under a changed interval. That is checked again.

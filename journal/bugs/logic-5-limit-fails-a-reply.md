@@ -14,11 +14,11 @@ The limit on what a row owns rejected the `.replied()` that hands the item over,
 
 One rule, in `crates/shard/src/completing.rs`, covers replies, returned messages, timers and hooks. The limits on ownership and on a transaction's size do not apply to them.
 At the limits on queues they are blocked: the run takes no effect, and is made again twice a second. Letting them past those limits would have left the queue to a stopped zone without a bound.
-A hook does go past them, because its lease has changed by then. The index of owners is now by table as well, so a stranger's offers do not slow `ownedBy` for items.
+The index of owners is now by table as well, so a stranger's offers do not slow `ownedBy` for items.
 
 A timer whose handler a publish has removed, or whose arguments no longer fit, is kept as a dead letter. A timer whose handler throws is not, because games use `ctx.reject` to end a timer that has nothing left to do.
 
-A step can still go beyond the limits of a single run by its own work, for instance by listing a table of which others have given its row a million rows.
+A step can still go beyond the limits of a single run by its own work. For a search that others have made large, see [logic-204](logic-204-stuffed-table-fails-a-reply.md).
 
 ## Test
 
@@ -27,4 +27,8 @@ In `crates/shard/tests/shard/completing.rs`: `a_completing_step_may_give_to_a_ro
 
 ## Cost
 
-A game's timers and replies can now make a row own more than 32 MiB, as gifts always could. A `.returned()` that sends two failing messages for each one that came back is no longer ended by the limit on queues, but only slowed.
+A game's timers and replies can now make a row own more than 32 MiB, as gifts always could.
+
+## Review
+
+An independent review attacked the steps that wait, on the cores. It found and fixed [logic-200](logic-200-waiting-messages-grow-without-bound.md) and [hooks-201](hooks-201-hooks-pass-the-limits.md), and partly fixed [logic-204](logic-204-stuffed-table-fails-a-reply.md).

@@ -1,6 +1,6 @@
 # promises-4 = logic-27 = checks-14: `ctx.nearby` finds an older version of a row although it has read the newer
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -22,3 +22,8 @@ In the simulator: `it_finds_a_search_that_sees_a_row_in_transit_after_its_arriva
 ## Cost
 
 Border updates between servers have a new field. A search looks each row up in each neighbour that it reads.
+
+## Review
+
+An independent review found the checker's new T3 at least as strict as the old: both compare an exact checksum, and the old one ignored versions out of reach too.
+The words "within reach" in `docs/guarantees.md` do promise less than release 0.2.0 did. That case is [logic-180](logic-180-search-finds-a-row-that-has-left.md).

@@ -189,3 +189,16 @@ fn a_reply_that_goes_beyond_its_limits_by_itself_fails() {
     world.settle();
     assert_eq!((world.holder(player(key)), dead_letters(&world)), (Some(A), 1));
 }
+
+/// Bug logic-204 is open for timers and hooks.
+#[test]
+#[should_panic(expected = "the timer had no effect")]
+fn a_timer_fires_however_many_rows_others_have_added_to_its_search() {
+    let body = "for (const _ of ctx.ownedBy(item, ctx.key)) for (let n = 0; n < 400; n++); add(ctx, 1);";
+    let mut world = world(Limits::default(), body, "");
+    let (key, _) = stuff(&mut world, 5);
+    world.call(key, "arm", &[]).unwrap();
+    world.wait(2);
+    assert_eq!(count(&world, key) + dead_letters(&world) as i64, 1, "the timer has vanished");
+    assert_eq!(count(&world, key), 1, "the timer had no effect");
+}
