@@ -32,7 +32,7 @@ moves at once, a wiped replica heard from a learner that it had been replaced, a
 
 **That lost data too,** in 2 of 100,000 simulator seeds (77477 and 93114). The map took back a voter that had just been swapped out, so the same replica became a learner.
 A second voter had been down through all that, and the third then lost its disk. By the old membership those two had heard every voter, and they ignored the only one that
-knew better. They elected a writer without the entries that had been committed since. The model could not find this, because its map never changes its mind.
+knew better. They elected a writer without the entries that had been committed since. The model could not find this, because its map then never changed its mind.
 Now a starting replica must also hear the voters of every membership that a learner knows to have committed. It still takes no floor from a learner.
 We left out a learner's last proposal, since a lost nomination would make a replacement wait for the dead voter that it replaces (reasoned).
 
@@ -50,7 +50,8 @@ operator that means until `zonedb status --check` passes.
 
 **One of its assumptions hid a bug.** Its witnesses knew of every commit in their logs, since knowing less could only lengthen a wait. It could lengthen one for ever
 ([replication-1](bugs/replication-1-power-cut-after-a-move.md)). In the bounds with `forgets_commits`, a witness may not know that its last membership has committed. In those with `copies`, a replica may copy
-any log that is more up to date than its own, as it does from a node whose disk has failed.
+any log that is more up to date than its own, as it does from a node whose disk has failed. In those with a `sequel`, the map takes back the voter that was swapped out, or records one move and
+makes another. A starting replica may then have any version of the map.
 
 ## It can tell
 
@@ -67,6 +68,7 @@ With one part of the rule taken out, each of these is found within bounds where 
 | The candidate's start in a ballot | A committed entry is lost |
 | Taking the map's word that a move has ended | The voters wait for ever after a power cut |
 | Copying only a log that is more up to date | A committed entry is lost |
+| Hearing the voters that a learner names | A committed entry is lost |
 
 **Two parts were not missed** in 4.4 million states each (one move, two campaigns, one wipe, before the last two fixes): that the *nominee* waits for every voter, and that
 proposed memberships are heeded at all. Without them a replica can vote twice in a term, but no second leader came of it. At first we checked for that
@@ -110,7 +112,7 @@ the last testimony (as the server does), and stopping where no further leader ca
   cases is late news with early testimony, so now news of a commit makes a replica hear everyone again. That goes for its own news too, as a second review pointed out.
   The rule has a direct test, but the whole trace is only reasoned, and the model does not run it: it lets a replica go on sooner than the server does.
 - **raft-rs, and `install_members`,** which tells it of our memberships. A mistake in the right-hand column above would not be seen.
-- **A map that changes its mind** during a move, and a witness that is damaged in some other way than by going back.
+- **A map that changes its mind** before a swap has ended, and a witness that is damaged in some other way than by going back.
 - **An old disk with a tail that was later overwritten.** One comes back with a prefix of its last log.
 - **Anything beyond the bounds.** No single check has all the faults at once. Fingerprints have 64 bits, so a state could be skipped by chance.
 - Some steps are left out because they could only make a replica do less. Those arguments are in the model's comments, and are only reasoned.

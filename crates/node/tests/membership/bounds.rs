@@ -4,6 +4,8 @@
 pub struct Bounds {
     /// Of each replica. The last three are the ones that the map wants, so four make one move and five make two.
     pub machines: &'static [u8],
+    /// What the map wants once one move has been made.
+    pub sequel: Option<Sequel>,
     /// Who may lead the first term. Founder 1 is like 0 if it is leaving, and like 2 if it is staying.
     pub first_leaders: &'static [u8],
     pub terms: u8,
@@ -29,6 +31,14 @@ pub struct Bounds {
     /// A replica that does not lead may copy any log that is more up to date than its own, as from a failed node.
     pub copies: bool,
     pub flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sequel {
+    /// It records the end of the first move, and then makes a second. So a listener's map may be between the two.
+    SecondMove,
+    /// It never hears that the move has ended, and takes back the voter that was swapped out.
+    TakenBack,
 }
 
 /// A part of the rule that is taken out, to show that the model can tell.
@@ -57,6 +67,8 @@ pub enum Flaw {
     WaitsForNewsOfRetirement,
     /// A replica copies a log that is longer than its own, whatever its last term.
     CopiesAnyLongerLog,
+    /// Only the term is taken from a learner. This was the rule of release 0.1.
+    IgnoresLearners,
 }
 
 impl Bounds {

@@ -3,6 +3,7 @@
 //!
 //! The wide bounds take some minutes on all cores, and several GiB:
 //! `WIDE_BOUNDS=1 cargo test --release -p zonedb-node --test membership holds -- --nocapture`
+//! A higher number begins at that place in their list.
 
 mod bounds;
 mod model;
@@ -11,7 +12,7 @@ mod starts;
 mod state;
 mod twins;
 
-use bounds::{Bounds, Flaw};
+use bounds::{Bounds, Flaw, Sequel};
 use model::{COMES_BACK, Group, NOTHING_LOST, ONE_LEADER, SPARE_MACHINE};
 use stateright::{Checker, HasDiscoveries, Model};
 use std::collections::BTreeSet;
@@ -23,6 +24,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Three fixed members, one wipe and one election.
 const LEAST: Bounds = Bounds {
     machines: &[0, 1, 2],
+    sequel: None,
     first_leaders: &[0, 2],
     terms: 2,
     campaigns: 1,
@@ -62,6 +64,17 @@ const POWER_CUT_AFTER_A_MOVE: Bounds =
 const COPIES: Bounds =
     Bounds { terms: 3, campaigns: 2, calls: 2, first_leaders: &[2], copies: true, ..LEAST };
 
+const TAKEN_BACK: Bounds = Bounds {
+    sequel: Some(Sequel::TakenBack),
+    first_leaders: &[2],
+    changes: 4,
+    forgets_commits: true,
+    ..MOVE
+};
+const WRITER_LOST_WHEN_TAKEN_BACK: Bounds = Bounds { fragile: Some(2), forgets_commits: false, ..TAKEN_BACK };
+const SECOND_MOVE: Bounds =
+    Bounds { machines: &[0, 1, 2, 3, 4], sequel: Some(Sequel::SecondMove), ..TAKEN_BACK };
+
 const TWINS: Bounds = Bounds { calls: 1, twins: true, restores: true, ..LEAST };
 const TWINS_AND_A_WIPE: Bounds =
     Bounds { first_leaders: &[2], losses: 2, restarts: 1, restores: false, ..TWINS };
@@ -76,6 +89,7 @@ const SHORT: &[Bounds] = &[
     BOTH_ENDS_OF_A_MOVE_LOST,
     POWER_CUT_AFTER_A_MOVE,
     COPIES,
+    WRITER_LOST_WHEN_TAKEN_BACK,
     TWINS,
     TWINS_AND_A_WIPE,
     TWINS_OF_A_VOTER_IN_A_MOVE,
@@ -104,6 +118,11 @@ const WIDE: &[Bounds] = &[
     Bounds { twins: true, calls: 1, ..MOVE_IN_A_MACHINE },
     Bounds { twins: true, losses: 2, ..MOVE },
     Bounds { twins: true, losses: 2, calls: 1, first_leaders: &[2], ..MOVE },
+    Bounds { calls: 1, restores: true, ..TAKEN_BACK },
+    Bounds { copies: true, forgets_commits: true, calls: 1, first_leaders: &[2], ..MOVE },
+    Bounds { changes: 7, ..TAKEN_BACK },
+    Bounds { calls: 1, ..SECOND_MOVE },
+    Bounds { changes: 7, fragile: Some(2), ..SECOND_MOVE },
 ];
 
 fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<Group> {
@@ -113,7 +132,8 @@ fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<
 #[test]
 fn the_rule_holds() {
     let threads = std::thread::available_parallelism().map_or(1, NonZero::get);
-    for &bounds in if std::env::var_os("WIDE_BOUNDS").is_some() { WIDE } else { SHORT } {
+    let first_wide = std::env::var("WIDE_BOUNDS").ok().map(|first| first.parse::<usize>().unwrap());
+    for &bounds in first_wide.map_or(SHORT, |first| &WIDE[first - 1..]) {
         let checker = check(bounds, threads, HasDiscoveries::AnyFailures);
         println!("{} states: {bounds:?}", checker.unique_state_count());
         checker.assert_properties();
@@ -163,6 +183,11 @@ fn it_finds_a_machine_with_two_of_four_votes() {
 #[test]
 fn it_finds_a_shard_that_waits_for_ever_after_a_power_cut() {
     finds(Flaw::WaitsForNewsOfRetirement, POWER_CUT_AFTER_A_MOVE, COMES_BACK);
+}
+
+#[test]
+fn it_finds_that_only_a_voter_which_was_taken_back_knows_who_replaced_it() {
+    finds(Flaw::IgnoresLearners, WRITER_LOST_WHEN_TAKEN_BACK, NOTHING_LOST);
 }
 
 #[test]

@@ -63,7 +63,8 @@ pub enum Step {
     Hear {
         who: Who,
         witness: Who,
-        has_new_map: bool,
+        /// The last roster that its map knows to have committed, if any.
+        map: Option<u8>,
         /// Neither knows whether the last membership in its log has committed.
         forgets: bool,
     },
@@ -82,7 +83,7 @@ pub const COMES_BACK: &str = "after a power cut, a voter that hears every replic
 
 pub struct Group {
     pub bounds: Bounds,
-    rosters: Vec<Roster>,
+    pub rosters: Vec<Roster>,
 }
 
 impl Group {
@@ -380,9 +381,7 @@ impl Model for Group {
                 state.spent.restarts += 1;
                 state.replicas[who].hearing = Some(Default::default());
             }
-            Step::Hear { who, witness, has_new_map, forgets } => {
-                self.hear(&mut state, who, witness, has_new_map, forgets)?
-            }
+            Step::Hear { who, witness, map, forgets } => self.hear(&mut state, who, witness, map, forgets)?,
             Step::Copy { who, from, index } => {
                 let end = state.reign(state.replicas[from].end.term).at(index);
                 (state.replicas[who].end, state.replicas[who].role) = (end, Role::Follower);

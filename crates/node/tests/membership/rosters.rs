@@ -1,6 +1,7 @@
 //! Every membership that the real `Members::next` can lead to, whatever a writer believes, with its majorities.
 
-use crate::bounds::{Bounds, Flaw};
+use crate::bounds::{Bounds, Flaw, Sequel};
+use std::ops::Range;
 use zonedb_model::{NodeId, ReplicaId};
 use zonedb_node::members::{Beliefs, Members, Seat};
 
@@ -31,21 +32,40 @@ pub struct Roster {
     pub next: Vec<u8>,
     /// The moves are done.
     pub is_last: bool,
+    /// Those that the map retires when it learns that this one has committed, if it ever does.
+    pub retired: Option<Set>,
 }
 
-/// The first has the founders as voters, and the others as learners.
+/// The voters that the map wants, one list after another.
+fn wishes(bounds: &Bounds) -> Vec<Range<Who>> {
+    let last = bounds.machines.len() - 3..bounds.machines.len();
+    match bounds.sequel {
+        None => vec![last],
+        Some(Sequel::SecondMove) => vec![1..4, last],
+        Some(Sequel::TakenBack) => vec![1..4, 0..3],
+    }
+}
+
+/// The first has the founders as voters, and the others that are wanted at first as learners.
 pub fn rosters(bounds: &Bounds) -> Vec<Roster> {
-    let count = bounds.machines.len();
-    let (voters, learners) = ((0..3).map(seat).collect(), (3..count).map(seat).collect());
-    let wanted = Vec::from_iter((count - 3..count).map(seat));
-    let (mut found, mut rosters) = (vec![Members { voters, learners, ..Members::default() }], Vec::new());
-    while let Some(members) = found.get(rosters.len()).cloned() {
+    let (count, wishes) = (bounds.machines.len(), wishes(bounds));
+    let (voters, learners) = ((0..3).map(seat).collect(), (3..wishes[0].end).map(seat).collect());
+    let (mut found, mut rosters) =
+        (vec![(0, Members { voters, learners, ..Members::default() })], Vec::new());
+    while let Some((wish, members)) = found.get(rosters.len()).cloned() {
+        let is_done = members.is_steady() && members.voters.iter().all(|it| wishes[wish].contains(&who(*it)));
+        let is_last = is_done && wish + 1 == wishes.len();
+        let next_wish = wish + usize::from(is_done && !is_last);
+        let wanted = Vec::from_iter(wishes[next_wish].clone().map(seat));
         let mut next = Vec::new();
-        for successor in successors(&members, &wanted, bounds) {
+        for successor in successors(&members, &wanted, bounds).into_iter().map(|it| (next_wish, it)) {
             let place = found.iter().position(|known| *known == successor).unwrap_or(found.len());
             found.extend((place == found.len()).then_some(successor));
             next.push(u8::try_from(place).unwrap());
         }
+        let retired =
+            (0..if is_last { count } else { wishes[wish].end }).filter(|it| !wishes[wish].contains(it));
+        let is_mapped = is_last || is_done && bounds.sequel == Some(Sequel::SecondMove);
         let counted =
             Members { swap: members.swap.filter(|_| !bounds.has(Flaw::FourVoters)), ..members.clone() };
         rosters.push(Roster {
@@ -55,7 +75,8 @@ pub fn rosters(bounds: &Bounds) -> Vec<Roster> {
                 .map(|set| counted.has_majority(|seat| has(set, who(seat))))
                 .collect(),
             next,
-            is_last: members.is_steady() && members.voters.iter().all(|seat| wanted.contains(seat)),
+            is_last,
+            retired: is_mapped.then(|| retired.map(|who| 1 << who).sum()),
             members,
         });
     }

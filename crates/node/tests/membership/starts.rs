@@ -19,8 +19,8 @@ impl Group {
             for witness in self.processes(state).filter(|witness| me.hearing.is_some() && is_heard(*witness))
             {
                 for forgets in [false].into_iter().chain(self.bounds.forgets_commits.then_some(true)) {
-                    let hear = |has_new_map| Step::Hear { who, witness, has_new_map, forgets };
-                    steps.extend([false, true].map(hear));
+                    let maps = [None].into_iter().chain(self.mapped_rosters(state).map(Some));
+                    steps.extend(maps.map(|map| Step::Hear { who, witness, map, forgets }));
                 }
             }
             // A restart of the superseded process would be a second successor.
@@ -38,6 +38,12 @@ impl Group {
                 self.loss_steps(state, machine, steps);
             }
         }
+    }
+
+    /// The committed rosters that some version of the map may know of.
+    fn mapped_rosters(&self, state: &State) -> impl Iterator<Item = u8> {
+        let runs = state.log(state.committed()).chunk_by(|one, other| one.roster == other.roster);
+        runs.filter(|run| self.roster(run[0]).retired.is_some()).map(|run| run[0].roster)
     }
 
     /// The processes that use a machine's disks now.
@@ -142,6 +148,10 @@ impl Group {
                 testimony.proposed.push(members);
             }
         }
+        let last = testimony.proposed.last().unwrap_or(&testimony.settled);
+        if self.bounds.has(Flaw::IgnoresLearners) && last.learners.contains(&seat(witness)) {
+            return Testimony { term: testimony.term, ..Testimony::default() };
+        }
         testimony
     }
 
@@ -151,13 +161,10 @@ impl Group {
         state: &mut State,
         me: Who,
         witness: Who,
-        has_new_map: bool,
+        map: Option<u8>,
         forgets: bool,
     ) -> Option<()> {
-        let (bounds, committed) = (&self.bounds, self.in_force(state, state.committed()));
-        if has_new_map && !committed.is_last {
-            return None;
-        }
+        let (bounds, mapped) = (&self.bounds, map.map(|roster| &self.rosters[usize::from(roster)]));
         if me == self.successor() {
             self.teach(state, witness);
         }
@@ -176,7 +183,7 @@ impl Group {
         }
         hearing.add(seat(theirs), testimony);
         hearing.add(seat(mine), self.testimony(state, me, mine, forgets));
-        if self.is_enough(&hearing, mine, has_new_map.then_some(committed)) {
+        if self.is_enough(&hearing, mine, mapped) {
             self.conclude(&mut state.replicas[me], hearing.sum());
         } else if witness == me {
             // It only looked again at what it had.
@@ -187,11 +194,11 @@ impl Group {
         Some(())
     }
 
-    /// `mapped` is the membership that ended the moves, if the listener's map knows of it.
+    /// `mapped` is the membership that ended a move, if the listener's map knows of it.
     fn is_enough(&self, hearing: &Hearing, me: Who, mapped: Option<&Roster>) -> bool {
         let bounds = &self.bounds;
         let is_beside = |seat| bounds.machines[who(seat)] == bounds.machines[me];
-        let is_retired = &|seat| mapped.is_some_and(|it| !has(it.seats, who(seat)));
+        let is_retired = &|seat| mapped.and_then(|it| it.retired).is_some_and(|it| has(it, who(seat)));
         let outlook = Outlook {
             me: seat(me),
             founders: None,
