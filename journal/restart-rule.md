@@ -33,7 +33,7 @@ voter and a wiped one counted it as heard, ignored what it said, and elected a w
 membership that a learner knows to have committed. Our first version of that opened another hole, which a review found. A voter that came back with a disk from its time as a learner
 went by that old membership alone, excused the two voters that had since retired, and went on without hearing anybody. Now some witness other than a learner must have a log. The check
 for retired voters had looked only at a voter's committed membership, so it also missed a disk from before the group's first commit. It now looks at the oldest membership that may be in force.
-These cases have direct tests in `hearing.rs`. The model does not reach them, because its map never changes its mind.
+These cases have direct tests in `hearing.rs`. The model now finds the first of them too.
 
 **News of a committed membership makes it hear everyone again.** What they said before that commit need not cover it ([membership-model.md](membership-model.md)).
 
@@ -67,7 +67,8 @@ by Raft's heartbeat, so "commit past the end of the log" cannot happen.
 starts after all, which the other nodes supply when a disk cannot.
 
 **Founding is the same rule.** The operator gives one node the first map. Each group's founders inquire, find that nobody has anything,
-and each write the same entry 1. No flag founds anything, so a wiped node has nothing to repeat.
+and each write the same entry 1. No flag founds anything, so a wiped node has nothing to repeat. Once a witness knows that entry to have committed, nobody writes it again,
+because in a restored shard it stands for a state ([replication-210](bugs/replication-210-wiped-replica-of-a-restored-shared-shard.md)).
 
 **A failed disk is a restart.** After any failed write the core hands over, stops, and is rebuilt from what the disk really holds.
 There is no second recovery path to get wrong.

@@ -24,3 +24,7 @@ The founding node checks that the restore still has it, and that its states are 
 ## Cost
 
 There are two new orders, and the log of a node that has not yet joined a cluster may hold the marks. A restore takes a few more round trips and syncs.
+
+## Review
+
+An independent review restarted nodes between two restores, and found [replication-211](replication-211-restart-revives-an-overtaken-restore.md).

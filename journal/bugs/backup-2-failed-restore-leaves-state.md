@@ -23,3 +23,7 @@ That covers a power cut before the file is gone, and it brings back nodes that a
 ## Cost
 
 None.
+
+## Review
+
+An independent review followed a power cut after each write of a mark, a checkpoint and an erasure, by reading, and found no state that a later cluster would take for its own.

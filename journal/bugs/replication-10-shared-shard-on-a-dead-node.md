@@ -22,3 +22,9 @@ A publish waits for a writer among the new ones. With one replica there is no ma
 ## Cost
 
 None. The shard is placed afresh only after `--repair-after`, so the first publish may fail and have to be run again.
+
+## Review
+
+An independent review found no way for one fault to have a founded shard placed afresh. That matters, because the shard holds a range of keys even without shared tables. It also found
+[replication-210](replication-210-wiped-replica-of-a-restored-shared-shard.md). With one or two replicas the shard still waits for its node. No promise is broken by that: such a shard has no majority without the node, and the planner
+could not tell it from one that holds something.

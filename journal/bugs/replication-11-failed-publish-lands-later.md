@@ -22,3 +22,7 @@ If a node left one of its requests unanswered, the outcome cannot be known, and 
 ## Cost
 
 There is a new answer to orders. A publish that waits is sent again about once a second.
+
+## Review
+
+An independent review read the planner and the command for an order that is proposed while its sender is told that it waits, and found none. The tests that now repeat a publish assert what they did before.

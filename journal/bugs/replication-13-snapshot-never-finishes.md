@@ -1,6 +1,6 @@
 # replication-13: A snapshot that took longer than the retention and 30 s began again for ever
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -15,10 +15,18 @@ The writer kept entries for a follower for only 30 s beyond the retention, and d
 The writer keeps its log for a follower that has asked for a piece, or acknowledged more entries, in the last 30 s. That also covers the catching up after the snapshot.
 It stops doing so when its disk is nearly full, or when the log has reached half the size at which calls are declined. A snapshot still moves one piece for each round trip.
 
+**What is still open.** If more than 1 GiB is written to the shard during one snapshot, or the writer's disk is nearly full, the snapshot still begins again, for as long as that lasts. Over a round trip of 80 ms, that takes
+about 2.8 MB of writes a second to a zone of 600 MB. The shard goes on serving, but is short of a replica, which breaks L1. Several pieces on their way would shorten the copy, and were not built.
+
 ## Test
 
 `a_snapshot_that_takes_far_longer_than_the_retention_is_finished` in `crates/node/tests/node/repair.rs`.
+`a_snapshot_during_which_the_log_passes_half_its_limit_is_finished`, in the same file, shows what is open and is expected to fail.
 
 ## Cost
 
 A writer may hold up to 1 GiB of a shard's log, in memory and on disk, while a slow follower catches up.
+
+## Review
+
+An independent review confirmed the remainder on the cores, with a limit of 6 MiB, and changed the status. With a larger limit the same snapshot is finished.

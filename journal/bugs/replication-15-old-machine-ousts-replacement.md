@@ -22,3 +22,7 @@ machine may have a later one. All the counts in a table that release 0.2.0 store
 ## Cost
 
 The stored table of incarnations has a list at its end, which tells it from one of release 0.2.0. That release would take it for an empty table.
+
+## Review
+
+An independent review followed folders of 0.1 and of 0.2.0 through restarts, wipes and takeovers, and found [replication-212](replication-212-unheard-machine-ousts-replacement.md).

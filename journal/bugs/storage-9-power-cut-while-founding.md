@@ -22,3 +22,7 @@ A folder that is already in this state holds no data, but looks like one that ha
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the order of the two writes, and found no moment at which a power cut leaves the old state. The status stands: only an earlier release can leave such a folder, it holds no data, and the message says to empty it.

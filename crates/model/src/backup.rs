@@ -29,7 +29,7 @@ pub enum BackupOrder {
         limit: usize,
     },
     /// Gives a node that is of no cluster one piece of a replica to start with. Answered with `Staged`
-    /// or `Storing`.
+    /// or `Storing`, or with `Response::Waiting` if the restore has not claimed the node since its start.
     Stage(StagedPiece),
     /// Gives a node that is of no cluster to the restore of this one. The node then refuses every restore that it has heard
     /// of before. Answered with `Response::Done`.

@@ -49,8 +49,9 @@ impl Incarnations {
         let Ok(Stored { mut vector, vacated, branch }) = codec::take(&mut bytes) else {
             return Self::default();
         };
-        if bytes.is_empty() {
+        if bytes.is_empty() && vector.len() > 1 {
             // Release 0.2.0 wrote it, and counted takeovers from 0. Every node raises all counts alike, so they keep their order.
+            // One that had met no other node is left out: it may have been replaced by a process that knew nothing of its count.
             vector.iter_mut().for_each(|(_, it)| it.moves = it.moves.saturating_add(MOVES_OF_A_TAKEOVER));
         }
         let reused = codec::decode(bytes).unwrap_or_default();

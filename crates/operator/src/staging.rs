@@ -30,25 +30,36 @@ impl Operator {
     /// Stores each shard's image durably on the seeds that `map` places it on. `images` are by shard. They come to life
     /// when the cluster is founded with `map`, and count for nothing otherwise. A node of any cluster refuses them.
     pub async fn stage(&self, map: &Map, images: Vec<ShardImage>) -> Result<()> {
-        // The second round shows that at some moment this restore had every node, so no earlier one can be founded.
-        for seed in (0..2).flat_map(|_| 0..self.config.seeds.len() as u16) {
-            self.order_restore(seed, BackupOrder::Claim(map.world.history)).await?;
+        // A node may restart or lose its disk meanwhile, so this ends only with a pass that finds nothing to do.
+        loop {
+            self.claim_nodes(map).await?;
+            if !self.stage_missing(map, &images).await? {
+                return Ok(());
+            }
         }
-        // A node may lose its disk meanwhile, so this ends only with a pass that finds nothing to send.
-        while self.stage_missing(map, &images).await? {}
+    }
+
+    /// The second round shows that at some moment this restore had every node. The node that founds a cluster is
+    /// claimed last, so it refuses any other restore whose states this one may erase.
+    async fn claim_nodes(&self, map: &Map) -> Result<()> {
+        for seed in (0..2).flat_map(|_| (0..self.config.seeds.len() as u16).rev()) {
+            match self.order_seed(seed, Order::Backup(BackupOrder::Claim(map.world.history))).await? {
+                Response::Done { .. } => {}
+                other => return Err(failure(other)),
+            }
+        }
         Ok(())
     }
 
     /// Founds the cluster that `images` were staged for, unless another restore has begun since.
     pub async fn found_restored(&self, map: Map, images: Vec<ShardImage>) -> Result<()> {
-        self.stage(&map, images).await?;
-        self.order_restore(0, BackupOrder::Found(Box::new(map))).await
-    }
-
-    async fn order_restore(&self, seed: u16, order: BackupOrder) -> Result<()> {
-        match self.order_seed(seed, Order::Backup(order)).await? {
-            Response::Done { .. } => Ok(()),
-            other => Err(failure(other)),
+        loop {
+            self.stage(&map, images.clone()).await?;
+            match self.order_seed(0, Order::Backup(BackupOrder::Found(Box::new(map.clone())))).await? {
+                Response::Done { .. } => return Ok(()),
+                Response::Waiting(_) => {}
+                other => return Err(failure(other)),
+            }
         }
     }
 
@@ -100,6 +111,8 @@ impl Operator {
                         sleep(RETRY_AFTER / 5).await;
                         staged.piece.total
                     }
+                    // It has restarted, and lacks the claim.
+                    Response::Waiting(_) => return Ok(true),
                     other => return Err(failure(other)),
                 };
             if offset > staged.piece.offset {

@@ -152,11 +152,20 @@ impl Sim {
     }
 
     pub fn tell_restorer(&mut self, message: Message) {
-        let Message::Response { ticket, response: Response::Backup(BackupResponse::Staged(bytes)) } = message
-        else {
-            return;
+        let Message::Response { ticket, response } = message else { return };
+        let Some((node, staged, image)) = self.staging.transfers.get_mut(&ticket) else { return };
+        let bytes = match response {
+            Response::Backup(BackupResponse::Staged(bytes)) => bytes,
+            Response::Waiting(_) => {
+                let (to, order) = (node_id(*node), Order::Backup(BackupOrder::Claim(staged.history)));
+                return self.send(
+                    (Host::Operator, RESTORER),
+                    Peer::Node(to),
+                    Message::Order { ticket, order },
+                );
+            }
+            _ => return,
         };
-        let Some((_, staged, image)) = self.staging.transfers.get_mut(&ticket) else { return };
         if bytes < staged.piece.total {
             if bytes > staged.piece.offset {
                 staged.piece = Piece::of(image, bytes, PIECE_BYTES);

@@ -6,6 +6,7 @@
 //!
 //! Of two restores the later one wins. It claims every node before it sends anything, and a node refuses a restore that
 //! has been overtaken. So by the time that a state is erased, no node will found the cluster that needed it.
+//! A restart forgets who was overtaken, so the node then takes nothing from a restore until that has claimed it again.
 
 use super::Node;
 use crate::disk::{CheckpointJob, DiskOp, GroupId, RecoveredGroup, WriteId};
@@ -42,31 +43,34 @@ fn is_staged_for(history: HistoryId, disk: &RecoveredGroup) -> bool {
 }
 
 impl Node {
-    fn claim(&mut self, history: HistoryId) -> Result<(), Response> {
+    /// Whether this restore is the last to have claimed the node.
+    fn check_claim(&self, history: HistoryId) -> Result<(), Response> {
         let refuse = |why: &str| Err(Response::Failed(why.into()));
         if self.map().is_some() {
             return refuse("this node belongs to a cluster, and a restore never writes over one");
         }
-        let claims = &mut self.staging.claims;
-        if !claims.contains(&history) {
-            claims.push(history);
-        }
+        let claims = &self.staging.claims;
         if claims.last() == Some(&history) {
             Ok(())
-        } else {
+        } else if claims.contains(&history) {
             refuse("another restore has begun on these nodes")
+        } else {
+            Err(Response::Waiting("this node has restarted since the restore claimed it".into()))
         }
     }
 
     pub(super) fn on_claim(&mut self, history: HistoryId) -> Response {
-        self.claim(history).err().unwrap_or(Response::Done { map_version: 0 })
+        if self.map().is_none() && !self.staging.claims.contains(&history) {
+            self.staging.claims.push(history);
+        }
+        self.check_claim(history).err().unwrap_or(Response::Done { map_version: 0 })
     }
 
     pub(super) fn stage(&mut self, staged: StagedPiece) -> Response {
         let Some(group) = Self::group_of(staged.shard) else {
             return Response::Failed(format!("no world has a shard {}", staged.shard));
         };
-        if let Err(refusal) = self.claim(staged.history) {
+        if let Err(refusal) = self.check_claim(staged.history) {
             return refusal;
         }
         if self.staging.sender.replace(staged.history) != Some(staged.history) {
@@ -130,7 +134,7 @@ impl Node {
     pub(super) fn found_restored(&mut self, map: Map) -> Response {
         let (history, me) = (map.world.history, self.commons.me());
         if self.map().is_none() {
-            if let Err(refusal) = self.claim(history) {
+            if let Err(refusal) = self.check_claim(history) {
                 return refusal;
             }
             let is_staged =

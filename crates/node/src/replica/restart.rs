@@ -240,10 +240,9 @@ impl Replica {
         if inquiry.hearing.is_enough(&outlook) {
             let hearing = self.standing.inquiry.take().expect("it was there just now").hearing;
             let sum = hearing.sum();
-            let mut named = std::iter::once(&sum.settled).chain(&sum.proposed);
-            let first = named.find(|members| members.index == FOUNDED_AT);
-            let is_first =
-                |it: &Members| sum.settled.index <= FOUNDED_AT && first.is_none_or(|first| first == it);
+            let first = sum.proposed.iter().find(|members| members.index == FOUNDED_AT);
+            // Once entry 1 has committed it is taken from a leader, since in a restored shard it stands for a state.
+            let is_first = |it: &Members| sum.settled.index == 0 && first.is_none_or(|first| first == it);
             self.conclude(node, sum, founders.filter(is_first));
         }
     }

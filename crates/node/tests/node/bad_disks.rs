@@ -104,3 +104,19 @@ fn a_busy_shard_on_slowish_disks_is_repaired() {
     }
     assert_eq!(rig.nodes_that_are(Role::Follower).len(), 2);
 }
+
+/// This shows what is left of replication-17, which is open: a node that writes nothing cannot tell that its disk has hung.
+#[test]
+#[should_panic(expected = "a call was taken")]
+fn a_quiet_writer_declines_calls_while_both_its_followers_disks_have_hung() {
+    let mut rig = one_zone();
+    let [writer, one, other] = rig.cast();
+    rig.players.active = false;
+    rig.run(ms(10_000));
+    [one, other].into_iter().for_each(|node| rig.hosts[node].sync_time = ms(3_600_000));
+    rig.run(ms(10_000));
+    let before = rig.metrics(writer).transactions;
+    rig.players.active = true;
+    rig.run(ms(1000));
+    assert!(rig.metrics(writer).transactions == before, "a call was taken");
+}

@@ -316,3 +316,22 @@ fn nor_does_it_oust_a_replacement_that_the_last_release_made() {
     rig.restart(0);
     rig.until("the old machine stops", ms(5000), |rig| core(rig, 0).fenced() == Some(Fenced::Superseded));
 }
+
+/// Release 0.2.0 gave its folder as many moves as its map's version, and stored that, though no other node had started.
+#[test]
+fn a_machine_that_ran_the_last_release_only_by_itself_does_not_oust_its_replacement() {
+    let mut rig = one_zone();
+    let own = (NodeId(0), Incarnation { moves: 5, ..core(&rig, 0).incarnation() });
+    let table = (vec![own], Vec::<(NodeId, String)>::new(), Branch::default());
+    let incarnations = Some(zonedb_model::codec::encode(&table).into());
+    let old = Recovered { incarnations, ..rig.hosts[0].disk.clone() };
+    let former = std::mem::replace(&mut rig.hosts[0].config.address, "elsewhere:7400".into());
+    rig.hosts[0].disk = Recovered::default();
+    rig.restart(0);
+    rig.run(ms(1000));
+    rig.until("it has taken over the id", ms(10_000), Rig::is_ready);
+
+    (rig.hosts[0].disk, rig.hosts[0].config.address) = (old, former);
+    rig.restart(0);
+    rig.until("the old machine stops", ms(5000), |rig| core(rig, 0).fenced() == Some(Fenced::Superseded));
+}

@@ -168,13 +168,25 @@ fn a_replica_that_cannot_serve_feeds_keeps_its_log_for_the_readers_that_wait() {
 
 #[test]
 fn a_snapshot_that_takes_far_longer_than_the_retention_is_finished() {
+    finish_a_slow_snapshot(50, zonedb_node::Limits::default().log_bytes);
+}
+
+/// This shows what is left of replication-13, which is open: the log is held only up to half of its limit.
+#[test]
+#[should_panic(expected = "it has caught up")]
+fn a_snapshot_during_which_the_log_passes_half_its_limit_is_finished() {
+    finish_a_slow_snapshot(150, 6 << 20);
+}
+
+fn finish_a_slow_snapshot(pieces: usize, log_bytes: usize) {
     use zonedb_node::wire::Note;
     let mut rig = Rig::new(Shape { columns: 1, retention: ms(500), ..Shape::default() });
     rig.run(ms(6000));
     let [writer, wiped, _] = rig.cast();
     let bytes = rig.hosts[writer].disk.groups[&crate::rig::ZONE.into()].checkpoint.as_ref().unwrap().len();
-    // One request in six gets through, so each of the fifty pieces takes a second.
-    rig.hosts.iter_mut().for_each(|host| host.config.limits.piece_bytes = bytes / 50);
+    // One request in six gets through, so each piece takes a second.
+    rig.hosts.iter_mut().for_each(|host| host.config.limits.piece_bytes = bytes / pieces);
+    rig.hosts.iter_mut().for_each(|host| host.config.limits.log_bytes = log_bytes);
     (0..3).for_each(|node| rig.restart(node));
     rig.until("all are ready", ms(5000), Rig::is_ready);
     let mut requests = 0;
@@ -184,7 +196,7 @@ fn a_snapshot_that_takes_far_longer_than_the_retention_is_finished() {
     });
     rig.hosts[wiped].disk = Default::default();
     rig.restart(wiped);
-    let took = rig.until("it has caught up", ms(120_000), |rig| rig.is_ready());
+    let took = rig.until("it has caught up", ms(2400) * pieces as u32, |rig| rig.is_ready());
     assert!(took > ms(40_000), "{took:?}");
     rig.finish();
 }

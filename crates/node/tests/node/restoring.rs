@@ -6,7 +6,7 @@ use zonedb_model::backup::{BackupOrder, BackupResponse, Piece, StagedPiece};
 use zonedb_model::map::Map;
 use zonedb_model::operator::{Order, Response, Role};
 use zonedb_model::{HistoryId, Position, ShardId, Stamp};
-use zonedb_node::Recovered;
+use zonedb_node::{CheckpointJob, Recovered};
 use zonedb_shard::Shard;
 
 /// Three empty nodes, and the map and the state of a world that has one zone and has been played in.
@@ -18,6 +18,13 @@ struct Scene {
     stamp: Stamp,
 }
 
+fn image_of(job: CheckpointJob) -> Bytes {
+    let checkpoint = job.encode();
+    let mut image = &checkpoint[..];
+    zonedb_model::codec::take::<(u16, u64, zonedb_node::members::Members)>(&mut image).unwrap();
+    checkpoint.slice_ref(image)
+}
+
 impl Scene {
     fn new() -> Self {
         let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
@@ -26,10 +33,8 @@ impl Scene {
         let core = rig.hosts[0].node.as_ref().unwrap();
         let map = Map { version: 1, ..core.map().unwrap().clone() };
         let job = core.freeze_checkpoints().into_iter().find(|job| job.group == ZONE.into()).unwrap();
-        let checkpoint = job.encode();
-        let mut image = &checkpoint[..];
-        zonedb_model::codec::take::<(u16, u64, zonedb_node::members::Members)>(&mut image).unwrap();
-        let shard = Shard::restore(ZONE, map.world.grid, image).unwrap();
+        let image = image_of(job);
+        let shard = Shard::restore(ZONE, map.world.grid, &image).unwrap();
         (0..3).for_each(|node| rig.hosts[node].crash());
         rig.run(ms(100));
         for node in 0..3 {
@@ -37,7 +42,7 @@ impl Scene {
             rig.restart(node);
         }
         let (position, stamp) = (shard.position(), shard.stamp());
-        Self { rig, map, image: checkpoint.slice_ref(image), position, stamp }
+        Self { rig, map, image, position, stamp }
     }
 
     fn map_of(&self, history: u64) -> Box<Map> {
@@ -62,8 +67,17 @@ impl Scene {
 
     fn stage_everywhere(&mut self, history: u64, shard: ShardId) {
         for node in 0..3 {
+            assert!(matches!(self.claim(node, history), Response::Done { .. }));
             assert!(matches!(self.stage(node, history, shard), Response::Backup(BackupResponse::Staged(_))));
         }
+    }
+
+    fn claim(&mut self, node: usize, history: u64) -> Response {
+        self.rig.order(node, Order::Backup(BackupOrder::Claim(HistoryId(history))))
+    }
+
+    fn found(&mut self, history: u64) -> Response {
+        self.rig.order(0, Order::Backup(BackupOrder::Found(self.map_of(history))))
     }
 
     fn restart_all(&mut self) {
@@ -120,13 +134,63 @@ fn a_restore_that_was_overtaken_neither_takes_the_nodes_back_nor_founds_a_cluste
     scene.stage_everywhere(1, ZONE);
     scene.stage_everywhere(2, ZONE);
     assert!(matches!(scene.stage(1, 1, ZONE), Response::Failed(_)));
-    let found = |scene: &mut Scene, history| {
-        scene.rig.order(0, Order::Backup(BackupOrder::Found(scene.map_of(history))))
-    };
-    assert!(matches!(found(&mut scene, 1), Response::Failed(_)));
+    assert!(matches!(scene.found(1), Response::Failed(_)));
     // A restart forgets who was overtaken, but its state is gone.
     scene.restart_all();
-    assert!(matches!(found(&mut scene, 1), Response::Failed(_)));
-    assert_eq!(found(&mut scene, 2), Response::Done { map_version: 1 });
+    scene.claim(0, 1);
+    assert!(matches!(scene.found(1), Response::Failed(_)));
+    scene.claim(0, 2);
+    assert_eq!(scene.found(2), Response::Done { map_version: 1 });
     assert!(scene.position_of_writer() >= scene.position);
+}
+
+#[test]
+fn a_restart_does_not_let_an_overtaken_restore_found_a_cluster() {
+    let mut scene = Scene::new();
+    scene.stage_everywhere(1, ZONE);
+    // The second restore has every node, and has erased the first one's states on two of them.
+    (0..3).for_each(|node| _ = scene.claim(node, 2));
+    (1..3).for_each(|node| _ = scene.stage(node, 2, ZONE));
+    scene.rig.restart(0);
+    assert!(matches!(scene.found(1), Response::Waiting(_)));
+}
+
+#[test]
+fn a_restart_does_not_let_an_overtaken_restore_erase_the_states_of_the_later_one() {
+    let mut scene = Scene::new();
+    (0..3).for_each(|node| _ = scene.claim(node, 1));
+    scene.stage_everywhere(2, ZONE);
+    for node in 1..3 {
+        scene.rig.restart(node);
+        assert!(matches!(scene.stage(node, 1, ZONE), Response::Waiting(_)));
+    }
+    assert_eq!(scene.found(2), Response::Done { map_version: 1 });
+    assert!(scene.position_of_writer() >= scene.position);
+}
+
+/// Every restored world has a shared shard, which holds its range of keys even while the game has no shared table.
+#[test]
+fn a_wiped_replica_of_a_restored_shared_shard_gets_the_restored_state() {
+    let mut scene = Scene::new();
+    let (grid, id) = (scene.map.world.grid, scene.map.world.grid.shared_shard());
+    scene.map.placements.push(scene.map.placements[0].clone());
+    scene.map.version = 2;
+    scene.stage_everywhere(1, ZONE);
+    let mut shared = Shard::new(id, grid);
+    shared.give_keys(1000..2000);
+    (scene.position, scene.stamp) = (shared.position(), shared.stamp());
+    scene.image = shared.into_image().encode().into();
+    scene.stage_everywhere(1, id);
+    scene.found(1);
+    scene.position_of_writer();
+
+    scene.rig.hosts[1].disk = Recovered::default();
+    scene.rig.restart(1);
+    scene.rig.until("it has caught up", ms(5000), Rig::is_ready);
+    for host in &scene.rig.hosts {
+        let mut jobs = host.node.as_ref().unwrap().freeze_checkpoints().into_iter();
+        let image = image_of(jobs.find(|job| job.group == id.into()).unwrap());
+        let shard = Shard::restore(id, grid, &image).unwrap();
+        assert_eq!((shard.minted(), shard.key_limit()), (1000, Some(2000)));
+    }
 }
