@@ -1,6 +1,6 @@
 # backup-10: A restored world minted keys that another world of the same past had minted
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -24,3 +24,11 @@ Once a range is used up, which takes a chain of about ten first restores or four
 ## Cost
 
 A restored world has one more shard, which is idle until a shared table is published. Its checkpoints have a new record, which earlier releases cannot read. The first seven restores from a backup get more keys than before, and later ones fewer: the sixtieth has 75 million for each shard.
+
+## Review
+
+An independent review restored worlds that commit 501c02f had written and had restored, and found no key twice. It found that small ranges were given in silence,
+which is [backup-244](backup-244-few-keys-in-silence.md).
+
+**Still open:** a shard does not stop at the end of its range, and a line of restores that has used up its range goes on in that of another world.
+Both follow a warning. Refusing the restore, or the game's next insert, would be worse than the repeated key. `a_long_line_of_restores_keeps_out_of_the_range_of_another_world` is expected to fail.

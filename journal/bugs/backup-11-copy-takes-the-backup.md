@@ -1,6 +1,6 @@
 # backup-11: The agent of a staging world took over the live world's backup
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -25,3 +25,10 @@ A copy at the very same addresses, in a network of its own, cannot be told from 
 ## Cost
 
 The backup has one more object, which earlier releases ignore. If the token and all addresses change at once, the operator must delete it, as the error says.
+
+## Review
+
+An independent review read the rule against rotations and two agents, and found no way to lock the live agent out once it has written `origin`.
+
+**Still open:** a copy at the same addresses is accepted. So is a copy that keeps the admin token, against the runbook, and one that reaches a backup without `origin` before the upgraded agent does.
+`a_copy_at_the_same_addresses_cannot_claim_the_backup` is expected to fail.

@@ -1,6 +1,6 @@
 # backup-12: The store lost the game, and the status went on naming restorable moments
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -21,3 +21,11 @@ The agent looks for the games of the newest moment, and starts again if one is m
 ## Cost
 
 One more write with each set of snapshots.
+
+## Review
+
+An independent review damaged an object instead of deleting it.
+
+**Still open:** the agent only looks whether objects are listed. After a segment has been damaged, the status names moments that cannot be restored until the next snapshots, by default for up to an hour.
+`verify` and a restore say so, and the retention keeps the earlier moments. To notice it, the agent would have to read the whole backup again and again.
+`a_damaged_segment_is_noticed_by_the_agent` is expected to fail.

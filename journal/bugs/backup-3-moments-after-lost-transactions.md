@@ -1,6 +1,6 @@
 # backup-3: After a shard had lost transactions, no later moment could be restored, and the retention deleted the earlier ones
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -13,7 +13,7 @@ A restore rolls shards forward until the ends of all queues agree. In such a wor
 ## Fix
 
 The stored log reaches past a state that the world really had, so a dependency that the log does not meet was not met in the world either. A restore now passes over it,
-and `Shard::mend` makes the world whole: queues are renumbered, a shard that went back is given the position that others need, the later of two copies of a row is kept, and pointers are rebuilt.
+and `Shard::mend` makes the world whole: queues are renumbered, a shard that went back is given the position that others need, one of two copies of a row is kept, and pointers are rebuilt.
 The restore and `verify` warn. So every moment whose objects are intact can be restored, also in a backup that an earlier release wrote.
 
 The retention now reads every object of the oldest moment that it keeps, and deletes nothing unless they are intact. An agent that finds objects gone reports the last moment that is left, and a gap after it.
@@ -29,3 +29,13 @@ If a shard that went back grows to meet a dependency within the interval after a
 ## Cost
 
 The agent reads each set of snapshots back once, before the ones before it expire. A restore makes one more pass over the keys, to find doubled rows.
+
+## Review
+
+An independent review took zones back at random points of random games, and mended them. It found that mending lost data, which is [backup-242](backup-242-mending-loses-data.md),
+and that the running world stays broken, which is [backup-241](backup-241-running-world-after-lost-transactions.md).
+That `verify` warns instead of failing is right, because such a moment can be restored. A random test now shows that a sound world is never mended.
+A backup that commit 501c02f wrote under load verified, gave the same rows at each of its 14 moments, and was continued by the new agent.
+
+**Still open:** a zone that has gone back and uses a number again is rolled forward to it, so one moment has transactions from after its time, against B2.
+The stored log cannot tell that from an ordinary dependency. `no_moment_has_later_transactions_of_a_zone_that_has_gone_back` is expected to fail.

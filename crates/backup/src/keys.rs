@@ -47,6 +47,14 @@ impl Backup<'_> {
              mint those of a world that was restored from an earlier backup"
                 .to_owned()
         }));
+        let room = |shard: &Shard| Some(shard.key_limit()?.saturating_sub(shard.minted()));
+        let fewest = restored.shards.iter().filter_map(room).min().filter(|keys| *keys < KEYS_SKIPPED);
+        restored.warnings.extend(fewest.map(|keys| {
+            format!(
+                "a shard of this world has only {keys} keys to itself. Beyond those it may mint the keys of another \
+                 restored world"
+            )
+        }));
         Ok(number)
     }
 

@@ -32,6 +32,7 @@ mod leases;
 mod limits;
 mod mail;
 mod mend;
+mod mend_letters;
 mod moves;
 mod ordering;
 mod papers;

@@ -64,6 +64,11 @@ impl Envelope {
         rows.iter().map(|(_, papers)| papers.trail.hops)
     }
 
+    pub(crate) fn row_ids(&self) -> impl Iterator<Item = RowId> {
+        let rows = if let Content::Bundle { rows, .. } = &*self.content { &rows[..] } else { &[] };
+        rows.iter().map(|(_, papers)| papers.id)
+    }
+
     /// The rows that it carries.
     pub fn transits(&self) -> impl Iterator<Item = Transit> {
         let rows = if let Content::Bundle { rows, .. } = &*self.content { &rows[..] } else { &[] };
@@ -102,7 +107,7 @@ pub enum Reception {
     Repeat,
     /// Something that came before it is missing here, an envelope or a game, so it was dropped.
     Gap,
-    /// It is the next, but its handler is throttled or a large deletion is under way. Offer it again later.
+    /// It is the next, but its handler is throttled, a large deletion is under way, or a row in it is doubled. Offer it again later.
     Later,
 }
 

@@ -4,17 +4,26 @@
 //! such a world is consistent, then or later. What was lost stays lost, but afterwards every queue moves, no shard waits
 //! for a position that never comes, and every key is in one place to which its home leads.
 
-use crate::mail::{Ack, Content, Envelope};
+use crate::index::owner_of;
+use crate::mail::{Ack, Content, Envelope, Errand};
+use crate::mend_letters;
 use crate::papers::{Papers, Pointer};
 use crate::state::State;
 use crate::{Dependency, Shard};
 use std::collections::BTreeSet;
-use zonedb_model::{FastMap, FastSet, RowId, Seq, ShardId, Timestamp};
+use std::sync::Arc;
+use zonedb_model::{Cells, FastMap, FastSet, RowId, Seq, ShardId, Timestamp};
 
-/// Where a key's papers are.
+/// So many rows of the greatest size are sent on by one transaction.
+const STRAYS_A_STEP: usize = 16;
+
+/// Where a key's papers are. Of two copies the greater is kept.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Whereabouts {
-    /// Of two copies, the one that has travelled further is the later.
+    /// The last call on the row or its owner. The world may have gone on with either copy for weeks.
+    called: Timestamp,
+    /// The key's home leads here, so this copy has had the messages.
+    is_known_at_home: bool,
     hops: u64,
     shard: ShardId,
     /// Set if they are in an envelope that the shard has sent, and that has not been taken.
@@ -25,6 +34,7 @@ impl Shard {
     /// What is wrong with these shards as a world, in sentences. They must be all its shards, in order.
     pub fn disagreements(shards: &[Self]) -> Vec<String> {
         let behind: BTreeSet<_> = unmet(shards).into_iter().map(|(_, shard, _)| shard).collect();
+        let behind = &behind | &renumbered(shards).into_iter().map(|(from, ..)| from).collect();
         let lost = behind.into_iter().map(|shard| {
             format!(
                 "shard {shard} had lost transactions that others had seen, and the rows and messages in them"
@@ -35,17 +45,20 @@ impl Shard {
             Self::rows_at_cut(shards).map(|row| row.id).filter(|id| !ids.insert(*id)).collect();
         let doubled = doubled.first().map(|first| {
             format!(
-                "{} rows, such as {first:?}, were in two shards, and the later copies count",
+                "{} rows, such as {first:?}, were in two shards, and the copies that were last in use count",
                 doubled.len()
             )
         });
-        lost.chain(doubled).collect()
+        lost.chain(doubled).chain(astray(shards)).collect()
     }
 
     /// Removes the [`Shard::disagreements`], and returns them. A consistent cut is left as it is.
     pub fn mend(shards: &mut [Self]) -> Vec<String> {
         let found = Self::disagreements(shards);
         if !found.is_empty() {
+            for (from, to, first) in renumbered(shards) {
+                set_received(shards[usize::from(to.0)].state_to_restore(), from, Seq(first.0 - 1));
+            }
             for (dependent, shard, dependency) in unmet(shards) {
                 meet(shards, dependent, shard, dependency);
             }
@@ -55,12 +68,12 @@ impl Shard {
                 if books.shared_version.position > shared.position {
                     books.shared_version = shared;
                 }
-                // The news that a large owner's rows have all come may be among what was lost.
-                books.withheld.clear();
-                books.detained.clear();
             }
             let latest = drop_earlier_copies(shards);
             point_to(shards, &latest);
+            recount_withheld(shards);
+            mend_orders(shards, &latest);
+            shards.iter_mut().for_each(|shard| chase_owners(shard.state_to_restore()));
         }
         found
     }
@@ -72,6 +85,38 @@ fn unmet(shards: &[Shard]) -> Vec<(ShardId, ShardId, Dependency)> {
         shards.iter().flat_map(|it| it.dependencies().into_iter().map(|(on, what)| (it.id(), on, what)));
     all.filter(|(of, on, what)| shards.get(usize::from(on.0)).is_some_and(|it| !it.meets(*of, *what)))
         .collect()
+}
+
+/// The first envelope of each queue that has a number which its receiver has had before. It is later than the taking of
+/// that number. Each is given as its sender, its receiver and its number.
+fn renumbered(shards: &[Shard]) -> Vec<(ShardId, ShardId, Seq)> {
+    let first = |ack: &Ack| {
+        let queue = shards.get(usize::from(ack.to.0))?.state().books.outbox.get(&ack.from)?;
+        let first =
+            queue.after(Seq(0)).take_while(|it| it.seq <= ack.seq).find(|it| it.stamp >= ack.stamp)?;
+        Some((first.from, first.to, first.seq))
+    };
+    shards.iter().flat_map(|shard| shard.state().inbox.values().filter_map(first)).collect()
+}
+
+/// A home has a pointer exactly while a key's papers are away. That shows a loss after the queues have come to agree again.
+fn astray(shards: &[Shard]) -> Option<String> {
+    let pointers = |state: &State| state.books.pointers.keys().filter(|id| state.is_home_of(**id)).count();
+    let (mut leading_nowhere, mut unknown) = (shards.iter().map(|it| pointers(it.state())).sum::<usize>(), 0);
+    for (id, at) in copies(shards) {
+        let home = home_of(shards, id, at.shard);
+        match home.books.pointers.contains_key(&id) {
+            true => leading_nowhere = leading_nowhere.saturating_sub(1),
+            false => unknown += usize::from(at.shard != home.id || at.envelope.is_some()),
+        }
+    }
+    (leading_nowhere + unknown > 0).then(|| {
+        format!("{leading_nowhere} keys led to rows that had been lost, and {unknown} rows could not be found by key")
+    })
+}
+
+fn home_of(shards: &[Shard], id: RowId, holder: ShardId) -> &State {
+    shards[usize::from(shards[usize::from(holder.0)].state().home(id.key()).0)].state()
 }
 
 fn meet(shards: &mut [Shard], dependent: ShardId, shard: ShardId, dependency: Dependency) {
@@ -99,25 +144,51 @@ fn papers_in(envelope: &Envelope) -> Vec<&Papers> {
     }
 }
 
+fn taken(shards: &[Shard], from: ShardId, to: ShardId) -> Seq {
+    shards.get(usize::from(to.0)).map_or(Seq(0), |it| it.state().received(from))
+}
+
+/// The envelopes that have been sent and not taken.
+fn under_way(shards: &[Shard]) -> impl Iterator<Item = &Envelope> {
+    shards.iter().map(Shard::state).flat_map(move |state| {
+        state.books.outbox.iter().flat_map(move |(to, queue)| queue.after(taken(shards, state.id, *to)))
+    })
+}
+
+pub(crate) fn edit_under_way(shards: &mut [Shard], mut edit: impl FnMut(&mut Envelope)) {
+    for from in 0..shards.len() {
+        for to in shards[from].destinations() {
+            let taken = taken(shards, shards[from].id(), to);
+            let queue = shards[from].state_to_restore().books.outbox.get_mut(&to);
+            queue.into_iter().flat_map(|it| it.iter_mut()).filter(|it| it.seq > taken).for_each(&mut edit);
+        }
+    }
+}
+
 /// Every copy of every key's papers that is with a row or under way.
 fn copies(shards: &[Shard]) -> impl Iterator<Item = (RowId, Whereabouts)> {
-    shards.iter().map(Shard::state).flat_map(move |state| {
-        let shard = state.id;
-        let hops = |id| state.books.trails.get(id).map_or(0, |trail| trail.hops);
-        let held =
-            state.rows.keys().map(move |id| (*id, Whereabouts { hops: hops(id), shard, envelope: None }));
-        let taken =
-            move |to: ShardId| shards.get(usize::from(to.0)).map_or(Seq(0), |it| it.state().received(shard));
-        let under_way = state.books.outbox.iter().flat_map(move |(to, queue)| queue.after(taken(*to)));
-        held.chain(under_way.flat_map(move |it| {
-            let at = move |papers: &Papers| Whereabouts {
-                hops: papers.trail.hops,
-                shard,
-                envelope: Some((it.to, it.seq)),
-            };
-            papers_in(it).into_iter().map(move |papers| (papers.id, at(papers)))
-        }))
-    })
+    // Calls before this time say nothing, because some shard may have forgotten a later one.
+    let forgotten = shards.iter().map(|it| it.state().books.forgotten).max().unwrap_or_default();
+    let copy = move |id, shard, called: Option<Timestamp>, hops, envelope: Option<(ShardId, Seq)>| {
+        let home = home_of(shards, id, shard);
+        let leads_to = home.books.pointers.get(&id).map_or(home.id, |pointer| pointer.to);
+        let is_known_at_home = leads_to == shard && envelope.is_none();
+        let called = called.unwrap_or_default().max(forgotten);
+        (id, Whereabouts { called, is_known_at_home, hops, shard, envelope })
+    };
+    let held = shards.iter().map(Shard::state).flat_map(move |State { id: shard, rows, books, .. }| {
+        rows.iter().map(move |(&id, cells): (_, &Cells)| {
+            let calls = [Some(id), owner_of(cells)].into_iter().filter_map(|row| books.calls.get(&row?));
+            let hops = books.trails.get(&id).map_or(0, |trail| trail.hops);
+            copy(id, *shard, calls.map(|it| it.latest_birth()).max(), hops, None)
+        })
+    });
+    held.chain(under_way(shards).flat_map(move |it| {
+        let all = papers_in(it);
+        let called = all.iter().filter_map(|papers| Some(papers.calls.as_ref()?.latest_birth())).max();
+        all.into_iter()
+            .map(move |papers| copy(papers.id, it.from, called, papers.trail.hops, Some((it.to, it.seq))))
+    }))
 }
 
 /// Returns where the copies that remain are.
@@ -136,7 +207,7 @@ fn drop_earlier_copies(shards: &mut [Shard]) -> FastMap<RowId, Whereabouts> {
         match at.envelope {
             Some((to, seq)) => {
                 let queue = books.outbox.get_mut(&to).into_iter().flat_map(|queue| queue.iter_mut());
-                queue.filter(|it| it.seq == seq).for_each(|envelope| unpack(envelope, id));
+                queue.filter(|it| it.seq == seq).for_each(|it| repack(it, |papers| papers.id != id));
             }
             None => {
                 state.rows.remove(&id);
@@ -148,35 +219,99 @@ fn drop_earlier_copies(shards: &mut [Shard]) -> FastMap<RowId, Whereabouts> {
     latest
 }
 
-/// Takes a key out of an envelope.
-fn unpack(envelope: &mut Envelope, id: RowId) {
-    envelope.content = match &*envelope.content {
-        Content::Bundle { rows, origin } => Content::Bundle {
-            rows: rows.iter().filter(|it| it.1.id != id).cloned().collect(),
-            origin: *origin,
-        },
-        Content::Obituaries(all) => {
-            Content::Obituaries(all.iter().filter(|it| it.id != id).cloned().collect())
-        }
+/// Keeps in an envelope the keys for which `keep` returns true. It may change their papers.
+fn repack(envelope: &mut Envelope, mut keep: impl FnMut(&mut Papers) -> bool) {
+    let mut content = match &*envelope.content {
+        Content::Bundle { rows, origin } => Content::Bundle { rows: rows.clone(), origin: *origin },
+        Content::Obituaries(all) => Content::Obituaries(all.clone()),
         _ => return,
+    };
+    match &mut content {
+        Content::Bundle { rows, .. } => rows.retain_mut(|(_, papers)| keep(papers)),
+        Content::Obituaries(all) => all.retain_mut(keep),
+        _ => {}
     }
-    .into();
+    envelope.content = content.into();
+}
+
+/// The envelope keeps its place in its queue, and has no effect.
+pub(crate) fn empty(envelope: &mut Envelope) {
+    envelope.content = Content::Notices(Vec::new()).into();
 }
 
 /// Leaves just the pointers from each key's home to the shard that has its papers, and from there to their envelope's
 /// destination. Any other could lead in a circle.
 fn point_to(shards: &mut [Shard], latest: &FastMap<RowId, Whereabouts>) {
-    for state in shards.iter_mut().map(Shard::state_to_restore) {
-        let is_sender = |at: &Whereabouts| at.shard == state.id && at.envelope.is_some();
-        state.books.pointers.retain(|id, _| latest.get(id).is_some_and(is_sender));
-    }
+    shards.iter_mut().for_each(|shard| shard.state_to_restore().books.pointers.clear());
+    // A notice may be of a copy that has been dropped or lost.
+    edit_under_way(shards, |it| {
+        if matches!(*it.content, Content::Notices(_)) {
+            empty(it);
+        }
+    });
     for (id, at) in latest {
         let home = shards[usize::from(at.shard.0)].state().home(id.key());
+        if let Some((to, seq)) = at.envelope {
+            let pointer = Pointer { to, seq: Some(seq), hops: at.hops, since: Timestamp(0) };
+            shards[usize::from(at.shard.0)].state_to_restore().books.pointers.insert(*id, pointer);
+        }
         if home != at.shard {
             // The notice of their arrival must count as later news.
             let hops = at.hops.saturating_sub(at.envelope.is_some().into());
             let pointer = Pointer { to: at.shard, seq: None, hops, since: Timestamp(0) };
             shards[usize::from(home.0)].state_to_restore().books.pointers.insert(*id, pointer);
         }
+    }
+}
+
+/// Withholds each row for just as long as something is on its way to end that.
+fn recount_withheld(shards: &mut [Shard]) {
+    let mut counts = FastMap::<(ShardId, RowId), i32>::default();
+    let mut add = |shard, owner, count| *counts.entry((shard, owner)).or_default() += count;
+    for state in shards.iter().map(Shard::state) {
+        state.books.detained.keys().for_each(|&(row, to)| add(to, row, 1));
+        for errand in state.books.errands.after(Seq(0)) {
+            if let Errand::Followed { owner, to } = **errand {
+                to.into_iter().chain([state.id]).for_each(|shard| add(shard, owner, 1));
+            }
+        }
+    }
+    for envelope in under_way(shards) {
+        match *envelope.content {
+            Content::Coming(owner) => add(envelope.to, owner, -1),
+            Content::Came(owner) => add(envelope.to, owner, 1),
+            _ => {}
+        }
+    }
+    shards.iter_mut().for_each(|shard| shard.state_to_restore().books.withheld.clear());
+    for (&(shard, owner), count) in counts.iter().filter(|(_, count)| **count > 0) {
+        shards[usize::from(shard.0)].state_to_restore().books.withheld.insert(owner, count.unsigned_abs());
+    }
+}
+
+/// Gives each sender of ordered messages, wherever its papers are, the entries for the messages that are left.
+fn mend_orders(shards: &mut [Shard], latest: &FastMap<RowId, Whereabouts>) {
+    let mut orders = mend_letters::mend(shards);
+    edit_under_way(shards, |envelope| {
+        repack(envelope, |papers| {
+            papers.extras.order.retain(|slot, _| !mend_letters::is_for_messages(*slot));
+            papers.extras.order.extend(orders.remove(&papers.id).unwrap_or_default());
+            true
+        })
+    });
+    for (row, order) in orders {
+        let shard = latest.get(&row).map_or(shards[0].state().home(row.key()), |at| at.shard);
+        shards[usize::from(shard.0)].state_to_restore().books.orders.entry(row).or_default().extend(order);
+    }
+}
+
+/// Sends on the rows that were with a copy of their owner which has been dropped.
+fn chase_owners(state: &mut State) {
+    let is_stray = |(id, cells): &(&RowId, &Cells)| {
+        owner_of(cells).is_some_and(|owner| state.route(owner).is_some()) && !state.is_withheld(**id)
+    };
+    let strays = Vec::from_iter(state.rows.iter().filter(is_stray).map(|(id, _)| *id));
+    for rows in strays.chunks(STRAYS_A_STEP) {
+        state.books.errands.push(Arc::new(Errand::Chase { rows: rows.into(), origin: None }));
     }
 }

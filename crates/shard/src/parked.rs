@@ -51,6 +51,11 @@ impl Parked {
         push(self.letters.entry(letter.addressee()).or_default(), letter);
     }
 
+    pub fn retain(&mut self, mut keep: impl FnMut(&Letter) -> bool) {
+        let all = std::mem::take(self).letters.into_values().flatten();
+        all.filter(|letter| keep(letter)).for_each(|letter| self.put(letter, VecDeque::push_back));
+    }
+
     /// Takes the message from one end of a row's queue.
     pub fn take(
         &mut self,

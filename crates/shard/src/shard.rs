@@ -344,6 +344,10 @@ impl Shard {
             rare!("shard: envelope repeated");
             return Reception::Repeat;
         }
+        if envelope.row_ids().any(|id| state.rows.contains_key(&id)) {
+            // Only lost transactions double a row. The queue waits until this copy has left, or a restore has dropped one.
+            return Reception::Later;
+        }
         let is_throttled =
             |letter: &Letter| !has_started || context.logic.must_wait(Entry::Handler(&letter.handler));
         if state.is_deleting() || envelope.letter().is_some_and(is_throttled) {

@@ -119,7 +119,8 @@ fn judge(sim: &mut Sim) -> Report {
         clients.push(client.transcript);
     }
     // A restored world has a shared shard even if its game has no use for one.
-    sim.auditor.logs.truncate(setting.shard_count());
+    let unused = sim.auditor.logs.split_off(setting.shard_count().min(sim.auditor.logs.len()));
+    assert!(unused.iter().all(|log| log.batches.is_empty()), "a shard that the game does not use has a log");
     let record = Record { setting, logs: std::mem::take(&mut sim.auditor.logs), clients };
     if sim.tracing {
         record.logs.iter().for_each(print_log);

@@ -1,5 +1,6 @@
 //! The agent's status, a verification and a restore agree on which moments can be restored, whatever has happened.
 
+mod open_bugs;
 mod rig;
 
 use rig::{GRID, Rig, SECOND, key_at, keys};
@@ -269,14 +270,28 @@ fn the_largest_key_that_can_be_loaded_hinders_no_restore_and_uses_up_the_keys_of
 
 #[test]
 fn no_two_worlds_in_a_family_of_restores_mint_the_same_keys() {
-    let (mut generation, mut firsts) = (vec![Rig::new()], vec![0]);
+    let (mut generation, mut worlds) = (vec![Rig::new()], vec![(0, false)]);
     for width in [3, 2, 2, 2] {
         let children =
             generation.iter().flat_map(|rig| (0..width).map(|_| restore_with_keys(rig, Target::Latest)));
-        let children = Vec::from_iter(children.inspect(|it| assert!(it.warnings.is_empty())));
-        firsts.extend(children.iter().map(|it| it.shards[0].minted()));
+        let children = Vec::from_iter(children);
+        assert!(children.iter().flat_map(|it| &it.warnings).all(|it| it.contains("keys to itself")));
+        worlds.extend(children.iter().map(|it| (it.shards[0].minted(), !it.warnings.is_empty())));
         generation = children.into_iter().map(|it| Rig::of(it.shards)).collect();
     }
-    firsts.sort_unstable();
-    assert!(firsts.windows(2).all(|pair| pair[1] - pair[0] >= 1 << 26), "{firsts:?}");
+    worlds.sort_unstable();
+    let room = |has_warned| if has_warned { 1 << 26 } else { 1 << 28 };
+    assert!(worlds.windows(2).all(|pair| pair[1].0 - pair[0].0 >= room(pair[0].1)), "{worlds:?}");
+}
+
+#[test]
+fn a_restore_warns_exactly_if_it_is_given_few_keys() {
+    let (rig, mut warned) = (Rig::new(), 0);
+    for _ in 0..60 {
+        let Restored { shards, warnings, .. } = restore_with_keys(&rig, Target::Latest);
+        let keys = shards[0].key_limit().unwrap() - shards[0].minted();
+        assert_eq!(warnings.iter().any(|it| it.contains(&keys.to_string())), keys < 1 << 28, "{keys}");
+        warned += warnings.len();
+    }
+    assert_eq!(warned, 29);
 }

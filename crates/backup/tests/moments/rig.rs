@@ -60,6 +60,8 @@ pub struct Rig {
     pub wall: Timestamp,
     /// The writers, each with its whole log.
     pub shards: Vec<(Shard, Vec<Batch>)>,
+    /// No replica of this shard says that it is the writer.
+    pub without_writer: Option<ShardId>,
 }
 
 impl Rig {
@@ -88,7 +90,8 @@ impl Rig {
         let resumption = Backup::resume(&store, &map.world).unwrap();
         let agent = Agent::new(settings.clone(), map.clone(), resumption, now, 0);
         let shards = shards.into_iter().map(|shard| (shard, Vec::new())).collect();
-        let mut rig = Self { agent, store, map, settings, now, wall: Timestamp(1 << 50), shards };
+        let mut rig =
+            Self { agent, store, map, settings, now, wall: Timestamp(1 << 50), shards, without_writer: None };
         rig.shards.iter_mut().for_each(|(shard, _)| shard.lead(Limits::default(), 0));
         rig.run(4);
         rig
@@ -221,7 +224,7 @@ impl Rig {
             term: 1,
             committed: it.position(),
             stamp: it.stamp(),
-            quorums: vec![vec![NODE]],
+            quorums: Vec::from_iter((self.without_writer != Some(it.id())).then(|| vec![NODE])),
         };
         Survey {
             map_version: self.map.version,

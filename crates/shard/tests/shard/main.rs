@@ -9,6 +9,7 @@ mod game;
 mod hostile;
 mod leases;
 mod loads;
+mod mending;
 mod moves;
 mod properties;
 mod publishing;

@@ -1,8 +1,8 @@
 //! Random calls, deliveries, commits and failovers. `World` itself checks at each commit that the follower
 //! equals the writer, and at each failover that undoing and restoring a checkpoint leave no trace.
 
-use crate::game::{GOLD, ITEM, PLAYER, STARTING_GOLD, int, player};
-use crate::world::{GRID, SHARDS, World, point};
+use crate::game::{GOLD, ITEM, MARKS, PLAYER, STARTING_GOLD, int, player};
+use crate::world::{GRID, SHARDS, World, key_at, middle, point};
 use proptest::prelude::*;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -26,13 +26,18 @@ enum Step {
 }
 
 fn steps() -> impl Strategy<Value = Vec<Step>> {
+    steps_sending(&["give"])
+}
+
+/// `calls` are those that send an amount to another player.
+fn steps_sending(calls: &'static [&'static str]) -> impl Strategy<Value = Vec<Step>> {
     let shard = || prop::sample::select(SHARDS.to_vec());
     let spot = || (0..4000, 0..1000).prop_map(|(x, y)| point(x, y));
     let place = || prop_oneof![spot(), (0..PLAYERS).prop_map(|key| Value::Row(player(key)))];
     let call = prop_oneof![
         6 => (prop::sample::select(vec!["join", "move", "move", "stumble"]), spot()).prop_map(|(name, at)| (name, vec![at])),
         3 => (prop::sample::select(vec!["make", "pass"]), place()).prop_map(|(name, at)| (name, vec![at])),
-        2 => (0..=PLAYERS as i64, 1..60i64).prop_map(|(to, gold)| ("give", vec![Value::Int(to), Value::Int(gold)])),
+        2 => (prop::sample::select(calls), 0..=PLAYERS as i64, 1..60i64).prop_map(|(name, to, gold)| (name, vec![Value::Int(to), Value::Int(gold)])),
         1 => (prop::sample::select(vec!["quit", "wait"]), 0..2000i64).prop_map(|(name, ms)| (name, vec![Value::Int(ms)])),
     ];
     let step = prop_oneof![
@@ -53,6 +58,19 @@ fn play(steps: Vec<Step>) -> World {
 }
 
 fn play_with(steps: Vec<Step>, usual: Limits) -> World {
+    let mut world = begin(steps, usual);
+    come_to_rest(&mut world);
+    world
+}
+
+fn come_to_rest(world: &mut World) {
+    world.settle();
+    // A message that was kept from circling goes on at the next review.
+    world.wait(1);
+}
+
+/// Takes the steps, and leaves under way whatever is.
+fn begin(steps: Vec<Step>, usual: Limits) -> World {
     let life = Duration::from_secs(2);
     let limits = Limits {
         queue_bytes: 600,
@@ -88,9 +106,6 @@ fn play_with(steps: Vec<Step>, usual: Limits) -> World {
             Step::Wait(ms) => world.wall = world.wall + Duration::from_millis(ms),
         }
     }
-    world.settle();
-    // A message that was kept from circling goes on at the next review.
-    world.wait(1);
     world
 }
 
@@ -130,16 +145,24 @@ fn damage(bytes: &[u8], edits: &[(prop::sample::Index, u8)]) -> Vec<u8> {
     bytes
 }
 
-fn check_outcome(mut world: World) -> Result<(), TestCaseError> {
+/// The gold and the items that there are.
+fn wealth(world: &World) -> (i64, i64) {
     let rows = world.rows();
     let images: Vec<_> = world.zones.iter().map(|zone| zone.follower.image()).collect();
     let dead =
         images.iter().flat_map(|image| image.dead_letters()).map(|dead| int(&dead.letter.args, ColumnId(0)));
     let gold = rows.iter().map(|(.., cells)| int(cells, GOLD)).chain(dead).sum();
     let items = rows.iter().filter(|(_, id, _)| id.table() == ITEM).count() as i64;
-    prop_assert_eq!((gold, items), expected_wealth(&mut world));
+    (gold, items)
+}
 
-    for (shard, id, cells) in rows {
+fn check_outcome(mut world: World) -> Result<(), TestCaseError> {
+    prop_assert_eq!(wealth(&world), expected_wealth(&mut world));
+    check_places(world)
+}
+
+fn check_places(mut world: World) -> Result<(), TestCaseError> {
+    for (shard, id, cells) in world.rows() {
         let belongs = match cells.place() {
             Place::At(point) => GRID.shard_at(point).unwrap(),
             Place::With(owner) => world.holder(owner).unwrap_or(GRID.home(owner.key())),
@@ -162,6 +185,56 @@ proptest! {
     #[test]
     fn and_so_when_every_owner_is_too_large_to_take_its_rows_along(steps in steps()) {
         check_outcome(play_with(steps, Limits { carried_bytes: 0, ..Limits::default() }))?;
+    }
+
+    #[test]
+    fn a_restore_finds_nothing_to_mend_in_a_sound_world(steps in steps(), carried_bytes in 0..200usize) {
+        let mut world = begin(steps, Limits { carried_bytes, ..Limits::default() });
+        prop_assert_eq!(world.restore(), Vec::<String>::new());
+    }
+
+    #[test]
+    fn mending_one_loss_neither_loses_nor_doubles_anything_else(steps in steps(), carried_bytes in 0..200usize) {
+        let mut world = begin(steps, Limits { carried_bytes, ..Limits::default() });
+        let ([home, other, ..], key) = (SHARDS, key_at(SHARDS[0], 99));
+        world.commit(home);
+        let (batches, join) = (world.zone(home).log.len(), world.new_call(key, "join", &[middle(other)]));
+        _ = world.ask(home, Ask::Call(join));
+        world.carry(home, other);
+        world.commit(other);
+        world.go_back(home, batches);
+        world.restore();
+        come_to_rest(&mut world);
+        // No log has the making of that row.
+        let extra = world.holder(player(key)).map_or(0, |_| STARTING_GOLD);
+        let (gold, items) = expected_wealth(&mut world);
+        prop_assert_eq!(wealth(&world), (gold + extra, items));
+        check_places(world)?;
+    }
+
+    #[test]
+    fn after_a_zone_has_gone_back_a_restore_leaves_every_row_where_it_belongs(
+        steps in steps_sending(&["give", "pay", "say"]),
+        carried_bytes in 0..200usize,
+        (zone, kept) in (prop::sample::select(SHARDS.to_vec()), any::<prop::sample::Index>()),
+    ) {
+        let mut world = begin(steps, Limits { carried_bytes, ..Limits::default() });
+        let batches = kept.index(world.zone(zone).log.len() + 1);
+        world.go_back(zone, batches);
+        world.restore();
+        come_to_rest(&mut world);
+        prop_assert_eq!(world.restore(), Vec::<String>::new());
+        for key in 0..PLAYERS {
+            // It fails for a player who exists. It is not answered at all if the key is withheld, or is lost.
+            _ = world.call(key, "join", &[point(0, 0)]);
+        }
+        for (from, to) in (0..PLAYERS).flat_map(|from| (0..PLAYERS).map(move |to| (from, to))) {
+            let marks = |world: &World| int(&world.find(player(to)).unwrap().1, MARKS);
+            world.call(to, "mark", &[Value::Int(-marks(&world))]).unwrap();
+            world.call(from, "say", &[Value::Int(to as i64), Value::Int(7)]).unwrap();
+            prop_assert_eq!(marks(&world), 7);
+        }
+        check_places(world)?;
     }
 
     #[test]

@@ -292,6 +292,30 @@ impl World {
         zone.writer.lead(limits, 0);
     }
 
+    /// The shard loses all but its first `batches`, and is away for a second.
+    pub fn go_back(&mut self, shard: ShardId, batches: usize) {
+        let (mut earlier, log) = (Shard::new(shard, GRID), &mut self.zone(shard).log);
+        log.truncate(batches);
+        log.iter().for_each(|batch| earlier.apply(batch).unwrap());
+        self.start_from(earlier);
+        self.wall = self.wall + Duration::from_secs(1);
+    }
+
+    /// Becomes the world that a restore makes of what has committed. Returns the restore's warnings.
+    pub fn restore(&mut self) -> Vec<String> {
+        let mut shards = Vec::from_iter(self.zones.iter().map(|zone| reloaded(&zone.follower)));
+        let warnings = Shard::mend(&mut shards);
+        shards.into_iter().for_each(|shard| self.start_from(shard));
+        warnings
+    }
+
+    fn start_from(&mut self, follower: Shard) {
+        let mut writer = reloaded(&follower);
+        writer.lead(self.limits, 0);
+        let zone = self.zone(follower.id());
+        (zone.writer, zone.follower) = (writer, follower);
+    }
+
     pub fn carry(&mut self, from: ShardId, to: ShardId) {
         let version = self.zone(from).writer.game_version();
         for envelope in self.zone(from).writer.envelopes(to, Seq(0)).cloned().collect::<Vec<_>>() {
@@ -384,6 +408,10 @@ impl World {
     pub fn last_txn(&mut self, shard: ShardId) -> Txn {
         self.history(shard).pop().unwrap().0
     }
+}
+
+fn reloaded(shard: &Shard) -> Shard {
+    Shard::restore(shard.id(), GRID, &shard.image().encode()).unwrap()
 }
 
 impl Default for World {

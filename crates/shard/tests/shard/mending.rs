@@ -1,0 +1,188 @@
+//! Worlds in which a zone has lost transactions that others had seen, and what a restore makes of them.
+
+use crate::game::{GOLD, ITEM, MARKS, STARTING_GOLD, int, player};
+use crate::world::{SHARDS, World, key_at, middle};
+use zonedb_model::leg::CallSite;
+use zonedb_model::request::{Answer, Ask, Decline};
+use zonedb_model::{ColumnId, ShardId, Value};
+use zonedb_shard::Limits;
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+const C: ShardId = SHARDS[2];
+const D: ShardId = SHARDS[3];
+
+/// Makes a call in this shard, and lets nothing follow from it yet.
+fn begin(world: &mut World, shard: ShardId, key: u64, name: &str, args: &[Value]) -> Result<Answer, Decline> {
+    let call = world.new_call(key, name, args);
+    world.ask(shard, Ask::Call(call))
+}
+
+fn to(key: u64, amount: i64) -> [Value; 2] {
+    [Value::Int(key as i64), Value::Int(amount)]
+}
+
+fn read(world: &World, key: u64, column: ColumnId) -> i64 {
+    int(&world.find(player(key)).expect("the row is lost").1, column)
+}
+
+/// The zone loses all that it commits during `events`.
+fn forget(world: &mut World, zone: ShardId, events: impl FnOnce(&mut World)) {
+    let batches = world.zone(zone).log.len();
+    events(world);
+    world.go_back(zone, batches);
+}
+
+/// Two players, each at its home.
+fn pair() -> (World, u64, u64) {
+    let mut world = World::default();
+    let (first, second) = (world.join(A, A), world.join(B, B));
+    (world, first, second)
+}
+
+#[test]
+fn what_a_zone_has_sent_under_a_number_that_it_had_used_before_is_restored() {
+    for forgotten in 1..4 {
+        let (mut world, giver, taker) = pair();
+        forget(&mut world, A, |world| {
+            (0..forgotten).for_each(|_| _ = world.call(giver, "give", &to(taker, 1)))
+        });
+        begin(&mut world, A, giver, "give", &to(taker, 10)).unwrap();
+        begin(&mut world, A, giver, "move", &[middle(B)]).unwrap();
+        assert!(!world.restore().is_empty());
+        world.settle();
+        let gold = [giver, taker].map(|key| read(&world, key, GOLD) - STARTING_GOLD);
+        assert_eq!(gold, [-10, 10 + forgotten]);
+    }
+}
+
+#[test]
+fn of_a_doubled_player_the_copy_that_was_played_is_restored_with_its_rows() {
+    for played in [A, B] {
+        let (mut world, key, _) = pair();
+        let mine = [Value::Row(player(key))];
+        world.call(key, "make", &mine).unwrap();
+        forget(&mut world, A, |world| _ = world.call(key, "move", &[middle(B)]));
+        begin(&mut world, A, key, "make", &mine).unwrap();
+        begin(&mut world, played, key, "mark", &[Value::Int(7)]).unwrap();
+        assert!(!world.restore().is_empty());
+        world.settle();
+        assert_eq!(read(&world, key, MARKS), 7);
+        let items = world.rows().into_iter().filter(|(_, id, _)| id.table() == ITEM);
+        assert_eq!(Vec::from_iter(items.map(|(shard, ..)| shard)), [played; 2]);
+    }
+}
+
+#[test]
+fn a_row_that_was_lost_is_reported_and_its_key_is_freed_although_the_queues_agree_again() {
+    let (mut world, giver, taker) = pair();
+    forget(&mut world, A, |world| _ = world.call(giver, "give", &to(taker, 1)));
+    // The other zone takes this for the envelope that it has had.
+    begin(&mut world, A, giver, "move", &[middle(B)]).unwrap();
+    world.settle();
+    assert_eq!(world.holder(player(giver)), None);
+    assert!(!world.restore().is_empty());
+    world.call(giver, "join", &[middle(C)]).unwrap();
+}
+
+#[test]
+fn a_large_owner_that_is_moving_between_sound_zones_stays_hidden_until_its_rows_have_come() {
+    let mut world = World::new(Limits { carried_bytes: 0, ..Limits::default() });
+    let owner = world.join(C, C);
+    world.call(owner, "make", &[Value::Row(player(owner))]).unwrap();
+    forget(&mut world, A, |world| _ = world.call(key_at(A, 0), "join", &[middle(B)]));
+    begin(&mut world, C, owner, "move", &[middle(D)]).unwrap();
+    world.carry(C, D);
+    world.commit(D);
+    assert!(!world.restore().is_empty());
+    assert!(begin(&mut world, D, owner, "quit", &[]).is_err());
+    world.settle();
+    assert_eq!(
+        world.call(owner, "quit", &[]),
+        Ok(Value::List(vec![Value::Int(STARTING_GOLD), Value::Int(1)]))
+    );
+}
+
+/// Zone B has forgotten a message to its player, which it took without answering.
+fn with_lost_message(name: &str) -> (World, u64, u64, Answer) {
+    let (mut world, sender, receiver) = pair();
+    let answer = begin(&mut world, A, sender, name, &to(receiver, 1)).unwrap();
+    forget(&mut world, B, |world| {
+        world.carry(A, B);
+        world.commit(B);
+        world.carry_ack(B, A);
+        begin(world, A, sender, "mark", &[]).unwrap();
+    });
+    (world, sender, receiver, answer)
+}
+
+#[test]
+fn ordered_messages_do_not_wait_for_one_that_was_lost() {
+    let (mut world, speaker, listener, _) = with_lost_message("say");
+    begin(&mut world, A, speaker, "say", &to(listener, 2)).unwrap();
+    assert!(!world.restore().is_empty());
+    world.call(speaker, "say", &to(listener, 3)).unwrap();
+    assert_eq!(read(&world, listener, MARKS), 23);
+}
+
+#[test]
+fn ordered_messages_between_sound_zones_keep_their_order() {
+    let mut world = World::default();
+    let (speaker, listener) = (world.join(C, D), world.join(B, B));
+    forget(&mut world, A, |world| _ = world.call(key_at(A, 0), "join", &[middle(B)]));
+    begin(&mut world, D, speaker, "say", &to(listener, 1)).unwrap();
+    begin(&mut world, D, speaker, "move", &[middle(C)]).unwrap();
+    world.carry(D, C);
+    begin(&mut world, C, speaker, "say", &to(listener, 2)).unwrap();
+    world.carry(C, B);
+    world.commit(B);
+    begin(&mut world, C, speaker, "move", &[middle(D)]).unwrap();
+    assert!(!world.restore().is_empty());
+    world.carry(C, D);
+    begin(&mut world, D, speaker, "say", &to(listener, 3)).unwrap();
+    world.carry(D, B);
+    world.settle();
+    assert_eq!(read(&world, listener, MARKS), 123);
+}
+
+#[test]
+fn a_call_whose_request_was_lost_has_an_unknown_outcome() {
+    let (mut world, payer, _, answer) = with_lost_message("pay");
+    let Answer::Done { shard, position, .. } = answer else { panic!("{answer:?}") };
+    assert!(!world.restore().is_empty());
+    world.settle();
+    let call = world.new_call(payer, "pay", &[]).id;
+    assert_eq!(world.ask(A, Ask::Await { call, site: CallSite { shard, position } }), Ok(Answer::Unknown));
+}
+
+/// backup-241 is open: only a restore mends a queue whose receiver has gone back.
+#[test]
+#[should_panic(expected = "the world does not come to rest")]
+fn a_running_world_delivers_messages_to_a_zone_that_has_gone_back() {
+    let (mut world, giver, taker, _) = with_lost_message("give");
+    world.call(giver, "give", &to(taker, 10)).unwrap();
+    assert_eq!(read(&world, taker, GOLD), STARTING_GOLD + 10);
+}
+
+/// backup-241 is open: what a zone sends after it has gone back is taken for a repeat.
+#[test]
+#[should_panic(expected = "the row is lost")]
+fn a_running_world_keeps_a_row_that_leaves_a_zone_which_has_gone_back() {
+    let (mut world, giver, taker) = pair();
+    forget(&mut world, A, |world| _ = world.call(giver, "give", &to(taker, 1)));
+    world.call(giver, "move", &[middle(B)]).unwrap();
+    read(&world, giver, GOLD);
+}
+
+#[test]
+fn a_running_world_survives_the_meeting_of_two_copies_of_a_row() {
+    let (mut world, key, other) = pair();
+    forget(&mut world, A, |world| _ = world.call(key, "move", &[middle(B)]));
+    world.call(key, "give", &to(other, 1)).unwrap();
+    begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
+    world.carry(A, B);
+    world.commit(B);
+    assert!(!world.restore().is_empty());
+    world.settle();
+    assert_eq!(read(&world, key, GOLD), STARTING_GOLD - 1);
+}
