@@ -29,6 +29,7 @@ A restored world has one more shard, which is idle until a shared table is publi
 
 An independent review restored worlds that commit 501c02f had written and had restored, and found no key twice. It found that small ranges were given in silence,
 which is [backup-244](backup-244-few-keys-in-silence.md).
+The simulator leaves an unused shared shard out of the checker, and now requires that it has changed, sent and taken nothing.
 
 **Still open:** a shard does not stop at the end of its range, and a line of restores that has used up its range goes on in that of another world.
 Both follow a warning. Refusing the restore, or the game's next insert, would be worse than the repeated key. `a_long_line_of_restores_keeps_out_of_the_range_of_another_world` is expected to fail.

@@ -17,8 +17,12 @@ A transfer whose request is lost goes on where it stopped, and a node keeps an u
 
 ## Test
 
-`snapshots_come_over_a_slow_link_and_leave_room_for_surveys`, `a_large_transaction_comes_over_a_slow_link`. The limit on the parts of a load has no test of its own.
+`snapshots_come_over_a_slow_link_and_leave_room_for_surveys`, `a_large_transaction_comes_over_a_slow_link`, `loads_go_one_at_a_time_while_they_are_slow_and_many_at_once_when_they_are_quick_again`
 
 ## Cost
 
 The request for a snapshot has one more field. Snapshots and loads take a few more round trips to reach their full speed.
+
+## Review
+
+An independent review loaded 16 MB over links of 4 Mbit/s and 1 Mbit/s. That took 37 s and 134 s, and no part was sent twice.

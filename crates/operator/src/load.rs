@@ -328,3 +328,19 @@ impl<'a> Loader<'a> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn loads_go_one_at_a_time_while_they_are_slow_and_many_at_once_when_they_are_quick_again() {
+        let window = Window::new();
+        for (time, turns) in [(2 * LOAD_WITHIN, 1), (LOAD_WITHIN / 2, LOADS_IN_FLIGHT_MAX)] {
+            for _ in 0..2 * LOADS_IN_FLIGHT_MAX {
+                window.run(tokio::time::sleep(time)).await;
+            }
+            assert_eq!(window.turns.available_permits(), turns);
+        }
+    }
+}

@@ -120,7 +120,12 @@ fn judge(sim: &mut Sim) -> Report {
     }
     // A restored world has a shared shard even if its game has no use for one.
     let unused = sim.auditor.logs.split_off(setting.shard_count().min(sim.auditor.logs.len()));
-    assert!(unused.iter().all(|log| log.batches.is_empty()), "a shard that the game does not use has a log");
+    for batch in unused.iter().flat_map(|log| &log.batches) {
+        // The simulator's probes, which are empty loads, are all that it may have.
+        let is_idle = batch.txns().flatten().all(|it| it.changes.is_empty() && it.received.is_none())
+            && batch.stories().flatten().all(|it| it.sent.is_empty() && it.timers.is_empty());
+        assert!(is_idle, "a shard that the game does not use has done something");
+    }
     let record = Record { setting, logs: std::mem::take(&mut sim.auditor.logs), clients };
     if sim.tracing {
         record.logs.iter().for_each(print_log);
