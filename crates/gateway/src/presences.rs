@@ -59,7 +59,7 @@ impl LeaseHolders {
     /// A connection has been closed for a `LEASE`. Returns the news of that, unless another needs the lease.
     fn release(&mut self, now: Moment, news: Presence) -> Option<Presence> {
         let is_last = self.remove((news.row, None));
-        // Every connection that had this lease was made by then, and any that will have it is made later.
+        // Every connection that had this lease had asked for it by then, and any that will have it asks later.
         let connection = now.0.saturating_sub(LEASE.as_micros() as u64);
         self.remove((news.row, Some(news.session))).then_some(Presence { connection, is_last, ..news })
     }

@@ -73,6 +73,8 @@ pub struct Connection {
     confirmed_at: Moment,
     /// The tables in which it has asked for a lease. Publishing can move a game's hooks, or remove them.
     leased: SmallVec<[TableId; 1]>,
+    /// When it last added one. An earlier connection's lease in that table may have been closed at any time until then.
+    leased_at: Moment,
     stream: Stream,
     connected: (Moment, Timestamp),
     heard: Moment,
@@ -117,6 +119,7 @@ impl Connection {
             announced_at: Moment(0),
             confirmed_at: Moment(0),
             leased: SmallVec::new(),
+            leased_at: cx.now,
             stream: Stream::new(trusted(&hello.floors), trusted(&hello.answered), limits.anchors),
             connected: (cx.now, wall),
             heard: cx.now,
@@ -165,6 +168,7 @@ impl Connection {
         let Some(table) = cx.map().game.schema.presence else { return };
         if !self.leased.contains(&table) {
             self.leased.push(table);
+            self.leased_at = cx.now;
             cx.lease_holders.add(RowId::new(table, self.caller), self.session);
         }
         self.send_arrival(cx, services, self.presence(cx, table, true));
@@ -200,7 +204,7 @@ impl Connection {
             row: RowId::new(table, self.caller),
             session: self.session,
             number: self.number,
-            connection: self.connected.0.0,
+            connection: self.leased_at.0,
             gateway: cx.config.id,
             online,
             game_version: cx.map().game_version,

@@ -171,6 +171,22 @@ fn hooks_that_are_moved_and_then_removed_leave_no_lease_open() {
     assert_eq!(told, [(0, Some(3)), (1, Some(3)), (0, None), (1, None)]);
 }
 
+/// A shard ignores an arrival that is not later than the closing of its lease, and that closing may still be under way.
+#[test]
+fn a_connection_that_was_made_while_the_hooks_were_away_opens_the_lease_that_the_one_before_has_closed() {
+    for elsewhere in [None, Some(TableId(1))] {
+        let mut rig = with_one_player();
+        rig.publish(Schema { presence: elsewhere, ..Schema::default() });
+        rig.gateway.on_disconnect(rig.now, ConnectionId(1));
+        rig.connect_as(ConnectionId(2), 1, 1, None);
+        let closing = news_within(&mut rig, 11).into_iter().find(|news| !news.online).unwrap();
+        rig.publish(Schema { presence: Some(TableId(0)), ..Schema::default() });
+        let arrival = news_within(&mut rig, 1).remove(0);
+        assert_eq!((arrival.row, arrival.session, arrival.online), (closing.row, closing.session, true));
+        assert!(arrival.connection > closing.connection, "{arrival:?} is undone by {closing:?}");
+    }
+}
+
 /// The node could run `onDisconnect` for a player whom it cannot hear of, so that player must not be connected.
 #[test]
 fn a_gateway_that_a_node_may_not_know_refuses_a_player_whose_shard_does_not_confirm_it() {
