@@ -21,3 +21,7 @@ A game that release 0.1 stored is spared those rules, until it is published agai
 ## Cost
 
 Such a game can keep state in a global variable, as it could in release 0.1.
+
+## Review
+
+An independent review upgraded 23 unusual games that release 0.1 itself had stored, and five of release 0.2. One no longer loaded ([backup-232](backup-232-old-game-with-a-global-map.md)), which is fixed.

@@ -173,14 +173,14 @@
     return entries ? apply(entries, value, []) : [];
   }
 
-  function freezeAll(name, root, moduleClass) {
+  function freezeAll(name, root, moduleClass, takesEntries = true) {
     const pending = [root];
     while (pending.length) {
       const value = pending.pop();
       if (!isObject(value) || frozen.has(value)) continue;
       frozen.add(value);
       pending.push(getPrototypeOf(value));
-      for (const item of freezeOne(name, value, moduleClass)) pending.push(item);
+      for (const item of freezeOne(name, value, moduleClass)) if (takesEntries) pending.push(item);
       for (const key of ownKeys(value)) {
         const property = getOwnPropertyDescriptor(value, key);
         pending.push(property.value, property.get, property.set);
@@ -231,6 +231,11 @@
       Iterator.concat(),
     ];
     const moduleClass = classOf(library);
+    const builtIns = [globalThis, function* () {}, iterators.map(getPrototypeOf), library];
+    const freezeGlobals = () =>
+      freezeAll("a global variable or a built-in", builtIns, moduleClass, !isFromFirstRelease);
+    // Release 0.1 began with these, and did not look into their maps and sets.
+    if (isFromFirstRelease) freezeGlobals();
     for (const [name, read] of kept.splice(0)) {
       let value;
       try {
@@ -241,8 +246,7 @@
       freezeAll(name, value, moduleClass);
     }
     for (const name of Object.keys(exports)) freezeAll(`\`${name}\``, exports[name], moduleClass);
-    const builtIns = [globalThis, function* () {}, iterators.map(getPrototypeOf), library];
-    freezeAll("a global variable or a built-in", builtIns, moduleClass);
+    freezeGlobals();
 
     if (!cursors.length && !buffers.length) return undefined;
     return function rewind() {

@@ -70,6 +70,8 @@ fn it_runs_by_the_rules_under_which_it_was_published() {
     for (constant, use_it) in [
         ("globalThis.SEASON = new Date(5)", "SEASON.getTime()"),
         ("globalThis.MEMO = new WeakMap([[Math, 5]])", "MEMO.get(Math)"),
+        ("globalThis.TILES = new Map([[1, new Uint8Array([5])]])", "TILES.get(1)[0]"),
+        ("globalThis.SUMS = new Map([[1, {}]])", "SUMS.get(1).sum ??= 5"),
         ("globalThis.hurt = new Function('n', 'return n + 2')", "hurt(3)"),
         ("", "ctx.insert(hero, Object.assign(Object.create({ level: 2 }), { at: { x: 1, y: 1 } })) && 5"),
     ] {
