@@ -26,3 +26,7 @@ The first version let a half-open connection at another gateway keep its player 
 ## Cost
 
 A move between gateways takes two more small transactions, to close and remove the old lease. If the hint is lost, a half-open connection keeps its player online until its gateway closes it, after a minute of silence.
+
+## Review
+
+An independent review ran 400 new seeds each of the simulator's `--focus leases` and `--focus kicks`, and all passed. It broke the order of a gateway's news by taking the hooks away and bringing them back ([hooks-230](hooks-230-hooks-return-to-a-closed-lease.md)), which is fixed. The replaced planted bug and the changed tests are as strict as before.

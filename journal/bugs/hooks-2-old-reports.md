@@ -25,3 +25,7 @@ A player who was away for ten seconds is owed the hook. If it comes back in the 
 ## Cost
 
 `onDisconnect` waits while a round trip between the node and some gateway takes over about 1.5 s.
+
+## Review
+
+An independent review found that the last 2 s do not break C10, but do break the promise that the hook never runs for a connected player. That is open as [hooks-231](hooks-231-owed-hook-runs-after-the-return.md).

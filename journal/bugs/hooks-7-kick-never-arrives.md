@@ -25,3 +25,7 @@ Kicks went only straight to each gateway, and a gateway served everybody for as 
 ## Cost
 
 Availability: in a game with `onAdmit`, a player whose own zone has had no majority for 10 s is disconnected, since a gateway cannot tell a stopped zone from one that is kicking players beyond a partition. Until that zone is back, every other player costs one small transaction a second. Messages between servers have changed.
+
+## Review
+
+An independent review measured the cost with six nodes, eight zones and 60 players. One node was killed and later replaced: nobody was disconnected, and no zone made an extra transaction. Two were killed, which stopped three zones: only those zones' players were disconnected, and each other player cost one transaction a second. The cost cannot be avoided if a kick is to end a connection during a partition that lasts. It is now stated in L3 itself.

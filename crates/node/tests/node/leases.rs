@@ -270,6 +270,17 @@ fn a_report_that_has_grown_old_does_not_prove_that_a_player_is_still_away() {
     parting.check_that_the_player_stays();
 }
 
+/// The bug hooks-231 is open: a gateway welcomes a player at once, and its last report still counts for a moment.
+#[test]
+#[should_panic(expected = "a connected player was seen off")]
+fn a_player_who_has_just_come_back_from_a_long_absence_is_not_seen_off() {
+    let mut parting = Parting::new();
+    assert!(parting.stays_for(ms(500), &[]));
+    // The player is welcomed now. Its arrival and the next report are delayed.
+    parting.rig.run(ms(1500));
+    assert!(parting.stays_for(ms(250), &[1]), "a connected player was seen off");
+}
+
 #[test]
 fn a_gateway_that_has_said_that_it_is_stopping_is_given_up_although_it_stays_on_the_map() {
     let mut parting = Parting::new();
