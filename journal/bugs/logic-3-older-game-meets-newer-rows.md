@@ -27,3 +27,7 @@ The first five tests of `crates/shard/tests/shard/publishing.rs`, and `crates/no
 ## Cost
 
 A row that crosses into a late node's zone waits for about one round trip. After a failover to a late node the zone waits as long. Nodes get the game from each other, so the directory is needed only if no running node has it. Calls, border updates and pages of the shared tables carry a game's version between servers.
+
+## Review
+
+An independent review found that the two changed tests had required the bug, and that they still check that the late node's zone takes calls where it may. Gateways lacked the rule ([queries-182](queries-182-frame-from-a-later-game.md)), and have it now.

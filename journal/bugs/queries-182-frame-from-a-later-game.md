@@ -1,6 +1,6 @@
 # queries-182: Just after a publish, a frame can show a variant as `""`
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -10,16 +10,17 @@ The new game and a reset followed 50 ms later, and the result was then true agai
 
 ## Cause
 
-This was found from outside. A gateway sends changes that a later game than its own has made. `docs/protocol.md` describes the empty name, but R1 promises a true result after every frame.
+A shard's feed did not say which game had written it, so a gateway sent changes that a later game than its own had made. `docs/protocol.md` described the empty name, but R1 promises a true result after every frame.
 
 ## Fix
 
-None yet. A gateway could hold a stream before the first transaction of a game that it has not heard of.
+Each batch and each part of a picture carries the latest game that its shard has met. A gateway with an earlier game does not take it. It closes the feed, and opens it again from the same position after 50 ms. It gets the new game meanwhile, as it gets any map.
 
 ## Test
 
-The command above. It depends on a race, so `--with growth` shows it only in some runs.
+- `nothing_that_a_later_game_may_have_written_is_shown_before_the_gateway_has_that_game` (gateway)
+- `a_feed_says_which_game_has_written_it_even_if_its_node_lacks_that_game` (node)
 
 ## Cost
 
-None.
+At a publish, the streams of a gateway that hears of it late pause until it has, normally for at most about 200 ms. A feed's messages between servers are one byte longer.

@@ -54,12 +54,16 @@ pub enum FeedEvent {
         feed: FeedId,
         index: u32,
         part: Part,
+        /// No later game has written any of it.
+        game_version: u64,
     },
     /// Without `books`, and without `stories` unless they were asked for. Behind a sieve, its `txns` are
     /// [`steps`](crate::sifting::steps).
     Batch {
         feed: FeedId,
         batch: Batch,
+        /// No later game has written any of it.
+        game_version: u64,
     },
     /// Answers `Renew`: the last position sent on each feed, or `None` while its picture is being sent.
     /// A feed that the node does not know is answered with `Ended` instead.

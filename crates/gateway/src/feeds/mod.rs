@@ -129,8 +129,15 @@ impl Feeds {
     pub fn on_event(&mut self, cx: &mut Context, from: NodeId, event: FeedEvent) {
         self.version += u64::from(matches!(event, FeedEvent::Batch { .. } | FeedEvent::Part { .. }));
         match event {
-            FeedEvent::Batch { feed, batch } => self.tell(cx, from, feed, |it, cx| it.on_batch(cx, &batch)),
-            FeedEvent::Part { feed, index, part } => {
+            FeedEvent::Batch { feed, game_version, .. } | FeedEvent::Part { feed, game_version, .. }
+                if game_version > cx.map().game_version =>
+            {
+                self.tell(cx, from, feed, Reading::await_game)
+            }
+            FeedEvent::Batch { feed, batch, .. } => {
+                self.tell(cx, from, feed, |it, cx| it.on_batch(cx, &batch))
+            }
+            FeedEvent::Part { feed, index, part, .. } => {
                 self.tell(cx, from, feed, |it, cx| it.on_part(cx, index, part))
             }
             FeedEvent::Ended { feed, why } => self.tell(cx, from, feed, |it, cx| it.on_ended(cx, why)),

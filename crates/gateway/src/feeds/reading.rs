@@ -163,18 +163,33 @@ impl Reading {
         }
     }
 
+    /// What has come may have columns and variants that the gateway's game lacks, and would be shown wrongly. It is
+    /// asked for again after a pause. The answers to pings bring the new game meanwhile.
+    pub fn await_game(&mut self, cx: &mut Context) {
+        rare!("gateway: a feed waits for a later game");
+        self.note_trouble(cx.now);
+        self.close(cx);
+        self.state = State::Paused { until: cx.now + RETRY_AFTER };
+    }
+
+    /// Returns whether the trouble had begun before.
+    fn note_trouble(&mut self, now: Moment) -> bool {
+        let ongoing = self.trouble.filter(|(_, last)| now - *last < TROUBLE_LASTS);
+        self.trouble = Some((ongoing.map_or(now, |(first, _)| first), now));
+        ongoing.is_some()
+    }
+
     /// Gives up on the feed's node, and tries another: at once the first time, and then after a pause.
     fn fail(&mut self, cx: &mut Context, writer: Option<NodeId>) {
         let (now, shard) = (cx.now, self.shard());
-        let ongoing = self.trouble.filter(|(_, last)| now - *last < TROUBLE_LASTS);
-        self.trouble = Some((ongoing.map_or(now, |(first, _)| first), now));
+        let is_ongoing = self.note_trouble(now);
         writer.into_iter().for_each(|writer| cx.cluster.learn_writer(shard, writer));
         let writer = writer.filter(|writer| *writer != self.node && !cx.cluster.is_silent(*writer));
         let next = writer.unwrap_or_else(|| cx.cluster.replica_after(shard, self.node));
         if cx.cluster.writer(shard) == self.node {
             cx.cluster.learn_writer(shard, next);
         }
-        if ongoing.is_none() {
+        if !is_ongoing {
             return self.reopen_at(cx, next);
         }
         self.close(cx);

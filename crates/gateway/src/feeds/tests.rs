@@ -45,11 +45,11 @@ impl Rig {
     fn send_picture(&mut self, feed: FeedId, at: u64) {
         let (position, stamp) = (Position(at), Stamp(at));
         let part = Part::End(Outline { position, stamp, stamp_before_past: stamp, ..Outline::default() });
-        self.send(FeedEvent::Part { feed, index: 0, part });
+        self.send(FeedEvent::Part { feed, index: 0, part, game_version: 0 });
     }
 
     fn send_txn(&mut self, feed: FeedId, at: u64) {
-        self.send(FeedEvent::Batch { feed, batch: batch_of(at, None) });
+        self.send(FeedEvent::Batch { feed, batch: batch_of(at, None), game_version: 0 });
     }
 
     fn send(&mut self, event: FeedEvent) {
@@ -88,9 +88,9 @@ fn small_view() -> Want {
 fn a_window_serves_until_a_row_moves_in_and_then_the_whole_table_is_fetched() {
     let (mut rig, old) = Rig::wanting(small_view().sieve);
     rig.send_picture(old, 10);
-    rig.send(FeedEvent::Batch { feed: old, batch: step(11, 300, 200) });
+    rig.send(FeedEvent::Batch { feed: old, batch: step(11, 300, 200), game_version: 0 });
     assert!(rig.1.has(&small_view()));
-    rig.send(FeedEvent::Batch { feed: old, batch: step(12, 200, 110) });
+    rig.send(FeedEvent::Batch { feed: old, batch: step(12, 200, 110), game_version: 0 });
     rig.send_txn(old, 13);
     assert_eq!((rig.span(), rig.1.has(&small_view())), ((10, 13), false));
 
@@ -110,8 +110,13 @@ fn a_window_does_not_serve_if_a_row_has_just_moved_out() {
             stamp_before_past: Stamp(9),
             ..Outline::default()
         };
-        rig.send(FeedEvent::Part { feed, index: 0, part: Part::Past(vec![step(10, from, 300)]) });
-        rig.send(FeedEvent::Part { feed, index: 1, part: Part::End(outline) });
+        rig.send(FeedEvent::Part {
+            feed,
+            index: 0,
+            part: Part::Past(vec![step(10, from, 300)]),
+            game_version: 0,
+        });
+        rig.send(FeedEvent::Part { feed, index: 1, part: Part::End(outline), game_version: 0 });
         assert_eq!((rig.span(), rig.1.has(&small_view())), ((9, 10), serves));
     }
 }
@@ -169,8 +174,8 @@ fn a_refused_picture_is_asked_of_each_replica_and_then_ever_more_slowly() {
 fn parts_of_two_snapshots_are_not_joined() {
     let (mut rig, feed) = Rig::wanting(Sieve::ALL);
     for _ in 0..2 {
-        rig.send(FeedEvent::Part { feed, index: 0, part: Part::Rows(Vec::new()) });
+        rig.send(FeedEvent::Part { feed, index: 0, part: Part::Rows(Vec::new()), game_version: 0 });
     }
-    rig.send(FeedEvent::Part { feed, index: 1, part: Part::End(Outline::default()) });
+    rig.send(FeedEvent::Part { feed, index: 1, part: Part::End(Outline::default()), game_version: 0 });
     assert!(rig.1.mirror(ZONE).is_none() && rig.picture_asked() != feed);
 }

@@ -130,8 +130,12 @@ impl Feeds {
 
     pub fn on_event(&mut self, node: NodeId, event: FeedEvent, out: &mut Outputs) {
         match event {
-            FeedEvent::Batch { feed, batch } => self.on_batch(node, feed, &batch, out),
-            FeedEvent::Part { feed, index, part } => self.on_part(node, feed, index, part, out),
+            FeedEvent::Batch { feed, batch, game_version } => {
+                self.on_batch(node, feed, &batch, game_version, out)
+            }
+            FeedEvent::Part { feed, index, part, game_version } => {
+                self.on_part(node, feed, (index, part), game_version, out)
+            }
             FeedEvent::Sent(feeds) => self.on_sent(node, feeds, out),
             FeedEvent::Ended { feed, why } => {
                 let Some(upstreams) = self.zones.get_mut(&(node, feed.shard)) else { return };
@@ -143,7 +147,7 @@ impl Feeds {
         }
     }
 
-    fn on_batch(&mut self, node: NodeId, feed: FeedId, batch: &Batch, out: &mut Outputs) {
+    fn on_batch(&mut self, node: NodeId, feed: FeedId, batch: &Batch, game_version: u64, out: &mut Outputs) {
         let Some(upstream) = find(&mut self.zones, node, feed) else { return };
         let mut digest = None;
         for reader in &upstream.readers {
@@ -163,20 +167,27 @@ impl Feeds {
                 own.txns = sifted.finish(batch.stamp).into();
             }
             self.backlogs[reader.thread] += size_of::<Output>() + own.txns.len();
-            tell(out, reader.thread, node, FeedEvent::Batch { feed: reader.id, batch: own });
+            tell(out, reader.thread, node, FeedEvent::Batch { feed: reader.id, batch: own, game_version });
         }
         upstream.advance(Position(batch.first.0.saturating_add(batch.count.into()).saturating_sub(1)));
         self.merge(node, feed, out);
     }
 
-    fn on_part(&mut self, node: NodeId, feed: FeedId, index: u32, part: Part, out: &mut Outputs) {
+    fn on_part(
+        &mut self,
+        node: NodeId,
+        feed: FeedId,
+        (index, part): (u32, Part),
+        game_version: u64,
+        out: &mut Outputs,
+    ) {
         let Some(upstream) = find(&mut self.zones, node, feed) else { return };
         upstream.next.take_if(|next| matches!(next, Start::Picture(_)));
         if let Part::End(outline) = &part {
             upstream.advance(outline.position);
         }
         for (reader, part) in upstream.readers.iter().zip(std::iter::repeat_n(part, upstream.readers.len())) {
-            tell(out, reader.thread, node, FeedEvent::Part { feed: reader.id, index, part });
+            tell(out, reader.thread, node, FeedEvent::Part { feed: reader.id, index, part, game_version });
         }
         self.merge(node, feed, out);
     }

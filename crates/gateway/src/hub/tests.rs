@@ -78,12 +78,12 @@ impl Rig {
         let txns = codec::encode(&Txn { stamp: Stamp(position), changes, ..Txn::default() }).into();
         let batch =
             Batch { first: Position(position), count: 1, stamp: Stamp(position), txns, ..Batch::default() };
-        self.node_sends(Message::FeedEvent(FeedEvent::Batch { feed, batch }));
+        self.node_sends(Message::FeedEvent(FeedEvent::Batch { feed, batch, game_version: 1 }));
     }
 
     fn batches(&self, thread: usize) -> impl Iterator<Item = &Batch> {
         self.delivered[thread].iter().filter_map(|news| match news {
-            News::Message(Message::FeedEvent(FeedEvent::Batch { feed: OWN, batch })) => Some(batch),
+            News::Message(Message::FeedEvent(FeedEvent::Batch { feed: OWN, batch, .. })) => Some(batch),
             _ => None,
         })
     }
@@ -160,7 +160,7 @@ fn a_late_thread_gets_its_own_snapshot_and_backlog_and_then_the_same_bytes_as_th
     );
     rig.batch(live, 2, 1);
     let part = Part::End(Outline { position: Position(1), ..Outline::default() });
-    rig.node_sends(Message::FeedEvent(FeedEvent::Part { feed: late, index: 0, part }));
+    rig.node_sends(Message::FeedEvent(FeedEvent::Part { feed: late, index: 0, part, game_version: 1 }));
     rig.batch(live, 3, 1);
     rig.batch(late, 2, 1);
     assert_eq!(rig.hub.shared_feeds(), 2);

@@ -302,7 +302,7 @@ mod tests {
         let mut feeds = Feeds::new(cx.map().world.clone());
         feeds.want(&mut cx, Want { shard, since: None, sieve: Sieve::of([TableId(1)]) });
         let (feed, part) = (FeedId { shard, track: 0, opening: 1 }, Part::End(Outline::default()));
-        feeds.on_event(&mut cx, NodeId(1), FeedEvent::Part { feed, index: 0, part });
+        feeds.on_event(&mut cx, NodeId(1), FeedEvent::Part { feed, index: 0, part, game_version: 0 });
 
         let frontier: Frontier = [(shard, Position(0))].into_iter().collect();
         let mut survey = Survey::to(Cut::exactly(&feeds, &frontier).unwrap(), &frontier, None);

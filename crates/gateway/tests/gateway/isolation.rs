@@ -79,7 +79,11 @@ impl World {
         let (first, stamp) = (Position(*position), Stamp(*position));
         let txns = codec::encode(&Txn { stamp, changes: [change].into(), ..Txn::default() }).into();
         let batch = Batch { first, count: 1, stamp, txns, ..Batch::default() };
-        self.rig.hear(Message::FeedEvent(FeedEvent::Batch { feed: self.feeds[&shard], batch }));
+        self.rig.hear(Message::FeedEvent(FeedEvent::Batch {
+            feed: self.feeds[&shard],
+            batch,
+            game_version: 1,
+        }));
     }
 
     fn work(&self) -> Duration {
@@ -104,7 +108,7 @@ impl World {
                 Outline { needs: others.map(|it| (it, Position(0))).collect(), ..Outline::default() };
             let rows = self.rows.get(&feed.shard).cloned().unwrap_or_default();
             for (index, part) in (0..).zip([Part::Rows(rows), Part::End(outline)]) {
-                self.rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index, part }));
+                self.rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index, part, game_version: 1 }));
             }
         }
         self.told.extend(told);

@@ -65,7 +65,7 @@ fn snapshots_that_fit_the_limit_one_by_one_all_arrive_at_first_and_after_a_reset
     for (index, part) in
         (0..).zip([Part::Rows((0..500).map(player).collect()), Part::End(Outline::default())])
     {
-        rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index, part }));
+        rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index, part, game_version: 1 }));
     }
 
     let told = pass(&mut rig);

@@ -71,7 +71,11 @@ impl Market {
         let txns =
             codec::encode(&Txn { stamp, changes: changes.into_iter().collect(), ..Txn::default() }).into();
         let batch = Batch { first, count: 1, stamp, txns, ..Batch::default() };
-        self.rig.hear(Message::FeedEvent(FeedEvent::Batch { feed: self.feed.unwrap(), batch }));
+        self.rig.hear(Message::FeedEvent(FeedEvent::Batch {
+            feed: self.feed.unwrap(),
+            batch,
+            game_version: 1,
+        }));
         self.settle(20)
     }
 
@@ -99,7 +103,7 @@ impl Market {
                 self.feed = Some(feed);
                 let rows = Part::Rows((1..=LISTINGS).map(listing).collect());
                 for (index, part) in (0..).zip([rows, Part::End(Outline::default())]) {
-                    self.rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index, part }));
+                    self.rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index, part, game_version: 1 }));
                 }
             }
         }

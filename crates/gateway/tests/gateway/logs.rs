@@ -296,9 +296,11 @@ impl Log {
     fn feed(&self, feed: FeedId, start: Start) -> Vec<FeedEvent> {
         let skipped = match start {
             Start::After(position) => {
-                return Vec::from_iter(
-                    self.after(position.0 as usize).map(|batch| FeedEvent::Batch { feed, batch }),
-                );
+                return Vec::from_iter(self.after(position.0 as usize).map(|batch| FeedEvent::Batch {
+                    feed,
+                    batch,
+                    game_version: 1,
+                }));
             }
             Start::Picture(None) => self.txns.len(),
             Start::Picture(Some(Since::Position(position))) => self.txns.len().min(position.0 as usize),
@@ -312,6 +314,6 @@ impl Log {
             Part::Past(Vec::from_iter(self.after(skipped))),
             Part::End(Outline { stamp_before_past, ..self.outline.clone() }),
         ];
-        (0..).zip(parts).map(|(index, part)| FeedEvent::Part { feed, index, part }).collect()
+        (0..).zip(parts).map(|(index, part)| FeedEvent::Part { feed, index, part, game_version: 1 }).collect()
     }
 }

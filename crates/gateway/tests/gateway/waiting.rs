@@ -35,14 +35,58 @@ fn the_mirrors_that_have_come_outlast_the_wait_for_one_that_is_behind() {
     let needs = |shard: ShardId| [(shard, Position(1))].into_iter().collect();
     let outline = Outline { position: Position(1), needs: needs(behind.shard), ..Outline::default() };
     for (feed, outline) in [(ahead, outline), (behind, Outline::default())] {
-        rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index: 0, part: Part::End(outline) }));
+        rig.hear(Message::FeedEvent(FeedEvent::Part {
+            feed,
+            index: 0,
+            part: Part::End(outline),
+            game_version: 1,
+        }));
     }
     assert_eq!(pass(&mut rig, 40), (vec![], false));
 
     let txns = codec::encode(&Txn { stamp: Stamp(1), ..Txn::default() }).into();
     let batch = Batch { first: Position(1), count: 1, stamp: Stamp(1), txns, ..Batch::default() };
-    rig.hear(Message::FeedEvent(FeedEvent::Batch { feed: behind, batch }));
+    rig.hear(Message::FeedEvent(FeedEvent::Batch { feed: behind, batch, game_version: 1 }));
     assert_eq!(pass(&mut rig, 1), (vec![], true));
+}
+
+/// The client would lack that game's columns, and have no names for its variants (R1).
+#[test]
+fn nothing_that_a_later_game_may_have_written_is_shown_before_the_gateway_has_that_game() {
+    let schema = zonedb_script::driftmere().schema;
+    let mut rig = Rig::new(schema.clone(), |_| {});
+    let client = rig.connect(1, None);
+    let args = Cells::numbered([Point { x: 0, y: 0 }, Point { x: 500_000, y: 500_000 }].map(Value::Point));
+    let city = Subscription { id: SubscriptionId(1), query: "city".into(), args };
+    rig.gateway.on_client(rig.now, client, ClientMessage::Subscribe(city));
+    pass_briefly(&mut rig);
+
+    let picture =
+        |feed| FeedEvent::Part { feed, index: 0, part: Part::End(Outline::default()), game_version: 2 };
+    let cells = Cells::numbered([Value::Point(Point { x: 1000, y: 1000 })]);
+    let changes = [Change::Insert(Row { id: RowId::new(TableId(0), Key(1)), cells })].into();
+    let txns = codec::encode(&Txn { stamp: Stamp(1), changes, ..Txn::default() }).into();
+    let batch = Batch { first: Position(1), count: 1, stamp: Stamp(1), txns, ..Batch::default() };
+    let insert = |feed| FeedEvent::Batch { feed, batch: batch.clone(), game_version: 3 };
+    for event in [&picture as &dyn Fn(FeedId) -> FeedEvent, &insert] {
+        assert!(!answer_feed(&mut rig, event), "it has shown what a later game wrote");
+        rig.publish(schema.clone());
+        assert!(answer_feed(&mut rig, event));
+    }
+}
+
+/// Returns whether the client was shown anything meanwhile.
+fn pass_briefly(rig: &mut Rig) -> bool {
+    let told = rig.pass(Duration::from_millis(300), |_| Err(Decline::Overloaded));
+    told.iter().any(|it| matches!(it, ServerMessage::Frame(frame) if !frame.sections.is_empty()))
+}
+
+/// Sends an event on the feed that was opened last. Returns whether the client was then shown anything.
+fn answer_feed(rig: &mut Rig, event: &dyn Fn(FeedId) -> FeedEvent) -> bool {
+    let opened = |request: &_| if let FeedRequest::Open { feed, .. } = request { Some(*feed) } else { None };
+    let feed = rig.feed_requests.iter().rev().find_map(opened).expect("it asks for the zone");
+    rig.hear(Message::FeedEvent(event(feed)));
+    pass_briefly(rig)
 }
 
 /// It has shown nothing that would have to be taken back (S6).
@@ -59,7 +103,12 @@ fn redefining_a_query_that_still_waits_for_its_snapshot_cuts_nobody() {
     let corners = [Point { x: 0, y: 0 }, Point { x: 500_000, y: 500_000 }].map(Value::Point);
     subscribe(&mut rig, 1, "city", Cells::numbered(corners));
     let [feed] = pass(&mut rig, 1).0.try_into().expect("it asks for the zone");
-    rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index: 0, part: Part::End(Outline::default()) }));
+    rig.hear(Message::FeedEvent(FeedEvent::Part {
+        feed,
+        index: 0,
+        part: Part::End(Outline::default()),
+        game_version: 1,
+    }));
     assert_eq!(pass(&mut rig, 1), (vec![], true));
 
     // Until the game has changed, the node does not say where this player is.
@@ -92,14 +141,19 @@ fn a_client_that_is_catching_up_is_sent_more_as_soon_as_its_socket_has_room() {
     let city = Subscription { id: SubscriptionId(1), query: "city".into(), args };
     rig.gateway.on_client(rig.now, client, ClientMessage::Subscribe(city));
     let [feed] = pass(&mut rig, 1).0.try_into().expect("it asks for the zone");
-    rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index: 0, part: Part::End(Outline::default()) }));
+    rig.hear(Message::FeedEvent(FeedEvent::Part {
+        feed,
+        index: 0,
+        part: Part::End(Outline::default()),
+        game_version: 1,
+    }));
     pass(&mut rig, 1);
     for at in 1..=40 {
         let cells = Cells::numbered([Value::Point(Point { x: 1000, y: 1000 })]);
         let changes = [Change::Insert(Row { id: RowId::new(TableId(0), Key(at)), cells })].into();
         let txns = codec::encode(&Txn { stamp: Stamp(at), changes, ..Txn::default() }).into();
         let batch = Batch { first: Position(at), count: 1, stamp: Stamp(at), txns, ..Batch::default() };
-        rig.hear(Message::FeedEvent(FeedEvent::Batch { feed, batch }));
+        rig.hear(Message::FeedEvent(FeedEvent::Batch { feed, batch, game_version: 1 }));
     }
     let has_frame = |rig: &mut Rig| {
         rig.gateway.poll(rig.now);

@@ -166,12 +166,12 @@ impl Replica {
         }
         let mut feeds = std::mem::take(&mut self.feeds);
         let (log, upto, mut digests) = (self.log(), self.last_to_feed(), Digests::default());
-        let effects = node.effects.len();
+        let (effects, game_version) = (node.effects.len(), self.game_met());
         let has_auditors = feeds.iter().filter(|feed| feed.detail.stories).count() > 1;
         let pump = |feed: &mut Feed| {
             let held = if has_auditors { feed.hold_if_auditor(node.now, upto) } else { None };
             held.or_else(|| {
-                feed.send_batches(node, log, upto, usize::MAX, &mut digests);
+                feed.send_batches(node, log, (upto, game_version), usize::MAX, &mut digests);
                 feed.due()
             })
         };
@@ -186,7 +186,7 @@ impl Replica {
 
     /// Sends one piece to a feed that is not level, and returns what it is owed after that.
     pub fn backfill(&mut self, node: &mut Commons, job: Job) -> Option<Owed> {
-        let (log, upto) = (self.raft.store(), self.last_to_feed());
+        let (log, upto, game_version) = (self.raft.store(), self.last_to_feed(), self.game_met());
         let feed =
             self.feeds.iter_mut().find(|feed| (feed.reader, feed.id.track) == (job.reader, job.track))?;
         let work = match &mut feed.stage {
@@ -204,13 +204,23 @@ impl Replica {
                 if let Part::End(outline) = &part {
                     feed.stage = Stage::Batches(Cursor::new(picture.next_entry(), outline.position));
                 }
-                node.send(feed.reader, Message::FeedEvent(FeedEvent::Part { feed: feed.id, index, part }));
+                node.send(
+                    feed.reader,
+                    Message::FeedEvent(FeedEvent::Part { feed: feed.id, index, part, game_version }),
+                );
                 work
             }
-            Stage::Batches(_) => feed.send_batches(node, log, upto, PART_BYTES, &mut Digests::default()),
+            Stage::Batches(_) => {
+                feed.send_batches(node, log, (upto, game_version), PART_BYTES, &mut Digests::default())
+            }
         };
         node.budgets.spend_on_feeds(work);
         feed.owed()
+    }
+
+    /// The latest game that may have written what it feeds.
+    fn game_met(&self) -> u64 {
+        self.shard().map_or(0, |shard| shard.game_version())
     }
 
     fn last_to_feed(&self) -> u64 {
@@ -262,7 +272,7 @@ impl Feed {
         &mut self,
         node: &mut Commons,
         log: &'log Log,
-        applied: u64,
+        (applied, game_version): (u64, u64),
         most: usize,
         digests: &mut Digests<'log>,
     ) -> usize {
@@ -279,7 +289,10 @@ impl Feed {
                 && let Some(batch) = cursor.parcel.take()
             {
                 (cursor.sent, cursor.due) = (batch.last(), None);
-                node.send(self.reader, Message::FeedEvent(FeedEvent::Batch { feed: self.id, batch }));
+                node.send(
+                    self.reader,
+                    Message::FeedEvent(FeedEvent::Batch { feed: self.id, batch, game_version }),
+                );
             }
             if !more {
                 break;

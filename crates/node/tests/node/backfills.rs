@@ -97,7 +97,7 @@ fn a_feed_that_is_behind_goes_before_pictures() {
     open(&mut rig, TEST, behind, Start::After(Position(0)));
     let events = events(&mut rig, 200);
     let is_level = |event: &FeedEvent| match event {
-        FeedEvent::Batch { feed, batch } => *feed == behind && batch.last() >= end,
+        FeedEvent::Batch { feed, batch, .. } => *feed == behind && batch.last() >= end,
         _ => false,
     };
     let level = events.iter().position(is_level).expect("it catches up");

@@ -1,7 +1,8 @@
 //! Letters and timers for a new handler, on a node that has yet to hear of the publish. The directory is down throughout.
 
-use crate::rig::{Rig, Shape, ms};
+use crate::rig::{Rig, Shape, ms, open};
 use std::sync::Arc;
+use zonedb_model::feed::{FeedEvent, FeedId, Start};
 use zonedb_model::map::Map;
 use zonedb_model::operator::{DirectoryOrder, Order, Response, Role};
 use zonedb_model::request::{Answer, Ask, Call, Outcome, Reply, Request};
@@ -152,6 +153,26 @@ fn a_timer_waits_after_a_failover_to_a_node_with_an_older_game() {
         rig.replica(laggard, shard).unwrap().role == Role::Writer
     });
     story.finish(laggard, shard);
+}
+
+#[test]
+fn a_feed_says_which_game_has_written_it_even_if_its_node_lacks_that_game() {
+    let (mut story, laggard) = Story::new(|story| story.followers(story.shards[0])[0]);
+    let shard = story.shards[0];
+    story.call(story.writer(shard), shard, "move", story.middle(shard));
+    story.rig.run(ms(500));
+    for (track, start) in [(0, Start::Picture(None)), (1, Start::After(Position(0)))] {
+        let mut sent = story.rig.ask(laggard, open(FeedId { shard, track, opening: 1 }, start));
+        story.rig.run(ms(100));
+        sent.append(&mut story.rig.received);
+        let version = |message| match message {
+            Message::FeedEvent(
+                FeedEvent::Part { game_version, .. } | FeedEvent::Batch { game_version, .. },
+            ) => Some(game_version),
+            _ => None,
+        };
+        assert_eq!(sent.into_iter().filter_map(version).min(), Some(2), "{start:?}");
+    }
 }
 
 #[test]

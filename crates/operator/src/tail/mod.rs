@@ -268,10 +268,10 @@ impl Task {
 
     fn on_feed_event(&mut self, event: FeedEvent) -> Result<()> {
         match event {
-            FeedEvent::Batch { feed, batch } => {
+            FeedEvent::Batch { feed, batch, .. } => {
                 self.advance(feed, |cursor| cursor.on_batch(feed.shard, batch))
             }
-            FeedEvent::Part { feed, index, part } => {
+            FeedEvent::Part { feed, index, part, .. } => {
                 self.advance(feed, |cursor| cursor.on_part(feed.shard, index, part))
             }
             FeedEvent::Sent(ends) => {

@@ -44,7 +44,7 @@ async fn a_node_has_one_link_to_four_threads_and_serves_them_each_zone_once() {
     let (mut links, mut served) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
     for Relayed { node, link, message } in relays.record(crowd.carry_on()).await {
         links.entry(node).or_default().insert(link);
-        if let Message::FeedEvent(FeedEvent::Batch { feed, batch }) = message {
+        if let Message::FeedEvent(FeedEvent::Batch { feed, batch, .. }) = message {
             for position in batch.first.0..=batch.last().0 {
                 assert!(
                     served.insert((node, feed.shard, position)),

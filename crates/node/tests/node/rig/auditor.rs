@@ -45,7 +45,7 @@ impl Auditor {
 
     pub fn on_event(&mut self, node: NodeId, event: FeedEvent) {
         match event {
-            FeedEvent::Batch { feed, batch } => self.on_batch(feed.shard, batch),
+            FeedEvent::Batch { feed, batch, .. } => self.on_batch(feed.shard, batch),
             FeedEvent::Ended { feed, why } => {
                 self.open.remove(&(node, feed.shard));
                 self.trimmed.extend((why == Ending::Trimmed).then_some((node, feed.shard)));
