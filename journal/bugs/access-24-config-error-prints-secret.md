@@ -21,3 +21,7 @@ The config file is parsed by the same function as the secrets file, which report
 ## Cost
 
 None.
+
+## Review
+
+An independent review tried nine faulty files. A long number without quotes was still printed (access-251). A secret that is written as the value of a flag such as `threads` is printed like any wrong value of that flag.

@@ -21,3 +21,7 @@ A token with more than 1,024 subscriptions, 16 times what a connection may have,
 ## Cost
 
 None.
+
+## Review
+
+An independent review sent the largest JSON token that fits, and found that its floors had no limit (access-250).

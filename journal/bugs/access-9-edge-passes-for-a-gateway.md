@@ -21,3 +21,7 @@ One bit of a process's id now says whether it is a gateway. A dialler with such 
 ## Cost
 
 The handshake between gateways has changed.
+
+## Review
+
+An independent review read the handshake and `may_say`, and found no way to speak for another id: a message must name the process that its link has proved, and a dialler cannot be a gateway.

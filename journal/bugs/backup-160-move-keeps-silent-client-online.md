@@ -21,3 +21,7 @@ The edge also closes a client that has sent nothing for a minute.
 ## Cost
 
 An edge looks at each of its clients once a second.
+
+## Review
+
+An independent review read the edge's and the gateway's clocks side by side, and found no client that the edge closes and a gateway would have kept. As at the gateway, a JSON message that the edge answers itself does not count (edges-17).

@@ -23,3 +23,8 @@ Closing at once was rejected. While two gateways disagree on which secret is fir
 ## Cost
 
 Every online guest reconnects once in a rotation of the signing secret, or once in five seconds while gateways disagree. The links between edges and gateways have a new record.
+
+## Review
+
+An independent review rotated the secret under eight TypeScript guests and one C# guest, who made calls through an edge while its two gateways disagreed for 17 s. All kept their characters, and every call committed once.
+Each guest reconnects a second time when the old secret is removed, because its connection began with the old credential. All of an edge's guests are asked to leave at the same moment, which was not tried with thousands of them.

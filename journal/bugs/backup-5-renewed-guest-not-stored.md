@@ -21,3 +21,7 @@ In `clients/typescript/test/truth.test.ts`: "a guest's renewed credential is sto
 ## Cost
 
 The Rust client's `Event` has a new variant.
+
+## Review
+
+An independent review took the fix out of the Rust and C# clients, and their tests failed.

@@ -21,3 +21,7 @@ The scenes "a silent connection is given up while a credential is awaited" and "
 ## Cost
 
 None.
+
+## Review
+
+An independent review took each half of the fix out of the Rust and C# clients, and the matching scene failed each time. The vectors' renamed step has the same timings as before.

@@ -21,3 +21,7 @@ In `crates/zonedb/tests/cluster/game_tests.rs`: `a_test_that_never_waits_is_stop
 ## Cost
 
 None.
+
+## Review
+
+An independent review ran all the tests in `game_tests.rs` with the processor's clock made 15 times as fast, and the example games' own tests with it 30 times as fast. All passed. The limit counts only the thread's own time, so a busy machine does not bring them near it.

@@ -23,3 +23,7 @@ The client still gets a snapshot at such a move, as `docs/operations.md` says. G
 ## Cost
 
 A move's `Hello` is a few bytes longer for each shard of the frontier.
+
+## Review
+
+An independent review read how the gateway uses a floor for a shard that is in the token's frontier too. It matters only once that shard joins again, and is then no later than what the gateway itself has sent.

@@ -223,7 +223,10 @@ export class Core {
     this.calls.renumber(renumbering("calls", from, to), error);
     for (const id of this.stream.renumber(renumbering("queries", from, to))) this.failSubscription(id, error);
     this.events.push({ type: "game" });
-    this.redirect(now, this.link.url);
+    // Two worlds may be taking turns at this address, so only the first change in a row goes without backoff.
+    if (this.link.hasChangedHistory) this.fail(now, "redirected");
+    else this.redirect(now, this.link.url);
+    this.link.hasChangedHistory = true;
   }
 
   private redirect(now: number, to: string): void {

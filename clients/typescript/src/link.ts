@@ -47,6 +47,8 @@ export class Link {
   isOnline = false;
   /** From a server's request to go elsewhere until the next welcome. The application is told nothing meanwhile. */
   isMoving = false;
+  /** The last welcome named another history than the one before it. */
+  hasChangedHistory = false;
   private connections = 0;
   private movedAt = -Infinity;
   /** When a gateway last closed this client's connection to make room for another of the same player. */
@@ -133,7 +135,7 @@ export class Link {
 
   onWelcome(): void {
     this.connection!.isWelcomed = true;
-    this.isMoving = false;
+    this.isMoving = this.hasChangedHistory = false;
     this.attempts.failuresInARow = 0;
   }
 

@@ -25,7 +25,7 @@ pub const HELLO_LIMIT_BYTES: usize = 8 << 20;
 /// The slowest link on which neither a client nor a gateway takes a long message for silence.
 pub const SLOWEST_LINK_BYTES_A_SECOND: usize = 4096;
 /// No list in a `Hello` is longer than one with every shard.
-const HELLO_LIST_LIMIT: usize = 1 << 16;
+pub(crate) const HELLO_LIST_LIMIT: usize = 1 << 16;
 /// Far more subscriptions than a gateway lets one connection have. An edge takes up a token before anybody has checked
 /// its client's credential, so that work must be small.
 const TOKEN_SUBSCRIPTIONS_LIMIT: usize = 1024;
@@ -74,7 +74,7 @@ pub struct Hello {
 
 /// Reads a list of a `Hello`. That is decoded before its sender is known, and millions of tiny entries would take
 /// far more time and memory than their bytes.
-fn short_list<'de, const LIMIT: usize, D, Item, List>(deserializer: D) -> Result<List, D::Error>
+pub(crate) fn short_list<'de, const LIMIT: usize, D, Item, List>(deserializer: D) -> Result<List, D::Error>
 where
     D: Deserializer<'de>,
     Item: Deserialize<'de>,
@@ -281,12 +281,30 @@ impl Error {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into() }
     }
+}
 
-    /// Refuses arguments that may have been packed for another history. Without any, no id can be mistaken.
-    pub fn for_foreign_ids(args: &Cells) -> Option<Self> {
-        let why =
-            "these arguments may have been packed for another world: pack them again, and connect again";
-        (!args.view().columns().is_empty()).then(|| Self::new(ErrorCode::BadArguments, why))
+/// Judges the requests of a client that may still be using the ids of another history.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ForeignIds {
+    has_refused_call: bool,
+}
+
+impl ForeignIds {
+    /// Without any arguments, no id can be mistaken.
+    pub fn refuse_query(self, args: &Cells) -> Option<Error> {
+        (!args.view().columns().is_empty()).then(Self::refusal)
+    }
+
+    /// Every call after a refused one is refused too. The client may send that one again with new ids, and a row runs
+    /// no call after a later one of the same session (C5).
+    pub fn refuse_call(&mut self, args: &Cells) -> Option<Error> {
+        self.has_refused_call |= !args.view().columns().is_empty();
+        self.has_refused_call.then(Self::refusal)
+    }
+
+    fn refusal() -> Error {
+        let why = "arguments may have been packed for another world: pack them again, and connect again";
+        Error::new(ErrorCode::BadArguments, why)
     }
 }
 

@@ -102,7 +102,11 @@ impl Secrets {
 pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
     toml::from_str(text).map_err(|error| {
         let line = error.span().map_or(0, |span| text[..span.start].matches('\n').count()) + 1;
-        anyhow!("{}:{line}: {}", path.display(), error.message())
+        // A complaint of the form "invalid type: integer `123`, expected a string" quotes the value.
+        match error.message().rsplit_once(", expected ").filter(|(found, _)| found.starts_with("invalid ")) {
+            Some((_, wanted)) => anyhow!("{}:{line}: invalid value, expected {wanted}", path.display()),
+            None => anyhow!("{}:{line}: {}", path.display(), error.message()),
+        }
     })
 }
 
@@ -179,5 +183,15 @@ impl SecretsFile {
         };
         std::thread::Builder::new().name("secrets".into()).spawn(follow)?;
         Ok(())
+    }
+}
+
+#[test]
+fn a_secret_that_is_taken_for_a_value_of_the_wrong_type_is_not_printed() {
+    let (path, secret) = (Path::new("file"), "1234567890123456789012");
+    let in_config = parse_toml::<toml::Table>(path, &format!("secret = {secret}")).err();
+    let in_secrets = parse_toml::<Secrets>(path, &format!("version = '{secret}'")).err();
+    for error in [in_config, in_secrets].map(|error| error.unwrap().to_string()) {
+        assert!(error.starts_with("file:1: ") && !error.contains(secret), "{error}");
     }
 }

@@ -232,7 +232,10 @@ namespace ZoneDb
             Calls.Renumber(new Renumbering(from.Calls, to.Calls), error);
             foreach (int id in Stream.Renumber(new Renumbering(from.Queries, to.Queries))) FailSubscription(id, error);
             Tell(EventKind.Game);
-            Redirect(now, Link.Url);
+            // Two worlds may be taking turns at this address, so only the first change in a row goes without backoff.
+            if (Link.HasChangedHistory) Fail(now, Disconnect.Redirected);
+            else Redirect(now, Link.Url);
+            Link.HasChangedHistory = true;
         }
 
         void Redirect(double now, string to)

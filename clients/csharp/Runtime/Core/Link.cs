@@ -45,6 +45,8 @@ namespace ZoneDb
         public bool IsOnline;
         /// <summary>This holds from a server's request to go elsewhere until the next welcome. The application is told nothing meanwhile.</summary>
         public bool IsMoving;
+        /// <summary>The last welcome named another history than the one before it.</summary>
+        public bool HasChangedHistory;
 
         readonly Options options;
         int connections;
@@ -117,7 +119,7 @@ namespace ZoneDb
         public void OnWelcome()
         {
             Connection.IsWelcomed = true;
-            IsMoving = false;
+            IsMoving = HasChangedHistory = false;
             Attempts.FailuresInARow = 0;
         }
 

@@ -78,6 +78,7 @@ struct Shared {
     origin: Instant,
 }
 
+type Pack<'a> = Box<dyn FnOnce(&Core) -> Result<Cells, Error> + 'a>;
 type RowCallback = Box<dyn FnMut(&Change) + Send>;
 
 struct State {
@@ -103,23 +104,31 @@ impl Client {
     /// Sends the call now, whether or not the result is awaited, so calls run in the order made.
     /// `args` has a member for each argument, with points in metres: `json!({ "to": { "x": 1, "y": 2 } })`.
     pub fn call(&self, name: &str, args: Json) -> impl Future<Output = Result<Committed, Error>> + use<> {
-        let args = self.pack(name, &args, |schema| Some(&schema.call_named(name)?.params));
-        let answer = args.map(|args| self.call_packed(name, args));
-        async move { answer?.await }
+        self.send_call(
+            name,
+            Box::new(move |core| pack(core, name, &args, |it| Some(&it.call_named(name)?.params))),
+        )
     }
 
-    /// Like `call`, with arguments that are already packed. Only the gateway checks them.
+    /// Like `call`, with arguments that are already packed, for the present `schema`. Only the gateway checks them.
     pub fn call_packed(
         &self,
         name: &str,
         args: Cells,
     ) -> impl Future<Output = Result<Committed, Error>> + use<> {
+        self.send_call(name, Box::new(|_| Ok(args)))
+    }
+
+    fn send_call(&self, name: &str, pack: Pack) -> impl Future<Output = Result<Committed, Error>> + use<> {
         let (sender, answer) = oneshot::channel();
         let sent = self.change(|state, now| {
-            state.core.call(now, name, args).map(|number| drop(state.answers.insert(number, sender)))
+            let args = pack(&state.core)?;
+            let sent =
+                state.core.call(now, name, args).map(|number| drop(state.answers.insert(number, sender)));
+            sent.map_err(|full: TooManyCalls| refused(ErrorCode::Limit, full.to_string()))
         });
         async move {
-            sent.map_err(|full: TooManyCalls| refused(ErrorCode::Limit, full.to_string()))?;
+            sent?;
             match answer.await.unwrap_or(Answer::Unknown) {
                 Answer::Committed { shard, position, value } => Ok(Committed { shard, position, value }),
                 Answer::Rejected { shard, position, reason } => {
@@ -205,36 +214,19 @@ impl Client {
         &self,
         query: &str,
         args: Json,
-        callback: Option<RowCallback>,
+        mut callback: Option<RowCallback>,
     ) -> Result<Subscription, Error> {
-        let args = self.pack(query, &args, |schema| Some(&schema.query_named(query)?.params))?;
         let (sender, ready) = oneshot::channel();
         let id = self.change(|state, _| {
+            let args = pack(&state.core, query, &args, |schema| Some(&schema.query_named(query)?.params))?;
             let id = state.core.subscribe(query, args);
             state.readiness.insert(id, sender);
-            state.callbacks.extend(callback.map(|callback| (id, callback)));
-            id
-        });
+            state.callbacks.extend(callback.take().map(|callback| (id, callback)));
+            Ok::<_, Error>(id)
+        })?;
         let subscription = Subscription { client: self.clone(), id };
         ready.await.map_err(|_| Error::Unreachable("the client's task has ended".into()))??;
         Ok(subscription)
-    }
-
-    fn pack(
-        &self,
-        name: &str,
-        args: &Json,
-        params: impl FnOnce(&Schema) -> Option<&Vec<Field>>,
-    ) -> Result<Cells, Error> {
-        let schema = self.schema();
-        let unknown = || {
-            let calls: Vec<_> = schema.calls.iter().map(|call| &call.name).collect();
-            let queries: Vec<_> = schema.queries.iter().map(|query| &query.name).collect();
-            format!("no `{name}` here: the game's calls are {calls:?}, and its queries {queries:?}")
-        };
-        let params = params(&schema).ok_or_else(|| refused(ErrorCode::UnknownName, unknown()))?;
-        json::arguments(&schema, params, args)
-            .map_err(|why| refused(ErrorCode::BadArguments, format!("`{name}`: {why}")))
     }
 
     fn change<T>(&self, work: impl FnOnce(&mut State, Moment) -> T) -> T {
@@ -249,6 +241,24 @@ impl Client {
 }
 
 const WELCOMED: &str = "a client is handed out only once it has been welcomed";
+
+/// The core must get the result before its lock is released, or it may by then be in a history with other ids.
+fn pack(
+    core: &Core,
+    name: &str,
+    args: &Json,
+    params: impl FnOnce(&Schema) -> Option<&Vec<Field>>,
+) -> Result<Cells, Error> {
+    let schema = core.schema().expect(WELCOMED);
+    let unknown = || {
+        let calls: Vec<_> = schema.calls.iter().map(|call| &call.name).collect();
+        let queries: Vec<_> = schema.queries.iter().map(|query| &query.name).collect();
+        format!("no `{name}` here: the game's calls are {calls:?}, and its queries {queries:?}")
+    };
+    let params = params(schema).ok_or_else(|| refused(ErrorCode::UnknownName, unknown()))?;
+    json::arguments(schema, params, args)
+        .map_err(|why| refused(ErrorCode::BadArguments, format!("`{name}`: {why}")))
+}
 
 fn refused(code: ErrorCode, message: String) -> Error {
     Error::Refused(zonedb_protocol::Error::new(code, message))
@@ -315,3 +325,6 @@ impl Shared {
         Moment::default() + self.origin.elapsed()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -204,7 +204,11 @@ impl Core {
             self.fail_subscription(id, error.clone());
         }
         self.events.push_back(Event::GameChanged);
-        self.redirect(now, self.link.url().to_owned());
+        // Two worlds may be taking turns at this address, so only the first change in a row goes without backoff.
+        match std::mem::replace(&mut self.link.has_changed_history, true) {
+            true => self.fail(now, Disconnect::Redirected),
+            false => self.redirect(now, self.link.url().to_owned()),
+        }
     }
 
     fn redirect(&mut self, now: Moment, to: String) {

@@ -29,6 +29,8 @@ pub(super) struct Link {
     pub is_online: bool,
     /// From a server's request to go elsewhere until the next `Welcome`. The application is told nothing meanwhile.
     pub is_moving: bool,
+    /// The last `Welcome` named another history than the one before it.
+    pub has_changed_history: bool,
     connection: Option<Connection>,
     connections: u64,
     last_move: Option<Moment>,
@@ -68,6 +70,7 @@ impl Link {
             attempts: Attempts::new(random),
             is_online: false,
             is_moving: false,
+            has_changed_history: false,
             connection: None,
             connections: 0,
             last_move: None,
@@ -184,7 +187,7 @@ impl Link {
 
     pub fn on_welcome(&mut self) {
         self.connection.iter_mut().for_each(|connection| connection.is_welcomed = true);
-        (self.is_moving, self.attempts.failures_in_a_row) = (false, 0);
+        (self.is_moving, self.has_changed_history, self.attempts.failures_in_a_row) = (false, false, 0);
     }
 
     #[inline]

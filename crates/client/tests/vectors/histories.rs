@@ -59,6 +59,19 @@ fn replaced_world() -> Scene {
     scene
 }
 
+fn alternating_worlds() -> Scene {
+    let mut scene = Scene::of_game("a client backs off when two worlds take turns at one address", FIRST);
+    let dials_at_once = |scene: &mut Scene, history| {
+        scene.step("open").welcome_to(history, FIRST).last_step()["effects"].to_string().contains("connect")
+    };
+    assert!(dials_at_once(scene.step("closed").wait(0), 8));
+    assert!(!dials_at_once(&mut scene, 7));
+    assert!(!dials_at_once(scene.wait(0), 8));
+    scene.wait(0).step("open").welcome(8);
+    assert!(dials_at_once(scene.step("closed").wait(0), 7));
+    scene
+}
+
 fn renewed_guest() -> Scene {
     let mut scene = Scene::connected("a guest's renewed credential is reported, and used", true);
     scene.step("closed").wait(0).step("open").welcome_with("a renewed guest");
@@ -67,6 +80,6 @@ fn renewed_guest() -> Scene {
     scene
 }
 
-pub fn scenes() -> [Scene; 2] {
-    [replaced_world(), renewed_guest()]
+pub fn scenes() -> [Scene; 3] {
+    [replaced_world(), renewed_guest(), alternating_worlds()]
 }

@@ -4,9 +4,10 @@ use super::*;
 use crate::{EdgeLinks, Input};
 use std::net::Ipv4Addr;
 use zonedb_model::{Cells, Frontier, Grid, HistoryId, Key, SessionId, TableId, Timestamp, Value};
-use zonedb_protocol::{Answer, Frame, Known, Subscription, SubscriptionId, Welcome};
+use zonedb_protocol::{Answer, Frame, Known, Subscription, SubscriptionId, Token, Welcome};
 
 const CLIENT: ConnectionId = ConnectionId(1);
+const OTHER_HISTORY: Option<Known> = Some(Known { history: HistoryId(2), game_version: 1 });
 
 struct Rig {
     now: Moment,
@@ -24,6 +25,10 @@ struct Rig {
     abandoned: Vec<SubscriptionId>,
     /// The game that the gateways welcome the client to.
     schema: Option<Arc<Schema>>,
+    /// The subscriptions that gateways were told to end.
+    unsubscribed: Vec<SubscriptionId>,
+    /// What the client's last `Welcome` has said.
+    known: Option<Known>,
     /// The answers that the client has been told.
     answers: Vec<Answer>,
     /// The last message of its connection.
@@ -32,10 +37,10 @@ struct Rig {
 
 impl Rig {
     fn new(gateways: u16) -> Self {
-        Self::knowing(gateways, None)
+        Self::knowing(gateways, None, None)
     }
 
-    fn knowing(gateways: u16, known: Option<Known>) -> Self {
+    fn knowing(gateways: u16, known: Option<Known>, token: Option<Token>) -> Self {
         let (now, limits) = (Moment(0), Limits::default());
         let entry = GatewayEntry { url: "ws://gateway".into(), edge_address: "gateway".into() };
         let config = Config { id: EdgeId(9), seeds: gateways, home: None, redirects: false, limits };
@@ -50,31 +55,44 @@ impl Rig {
             released: Vec::new(),
             subscribed: Vec::new(),
             abandoned: Vec::new(),
+            unsubscribed: Vec::new(),
+            known,
             schema: None,
             answers: Vec::new(),
             closed: None,
         };
         rig.links.iter_mut().for_each(|links| links.set_state(None, true));
         rig.run(Duration::from_millis(100));
+        rig.connect(token);
+        assert_eq!(rig.hellos.len(), 1);
+        rig
+    }
+
+    fn connect(&mut self, token: Option<Token>) {
         let hello = Hello {
             credential: "a player".into(),
             session: SessionId(7),
             connection: 1,
             redirected: false,
-            known,
+            known: self.known,
             floors: Frontier::default(),
             answered: Frontier::default(),
-            token: None,
+            token,
         };
         let client = Client {
             address: Ipv4Addr::LOCALHOST.into(),
             always_needs_schema: false,
             version: zonedb_protocol::Version::V2,
         };
-        rig.edge.on_connect(rig.now, CLIENT, client, hello);
-        rig.run(Duration::from_millis(10));
-        assert_eq!(rig.hellos.len(), 1);
-        rig
+        self.edge.on_connect(self.now, CLIENT, client, hello);
+        self.run(Duration::from_millis(10));
+    }
+
+    fn call(&mut self, number: u64, args: Cells) {
+        let (name, born) = Default::default();
+        let call = zonedb_protocol::Call { number, name, args, settled_below: 1, born };
+        self.edge.on_client(self.now, CLIENT, ClientMessage::Call(call));
+        self.run(Duration::from_millis(5));
     }
 
     /// Lets time pass, with one round trip in each millisecond.
@@ -88,6 +106,9 @@ impl Rig {
                         self.links.iter_mut().for_each(|links| links.on_message(message.clone()))
                     }
                     Effect::Tell(_, ServerMessage::Answer { answer, .. }) => self.answers.push(answer),
+                    Effect::Tell(_, ServerMessage::Welcome(it)) => {
+                        self.known = Some(Known { history: it.history, game_version: it.game_version })
+                    }
                     Effect::Close(_, message) => self.closed = Some(message),
                     _ => {}
                 }
@@ -98,6 +119,7 @@ impl Rig {
                     match input {
                         Input::Hello(id, _, _, hello) => self.hellos.push((gateway, id, hello.redirected)),
                         Input::Message(_, ClientMessage::Subscribe(it)) => self.subscribed.push(it.id),
+                        Input::Message(_, ClientMessage::Unsubscribe(id)) => self.unsubscribed.push(id),
                         Input::Abandoned(_, ids) => self.abandoned.extend(ids),
                         Input::Drained(id) => self.drained.push(id),
                         Input::Released { id, has_left } => self.released.push((id, has_left)),
@@ -170,7 +192,7 @@ fn a_guest_whose_next_gateway_renews_its_credential_is_asked_to_connect_again_bu
 
 #[test]
 fn a_move_does_not_carry_arguments_that_were_packed_for_another_history() {
-    let mut rig = Rig::knowing(2, Some(Known { history: HistoryId(2), game_version: 1 }));
+    let mut rig = Rig::knowing(2, OTHER_HISTORY, None);
     let ask = |rig: &mut Rig, number: u32| {
         let ((name, query, born), args) = (Default::default(), Cells::numbered([Value::Int(40)]));
         let call =
@@ -190,6 +212,45 @@ fn a_move_does_not_carry_arguments_that_were_packed_for_another_history() {
     rig.hand_over(Err(unavailable("it is stopping")));
     assert_eq!(rig.subscribed, [SubscriptionId(3)]);
     assert!(matches!(rig.answers[..], [Answer::Refused(_), Answer::Refused(_)]), "{:?}", rig.answers);
+}
+
+#[test]
+fn a_move_does_not_resume_a_tokens_arguments_that_were_packed_for_another_history() {
+    let subscription = |(id, args)| Subscription { id: SubscriptionId(id), query: String::new(), args };
+    let subscriptions =
+        [(1, Cells::default()), (2, Cells::numbered([Value::Int(40)]))].map(subscription).into();
+    let token = Token { subscriptions, frontier: Frontier::default(), seal: Bytes::new() };
+    let mut rig = Rig::knowing(1, OTHER_HISTORY, Some(token));
+    rig.welcome();
+    // The gateway's own word on that subscription is lost.
+    rig.break_link();
+    assert_eq!((rig.hellos.len(), rig.unsubscribed), (2, vec![SubscriptionId(2)]));
+}
+
+#[test]
+fn no_call_overtakes_one_that_was_refused_for_the_ids_of_another_history() {
+    let mut rig = Rig::knowing(1, OTHER_HISTORY, None);
+    rig.call(1, Cells::default());
+    rig.call(2, Cells::numbered([Value::Int(40)]));
+    rig.call(3, Cells::default());
+    rig.welcome();
+    rig.call(4, Cells::default());
+    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
+    rig.call(5, Cells::default());
+    assert!(matches!(rig.answers[..], [Answer::Refused(_), Answer::Refused(_), Answer::Refused(_)]));
+}
+
+/// The bug clients-1 is open for the client libraries of releases 0.1 and 0.2, which never pack arguments again.
+#[test]
+#[should_panic(expected = "a call with the ids of another history was let through")]
+fn an_older_library_that_loses_its_connection_after_another_historys_welcome_is_still_refused() {
+    let mut rig = Rig::knowing(1, OTHER_HISTORY, None);
+    rig.welcome();
+    rig.edge.on_disconnect(CLIENT);
+    rig.connect(None);
+    rig.call(1, Cells::numbered([Value::Int(40)]));
+    rig.welcome();
+    assert_eq!(rig.answers.len(), 1, "a call with the ids of another history was let through");
 }
 
 #[test]

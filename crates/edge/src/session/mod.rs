@@ -19,10 +19,10 @@ use std::time::Duration;
 use stream::Stream;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::{Cells, GatewayId, Moment, SessionId, ShardId, Timestamp, rare};
+use zonedb_model::{GatewayId, Moment, SessionId, ShardId, Timestamp, rare};
 use zonedb_protocol::{
-    Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, ClientMessage, ConnectionId, Error, ErrorCode, Hello, Known,
-    ServerMessage, Subscription, Welcome, binary,
+    Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, ClientMessage, ConnectionId, Error, ErrorCode, ForeignIds,
+    Hello, Known, ServerMessage, Subscription, Welcome, binary,
 };
 
 /// Gateways order a session's connections by number. The low bits count the edge's moves, so that every move is
@@ -79,7 +79,7 @@ pub struct Session {
     /// The game that the client has been told of.
     known: Option<Known>,
     /// The client packs its own arguments, was welcomed to another history than it knew, and has sent no `Ping` since.
-    has_foreign_ids: bool,
+    foreign_ids: Option<ForeignIds>,
     /// When the client was welcomed, and the time that it was told then.
     welcomed: Option<(Moment, Timestamp)>,
     /// Refusals and failures, while they wait for the `Welcome`.
@@ -141,7 +141,7 @@ impl Session {
             moves: 0,
             was_redirected: redirected,
             known,
-            has_foreign_ids: false,
+            foreign_ids: None,
             welcomed: None,
             early_replies: Vec::new(),
             is_stalled: false,
@@ -280,7 +280,7 @@ impl Session {
                 if self.stream.has(id) {
                     return Err(Error::new(ErrorCode::Protocol, "that subscription id is in use"));
                 }
-                if let Some(error) = self.refusal_of_ids(&subscription.args) {
+                if let Some(error) = self.foreign_ids.and_then(|ids| ids.refuse_query(&subscription.args)) {
                     return self.reply(ServerMessage::SubscriptionFailed { id, error }, out);
                 }
                 if !self.stream.subscribe(subscription.clone()) {
@@ -296,7 +296,7 @@ impl Session {
             }
             ClientMessage::Ping if out.now < self.next_ping || !self.is_welcomed() => {}
             ClientMessage::Ping => {
-                self.has_foreign_ids = false;
+                self.foreign_ids = None;
                 self.next_ping = out.now + PINGS_APART;
                 self.send(message, out);
             }
@@ -307,22 +307,20 @@ impl Session {
         Ok(())
     }
 
-    fn refusal_of_ids(&self, args: &Cells) -> Option<Error> {
-        self.has_foreign_ids.then(|| Error::for_foreign_ids(args)).flatten()
-    }
-
-    /// Ends the requests that came with the ids of another history. This gateway refuses them too, but it may hand the
-    /// client over first, and the next one will be told that the client knows its history.
+    /// Ends the requests that came with the ids of another history. This gateway refuses them too, but the client may
+    /// move first, and the next one will be told that the client knows its history.
     fn refuse_foreign_ids(&mut self, out: &mut Output) -> Result<(), Error> {
-        let calls = self.calls.unanswered().filter_map(|call| {
-            let answer = Answer::Refused(self.refusal_of_ids(&call.args)?);
+        let (mut ids, packs_its_own) = (ForeignIds::default(), !self.speaks_json());
+        let calls = self.calls.unanswered().filter(|_| packs_its_own).filter_map(|call| {
+            let answer = Answer::Refused(ids.refuse_call(&call.args)?);
             Some(ServerMessage::Answer { number: call.number, answer })
         });
-        let subscriptions = self.stream.open_requests().filter_map(|request| {
-            let ClientMessage::Subscribe(Subscription { id, args, .. }) = request else { return None };
-            Some(ServerMessage::SubscriptionFailed { id, error: self.refusal_of_ids(&args)? })
-        });
-        let refusals: Vec<_> = calls.chain(subscriptions).collect();
+        let mut refusals: Vec<_> = calls.collect();
+        let subscriptions = self.stream.wanted().filter(|(_, is_in_token)| packs_its_own || *is_in_token);
+        refusals.extend(subscriptions.filter_map(|(Subscription { id, args, .. }, _)| {
+            Some(ServerMessage::SubscriptionFailed { id: *id, error: ids.refuse_query(args)? })
+        }));
+        self.foreign_ids = packs_its_own.then_some(ids);
         refusals.into_iter().try_for_each(|refusal| self.on_gateway(refusal, out))
     }
 
@@ -333,7 +331,9 @@ impl Session {
 
     fn on_call(&mut self, call: Call, out: &mut Output) -> Result<(), Error> {
         self.calls.check_number(&call)?;
-        let refusal = if let Some(error) = self.refusal_of_ids(&call.args) {
+        let refusal = if let Some(error) =
+            self.foreign_ids.as_mut().and_then(|ids| ids.refuse_call(&call.args))
+        {
             error
         } else if self.calls.is_full() {
             Error::new(ErrorCode::Limit, "this connection is sending too many calls")
@@ -512,8 +512,9 @@ impl Session {
         let schema = (self.client.always_needs_schema || before != Some(known)).then_some(schema);
         self.tell(ServerMessage::Welcome(Box::new(Welcome { schema, ..welcome })), out);
         std::mem::take(&mut self.early_replies).into_iter().for_each(|reply| self.tell(reply, out));
-        self.has_foreign_ids = before.is_some() && !is_same_history && !self.speaks_json();
-        self.refuse_foreign_ids(out)?;
+        if before.is_some() && !is_same_history {
+            self.refuse_foreign_ids(out)?;
+        }
         self.send_calls(out);
         Ok(())
     }

@@ -234,10 +234,16 @@ impl Stream {
         abandoned.map(|(id, _)| *id).collect()
     }
 
+    /// The subscriptions that are wanted, each with whether the token covers it.
+    pub fn wanted(&self) -> impl Iterator<Item = (&Subscription, bool)> {
+        let wanted = self.subscriptions.values().filter(|it| it.intent == Intent::Wanted);
+        wanted.map(|entry| (&entry.subscription, entry.has_result))
+    }
+
     /// The subscriptions that are wanted, and that the token does not cover.
     pub fn open_requests(&self) -> impl Iterator<Item = ClientMessage> {
-        let open = self.subscriptions.values().filter(|it| !it.has_result && it.intent == Intent::Wanted);
-        open.map(|entry| ClientMessage::Subscribe(entry.subscription.clone()))
+        let open = self.wanted().filter(|(_, is_in_token)| !is_in_token);
+        open.map(|(subscription, _)| ClientMessage::Subscribe(subscription.clone()))
     }
 }
 

@@ -91,7 +91,7 @@ impl Connection {
 
     /// Returns the row that the call is addressed to.
     fn admit(&mut self, cx: &Context, services: &mut Services, call: &Call) -> Result<RowId, Error> {
-        self.check_ids(&call.args)?;
+        self.foreign_ids.as_mut().and_then(|ids| ids.refuse_call(&call.args)).map_or(Ok(()), Err)?;
         // It is about to be handed over, and a call that was still under way then could no longer be refused (C8).
         if cx.schema.presence.is_some() && !cx.is_known_to_nodes() && self.is_expiring(cx) {
             return Err(Error::new(

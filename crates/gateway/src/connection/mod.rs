@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use std::time::Duration;
 use zonedb_model::request::{Ask, Presence};
 use zonedb_model::{EdgeId, Frontier, GatewayId, Key, Moment, RowId, SessionId, ShardId, TableId, Timestamp};
-use zonedb_protocol::{ClientMessage, Error, ErrorCode, Hello, PING_EVERY};
+use zonedb_protocol::{ClientMessage, Error, ErrorCode, ForeignIds, Hello, PING_EVERY};
 
 const IDLE_AFTER: Duration = PING_EVERY.saturating_mul(6);
 /// A connection has at most this many searches for rows under way, because calls wait behind them at the nodes.
@@ -61,7 +61,7 @@ pub struct Connection {
     pub is_postponed: bool,
     is_guest: bool,
     /// Its `Hello` named another history, and it has sent no `Ping` to say that it has learned this one's ids.
-    has_foreign_ids: bool,
+    foreign_ids: Option<ForeignIds>,
     access: admission::Access,
     /// It is set while the `Welcome` is held back.
     greeting: Option<Box<greeting::Greeting>>,
@@ -112,7 +112,7 @@ impl Connection {
             is_blocked: false,
             is_urgent: false,
             is_guest: admitted.is_guest,
-            has_foreign_ids: hello.known.is_some() && !is_this_history,
+            foreign_ids: (hello.known.is_some() && !is_this_history).then(ForeignIds::default),
             access: admission::Access::new(cx, admitted.claims.clone()),
             greeting: None,
             arrival: None,
@@ -154,13 +154,13 @@ impl Connection {
                 self.stream.unsubscribe(id);
                 self.is_urgent = true;
             }
-            ClientMessage::Ping => self.has_foreign_ids = false,
+            ClientMessage::Ping => self.foreign_ids = None,
         }
         Ok(())
     }
 
     fn check_ids(&self, args: &zonedb_model::Cells) -> Result<(), Error> {
-        self.has_foreign_ids.then(|| Error::for_foreign_ids(args)).flatten().map_or(Ok(()), Err)
+        self.foreign_ids.and_then(|ids| ids.refuse_query(args)).map_or(Ok(()), Err)
     }
 
     /// Tells the player's shard that the player is here, if the game cares.

@@ -56,3 +56,25 @@ fn arguments_of_another_history_are_refused_until_the_client_pings() {
     refused.sort_unstable();
     assert_eq!(refused, [("call", 2), ("query", 1), ("query", 2)]);
 }
+
+#[test]
+fn no_call_overtakes_one_that_was_refused_for_the_ids_of_another_history() {
+    let mut schema = schema();
+    schema.calls.push(CallDef { name: "look".into(), params: Vec::new(), ..schema.calls[0].clone() });
+    let mut rig = Rig::new(schema, |_| {});
+    rig.known_history = HistoryId(999);
+    let id = rig.connect(1, Some(1));
+    for (number, name) in (1..).zip(["look", "pay", "look"]) {
+        let args = Cells::numbered((name == "pay").then_some(Value::Int(40)));
+        let call = Call { number, name: name.into(), args, settled_below: 1, born: Timestamp(0) };
+        rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
+    }
+    let told = rig.pass(Duration::from_millis(200), |_| Err(Decline::Overloaded));
+    let refused = told.iter().filter_map(|message| match message {
+        ServerMessage::Answer { number, answer: Answer::Refused(error) } => {
+            (error.code == ErrorCode::BadArguments).then_some(*number)
+        }
+        _ => None,
+    });
+    assert_eq!(refused.collect::<Vec<_>>(), [2, 3]);
+}

@@ -1,6 +1,7 @@
 //! A JSON client's token: everything that it needs in order to resume, as one string.
 
 use super::long_frame::SLICE_BYTES;
+use crate::messages::{HELLO_LIST_LIMIT, short_list};
 use crate::{Known, Subscription, Token};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
@@ -11,6 +12,7 @@ use zonedb_model::{Frontier, codec};
 #[derive(Deserialize)]
 pub struct Bookmark {
     pub known: Option<Known>,
+    #[serde(deserialize_with = "short_list::<HELLO_LIST_LIMIT, _, _, _>")]
     pub floors: Frontier,
     pub token: Option<Token>,
 }
@@ -76,5 +78,14 @@ impl BookmarkText {
     /// About how much memory it takes, besides the arguments, which it shares.
     pub fn held_bytes(&self) -> usize {
         self.pending.len() + self.tail.len() + size_of_val(self.subscriptions.as_slice())
+    }
+}
+
+#[test]
+fn a_token_with_more_floors_than_any_world_has_shards_is_not_decoded() {
+    for (count, is_decoded) in [(zonedb_model::ShardId::LIMIT, true), (1 << 20, false)] {
+        let mut bytes = codec::encode(&(None::<Known>, vec![(1u16, 1u64); count], None::<Token>));
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        assert_eq!(Bookmark::parse(&BASE64_URL_SAFE_NO_PAD.encode(bytes)).is_some(), is_decoded);
     }
 }
