@@ -21,3 +21,7 @@ In `crates/zonedb/tests/cluster/game_tests.rs`: `a_file_of_shared_tables_that_ca
 ## Cost
 
 None.
+
+## Review
+
+An independent review ran `zonedb dev` by hand with such a file, and it reported the error. That half has no test in the suite.

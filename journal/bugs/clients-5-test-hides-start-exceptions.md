@@ -21,3 +21,7 @@ In `crates/zonedb/tests/cluster/game_tests.rs`: `shared_tables_excuse_only_the_e
 ## Cost
 
 Such a game's tests begin a little later in virtual time.
+
+## Review
+
+An independent review looked for state that taking the zones back would leave behind. Only the shared shard is not taken back, and zones cannot send to it.

@@ -23,3 +23,7 @@ A limit on a JSON connection's arguments was rejected, because the protocol prom
 ## Cost
 
 A JSON client with over 8 KiB of arguments gets its frames as WebSocket fragments, after those of other clients. The token's text is unchanged.
+
+## Review
+
+An independent review gave a JSON client six subscriptions with arguments of 1 to 60,000 bytes, through an edge. Its results stayed right through a publish that redefined three of them and removed the others, a gateway's death, and a resume from its token of 102 KB.
