@@ -147,13 +147,13 @@ def timers(history, findings):
     fail, quiet = findings.fail, history.record.times["quiet"]
     notes = (note for note in history.notes if note["what"] in ("rang", "beat") or "timer" in note or "respawn" in note)
     for key, line in grouped(notes, lambda note: note["key"]).items():
-        wound, beats = {}, 0
+        wound, beats, fired = {}, 0, set()
         for note in sorted(line, key=lambda note: note["age"]):
             if "respawn" in note:
                 wound = {}
             elif "timer" in note:
                 wound[note["timer"]] = note if note["ms"] else None
-                beats = 0 if note["timer"] == "beat" else beats
+                beats, fired = (0, set()) if note["timer"] == "beat" else (beats, fired)
             else:
                 findings.seen["timers fired"] += 1
                 set_by = wound.pop("ring", None) if note["what"] == "rang" else wound.get("beat")
@@ -164,13 +164,17 @@ def timers(history, findings):
                     )
                     continue
                 times = (note["entry"]["time"] - set_by["entry"]["time"]) // (set_by["ms"] * 1000)
-                if times < 1 or (note["what"] == "beat" and times <= beats):
+                # A clock that has come back shows times that the timer has skipped, and it may fire once for each.
+                is_used = times in fired if history.record.skew else times <= beats
+                if times < 1 or (note["what"] == "beat" and is_used):
                     is_repeating = history.record.skew and note["what"] == "beat"
                     fail(
                         "C9 (clock)" if is_repeating else "C9",
                         f"the timer {note['id']} fired early, or twice for one time, at {place(note)}",
                     )
-                beats = times if note["what"] == "beat" else beats
+                if note["what"] == "beat":
+                    beats = times
+                    fired.add(times)
         for name, note in wound.items():
             if note and note["time"] + note["ms"] / 1000 * (1 + (beats if name == "beat" else 0)) < quiet:
                 fail("C9", f"the timer {note['tag']}, set at {place(note)}, never fired or has stopped")
@@ -290,7 +294,7 @@ def borders(history, findings):
                 ),
                 None,
             )
-            has_come = newest.to == entry["shard"] and newest.after and newest.after.is_in(read)  # And has gone again.
+            has_come = newest.op == "depart" and newest.after and newest.after.is_in(read)  # And has gone again.
             if (
                 distance(newest) <= 20_000**2
                 and not (has_come and key not in found)

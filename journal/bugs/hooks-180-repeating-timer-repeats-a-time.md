@@ -1,6 +1,6 @@
 # hooks-180: After a clock has come back, a repeating timer fires twice for some of its times
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -10,18 +10,21 @@ After the jump the timers also fired between their original times. Timers that d
 
 ## Cause
 
-This was found from outside. The fix of hooks-10 sets a repeating timer again from the present time once it has been due too far ahead for a whole interval.
-The timer then has a new phase, and no memory of the times for which it has fired. `docs/guarantees.md` describes this, but C9 promised one firing for each time.
+This was found from outside. The fix of hooks-10 set a repeating timer again from the present time once it had been due too far ahead for a whole interval.
+The timer then had a new phase, and no memory of the times for which it had fired. C9 promises one firing for each time.
 
 ## Fix
 
-None yet. The timer could keep its phase and skip the times that have taken effect, as ticks do since hooks-4.
+A timer that skips ten seconds or more of its times remembers that gap (`crates/shard/src/timer_gaps.rs`). When the clock has come back, it fires for the times of the gap, and then goes on after the last time that it has used.
+It keeps its phase. Of more than eight spans the shortest is forgotten, which can only make it wait.
+
+The checker's C9 and the record check took a timer's times to rise. They now remember each time that has fired. The checker lets a timer go back only where the log says so, and the record check only in a run with wrong clocks.
 
 ## Test
 
-`a_repeating_timer_skips_the_times_for_which_it_fired_while_the_clock_was_ahead`, in `crates/shard/tests/shard/ticks.rs`, is expected to fail.
-The command above. Any run of the record check with wrong clocks can show it.
+In `crates/shard/tests/shard/ticks.rs`: `a_repeating_timer_skips_the_times_for_which_it_fired_while_the_clock_was_ahead` and `a_repeating_timer_keeps_its_times_and_repeats_none_through_jumps_moves_and_failovers`.
 
 ## Cost
 
-None.
+A timer waits out the times for which it has fired under a fast clock, as a tick does. One that was first set under such a clock waits for its first time, as in release 0.2.0, and the simulator excuses that case again.
+A timer with gaps has a new encoding, with about 16 more bytes of log for each gap at each firing. Stories have a new request, `Rewind`.

@@ -27,3 +27,4 @@ Border updates between servers have a new field. A search looks each row up in e
 
 An independent review found the checker's new T3 at least as strict as the old: both compare an exact checksum, and the old one ignored versions out of reach too.
 The words "within reach" in `docs/guarantees.md` do promise less than release 0.2.0 did. That case is [logic-180](logic-180-search-finds-a-row-that-has-left.md).
+The record check reported a search that dropped a copy in transit whose arrival it had read in a third zone. That is the fix at work, and the check, which knew it only for the search's own zone, now allows it.

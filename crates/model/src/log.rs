@@ -178,15 +178,20 @@ pub enum TimerRequest {
         handler: String,
         interval_micros: u64,
     },
+    /// The clock has gone back, so the shard has set a repeating timer for an earlier one of its times, which it had skipped.
+    Rewind {
+        handler: String,
+    },
 }
 
 impl TimerRequest {
     /// The handler whose timer it changes, unless it changes them all.
     pub fn handler(&self) -> Option<&str> {
         match self {
-            Self::Set { handler, .. } | Self::Cancel { handler } | Self::Repeat { handler, .. } => {
-                Some(handler)
-            }
+            Self::Set { handler, .. }
+            | Self::Cancel { handler }
+            | Self::Repeat { handler, .. }
+            | Self::Rewind { handler } => Some(handler),
             Self::CancelAll => None,
         }
     }

@@ -575,7 +575,10 @@ impl Host for Draft<'_> {
     fn set_timer(&mut self, on: RowId, handler: &str, delay: Duration, args: Cells) -> Result<(), String> {
         let delay_micros = delay.min(LONGEST_DELAY).as_micros() as u64;
         let due = self.wall + delay.clamp(SHORTEST_DELAY, LONGEST_DELAY);
-        self.add_timer(on, Timer { handler: handler.to_owned(), due, args, repeat_micros: None })?;
+        self.add_timer(
+            on,
+            Timer { handler: handler.to_owned(), due, args, repeat_micros: None, unfired: Vec::new() },
+        )?;
         self.record_timer_request(on, TimerRequest::Set { handler: handler.to_owned(), delay_micros });
         Ok(())
     }
@@ -591,7 +594,13 @@ impl Host for Draft<'_> {
         let (due, interval_micros) = (self.wall + interval, interval.as_micros() as u64);
         self.add_timer(
             on,
-            Timer { handler: handler.to_owned(), due, args, repeat_micros: Some(interval_micros) },
+            Timer {
+                handler: handler.to_owned(),
+                due,
+                args,
+                repeat_micros: Some(interval_micros),
+                unfired: Vec::new(),
+            },
         )?;
         self.record_timer_request(on, TimerRequest::Repeat { handler: handler.to_owned(), interval_micros });
         Ok(())

@@ -50,6 +50,7 @@ mod tick_health;
 mod tick_past;
 mod tick_turns;
 mod ticks;
+mod timer_gaps;
 mod timers;
 mod transaction;
 mod versions;

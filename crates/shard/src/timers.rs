@@ -5,12 +5,14 @@
 //! overdue, and fires it once.
 //!
 //! A repeating timer that is due much more than its interval from now was set by a clock that was ahead, or is seen by
-//! one that is behind. If that is still so an interval later, the timer is set again from the present time.
+//! one that is behind. If that is still so an interval later, the timer goes back to the times that it has skipped, if it
+//! has any (see `timer_gaps`).
 
 use crate::draft::Scene;
 use crate::limits::CHORES_PER_TICK;
 use crate::shard::{Context, Writer};
 use crate::state::State;
+use crate::timer_gaps::Span;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::collections::BTreeSet;
@@ -33,6 +35,8 @@ pub struct Timer {
     pub args: Cells,
     /// For a timer that repeats: its interval in microseconds.
     pub repeat_micros: Option<u64>,
+    /// For a timer that repeats and has gaps: all the times for which it may yet fire, in ascending order. Otherwise empty.
+    pub unfired: Vec<Span>,
 }
 
 impl Timer {
@@ -46,13 +50,18 @@ impl Timer {
 /// A timer is encoded as its handler, time and arguments, as it was before timers could repeat. In one that repeats, the
 /// time is preceded by this value, at which no timer is ever due, and by the interval.
 const INTERVAL_FOLLOWS: Timestamp = Timestamp(0);
+/// In the same way, in one that has gaps it is preceded by this value, the interval and the spans.
+const GAPS_FOLLOW: Timestamp = Timestamp(1);
 
 impl Serialize for Timer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { handler, due, args, repeat_micros } = self;
+        let Self { handler, due, args, repeat_micros, unfired } = self;
         match repeat_micros {
             None => (handler, due, args).serialize(serializer),
-            Some(micros) => (handler, INTERVAL_FOLLOWS, micros, due, args).serialize(serializer),
+            Some(micros) if unfired.is_empty() => {
+                (handler, INTERVAL_FOLLOWS, micros, due, args).serialize(serializer)
+            }
+            Some(micros) => (handler, GAPS_FOLLOW, (micros, unfired), due, args).serialize(serializer),
         }
     }
 }
@@ -75,11 +84,17 @@ impl<'de> de::Visitor<'de> for TimerVisitor {
     fn visit_seq<A: de::SeqAccess<'de>>(self, mut fields: A) -> Result<Timer, A::Error> {
         let short = || de::Error::custom("a timer is cut short");
         let handler = fields.next_element()?.ok_or_else(short)?;
-        let (repeat_micros, due) = match fields.next_element()?.ok_or_else(short)? {
-            INTERVAL_FOLLOWS => (fields.next_element()?, fields.next_element()?.ok_or_else(short)?),
-            due => (None, due),
+        let (repeat_micros, unfired, due) = match fields.next_element()?.ok_or_else(short)? {
+            INTERVAL_FOLLOWS => {
+                (fields.next_element()?, Vec::new(), fields.next_element()?.ok_or_else(short)?)
+            }
+            GAPS_FOLLOW => {
+                let (micros, unfired) = fields.next_element()?.ok_or_else(short)?;
+                (Some(micros), unfired, fields.next_element()?.ok_or_else(short)?)
+            }
+            due => (None, Vec::new(), due),
         };
-        Ok(Timer { handler, due, args: fields.next_element()?.ok_or_else(short)?, repeat_micros })
+        Ok(Timer { handler, due, args: fields.next_element()?.ok_or_else(short)?, repeat_micros, unfired })
     }
 }
 
@@ -201,14 +216,16 @@ pub fn review_timers(state: &mut State, writer: &mut Writer, wall: Timestamp) {
 }
 
 impl Transaction<'_> {
-    /// Sets a row's timers for the time `due` again, if they repeat and are still due too late.
+    /// Sets a row's timers for the time `due` again, if they repeat, are still due too late and have a gap to go back to.
     fn bring_forward(mut self, row: RowId, due: Timestamp) {
         let mut timers = Vec::new();
         for mut timer in self.writer.agenda.timers(self.state, row).to_vec() {
-            if let Some(interval) = timer.outrun_interval(self.wall).filter(|_| timer.due == due) {
-                let (handler, interval_micros) = (timer.handler.clone(), interval.as_micros() as u64);
-                self.timer_requests.push((row, TimerRequest::Repeat { handler, interval_micros }));
-                timer.due = self.wall + interval;
+            if let Some(interval) = timer.outrun_interval(self.wall).filter(|_| timer.due == due)
+                && let earlier = timer.first_unfired_after(self.wall, interval)
+                && earlier < due
+            {
+                self.timer_requests.push((row, TimerRequest::Rewind { handler: timer.handler.clone() }));
+                timer.due = earlier;
             }
             insert_timer(&mut timers, timer);
         }
@@ -230,11 +247,13 @@ impl Transaction<'_> {
         let (entry, scene) = (Entry::Handler(&timer.handler), Scene { row, ..Scene::default() });
         let name = timer.repeat_micros.map(|_| context.logic.handler_name(&timer.handler, &timer.args));
         if let (Some(micros), Some(HandlerName::Current)) = (timer.repeat_micros, &name) {
-            // Times that have passed meanwhile are skipped, so a late timer does not fire in a burst.
             let (delay, interval) = (self.wall - timer.due, Duration::from_micros(micros));
-            let due = self.wall + Duration::from_micros(micros - delay.as_micros() as u64 % micros);
-            insert_timer(&mut timers, Timer { due, ..timer.clone() });
+            let (next, fires) = timer.advanced(self.wall, interval);
+            insert_timer(&mut timers, next);
             self.writer.agenda.replace_unlogged(self.state, row, timers);
+            if !fires {
+                return;
+            }
             if timer.due >= *self.writer.agenda.began.get_or_insert(self.wall) {
                 self.writer.tick_health.on_begun(&timer.handler, delay, interval, self.wall);
             }
@@ -287,7 +306,10 @@ impl Transaction<'_> {
         if let (HandlerName::Replaced(handler, args), Some(interval_micros)) = (name, timer.repeat_micros) {
             let due = self.wall + Duration::from_micros(interval_micros);
             timers.retain(|other| other.handler != handler);
-            insert_timer(timers, Timer { handler: handler.clone(), due, args, ..timer.clone() });
+            insert_timer(
+                timers,
+                Timer { handler: handler.clone(), due, args, unfired: Vec::new(), ..timer.clone() },
+            );
             self.timer_requests.push((row, TimerRequest::Repeat { handler, interval_micros }));
         }
     }

@@ -1,7 +1,7 @@
 //! Checks that the functions of `ticking.ts` have all run to their ends, which the checker cannot tell from a log.
 
 use crate::game::Edition;
-use crate::sim::Sim;
+use crate::sim::{EPOCH, Sim};
 use std::collections::BTreeMap;
 use zonedb_model::log::{Cause, Story};
 use zonedb_model::{Frontier, RowId, ShardId, Timestamp};
@@ -19,6 +19,8 @@ pub struct TickTally {
     /// The zone that has run each tick for each row in each period.
     turns: BTreeMap<(String, RowId, Timestamp), ShardId>,
     run_twice: Option<String>,
+    /// When each zone's start hook set its timers, by its writer's clock.
+    starts: Vec<Timestamp>,
 }
 
 impl TickTally {
@@ -30,6 +32,7 @@ impl TickTally {
         {
             self.run_twice = Some(format!("zones {other} and {shard} both made {run:?} (T1)"));
         }
+        self.starts.extend(matches!(story.cause, Cause::ZoneStart { .. }).then_some(story.time));
         let name = match &story.cause {
             Cause::Tick(run) => &run.name,
             Cause::ZoneStart { name } | Cause::Timer { handler: name, .. } => name,
@@ -51,7 +54,12 @@ impl Sim {
         let (grid, tally) = (self.scenario.grid, &self.auditor.ticks);
         tally.run_twice.clone().filter(|_| !self.scenario.has_wrong_clocks()).map_or(Ok(()), Err)?;
         for (name, each) in RUNS_A_ZONE {
-            let (runs, wanted) = (tally.runs.get(name).copied().unwrap_or(0), each * grid.zone_count());
+            // A timer that was set by a clock that was far ahead is not due yet, and must not fire early.
+            let is_ahead = |time: &&Timestamp| {
+                name == "howl" && self.scenario.has_wrong_clocks() && time.0 > EPOCH.0 + self.now.0
+            };
+            let zones = grid.zone_count().saturating_sub(tally.starts.iter().filter(is_ahead).count());
+            let (runs, wanted) = (tally.runs.get(name).copied().unwrap_or(0), each * zones);
             if runs < wanted {
                 return Err(format!("`{name}` has stopped after {runs} of its {wanted} runs (T1, T2)"));
             }

@@ -9,7 +9,7 @@ use super::progress;
 use crate::truth::{History, Kind, Timeline};
 use crate::{Promise, Verdict};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_model::log::{Cause, Change, TimerRequest};
 use zonedb_model::{Position, RowId, ShardId, Stamp, Timestamp};
@@ -52,6 +52,10 @@ enum EventKind {
     },
     /// The row was deleted, which cancels all its timers.
     Deleted,
+    /// A repeating timer may go back to times that it has skipped.
+    Rewound {
+        handler: String,
+    },
 }
 
 /// The events of rows that changed shards, which can be judged only when all shards' verdicts have been merged.
@@ -93,6 +97,7 @@ pub fn collect(transaction: &Transaction, events: &mut Vec<TimerEvent>) {
                 EventKind::Repeats { handler, due, interval_micros }
             }
             TimerRequest::Cancel { handler } => EventKind::Cancelled { handler },
+            TimerRequest::Rewind { handler } => EventKind::Rewound { handler },
             TimerRequest::CancelAll => EventKind::Deleted,
         };
         push(*row, kind);
@@ -158,7 +163,15 @@ fn c9_timers(life: &[TimerEvent], mut has_unknown_past: bool, verdict: &mut Verd
                 _ = timers.insert(handler, Pending::Once { due, must_fire, set_at: at })
             }
             EventKind::Repeats { ref handler, due, interval_micros } => {
-                _ = timers.insert(handler, Pending::Repeating { due, interval_micros })
+                _ = timers.insert(
+                    handler,
+                    Pending::Repeating { due, interval_micros, first: due, fired: BTreeSet::new() },
+                )
+            }
+            EventKind::Rewound { ref handler } => {
+                if let Some(Pending::Repeating { due, first, .. }) = timers.get_mut(handler.as_str()) {
+                    *due = *first;
+                }
             }
             EventKind::Cancelled { ref handler } => _ = timers.insert(handler, Pending::Nothing),
             EventKind::Deleted => (timers, has_unknown_past) = Default::default(),
@@ -168,10 +181,14 @@ fn c9_timers(life: &[TimerEvent], mut has_unknown_past: bool, verdict: &mut Verd
                     Some(Pending::Once { due, .. } | Pending::Repeating { due, .. }) if time < due => {
                         format!("fired {:?} early", due - time)
                     }
-                    Some(Pending::Repeating { due, interval_micros }) => {
+                    Some(Pending::Repeating { due, interval_micros, first, mut fired }) => {
                         let due = Timestamp(time.0 + interval_micros - (time.0 - due.0) % interval_micros);
-                        timers.insert(handler, Pending::Repeating { due, interval_micros });
-                        continue;
+                        let is_new = fired.insert(due);
+                        timers.insert(handler, Pending::Repeating { due, interval_micros, first, fired });
+                        if is_new {
+                            continue;
+                        }
+                        "fired twice for one of its times".into()
                     }
                     Some(Pending::Once { .. }) => continue,
                     None if has_unknown_past => continue,
@@ -193,8 +210,18 @@ fn c9_timers(life: &[TimerEvent], mut has_unknown_past: bool, verdict: &mut Verd
 /// A row's timer for a handler that has had an event.
 enum Pending {
     Nothing,
-    Once { due: Timestamp, must_fire: bool, set_at: At },
-    Repeating { due: Timestamp, interval_micros: u64 },
+    Once {
+        due: Timestamp,
+        must_fire: bool,
+        set_at: At,
+    },
+    /// `fired` has the time that follows each one for which it has fired.
+    Repeating {
+        due: Timestamp,
+        interval_micros: u64,
+        first: Timestamp,
+        fired: BTreeSet<Timestamp>,
+    },
 }
 
 /// C9. The story of a committed `say` has the timer that Driftmere's rules set, so stories that omit timers are noticed.

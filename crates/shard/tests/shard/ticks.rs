@@ -450,9 +450,7 @@ fn a_tick_waits_only_for_the_periods_that_it_has_run_and_not_at_all_under_a_new_
     assert_eq!(counts(&world, A), [80]);
 }
 
-/// Bug hooks-180 is open.
 #[test]
-#[should_panic(expected = "it fired twice for one time")]
 fn a_repeating_timer_skips_the_times_for_which_it_fired_while_the_clock_was_ahead() {
     let mut world = world(PULSE);
     let key = world.join(A, A);
@@ -467,4 +465,30 @@ fn a_repeating_timer_skips_the_times_for_which_it_fired_while_the_clock_was_ahea
     let times: Vec<_> = firings.map(|(_, story)| story.time).collect();
     let distinct: std::collections::BTreeSet<_> = times.iter().collect();
     assert_eq!(times.len(), distinct.len(), "it fired twice for one time");
+    assert_eq!(
+        times.len(),
+        29,
+        "it fires for each of 30 times, but for the one at which it noticed the clock"
+    );
+}
+
+#[test]
+fn a_repeating_timer_keeps_its_times_and_repeats_none_through_jumps_moves_and_failovers() {
+    let mut world = world(PULSE);
+    let key = world.join(A, A);
+    world.call(key, "begin", &[Value::Int(1000)]).unwrap();
+    let start = world.wall;
+    for (index, second) in [100, 10, 103, 50, 95, 0, 500, 20, 98, 497].into_iter().enumerate() {
+        world.wall = start + Duration::from_millis(second * 1000 + 300);
+        let zone = [A, B][index % 2];
+        world.call(key, "move", &[middle(zone)]).unwrap();
+        (0..2).for_each(|_| world.fail_over(zone));
+        (0..16).for_each(|_| pass(&mut world, 500));
+    }
+    let firings = [A, B].into_iter().flat_map(|zone| world.history(zone));
+    let firings = firings.filter(|(_, story)| matches!(story.cause, Cause::Timer { .. }));
+    let seconds: Vec<_> = firings.map(|(_, story)| (story.time - start).as_secs()).collect();
+    let distinct: std::collections::BTreeSet<_> = seconds.iter().copied().collect();
+    assert_eq!(seconds.len(), distinct.len(), "{seconds:?}");
+    assert!([15, 25, 55, 99, 111, 498, 508].iter().all(|second| distinct.contains(second)), "{distinct:?}");
 }
