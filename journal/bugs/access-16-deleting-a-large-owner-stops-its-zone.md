@@ -24,3 +24,7 @@ In `crates/shard/tests/shard/completing.rs`: `a_zone_serves_others_while_it_dele
 ## Cost
 
 None.
+
+## Review
+
+An independent review examined the changed test of a large deletion in `sizes.rs`. The old one asserted that the zone took no gift meanwhile, which was this bug. The new one counts the rows as exactly, and has the same end state.

@@ -23,6 +23,7 @@ The checker's C9 and the record check took a timer's times to rise. They now rem
 ## Test
 
 In `crates/shard/tests/shard/ticks.rs`: `a_repeating_timer_skips_the_times_for_which_it_fired_while_the_clock_was_ahead` and `a_repeating_timer_keeps_its_times_and_repeats_none_through_jumps_moves_and_failovers`.
+The command above now holds.
 
 ## Cost
 

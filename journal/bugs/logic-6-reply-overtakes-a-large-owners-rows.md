@@ -24,3 +24,8 @@ In `crates/shard/tests/shard/completing.rs`: `no_completing_step_overtakes_the_r
 ## Cost
 
 A large owner's calls wait, or are refused, until its rows have arrived. The log has new notes, errands and envelopes. A move that an earlier release had begun ends in the old way.
+
+## Review
+
+An independent review read the withholding for races with gifts, leases, failovers and restores, and reran the script. It found nothing new. The checker's C4 excuses only owners of over 48 rows under `--focus owners`,
+so no earlier check is weaker. That excuse stands for [logic-131](logic-131-subscribers-see-a-large-owners-steps.md), and must go with it.
