@@ -49,7 +49,8 @@ Our first rule for purging also counted a purge that had done nothing, and let a
 |---|---|
 | The newest file's last batch, after a crash | It cannot be told from a torn write, so it is cut off, with a warning. That makes an older disk, which every start suspects anyway |
 | A purge's copy that the manifest does not cover yet | The copies end there, and the originals count |
-| A batch's records | The groups that have records in it are cleared and copied from other replicas |
+| A copy's records, whose originals are still in an earlier file | They are written again from those, if that gives the stored checksum |
+| Any other batch's records | The groups that have records in it are cleared and copied from other replicas |
 | A checkpoint | A copy goes to `corrupt/`, and the group is cleared and copied |
 | The frame of any other batch | Nobody knows whose it was. Log and checkpoints go to `corrupt/`, and the node starts empty |
 

@@ -24,3 +24,7 @@ In `crates/zonedb/src/disk/fault_tests`:
 ## Cost
 
 A copy of raft-engine has to be kept up to date.
+
+## Review
+
+An independent review compared `vendor/raft-engine` with release 0.4.2. The licence and the copyright lines are unchanged, and every file with added lines is marked and listed in its README. `packaging/release --binary` packages a build that uses it.

@@ -21,3 +21,7 @@ Our copy of raft-engine returns the error. `LogFiles::create` also refuses any n
 ## Cost
 
 The node exits with the error, and has to be started again.
+
+## Review
+
+An independent review traced an unexplained sighting to this bug, as far as its symptoms can show: after three `EMFILE` errors, a reopening and a clean restart, four zones had refused calls and nothing was logged. Failing one write and then two calls of `stat` on the log file gave just that with release 0.2.0, in 2 runs of 2, and the log had been emptied. This release lost nothing when the two errors were moved through every `stat` and every `open` of the reopening.

@@ -26,3 +26,7 @@ In `crates/zonedb/src/disk/fault_tests`:
 ## Cost
 
 None.
+
+## Review
+
+An independent review let release 0.2.0 set the logs of three nodes aside, and put them all back for this release. No call was lost. Putting back one node's, as the guide then said, did lose calls: see storage-221.

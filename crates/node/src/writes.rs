@@ -33,6 +33,8 @@ pub struct Writes {
     failed: bool,
     /// The log has nearly filled the disk, and must not grow until it has been trimmed.
     pub is_cramped: bool,
+    /// When `is_cramped` last changed.
+    pub cramped_since: Moment,
 }
 
 impl Writes {

@@ -215,7 +215,9 @@ impl Node {
     /// checkpoints and trimming, which a failed disk would not let it, so the room comes back as its log expires.
     pub fn set_cramped(&mut self, now: Moment, is_cramped: bool) {
         self.commons.set_time(now);
-        self.commons.writes.is_cramped = is_cramped;
+        if std::mem::replace(&mut self.commons.writes.is_cramped, is_cramped) != is_cramped {
+            self.commons.writes.cramped_since = self.commons.now;
+        }
         self.replicas.rouse_all(now);
     }
 

@@ -13,6 +13,7 @@ use crate::wire::Note;
 use bytes::Bytes;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, Entry, Message, MessageType};
 use raft::{Changer, Progress, Raft, StateRole};
+use zonedb_model::feed::RETENTION_SLACK;
 use zonedb_model::{Moment, ReplicaId, rare};
 
 /// Together these bound what a follower has been sent and has not acknowledged.
@@ -198,8 +199,12 @@ impl Replica {
     ) {
         // A nearly full disk gets room only by trimming, so it must go on learning what has committed. For that it still
         // answers probes, and takes a new leader's first entry.
-        let takes_room =
-            || records.iter().any(|data| !matches!(record::decode(data), Ok((_, Payload::Empty))));
+        // That cannot commit without the entries that the leader has inherited. If trimming all that was known to have
+        // committed has not made room, it takes those too.
+        let takes_inherited = after.index >= commit && has_trimmed_in_vain(node);
+        let is_needed =
+            |(of_term, payload)| matches!(payload, Payload::Empty) || takes_inherited && of_term < term;
+        let takes_room = || records.iter().any(|data| !record::decode(data).is_ok_and(is_needed));
         let is_full = node.writes.is_full(node.config.limits.unsynced_bytes);
         if is_full && (takes_room() || !node.writes.is_cramped) || node.writes.has_failed() {
             self.follow(node, from, term);
@@ -274,6 +279,11 @@ pub fn entries_after(after: EntryId, records: Vec<Bytes>) -> Option<Vec<Entry>> 
         Some(Entry { term, index: after.index.checked_add(offset)?, data, ..Entry::default() })
     };
     records.into_iter().zip(1..).map(entry).collect()
+}
+
+/// Whether a disk that is nearly full has been so for long enough to have been trimmed and purged.
+fn has_trimmed_in_vain(node: &Commons) -> bool {
+    node.now - node.writes.cramped_since > 2 * (node.map().world.retention + RETENTION_SLACK)
 }
 
 /// Raft makes a leader's first entry itself, with no data.

@@ -146,6 +146,29 @@ fn nodes_that_all_restart_with_nearly_full_disks_commit_and_trim_what_they_all_h
     rig.finish();
 }
 
+/// The followers' disks filled first, so the writer alone has its last entries. Nothing can commit without them.
+#[test]
+fn they_do_so_even_if_only_one_of_them_holds_the_last_entries() {
+    let mut rig = Rig::new(Shape { columns: 1, retention: ms(5000), ..Shape::default() });
+    let [_, followers @ ..] = rig.cast();
+    rig.run(ms(2900));
+    for node in followers {
+        rig.hosts[node].node.as_mut().unwrap().set_cramped(rig.now, true);
+    }
+    rig.run(ms(20));
+    rig.players.active = false;
+    for node in 0..3 {
+        rig.restart(node);
+        rig.hosts[node].node.as_mut().unwrap().set_cramped(rig.now, true);
+    }
+    rig.run(ms(100));
+    let before = rig.total(|metrics| metrics.log_bytes);
+    rig.until("the logs are trimmed", ms(90_000), |rig| rig.total(|metrics| metrics.log_bytes) < before / 50);
+    (0..3).for_each(|node| rig.hosts[node].node.as_mut().unwrap().set_cramped(rig.now, false));
+    rig.players.active = true;
+    rig.finish();
+}
+
 /// What committed just before the restart may not have reached any reader yet.
 #[test]
 fn a_replica_that_cannot_serve_feeds_keeps_its_log_for_the_readers_that_wait() {

@@ -23,7 +23,7 @@ use std::time::SystemTime;
 use zonedb_model::{HistoryId, NodeId};
 
 /// Rises whenever an earlier release would misread what this one stores.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// A folder of this format is converted when it is first opened. Its files have no labels.
 const OLDEST_FORMAT: u32 = 2;
 const IDENTITY: &str = "identity.toml";
@@ -107,11 +107,25 @@ impl Folder {
         Ok(folder)
     }
 
+    /// Makes the next claim finish a change of disk number in which release 0.2.0 skipped files (storage-6). Only an
+    /// operator can tell those from the files of a copy that has run elsewhere.
+    pub fn resume_relabelling(path: &Path, previous_disk: u64) -> Result<()> {
+        let lock = Self::lock(path)?;
+        let has_other_number = |it: &Identity| ![UNLABELLED, previous_disk].contains(&it.disk);
+        let Some(identity) = read_identity(path)?.filter(has_other_number) else { return Ok(()) };
+        let mut folder = Self { path: path.to_owned(), identity, medium: Medium::default(), lock };
+        folder.finish_relabelling()?;
+        Ok(folder.store(Identity { previous_disk: Some(previous_disk), ..folder.identity.clone() })?)
+    }
+
     fn prepare(&mut self, is_stored: bool, address: &str) -> io::Result<()> {
         self.medium.set_lock(file_id(&self.lock.metadata()?));
         if !is_stored {
             sync_ancestors(&self.path)?;
-            self.store(self.identity.clone())?;
+        }
+        // An earlier release must refuse the folder before this one writes a record that it would take for damage.
+        if !is_stored || self.identity.format < FORMAT {
+            self.store(Identity { format: FORMAT, ..self.identity.clone() })?;
         }
         self.finish_relabelling()?;
         if self.identity.address != address {

@@ -8,7 +8,7 @@ use super::log_files::LogFiles;
 use super::manifest::{self, Lengths};
 use super::medium::{make_folder, sync_folder};
 use super::purger::Purger;
-use super::{Medium, tail};
+use super::{Medium, originals, tail};
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Config, Error, LogBatch, MessageExt, ReadableSize, Result};
 use std::collections::HashMap;
@@ -63,6 +63,19 @@ pub struct Log {
 
 impl Log {
     pub fn open(folder: &Path, medium: &Medium) -> Result<(Self, Recovered)> {
+        let (log, recovered) = Self::open_again(folder, medium, &Lengths::new())?;
+        let patches = match recovered.groups.values().any(|group| group.corrupt) {
+            true => originals::find_patches(&folder.join(FOLDER))?,
+            false => Vec::new(),
+        };
+        if patches.is_empty() {
+            return Ok((log, recovered));
+        }
+        drop((log, recovered));
+        for patch in patches {
+            tracing::warn!("mending damaged copies in {} from their originals", patch.path.display());
+            medium.write_over(&patch.path, patch.offset, &patch.records)?;
+        }
         Self::open_again(folder, medium, &Lengths::new())
     }
 

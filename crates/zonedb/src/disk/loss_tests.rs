@@ -258,3 +258,44 @@ fn a_copy_of_format_2_that_has_run_with_one_secret_takes_another_only_if_the_fir
         assert_eq!(accepted, [false, false, true]);
     }
 }
+
+#[test]
+fn files_that_an_earlier_release_skipped_at_a_new_address_are_taken_back_if_their_disk_is_named() {
+    for skipped in ["checkpoints/0", "log/manifest"] {
+        let folder = stored(1, 2);
+        let path = folder.path();
+        let disk = manifest::owner(&path.join("log")).unwrap().unwrap().disk;
+        let bytes = fs::read(path.join(skipped)).unwrap();
+        recover(path, "there");
+        fs::write(path.join(skipped), bytes).unwrap();
+        Folder::resume_relabelling(path, disk + 1).unwrap();
+        assert!(claim(path, 1, "there").is_err() || recover(path, "there") == (2, false));
+        Folder::resume_relabelling(path, disk).unwrap();
+        assert_eq!(recover(path, "there"), (2, true), "{skipped}");
+    }
+}
+
+#[test]
+fn so_is_a_checkpoint_that_it_skipped_in_a_folder_of_format_2() {
+    let folder = stored(1, 2);
+    let path = folder.path();
+    turn_into_format_2(path);
+    let bytes = fs::read(path.join("checkpoints/0")).unwrap();
+    recover(path, "here");
+    fs::write(path.join("checkpoints/0"), bytes).unwrap();
+    assert_eq!(recover(path, "here"), (2, false));
+    Folder::resume_relabelling(path, 0).unwrap();
+    assert_eq!(recover(path, "here"), (2, true));
+}
+
+#[test]
+fn a_folder_of_format_3_is_marked_as_one_of_format_4_before_its_log_is_opened() {
+    let folder = stored(1, 2);
+    let identity = folder.path().join("identity.toml");
+    let text = fs::read_to_string(&identity).unwrap().replace("format = 4", "format = 3");
+    let body = &text[..text.find("checksum").unwrap()];
+    fs::write(&identity, format!("{body}checksum = \"{:08x}\"\n", crc32fast::hash(body.as_bytes()))).unwrap();
+    drop(claim(folder.path(), 1, "here").unwrap());
+    assert!(fs::read_to_string(&identity).unwrap().starts_with("format = 4\n"));
+    assert_eq!(recover(folder.path(), "here"), (2, true));
+}

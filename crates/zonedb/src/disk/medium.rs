@@ -212,6 +212,15 @@ impl Medium {
         })
     }
 
+    /// Replaces some bytes of a file that nobody is using, and syncs it.
+    pub(super) fn write_over(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.change(|| {
+            let file = OpenOptions::new().write(true).open(path)?;
+            file.write_all_at(bytes, offset)?;
+            file.sync_data()
+        })
+    }
+
     /// After a crash the file is as it was, or has all the parts.
     pub(super) fn replace(&self, path: &Path, parts: &[&[u8]]) -> io::Result<()> {
         let temporary = path.with_extension("tmp");

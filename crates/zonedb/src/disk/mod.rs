@@ -21,6 +21,7 @@ mod log_files;
 mod loss_tests;
 mod manifest;
 mod medium;
+mod originals;
 mod purger;
 mod relabel;
 mod repair;

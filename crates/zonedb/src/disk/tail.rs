@@ -63,8 +63,12 @@ pub fn settle(path: &Path, medium: &Medium, synced: u64) -> io::Result<u64> {
 
 /// Where the last intact batch of a labelled file ends, as far as its frames can be followed.
 pub fn end_of_intact_batches(name: &str, whole: &[u8]) -> u64 {
-    let file = File::new(name, whole.get(LABEL_BYTES..).unwrap_or_default());
-    file.batches(0).filter(Batch::is_intact).last().map_or(0, |batch| batch.end as u64)
+    batches(name, whole).into_iter().rfind(Batch::is_intact).map_or(0, |batch| batch.end as u64)
+}
+
+/// A labelled file's batches, as far as their frames can be followed.
+pub fn batches<'a>(name: &str, whole: &'a [u8]) -> Vec<Batch<'a>> {
+    File::new(name, whole.get(LABEL_BYTES..).unwrap_or_default()).batches(0).collect()
 }
 
 struct File<'a> {
@@ -76,15 +80,28 @@ struct File<'a> {
 }
 
 /// A batch whose frame and index are intact.
-struct Batch<'a> {
+pub struct Batch<'a> {
     start: usize,
     end: usize,
     records: &'a [u8],
+    pub index: &'a [u8],
 }
 
 impl Batch<'_> {
-    fn is_intact(&self) -> bool {
+    pub fn is_intact(&self) -> bool {
         self.records.is_empty() || is_checked(self.records, 0)
+    }
+
+    /// Where its records begin in the file, counting the label.
+    pub fn records_at(&self) -> u64 {
+        (LABEL_BYTES + self.start + FRAME_BYTES) as u64
+    }
+
+    /// Whether these are the records that its checksum was made of.
+    pub fn was_written_with(&self, records: &[u8]) -> bool {
+        self.records.split_last_chunk().is_some_and(|(found, checksum)| {
+            found.len() == records.len() && crc32fast::hash(records) == u32::from_le_bytes(*checksum)
+        })
     }
 }
 
@@ -120,10 +137,9 @@ impl<'a> File<'a> {
                 self.bytes[from..].windows(seal.len()).zip(from..).filter(|(bytes, _)| *bytes == seal);
             found.map(|(_, at)| at + seal.len() + CHECKSUM_BYTES)
         };
-        let mut ends = seals_from(start);
-        let (by_seal, by_frame) = (ends.next(), self.frame_at(start).map(|(_, end)| end));
-        if ends.next().is_some() || by_seal.into_iter().chain(by_frame).any(|at| self.batch_at(at).is_some())
-        {
+        // Seals alone prove nothing: a block that was never written may show those of a deleted file.
+        let by_frame = self.frame_at(start).map(|(_, end)| end);
+        if seals_from(start).chain(by_frame).any(|at| self.batch_at(at).is_some()) {
             return true;
         }
         // Release 0.2 and those before it wrote no seals.
@@ -143,8 +159,8 @@ impl<'a> File<'a> {
 
     fn batch_at(&self, start: usize) -> Option<Batch<'a>> {
         let (index, end) = self.frame_at(start)?;
-        let records = &self.bytes[start + FRAME_BYTES..index];
-        is_checked(&self.bytes[index..end], self.signature).then_some(Batch { start, end, records })
+        let (records, index) = (&self.bytes[start + FRAME_BYTES..index], &self.bytes[index..end]);
+        is_checked(index, self.signature).then_some(Batch { start, end, records, index })
     }
 }
 

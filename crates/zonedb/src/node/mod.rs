@@ -62,6 +62,9 @@ pub struct Args {
     /// Lets a folder that last ran with another secret run with this one. The error without it gives the id.
     #[arg(long, env = "ZONEDB_PREVIOUS_SECRET_ID", value_name = "ID", value_parser = secret_id)]
     previous_secret_id: Option<u32>,
+    /// Takes back files that kept this disk number when release 0.2.0 moved the folder. Never for a copy's files.
+    #[arg(long, value_name = "NUMBER")]
+    previous_disk: Option<u64>,
     /// Where to serve /metrics, /health and /ready.
     #[arg(long, env = "ZONEDB_HTTP", value_name = "IP:PORT")]
     http: Option<SocketAddr>,
@@ -95,6 +98,7 @@ pub async fn run(args: Args) -> Result<()> {
     let local = socket.local_addr()?;
     let address = args.advertise.clone().unwrap_or_else(|| local.to_string());
     let hashed = NodeId(crc32fast::hash(address.as_bytes()).max(1));
+    args.previous_disk.map_or(Ok(()), |disk| Folder::resume_relabelling(&args.data, disk))?;
     let folder = Folder::claim(&args.data, args.id.map(NodeId), hashed, &address)?;
     folder.check_secret(&args.access.secret_fingerprints(), args.previous_secret_id)?;
     let net_config = args.access.net_config(Peer::Node(folder.node()));

@@ -5,7 +5,7 @@ use super::stand_in::{BUSY, SLOW, StandIn, holds};
 use super::sweeps::recover;
 use super::watch::{Call, Fault, Step};
 use crate::disk::tests::{edit, files_of_kind, log_files};
-use crate::disk::{Scrubber, has_lost_files, manifest, medium, rewrite};
+use crate::disk::{Disk, Scrubber, has_lost_files, manifest, medium, rewrite, tail};
 use nix::errno::Errno;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -50,6 +50,47 @@ fn all_files(folder: &Path) -> Vec<Vec<u8>> {
 
 #[test]
 fn a_copy_that_a_power_cut_has_torn_gives_way_to_its_original() {
+    tear_each_copy(|torn, states| {
+        recover(torn, states, "here");
+    });
+}
+
+/// Release 0.2.0 lists the torn copy in its manifest if it runs on after the power cut, and so does the conversion of a
+/// folder of release 0.1.
+#[test]
+fn so_does_one_that_an_earlier_release_has_since_listed_as_synced() {
+    tear_each_copy(|torn, states| {
+        let mut node = StandIn::new(torn, Recovered::default());
+        let log = node.data().join("log");
+        let Some(owner) = manifest::owner(&log).unwrap() else { return };
+        let mut lengths = manifest::verify(&log, owner).unwrap().unwrap();
+        for (name, length) in lengths.iter_mut().filter(|(name, _)| name.ends_with(manifest::COPIED)) {
+            *length = tail::end_of_intact_batches(name, &fs::read(log.join(name)).unwrap());
+        }
+        fs::write(log.join(manifest::MANIFEST), manifest::encode(&log, owner, &lengths)).unwrap();
+        let found = node.open();
+        assert!(states.iter().any(|state| holds(&found, state)), "a torn copy was preferred to its original");
+    });
+}
+
+/// An earlier copy of the same place in a group's log may be of a record that has been replaced since.
+#[test]
+fn a_damaged_copy_is_not_mended_with_other_records() {
+    let (mut node, group) = (new_node(), GroupId(9));
+    let [replaced, kept, other] = [(); 3].map(|()| node.draw_bytes(100));
+    for (group, record) in [(group, &replaced), (group, &kept), (GroupId(10), &other)] {
+        node.write(vec![DiskOp::Append { group, first: 1, records: vec![record.clone()] }]);
+        (0..2).for_each(|_| node.purge());
+    }
+    node.disk().record_lengths()();
+    node.stop();
+    rot(&node.data().join("log"), &kept);
+    let found = &node.open().groups[&group];
+    assert!(found.corrupt && found.records.is_empty());
+}
+
+/// Calls `check` with each disk that has lost one page of several unsynced writes, and the states that it may hold.
+fn tear_each_copy(check: impl Fn(&Platter, &[Recovered])) {
     let mut node = new_node();
     // Many small groups are copied in several batches with one sync, which must fit in one file.
     node.medium().scale_down(4);
@@ -69,7 +110,7 @@ fn a_copy_that_a_power_cut_has_torn_gives_way_to_its_original() {
         Step::Acknowledged => acknowledged += 1,
         Step::Sync(path) if let [first, _, ..] = platter.unsynced_writes(path)[..] => {
             let torn = platter.after_power_cut(|page| page != Some(Platter::page_after(first)));
-            recover(&torn, &node.states[acknowledged..node.states.len().min(acknowledged + 2)], "here");
+            check(&torn, &node.states[acknowledged..node.states.len().min(acknowledged + 2)]);
             tried += usize::from(path.extension().is_some_and(|kind| kind == manifest::COPIED));
         }
         _ => {}
@@ -376,6 +417,15 @@ fn nor_is_damage_to_the_last_batch_after_a_clean_stop() {
     }
 }
 
+/// What is left of storage-4, which is open. Nothing on the disk says that the last batch was synced.
+#[test]
+#[should_panic(expected = "made an older disk")]
+fn nor_is_damage_to_the_last_batch_after_a_crash() {
+    let (mut node, file, starts) = with_small_batches();
+    node.stop();
+    assert_is_noticed(&node, &file, |bytes| bytes[starts[3] + 20] ^= 1, "a bit of the last batch");
+}
+
 #[test]
 fn a_torn_batch_whose_records_look_like_batches_is_only_torn() {
     let (mut node, file, starts) = with_small_batches();
@@ -393,6 +443,22 @@ fn a_torn_batch_whose_records_look_like_batches_is_only_torn() {
         }
     });
     recover(&torn.unwrap(), &node.states[4..5], "here");
+}
+
+/// Some file systems show what a deleted file left in a block, if the power fails before the block is written.
+#[test]
+fn a_torn_batch_that_shows_a_page_of_an_earlier_file_is_only_torn() {
+    let (mut node, earlier, _) = with_small_batches();
+    let page = fs::read(earlier).unwrap()[..4096].to_vec();
+    node.purge();
+    let (acknowledged, op) = (node.state().clone(), node.draw_append(BUSY, 20_000));
+    node.write(vec![op]);
+    node.stop();
+    edit(node.files()[0].last().unwrap(), |bytes| {
+        let at = (bytes.len() / 4096 - 2) * 4096;
+        bytes[at..at + 4096].copy_from_slice(&page);
+    });
+    assert!(holds(&node.open(), &acknowledged) && !node.data().join("corrupt").exists());
 }
 
 /// raft-engine's own purge would copy the slow groups before it deleted anything.
@@ -432,6 +498,25 @@ fn a_purge_leaves_the_room_to_open_the_disk_again_though_more_is_wanted_than_it_
     node.checkpoint(BUSY, "rows".into());
     node.stop();
     medium.recover(&data).unwrap();
+}
+
+/// What is left of replication-5, which is open. Deleting a file takes a new manifest, and so some room.
+#[test]
+#[should_panic(expected = "no room was made")]
+fn a_disk_that_an_earlier_release_has_filled_to_the_last_byte_makes_room() {
+    let mut node = new_node();
+    for _ in 0..4 {
+        let ops = vec![node.keep(BUSY, 0), node.draw_append(BUSY, 140_000)];
+        node.write(ops);
+    }
+    let (data, medium) = (node.data(), node.medium());
+    node.stop();
+    medium.set_size(&data, medium::stored_bytes(&data));
+    let (disk, _) = Disk::open(&data, &medium).expect("no room was made");
+    disk.set_wanted_bytes(140_000);
+    disk.drop_checkpoint(BUSY);
+    disk.close();
+    medium.recover(&data).expect("no room was made");
 }
 
 #[test]
