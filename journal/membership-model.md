@@ -97,8 +97,13 @@ one wiped machine unless it says otherwise, and a move has three memberships. Al
 | A move, two campaigns, forgotten commits | 7.3 | Not timed |
 | A move within a machine, a call, forgotten commits | 5.8 | Not timed |
 | Copied logs, with a restart and restores, or with the writer lost in a move | 0.8 | Not timed |
+| A voter taken back as a learner, a call, restores, forgotten commits | 16.6 | Not timed |
+| A move, a call, copied logs, forgotten commits | 3.0 | Not timed |
+| A voter taken back and swapped in again, forgotten commits | 40.5 | Not timed |
+| A second move begun, a call, forgotten commits | 21.3 | Not timed |
+| Two whole moves, with the first writer lost, forgotten commits | 43.1 | Not timed |
 
-Since the fix of replication-1, only the first three rows and the last four have been run again.
+All of these, and those for fencing, have been run again since the fix of replication-1.
 
 The first version passed 4.6 million states at a depth of 12, with a move needing 30. What made it fit: a bound on campaigns, concluding in the same step as
 the last testimony (as the server does), and stopping where no further leader can arise.

@@ -28,3 +28,8 @@ The other way was to retire a replica only once a majority had stored the news. 
 ## Cost
 
 A replica that is starting when the map records the end of a move asks its witnesses once more.
+
+## Review
+
+An independent review found no loss. It ran the rest of the model's wide bounds, and added bounds in which the map takes a voter back, or is one move behind. All pass.
+So did 900 new seeds with `--focus power-cuts` and 600 with `--churn`. The model still has no snapshots.

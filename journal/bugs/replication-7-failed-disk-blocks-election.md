@@ -30,3 +30,8 @@ The first version let a leaving voter copy its own removal. It then had the long
 ## Cost
 
 There are two new messages between nodes. The election comes one to two seconds after the second disk has room.
+
+## Review
+
+An independent review found no loss. It built a simulator in which a voter without a leader copies from every other replica at once, 300 bytes at a time, so that copies meet swaps, snapshots and wiped disks.
+That made 65,000 copies in 2,400 new seeds, and no committed entry was replaced. One seed failed for a stream that a paused gateway reset. A new bound of the model, with copies during a whole move, passes too.
