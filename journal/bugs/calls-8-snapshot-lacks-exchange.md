@@ -19,7 +19,12 @@ Needs are not transitive, so the write of a request that another request asked c
 ## Test
 
 In `crates/gateway/tests/gateway/resuming.rs`: `a_snapshot_has_what_a_request_of_its_clients_call_wrote`.
+The rest is shown by `a_snapshot_has_what_a_nested_request_of_its_clients_call_wrote` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
 
 ## Cost
 
 That of queries-16.
+
+## Review
+
+An independent review confirmed the remaining case. The snapshot shows the older value, and the nested request's write follows as a change.

@@ -31,3 +31,9 @@ In the simulator: `it_finds_a_frame_that_runs_on_after_its_view_has_moved`.
 ## Cost
 
 A player who moves among changing rows gets up to one more frame for each step, and one more for each border. A catch-up takes up to one frame for each step, which [edges-7](edges-7-catching-up-is-quadratic.md) makes affordable. `zonedb log` prints each transaction's `stamp`.
+
+## Review
+
+An independent review ran over 1,000 new simulator seeds of eight kinds, six seeds of the fuzzer and three of the record check, which found no wrong frame, hang or crash in streams.
+The test of guilds on real processes passed 42 of 42 runs on an overloaded machine, so the checker's new rule gave no false alarm there.
+That rule orders shards by logical timestamps, as the gateway does, so it cannot see [queries-150](queries-150-access-ends-by-the-clocks.md). It also accepts [queries-261](queries-261-resume-skips-rows-that-made-the-cut.md).

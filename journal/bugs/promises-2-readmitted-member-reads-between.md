@@ -26,3 +26,8 @@ In the simulator: `it_finds_a_frame_that_runs_on_after_its_column_has_changed`.
 ## Cost
 
 A catch-up takes two frames and up to one round of searches for each change of the column. Which of two shards' changes came first now depends on their clocks ([queries-150](queries-150-access-ends-by-the-clocks.md)).
+
+## Review
+
+An independent review found two more ways to read on with a forged floor, and both are fixed: [queries-264](queries-264-forged-floor-of-a-frontier-zone.md) and [queries-265](queries-265-forged-floor-at-a-blank.md). It also found [queries-263](queries-263-tracing-waits-for-an-unrelated-zone.md), which is open.
+The changed test is right to require what was said before the expulsion. But its old form stood in for a fast clock, and that cover was lost. The tests of [queries-150](queries-150-access-ends-by-the-clocks.md) restore it.

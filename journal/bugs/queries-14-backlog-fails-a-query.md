@@ -22,3 +22,8 @@ In `crates/gateway/tests/gateway/resuming.rs`: `a_backlog_that_is_larger_than_a_
 ## Cost
 
 None.
+
+## Review
+
+An independent review agreed that the first script was wrong. Its player stands 40 m from the changing row with a radius of 20 m, so a connected client would get none of those changes either.
+With the player 17 m from the row, the script fails on `501c02f` with `Limit`, and now gets all 400 changes.

@@ -17,7 +17,12 @@ The stream is reset as `Expired` if the zone's oldest position needs something t
 ## Test
 
 `a_zone_whose_history_begins_after_the_player_came_there_is_not_skipped_in_silence` in `crates/gateway/tests/gateway/resuming.rs`.
+The rest is shown by `a_zone_that_has_lost_the_past_and_needs_no_other_is_not_skipped_in_silence` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
 
 ## Cost
 
 None.
+
+## Review
+
+An independent review confirmed the remaining case. A reset whenever a zone's history begins after the pivot would close it, but would cut every connected client that walks into a zone whose clock was once ahead (S6).

@@ -19,7 +19,12 @@ If such a zone has been stopped for 1 s, the snapshot goes without it and may la
 ## Test
 
 In `crates/gateway/tests/gateway/resuming.rs`: `a_snapshot_has_a_row_that_its_clients_call_has_sent_on_its_way`.
+The rest is shown by `no_snapshot_lacks_a_row_that_its_clients_call_has_sent_from_a_zone_that_then_stopped` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
 
 ## Cost
 
 The first snapshot after an answer from a zone outside the frontier needs a mirror of that zone, with no rows. If the zone has stopped, that snapshot is about 1.5 s late.
+
+## Review
+
+An independent review read `stream/sources.rs`, and confirmed the remaining case. The same test passes if the zone does not stop.

@@ -17,7 +17,12 @@ The zone that deleted the row stays in the frontier. That takes the deletion to 
 ## Test
 
 `a_frontier_has_the_zone_that_deleted_a_named_row_until_its_home_has_heard` in `crates/gateway/tests/gateway/resuming.rs`.
+The rest is shown by `a_frontier_has_the_zone_that_deleted_a_named_row_however_late_its_home_hears` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
 
 ## Cost
 
 None.
+
+## Review
+
+An independent review confirmed the remaining case, with a home that hears 14 s late. The result is still right. It also found [queries-263](queries-263-tracing-waits-for-an-unrelated-zone.md) in the same code.

@@ -22,3 +22,8 @@ In `crates/gateway/tests/gateway/resuming.rs`: `a_reset_waits_for_the_rows_of_sh
 ## Cost
 
 A client that watches a shared table, and is cut while its gateway cannot read the shared shard, gets no frames until it can. Its calls go on, and so do streams that are not cut.
+
+## Review
+
+An independent review agreed with the change to `a_stopped_shared_shard_stalls_no_other_query_and_no_zone`, whose old form required the empty result that is this bug.
+It no longer shows that a client which is cut keeps its other queries going during the stop, because they now wait. Resets that are too large still leave results empty ([queries-262](queries-262-large-reset-leaves-results-empty.md)).

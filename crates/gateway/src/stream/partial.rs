@@ -53,6 +53,8 @@ impl PartialSurvey {
 pub struct Attempt {
     /// The end, with the shard that held it back. It is set only between turns.
     pub end: (Frontier, Option<ShardId>),
+    /// The stamp up to which that end goes. A wider mirror can show a floor to be later than it seemed then.
+    pub reach: Option<Stamp>,
     /// The anchors that have been followed to the end.
     pub anchors: SmallVec<[Anchor; 1]>,
     /// How many of the stream's own anchors are among them, and the indexes of those that change in the frame.

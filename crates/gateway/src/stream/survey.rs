@@ -62,9 +62,13 @@ impl Stream {
         self.check_mirrors(feeds)?;
         loop {
             let PartialSurvey { with_snapshots, cap, clock, lowest, joining, joined, attempt, .. } = partial;
-            let resumed = attempt.as_ref().and_then(|Attempt { end: (frontier, held_by), .. }| {
-                Cut::exactly(feeds, frontier).map(|cut| cut.held_back_by(*held_by))
-            });
+            let reach =
+                |lowest: &Frontier| cap.map(|cap| cap.max(self.stamp_of_claimed_floors(feeds, lowest)));
+            let resumed = attempt.as_ref().filter(|it| it.reach == reach(lowest)).and_then(
+                |Attempt { end: (frontier, held_by), .. }| {
+                    Cut::exactly(feeds, frontier).map(|cut| cut.held_back_by(*held_by))
+                },
+            );
             let end = match resumed {
                 Some(end) => end,
                 None => {
@@ -75,7 +79,10 @@ impl Stream {
                         return Err(Lack::Shards(std::mem::take(joining)));
                     }
                     for &Want { shard, .. } in &joining[std::mem::replace(joined, joining.len())..] {
-                        lowest.raise(shard, self.floors.get(shard).unwrap_or_default());
+                        // One that is in the frontier only has a wider mirror. No floor may take it beyond the cap (R7).
+                        if cap.is_none() || !self.frontier.contains(shard) {
+                            lowest.raise(shard, self.floors.get(shard).unwrap_or_default());
+                        }
                     }
                     if *with_snapshots {
                         // Only a snapshot of a shared table can show a write to one.
@@ -90,8 +97,7 @@ impl Stream {
                     }
                     feeds.work.add(Step::Lookup, lowest.len());
                     cap.map_or(Ok(()), |cap| self.check_past_of_joining(feeds, lowest, cap))?;
-                    let reach = cap.map(|cap| cap.max(self.stamp_of_claimed_floors(feeds, lowest)));
-                    let end = Cut::latest(feeds, &self.frontier, lowest, reach)?;
+                    let end = Cut::latest(feeds, &self.frontier, lowest, reach(lowest))?;
                     let pivot = self.first_pivot(feeds, &end, partial.changes_max)?;
                     if let Some(pivot) = pivot.filter(|pivot| cap.is_none_or(|cap| *pivot < cap)) {
                         partial.start_again_up_to(pivot, &self.frontier);
@@ -112,6 +118,7 @@ impl Stream {
                 }
                 Err(lack) => {
                     (this.end, this.anchors) = ((survey.end.frontier, survey.end.held_by), survey.anchors);
+                    this.reach = reach(lowest);
                     return Err(lack);
                 }
             }

@@ -8,6 +8,7 @@ use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest, Outline, Part, 
 use zonedb_model::log::{Batch, Change, Need, Receipt, Transit, Txn};
 use zonedb_model::request::{Answer, Ask, Decline, Outcome};
 use zonedb_model::schema::Schema;
+use zonedb_model::sifting::{Digest, Sifted};
 use zonedb_model::*;
 use zonedb_protocol::{ClientMessage, Frame, Op, ServerMessage, Subscription, SubscriptionId, Token};
 use zonedb_script::Sources;
@@ -23,6 +24,10 @@ pub struct Log {
     pub trimmed: usize,
     /// How many more a picture has than were asked for.
     pub extra_past: usize,
+    /// How far its writer's clock is ahead of the others.
+    pub ahead: Duration,
+    /// Whether feeds get blanks for the transactions that their sieves do not ask for.
+    pub is_sifted: bool,
     rows: BTreeMap<RowId, Cells>,
     outline: Outline,
     sent: BTreeMap<ShardId, u64>,
@@ -44,7 +49,7 @@ pub struct World {
     pub schema: Schema,
     configure: fn(&mut Config),
     /// Each with the last position that it has had, or what picture it is waiting for.
-    feeds: Vec<(FeedId, Start)>,
+    feeds: Vec<(FeedId, Start, Sieve)>,
     clock: u64,
     client: ConnectionId,
     subscriptions: Vec<Subscription>,
@@ -97,11 +102,11 @@ impl World {
         Value::Row(self.row(table, key, &[]).id)
     }
 
-    /// The transaction is stamped two seconds after the one before it.
+    /// The transaction happens two seconds after the one before it.
     fn commit(&mut self, shard: ShardId, change: Option<Change>, from: Option<(ShardId, Option<Seq>)>) {
         self.clock += 2_000_000;
-        let mut txn =
-            Txn { stamp: Stamp(self.clock), changes: change.into_iter().collect(), ..Txn::default() };
+        let stamp = Stamp(self.clock + self.log(shard).ahead.as_micros() as u64);
+        let mut txn = Txn { stamp, changes: change.into_iter().collect(), ..Txn::default() };
         let source = from.map(|(from, seq)| (from, self.logs[usize::from(from.0)].outline.position, seq));
         let Log { txns, outline, .. } = &mut self.logs[usize::from(shard.0)];
         if let Some((from, now, seq)) = source {
@@ -242,30 +247,38 @@ impl World {
         self.pass_in_steps(hundredths, Duration::from_millis(10));
     }
 
-    /// The node serves its feeds at the end of each step.
     pub fn pass_in_steps(&mut self, steps: u64, step: Duration) {
-        for _ in 0..steps {
-            let (logs, answer) = (&self.logs, self.answer);
-            self.told.extend(self.rig.pass(step, |ask| serve(logs, answer, ask)));
-            for request in std::mem::take(&mut self.rig.feed_requests) {
-                let (FeedRequest::Open { feed, .. } | FeedRequest::Close(feed)) = request else { continue };
-                self.feeds.retain(|(other, _)| (other.shard, other.track) != (feed.shard, feed.track));
-                if let FeedRequest::Open { start, .. } = request {
-                    self.feeds.push((feed, start));
-                }
+        (0..steps).for_each(|_| self.pass_and_feed(step));
+    }
+
+    /// The feeds send nothing until the end of the span.
+    pub fn pass_and_feed(&mut self, span: Duration) {
+        let (logs, answer) = (&self.logs, self.answer);
+        self.told.extend(self.rig.pass(span, |ask| serve(logs, answer, ask)));
+        for request in std::mem::take(&mut self.rig.feed_requests) {
+            let (FeedRequest::Open { feed, .. } | FeedRequest::Close(feed)) = request else { continue };
+            self.feeds.retain(|(other, ..)| (other.shard, other.track) != (feed.shard, feed.track));
+            if let FeedRequest::Open { start, sieve, .. } = request {
+                self.feeds.push((feed, start, sieve));
             }
-            for (feed, _) in self.feeds.extract_if(.., |(it, _)| self.stopped.contains(&it.shard)) {
-                self.rig.hear(Message::FeedEvent(FeedEvent::Ended { feed, why: Ending::Leaderless }));
-            }
-            self.feed();
         }
+        for (feed, ..) in self.feeds.extract_if(.., |(it, ..)| self.stopped.contains(&it.shard)) {
+            self.rig.hear(Message::FeedEvent(FeedEvent::Ended { feed, why: Ending::Leaderless }));
+        }
+        self.feed();
+    }
+
+    pub fn has_feed_of(&self, shard: ShardId, row: RowId) -> bool {
+        self.feeds.iter().any(|(feed, _, sieve)| feed.shard == shard && sieve.passes(row))
     }
 
     /// Sends each feed all that it lacks.
     pub fn feed(&mut self) {
-        for (feed, start) in self.feeds.iter_mut().filter(|(it, _)| !self.silent.contains(&it.shard)) {
+        for (feed, start, sieve) in self.feeds.iter_mut().filter(|(it, ..)| !self.silent.contains(&it.shard))
+        {
             let log = &self.logs[usize::from(feed.shard.0)];
-            let events = log.feed(*feed, std::mem::replace(start, Start::After(log.outline.position)));
+            let events =
+                log.feed(*feed, *sieve, std::mem::replace(start, Start::After(log.outline.position)));
             events.into_iter().for_each(|event| self.rig.hear(Message::FeedEvent(event)));
         }
     }
@@ -286,21 +299,28 @@ fn serve(logs: &[Log], answer: (ShardId, Position), ask: &Ask) -> Result<Answer,
 }
 
 impl Log {
-    fn after(&self, count: usize) -> Option<Batch> {
+    fn after(&self, count: usize, sieve: Sieve) -> Option<Batch> {
         let txns = self.txns.get(count..).filter(|txns| !txns.is_empty())?;
-        let bytes: Vec<u8> = txns.iter().flat_map(codec::encode).collect();
+        let mut bytes: Vec<u8> = txns.iter().flat_map(codec::encode).collect();
         let (first, stamp) = (Position(count as u64 + 1), self.outline.stamp);
+        if self.is_sifted {
+            let mut sifted = Sifted::default();
+            sifted.add(&Digest::of(&bytes, txns.len() as u32).unwrap(), sieve);
+            bytes = sifted.finish(stamp);
+        }
         Some(Batch { first, count: txns.len() as u32, stamp, txns: bytes.into(), ..Batch::default() })
     }
 
-    fn feed(&self, feed: FeedId, start: Start) -> Vec<FeedEvent> {
+    fn feed(&self, feed: FeedId, sieve: Sieve, start: Start) -> Vec<FeedEvent> {
         let skipped = match start {
             Start::After(position) => {
-                return Vec::from_iter(self.after(position.0 as usize).map(|batch| FeedEvent::Batch {
-                    feed,
-                    batch,
-                    game_version: 1,
-                }));
+                return Vec::from_iter(
+                    self.after(position.0 as usize, sieve).map(|batch| FeedEvent::Batch {
+                        feed,
+                        batch,
+                        game_version: 1,
+                    }),
+                );
             }
             Start::Picture(None) => self.txns.len(),
             Start::Picture(Some(Since::Position(position))) => self.txns.len().min(position.0 as usize),
@@ -311,7 +331,7 @@ impl Log {
         let rows = self.rows.iter().map(|(id, cells)| Row { id: *id, cells: cells.clone() });
         let parts = [
             Part::Rows(rows.collect()),
-            Part::Past(Vec::from_iter(self.after(skipped))),
+            Part::Past(Vec::from_iter(self.after(skipped, sieve))),
             Part::End(Outline { stamp_before_past, ..self.outline.clone() }),
         ];
         (0..).zip(parts).map(|(index, part)| FeedEvent::Part { feed, index, part, game_version: 1 }).collect()

@@ -1,10 +1,11 @@
 //! A client that resumes gets what it could have got if it had stayed, and nothing else.
 
 use crate::logs::{World, ZONES, at, text};
-use zonedb_model::{Cells, Frontier, Key, ShardId, Timestamp, Value};
+use std::time::Duration;
+use zonedb_model::{Cells, Frontier, Key, Position, ShardId, Timestamp, Value};
 use zonedb_protocol::{Call, ClientMessage, Reset, ServerMessage, SubscriptionId};
 
-const GAME: &str = r#"
+pub const GAME: &str = r#"
 import { call, event, query, shared, t, table } from "zonedb";
 export const player = table({ id: t.key(), at: t.position(), guild: t.key().optional() });
 export const guild = table({ id: t.key(), at: t.position() });
@@ -22,25 +23,27 @@ export const signs = query({ at: t.point() }, (q, { at }) => q.from(sign).within
 export const line = table({ id: t.key(), of: t.owner(guild), text: t.string() });
 export const lines = query({}, (q) => q.from(line).ownedBy(guild, q.row(player, q.caller).guild));
 export const track = query({}, (q) => q.from(sign).keys(7));
+export const closest = query({ at: t.point() }, (q, { at }) => q.from(sign).within(30).of(at).nearest(1));
+export const first = query({}, (q) => q.from(sign).ownedBy(player, q.caller).orderBy("id").limit(1));
 export const shop = query({}, (q) => q.from(ware).all());
 "#;
 
-const WEST: ShardId = ShardId(0);
-const MIDDLE: ShardId = ShardId(1);
-const EAST: ShardId = ShardId(2);
-const SHARED: ShardId = ShardId(ZONES as u16);
+pub const WEST: ShardId = ShardId(0);
+pub const MIDDLE: ShardId = ShardId(1);
+pub const EAST: ShardId = ShardId(2);
+pub const SHARED: ShardId = ShardId(ZONES as u16);
 
 /// The middle of a zone, in metres.
-fn middle(zone: ShardId) -> i32 {
+pub fn middle(zone: ShardId) -> i32 {
     256 + 512 * i32::from(zone.0)
 }
 
-fn key_at_home_in(zone: ShardId) -> u64 {
+pub fn key_at_home_in(zone: ShardId) -> u64 {
     (100..).find(|key| World::grid().home(Key(*key)) == zone).unwrap()
 }
 
 /// The player stands in the middle of `zone`, in this guild, and has the snapshots of these queries.
-fn watching(zone: ShardId, guild: Option<u64>, queries: &[&str]) -> World {
+pub fn watching(zone: ShardId, guild: Option<u64>, queries: &[&str]) -> World {
     let mut world = World::new(GAME, |_| {});
     let key = guild.map_or(Value::Null, |key| Value::Int(key as i64));
     world.insert(zone, world.row("player", 1, &[("at", at(middle(zone))), ("guild", key)]));
@@ -50,23 +53,23 @@ fn watching(zone: ShardId, guild: Option<u64>, queries: &[&str]) -> World {
     world
 }
 
-fn found(world: &mut World, guild: u64) {
+pub fn found(world: &mut World, guild: u64) {
     let home = World::grid().home(Key(guild));
     world.insert(home, world.row("guild", guild, &[("at", at(middle(home)))]));
 }
 
-fn step(world: &mut World, to: i32) {
+pub fn step(world: &mut World, to: i32) {
     world.update(world.row("player", 1, &[("at", at(to))]));
 }
 
-fn shout(world: &mut World, metres: i32, words: &str) {
+pub fn shout(world: &mut World, metres: i32, words: &str) {
     world.emit(
         ShardId((metres / 512) as u16),
         world.row("shout", 0, &[("at", at(metres)), ("text", text(words))]),
     );
 }
 
-fn join(world: &mut World, guild: Option<u64>) {
+pub fn join(world: &mut World, guild: Option<u64>) {
     world.update(world.row(
         "player",
         1,
@@ -74,12 +77,12 @@ fn join(world: &mut World, guild: Option<u64>) {
     ));
 }
 
-fn decree(world: &mut World, zone: ShardId, guild: u64, words: &str) {
+pub fn decree(world: &mut World, zone: ShardId, guild: u64, words: &str) {
     world.emit(zone, world.row("decree", 0, &[("to", world.owner("guild", guild)), ("text", text(words))]));
 }
 
 /// What the client hears if it is away while `story` happens.
-fn missed(mut world: World, story: impl FnOnce(&mut World)) -> Vec<String> {
+pub fn missed(mut world: World, story: impl FnOnce(&mut World)) -> Vec<String> {
     let token = world.token();
     story(&mut world);
     world.resume(token, Frontier::default());
@@ -231,7 +234,7 @@ fn a_reset_waits_for_the_rows_of_shared_tables_that_it_would_take_away() {
 }
 
 /// The client makes a call, which is answered with the last position of this shard.
-fn be_answered_in(world: &mut World, shard: ShardId) {
+pub fn be_answered_in(world: &mut World, shard: ShardId) {
     world.answer = world.head(shard);
     let born = Timestamp(world.rig.now.0);
     let call = Call { number: 1, name: "act".into(), args: Cells::default(), settled_below: 1, born };
@@ -352,7 +355,7 @@ fn a_column_that_changes_faster_than_rows_are_found_does_not_leave_its_stream_be
     let guilds: Vec<_> = (100..).filter(|key| World::grid().home(Key(*key)) == WEST).take(100).collect();
     let mut world = watching(WEST, None, &["hall"]);
     guilds.iter().for_each(|guild| found(&mut world, *guild));
-    world.rig.latency = std::time::Duration::from_millis(200);
+    world.rig.latency = Duration::from_millis(200);
     for ten in guilds.chunks(10) {
         for &guild in ten {
             join(&mut world, Some(guild));
@@ -458,7 +461,7 @@ fn a_large_snapshot_that_has_to_wait_holds_up_no_other_and_is_finished_afterward
 /// the stop, and the first in the end.
 fn rows_sent_around_a_stop(delay_ms: u64) -> (usize, usize) {
     let mut world = World::new(GAME, |config| {
-        (config.draft_bytes, config.slice) = (0, std::time::Duration::from_micros(5));
+        (config.draft_bytes, config.slice) = (0, Duration::from_micros(5));
         config.shortest_tick = config.longest_tick;
     });
     let guild = key_at_home_in(MIDDLE);
@@ -476,7 +479,7 @@ fn rows_sent_around_a_stop(delay_ms: u64) -> (usize, usize) {
     world.pass(1);
     // The first client's stream comes to wait for the zone of the column that aims it, in mid-snapshot.
     world.stopped.push(WEST);
-    let millisecond = std::time::Duration::from_millis(1);
+    let millisecond = Duration::from_millis(1);
     world.pass_in_steps(delay_ms, millisecond);
     world.subscribe("near", [at(middle(EAST))]);
     world.pass_in_steps(2000, millisecond);
@@ -489,4 +492,84 @@ fn rows_sent_around_a_stop(delay_ms: u64) -> (usize, usize) {
     world.stopped.clear();
     world.pass(15);
     (while_stopped, count(&world, "many"))
+}
+
+/// Each short frame once looked through the whole remaining backlog, to learn whether the column would change.
+#[test]
+fn a_query_that_a_column_aims_does_not_multiply_the_work_of_catching_up() {
+    let [plain, aimed] = ["inbox", "hall"].map(|query| {
+        let mut world = World::new(GAME, |config| config.limits.changes_a_frame = 16);
+        let owner = world.owner("player", 1);
+        world.insert(WEST, world.row("player", 1, &[("at", at(256)), ("guild", Value::Null)]));
+        world.insert(WEST, world.row("sign", 7, &[("at", owner), ("text", text("new"))]));
+        ["first", query].into_iter().for_each(|query| world.subscribe(query, []));
+        world.pass(1);
+        let token = world.token();
+        (0..4000).for_each(|count| world.update(world.row("sign", 7, &[("text", text(&count.to_string()))])));
+        world.resume(token, Frontier::default());
+        world.pass(5);
+        assert_eq!(world.heard().len(), 4000);
+        world.rig.gateway.metrics().work_nanos
+    });
+    assert!(aimed < 2 * plain, "{aimed} ns against {plain} ns");
+}
+
+/// The player follows a sign too, and its surveys take one step a turn.
+fn watching_in_short_turns(guild: Value, query: &str) -> World {
+    let mut world = World::new(GAME, |config| {
+        (config.slice, config.entitlement) = (Duration::from_nanos(1), Duration::from_nanos(1))
+    });
+    world.insert(WEST, world.row("player", 1, &[("at", at(256)), ("guild", guild)]));
+    world.insert(WEST, world.row("sign", 7, &[("at", at(10))]));
+    found(&mut world, key_at_home_in(EAST));
+    [query, "track"].into_iter().for_each(|query| world.subscribe(query, []));
+    world.pass(1);
+    world
+}
+
+/// The client resumes again and again with this floor. The east's wider mirror comes a little later each time.
+fn assert_hears_nothing_whenever_a_mirror_is_widened(mut world: World, floor: (ShardId, Position)) {
+    let (token, guild) = (world.token(), world.row("guild", key_at_home_in(EAST), &[]).id);
+    for delay in 0..200 {
+        world.resume(token.clone(), [floor].into_iter().collect());
+        while !world.has_feed_of(EAST, guild) {
+            world.pass_and_feed(Duration::from_millis(1));
+        }
+        world.silent.push(EAST);
+        world.pass_and_feed(Duration::from_millis(delay));
+        world.silent.clear();
+        world.feed();
+        world.pass(1);
+        assert_eq!(world.token().frontier.get(WEST), Some(world.head(WEST).1));
+        assert_eq!(world.heard(), [""; 0], "with a mirror that takes {delay} ms");
+    }
+}
+
+/// The sign moves to the guild's zone, whose mirror must then be widened.
+#[test]
+fn the_floor_of_a_zone_in_the_frontier_shows_a_former_member_nothing_that_was_said_later() {
+    let guild = key_at_home_in(EAST);
+    let mut world = watching_in_short_turns(Value::Int(guild as i64), "hall");
+    world.travel(WEST, EAST, world.row("sign", 7, &[("at", at(middle(EAST)))]));
+    join(&mut world, None);
+    decree(&mut world, EAST, guild, "secret");
+    let floor = world.head(EAST);
+    assert_hears_nothing_whenever_a_mirror_is_widened(world, floor);
+}
+
+/// The zone's first mirrors have only the sign and the guild's own row, so they have to guess the timestamp of the floor.
+#[test]
+fn a_floor_at_a_blank_shows_a_former_member_nothing_that_was_said_later() {
+    let guild = key_at_home_in(EAST);
+    let mut world = watching_in_short_turns(Value::Null, "lines");
+    world.log(EAST).is_sifted = true;
+    world.log(EAST).extra_past = 2;
+    world.travel(WEST, EAST, world.row("sign", 7, &[("at", at(middle(EAST)))]));
+    join(&mut world, Some(guild));
+    join(&mut world, None);
+    let owner = world.owner("guild", guild);
+    world.insert(EAST, world.row("line", 7, &[("of", owner), ("text", text("secret"))]));
+    let floor = world.head(EAST);
+    shout(&mut world, 1300, "far away");
+    assert_hears_nothing_whenever_a_mirror_is_widened(world, floor);
 }
