@@ -2,7 +2,7 @@
 
 use super::timeline::Edit;
 use super::{Aim, Cut, Held, Kind, Lens, Shape, Timeline, Version};
-use zonedb_model::{ColumnSet, Frontier, Place, Point, Position, RowId, ShardId};
+use zonedb_model::{ColumnSet, Frontier, Key, Place, Point, Position, RowId, ShardId, Value};
 use zonedb_protocol::At;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,13 +49,18 @@ pub struct Debt<'a> {
 }
 
 impl<'a> Debt<'a> {
-    /// `next` is the aim at the frame's frontier, if there is a frame. What a column no longer names there is owed nothing.
+    /// `next` is the aim at the frame's frontier, if there is a frame. What a column no longer names there, or stopped
+    /// naming on the way, is owed nothing.
     pub fn add(&mut self, lens: &Lens, aim: &Aim, next: Option<&Aim>, from: &Cut<'a>, end: &Frontier) {
-        let is_kept = |id: &RowId| match lens.shape(next.filter(|_| lens.reads_a_column()).unwrap_or(aim)) {
+        let is_named = |id: &RowId| match lens.shape(next.filter(|_| lens.reads_a_column()).unwrap_or(aim)) {
             Shape::Rows(ids) => ids.binary_search(id).is_ok(),
             shape => matches!(shape, Shape::OwnedBy(owner) if owner == id),
         };
         let mut reckoning = Reckoning { debt: self, lens, aim, from, end, passed: Vec::new() };
+        let passing = if next.is_some() { reckoning.passing_values() } else { Vec::new() };
+        let is_kept = |id: &RowId| {
+            is_named(id) && passing.iter().all(|(needed, value)| names(value, needed.unwrap_or(id.key())))
+        };
         match lens.shape(aim) {
             _ if lens.is_shared => reckoning.shared(),
             Shape::Around { nearest: Some(0), .. } => {}
@@ -64,6 +69,13 @@ impl<'a> Debt<'a> {
             Shape::OwnedBy(owner) if is_kept(owner) => reckoning.owner(*owner),
             Shape::OwnedBy(_) | Shape::All => {}
         }
+    }
+}
+
+fn names(value: &Value, key: Key) -> bool {
+    match value {
+        Value::List(values) => values.iter().any(|value| names(value, key)),
+        value => value.as_int() == Some(key.0 as i64),
     }
 }
 
@@ -86,6 +98,26 @@ impl<'a> Reckoning<'a, '_> {
             (timeline, after, self.end.get(timeline.shard).unwrap_or(after))
         };
         self.from.shards().iter().map(span).collect()
+    }
+
+    /// The values that the aiming columns took within the frame, before their rows' last edits. There are some only if a
+    /// joining shard has forced the frame past a pivot. Each comes with the key of the next row that was read, if any.
+    fn passing_values(&self) -> Vec<(Option<Key>, Value)> {
+        let read: Vec<_> = self.lens.columns_read(self.aim).collect();
+        let mut passing = Vec::new();
+        for (level, &(id, column)) in read.iter().enumerate() {
+            let (mut values, mut last) = (Vec::new(), self.from.row(id));
+            while let Some((timeline, edit)) = last.and_then(|held| self.next(held)) {
+                last = timeline.edit(edit).after().map(|it| Held { timeline, version: timeline.version(it) });
+                values.push(last.map_or(Value::Null, |held| column.read(&held.version.cells)));
+            }
+            if last.is_some() || self.births(id).is_empty() {
+                values.pop();
+            }
+            let needed = read.get(level + 1).map(|(next, _)| next.key());
+            passing.extend(values.into_iter().map(|value| (needed, value)));
+        }
+        passing
     }
 
     fn area(&mut self) {
