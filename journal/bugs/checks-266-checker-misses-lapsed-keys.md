@@ -1,0 +1,24 @@
+# checks-266: The checker demands the changes of a key that a column stopped naming within a frame
+
+**Status:** fixed
+
+## How it showed
+
+Seed 53 of the simulator with `--focus ticks` failed with "a change never came". A column stopped naming a row and named it again within one frame, and the gateway made the row leave and enter, as "What a frame holds" requires.
+
+## Cause
+
+The aiming row moved to a zone that had to join beyond the pivot, because a shard of the frontier needed that much of it. So the frame passed two changes of the column. The checker compared the column only at the frame's ends.
+
+## Fix
+
+The checker reads each value that an aiming column takes within the frame, and owes nothing for a key that one of them lacks. It now also rejects a frame that sends the changes of such a key (R7).
+Whether the frame was allowed to pass the first change is still judged by `promises/pivots.rs`.
+
+## Test
+
+`ticks_and_searches_over_borders_pass` in `crates/sim/tests/seeds.rs`, which has that seed.
+
+## Cost
+
+None.
