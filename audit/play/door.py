@@ -62,13 +62,15 @@ async def verdicts(url, credential, messages, pause_s=0):
         return await verdicts(*elsewhere.args, credential, messages, pause_s)
 
 
-async def one_connection_too_many(url, credential, **more):
-    """The oldest of five must be closed, and no other. Returns what became of each."""
+async def one_connection_too_many(url, credential, gateways):
+    """Some gateway must get one more than its limit. Returns what became of the older ones, and of each of the newest."""
     async with AsyncExitStack() as stack:
-        knocks = (knock(url, credential, **more) for _ in range(GUEST_CONNECTIONS + 1))
-        sockets = [(await stack.enter_async_context(one))[0] for one in knocks]
+        count = GUEST_CONNECTIONS * gateways + 1
+        sockets = [(await stack.enter_async_context(knock(url, credential)))[0] for _ in range(count)]
         await asyncio.sleep(1)
-        return ["taken" if await verdict(socket, call()) == "taken" else "closed" for socket in sockets]
+        are_open = [await verdict(socket, call()) == "taken" for socket in sockets]
+        older, newest = are_open[:-GUEST_CONNECTIONS], are_open[-GUEST_CONNECTIONS:]
+        return ["taken" if is_open else "closed" for is_open in (all(older), *newest)]
 
 
 def call(name="unwind", **more):
@@ -121,7 +123,8 @@ async def try_the_door(cluster, url):
     async with knock(url, "") as (_, welcome):
         guest, key, now_us = welcome["credential"], welcome["caller"], welcome["time"]
     member, nobodies = jwt(secret, member_key), list(range(FIRST_KEY + 1, FIRST_KEY + 1026))
-    one_gateway = {"session": 1} if url in cluster.edge_urls else {}  # An edge chooses a gateway by the session.
+    processes = {line["url"] for line in (await cluster.status())["gateways"]}  # A line is a thread.
+    gateways = len(processes) if url in cluster.edge_urls else 1  # An edge may use them all, even for one session.
     cities = [subscribe(id, "city", **WORLD) for id in range(1, 10)]
     knocks = {
         "another guest's key": verdicts(url, guest.replace(str(key), str(key ^ 1)), [call()]),
@@ -139,7 +142,7 @@ async def try_the_door(cluster, url):
         "129 keys of a guest": verdicts(url, "", [subscribe(1, "follow", players=nobodies[:129])]),
         "96 zones of a guest": verdicts(url, "", cities[:3], pause_s=1),
         "33 subscriptions of a guest": verdicts(url, "", [subscribe(id, "inventory") for id in range(1, 34)], 0.11),
-        "too many connections of a guest": one_connection_too_many(url, guest, **one_gateway),
+        "too many connections of a guest": one_connection_too_many(url, guest, gateways),
     }
     async with asyncio.timeout(PATIENCE_S):
         cluster.note("door", codes=dict(zip(knocks, await asyncio.gather(*knocks.values()))))

@@ -21,3 +21,7 @@ It also warns, with the number, if a shard gets fewer than the 268 million keys 
 ## Cost
 
 None.
+
+## Review
+
+An independent review found that the changed test allowed the warning for any world. It now requires none in the first three generations, and exactly five in the fourth.

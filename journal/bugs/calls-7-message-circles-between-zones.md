@@ -21,3 +21,9 @@ A zone parks a message that comes from its row's home and would go straight back
 ## Cost
 
 A message that takes such a detour arrives up to half a second later.
+
+## Review
+
+An independent review sent ordered messages and a request the same way, with failovers while they were parked. Each took effect once and in order, and the test now has them.
+A row that is given to such an owner still circles ([calls-280](calls-280-given-row-circles-between-zones.md)).
+The shard's property tests now wait a second before they judge. They demand all that they did before, and L1 sets no time.

@@ -21,3 +21,7 @@ It does so only in the first second of the outage, by when a writer has noticed 
 ## Cost
 
 The price of joint consensus remains. While a replica is being swapped, a zone needs a majority of both its old and its new replicas. If the machines of the newcomer and of a replica that stays fail together just then, the zone stops until one is back, although two of its three old replicas are alive.
+
+## Review
+
+An independent review found the check stricter than before.

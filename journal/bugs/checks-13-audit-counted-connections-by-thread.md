@@ -12,7 +12,7 @@ The audit was loosened while that limit was by thread, and was not put back with
 
 ## Fix
 
-It opens five connections, and demands that the oldest is closed and the other four are served. At an edge they have one session, so that they reach one gateway.
+At a gateway it opens five connections, and demands that the oldest is closed and the other four are served. At an edge it counts by processes.
 
 ## Test
 
@@ -21,3 +21,8 @@ It opens five connections, and demands that the oldest is closed and the other f
 ## Cost
 
 None.
+
+## Review
+
+An independent review found that five connections of one session need not reach one gateway, since an edge chooses among those that it can use at that moment. The audit could then have failed a sound system.
+At an edge it now opens four connections for each gateway's process and one more, with different sessions.

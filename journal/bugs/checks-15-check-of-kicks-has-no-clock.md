@@ -21,3 +21,7 @@ A session that a kick has stopped must not be welcomed again within ten seconds.
 ## Cost
 
 None.
+
+## Review
+
+An independent review found that the new check only adds to the old one. 120 new seeds with kicks passed it.

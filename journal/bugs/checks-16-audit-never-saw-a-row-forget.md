@@ -21,3 +21,7 @@ The trial keeps those sessions, and then repeats its calls in a world of one nod
 ## Cost
 
 The small world has no faults, and its logs are not read: a call that ran twice shows in its answer.
+
+## Review
+
+An independent review found the trial stricter than before: the old part still runs and is judged by the logs. `audit/run --short` does not have this trial.

@@ -21,3 +21,7 @@ A client that has not been welcomed goes back too, to a gateway that welcomes at
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix, and ran 240 new seeds with kicks or a stopped shared shard, which passed. A new client is still sent away if the only gateway that was asked over a second ago needs its shard. `docs/guarantees.md` now says so.

@@ -21,3 +21,7 @@ It marks the other calls, and each is refused when its attempt is declined.
 ## Cost
 
 None.
+
+## Review
+
+An independent review looked for a refusal of a call that has run. A marked call is refused only when no attempt is open, and the wait for an exchange's outcome does not inherit the mark. 240 new seeds with kicks or a stopped shared shard passed.

@@ -21,3 +21,7 @@ It works out from the logs where the queries pointed after each transaction of t
 ## Cost
 
 None.
+
+## Review
+
+An independent review found the check as strict as L3: it excuses only shards that the logs show a query to have rested on during the wait.

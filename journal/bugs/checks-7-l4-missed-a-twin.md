@@ -21,3 +21,7 @@ A node counts as troubled while its twin runs. The simulator still never lets a 
 ## Cost
 
 For the shards of that node, L4 is not judged meanwhile in the cases that need the player's own shard, even if the twin is not their writer.
+
+## Review
+
+An independent review found the check weaker than L4 in just the case under Cost, which comes from the simulator's model of a twin. It is unchanged for every other node and time.

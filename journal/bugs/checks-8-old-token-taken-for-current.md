@@ -21,3 +21,7 @@ It compares the queries' definitions too.
 ## Cost
 
 None.
+
+## Review
+
+An independent review found the check as strict as S4 and S6: it allows a reset only for a token from before the query was redefined.

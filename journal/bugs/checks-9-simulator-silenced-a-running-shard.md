@@ -21,3 +21,7 @@ The hold ends with the shard's outage.
 ## Cost
 
 None.
+
+## Review
+
+An independent review found that no check was weakened. The simulator only stops silencing a shard that has a majority.

@@ -21,3 +21,7 @@ It also waits until the other gateway counts none.
 ## Cost
 
 None.
+
+## Review
+
+An independent review found the test stricter than before.

@@ -29,3 +29,8 @@ The command above now holds.
 
 A timer waits out the times for which it has fired under a fast clock, as a tick does. One that was first set under such a clock waits for its first time, as in release 0.2.0, and the simulator excuses that case again.
 A timer with gaps has a new encoding, with about 16 more bytes of log for each gap at each firing. Stories have a new request, `Rewind`.
+
+## Review
+
+An independent review made the clock jump 40 times in four patterns, with moves and failovers, so that gaps had to be forgotten. No time had two firings, and the timer went on (`a_repeating_timer_repeats_no_time_and_goes_on_after_more_jumps_than_it_can_remember`).
+The changed checks of C9 still forbid a second firing for a time, and one before the first time.

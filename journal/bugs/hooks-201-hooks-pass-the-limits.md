@@ -21,3 +21,7 @@ In `crates/shard/tests/shard/waiting.rs`: `a_hook_waits_for_room_to_send` and `r
 ## Cost
 
 Availability: while its `onConnect` is blocked, a player's calls to its own row are refused, and in a game with `onAdmit` it is not let in. If the obstacle is dead letters, that lasts until an operator clears them.
+
+## Review
+
+An independent review read the fix, and found that a blocked hook changes nothing, and that a lease still changes before its row moves. A hook that waited for a detained row ran once after two failovers.

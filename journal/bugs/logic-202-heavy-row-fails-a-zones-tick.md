@@ -25,3 +25,7 @@ In `crates/shard/tests/shard/waiting.rs`: `heavy_rows_neither_fail_a_run_that_mo
 ## Cost
 
 A detained row's calls are refused, and its messages and timers wait: for up to about 200 s if it owns 32 MiB, and longer if the zone that it left stops. The log has a new note, `Detained`.
+
+## Review
+
+An independent review gave rows to a detained player, let its lease expire and failed over both zones. The rows arrived, and `onDisconnect` ran once (`what_is_addressed_to_a_detained_row_takes_effect_once_when_it_goes_on`).

@@ -26,3 +26,7 @@ On real processes, with one row that changed every few milliseconds, 18 frames i
 ## Cost
 
 At a publish, the streams of a gateway that hears of it late pause until it has, normally for at most about 200 ms. A feed's messages between servers are one byte longer.
+
+## Review
+
+An independent review read the fix, and ran 60 new seeds of games that grow at each publish, which passed.

@@ -22,3 +22,7 @@ Only a connection that is in the queue is served out of turn. The largest draft 
 ## Cost
 
 While memory for drafts is short, a large snapshot that has to wait loses the work done on it.
+
+## Review
+
+An independent review made a snapshot of 40,000 rows wait six times in a row, in eight timings and with no memory for drafts, while 18 other clients subscribed. Each of those had its snapshot during the wait, and the large one came once and whole.

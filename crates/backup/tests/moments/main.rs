@@ -271,11 +271,12 @@ fn the_largest_key_that_can_be_loaded_hinders_no_restore_and_uses_up_the_keys_of
 #[test]
 fn no_two_worlds_in_a_family_of_restores_mint_the_same_keys() {
     let (mut generation, mut worlds) = (vec![Rig::new()], vec![(0, false)]);
-    for width in [3, 2, 2, 2] {
+    for (width, warnings) in [(3, 0), (2, 0), (2, 0), (2, 5)] {
         let children =
             generation.iter().flat_map(|rig| (0..width).map(|_| restore_with_keys(rig, Target::Latest)));
         let children = Vec::from_iter(children);
         assert!(children.iter().flat_map(|it| &it.warnings).all(|it| it.contains("keys to itself")));
+        assert_eq!(children.iter().flat_map(|it| &it.warnings).count(), warnings);
         worlds.extend(children.iter().map(|it| (it.shards[0].minted(), !it.warnings.is_empty())));
         generation = children.into_iter().map(|it| Rig::of(it.shards)).collect();
     }

@@ -230,52 +230,86 @@ fn a_message_goes_round_a_stopped_home_once_although_its_sender_changes_writers(
     );
 }
 
-/// A row goes from its home to a second zone and on to a third, which stops before its home has heard of the arrival.
-/// A message to that row has to wait. It must not keep the two healthy zones busy meanwhile (L3).
-#[test]
-fn a_message_to_a_row_in_a_stopped_zone_does_not_circle_between_healthy_zones() {
-    let [home, passed, stopped, _] = SHARDS;
-    let mut world = World::default();
-    let (walker, giver) = (world.join(home, passed), world.join(home, home));
-    let call = world.new_call(walker, "move", &[middle(stopped)]);
-    world.ask(passed, Ask::Call(call)).unwrap();
-    world.carry(passed, stopped);
-    world.commit(stopped);
-    world.carry_ack(stopped, passed);
-
-    // From here on the third zone does nothing, and the others know that it has stopped.
-    let exchange = |world: &mut World| {
-        for (from, to) in [(home, passed), (passed, home)] {
-            world.zone(from).writer.set_stopped([stopped].into());
-            world.tick(from);
-            world.commit(from);
-            world.carry(from, to);
-            world.commit(to);
-            world.carry_ack(to, from);
-        }
-    };
+/// A row goes from its home, `A`, to `B` and on to `C`, which stops before `A` has heard of the arrival. That was 90 s ago.
+/// Returns the keys of that row and of one in `A`.
+fn strand_a_walker(world: &mut World, is_stop_known: bool) -> (u64, u64) {
+    let (walker, giver) = (world.join(A, B), world.join(A, A));
+    let call = world.new_call(walker, "move", &[middle(C)]);
+    world.ask(B, Ask::Call(call)).unwrap();
+    world.carry(B, C);
+    world.commit(C);
+    world.carry_ack(C, B);
     for _ in 0..90 {
+        if is_stop_known {
+            set_stopped(world, &[C]);
+        }
         world.wall = world.wall + std::time::Duration::from_secs(1);
-        _ = world.ask(passed, Ask::Locate(player(key_at(passed, 99))));
-        exchange(&mut world);
+        _ = world.ask(B, Ask::Locate(player(key_at(B, 99))));
+        run_healthy_zones(world);
     }
+    set_stopped(world, &[C]);
+    (walker, giver)
+}
 
-    let call = world.new_call(giver, "give", &[Value::Int(walker as i64), Value::Int(1)]);
-    world.ask(home, Ask::Call(call)).unwrap();
-    let transactions = |world: &mut World| world.history(home).len() + world.history(passed).len();
-    let before = transactions(&mut world);
+fn set_stopped(world: &mut World, stopped: &[ShardId]) {
+    [A, B].into_iter().for_each(|zone| world.zone(zone).writer.set_stopped(stopped.into()));
+}
+
+fn run_healthy_zones(world: &mut World) {
+    for (from, to) in [(A, B), (B, A)] {
+        world.tick(from);
+        world.commit(from);
+        world.carry(from, to);
+        world.commit(to);
+        world.carry_ack(to, from);
+    }
+}
+
+/// Makes calls in `A` whose effects have to wait for `C`. They must not keep the two healthy zones busy meanwhile (L3).
+fn send_to_a_stranded_walker(world: &mut World, giver: u64, calls: &[(&str, Vec<Value>)]) {
+    for (name, args) in calls {
+        let call = world.new_call(giver, name, args);
+        world.ask(A, Ask::Call(call)).unwrap();
+    }
+    let transactions = |world: &mut World| world.history(A).len() + world.history(B).len();
+    let before = transactions(world);
     for _ in 0..1000 {
         world.wall = world.wall + std::time::Duration::from_millis(1);
-        exchange(&mut world);
+        run_healthy_zones(world);
     }
-    let made = transactions(&mut world) - before;
-    assert!(made < 100, "one waiting message made {made} transactions in the healthy zones in a second");
-
-    for zone in [home, passed] {
-        world.zone(zone).writer.set_stopped([].into());
-    }
+    let made = transactions(world) - before;
+    assert!(made < 100, "waiting made {made} transactions in the healthy zones in a second");
+    [A, B].into_iter().for_each(|zone| world.fail_over(zone));
+    set_stopped(world, &[]);
     world.wait(2);
-    assert_eq!(int(&world.find(player(walker)).unwrap().1, GOLD), STARTING_GOLD + 1);
+}
+
+#[test]
+fn a_message_to_a_row_in_a_stopped_zone_does_not_circle_between_healthy_zones() {
+    for is_stop_known in [true, false] {
+        let mut world = World::default();
+        let (walker, giver) = strand_a_walker(&mut world, is_stop_known);
+        let calls = [("give", 1), ("say", 1), ("pay", 10), ("say", 2), ("say", 3)]
+            .map(|(name, amount)| (name, vec![Value::Int(walker as i64), Value::Int(amount)]));
+        send_to_a_stranded_walker(&mut world, giver, &calls);
+        let (_, cells) = world.find(player(walker)).unwrap();
+        assert_eq!((int(&cells, GOLD), int(&cells, MARKS)), (STARTING_GOLD + 11, 123));
+    }
+}
+
+fn give_a_row_to_a_stranded_walker(is_stop_known: bool) {
+    let mut world = World::default();
+    let (walker, giver) = strand_a_walker(&mut world, is_stop_known);
+    send_to_a_stranded_walker(&mut world, giver, &[("make", vec![Value::Row(player(walker))])]);
+    let items = world.rows().into_iter().filter(|(_, id, _)| id.table() == ITEM);
+    assert_eq!(Vec::from_iter(items.map(|(shard, ..)| shard)), [C]);
+}
+
+/// The bug calls-280 is open.
+#[test]
+#[should_panic(expected = "transactions in the healthy zones")]
+fn a_row_given_to_an_owner_in_a_stopped_zone_does_not_circle_between_healthy_zones() {
+    [true, false].into_iter().for_each(give_a_row_to_a_stranded_walker);
 }
 
 /// The bug calls-10 is open: one caller can take every place for parked messages.

@@ -492,3 +492,28 @@ fn a_repeating_timer_keeps_its_times_and_repeats_none_through_jumps_moves_and_fa
     assert_eq!(seconds.len(), distinct.len(), "{seconds:?}");
     assert!([15, 25, 55, 99, 111, 498, 508].iter().all(|second| distinct.contains(second)), "{distinct:?}");
 }
+
+#[test]
+fn a_repeating_timer_repeats_no_time_and_goes_on_after_more_jumps_than_it_can_remember() {
+    for stride in [7, 37, 101, 173] {
+        let mut world = world(PULSE);
+        let key = world.join(A, A);
+        world.call(key, "begin", &[Value::Int(1000)]).unwrap();
+        let start = world.wall;
+        for jump in 1..=40 {
+            world.wall = start + Duration::from_millis(jump * jump * stride % 600 * 1000 + jump * 37);
+            let zone = [A, B][(jump / 2 % 2) as usize];
+            world.call(key, "move", &[middle(zone)]).unwrap();
+            (0..jump % 3).for_each(|_| world.fail_over(zone));
+            (0..jump % 13).for_each(|_| pass(&mut world, 700));
+        }
+        world.wall = start + Duration::from_secs(700);
+        (0..10).for_each(|_| pass(&mut world, 500));
+        let firings = [A, B].into_iter().flat_map(|zone| world.history(zone));
+        let firings = firings.filter(|(_, story)| matches!(story.cause, Cause::Timer { .. }));
+        let seconds: Vec<_> = firings.map(|(_, story)| (story.time - start).as_secs()).collect();
+        let distinct: std::collections::BTreeSet<_> = seconds.iter().copied().collect();
+        assert_eq!(seconds.len(), distinct.len(), "{seconds:?}");
+        assert!((701..=705).all(|second| distinct.contains(&second)), "{distinct:?}");
+    }
+}

@@ -202,3 +202,29 @@ fn a_timer_fires_however_many_rows_others_have_added_to_its_search() {
     assert_eq!(count(&world, key) + dead_letters(&world) as i64, 1, "the timer has vanished");
     assert_eq!(count(&world, key), 1, "the timer had no effect");
 }
+
+#[test]
+fn what_is_addressed_to_a_detained_row_takes_effect_once_when_it_goes_on() {
+    let more = format!(
+        "{BOOKS} export const walk = everyZone(1000, (ctx) => {{
+           for (const row of ctx.all(player)) if (row.count > 0 && row.count < 7) cross(ctx, row);
+         }});
+         export const set = call(player, {{}}, (ctx) => add(ctx, 1));
+         export const bye = onDisconnect(player, (ctx) => add(ctx, 100));"
+    );
+    let mut world = world(Limits::default(), "", &more);
+    world.gateways = vec![GatewayId(1)];
+    let (key, giver) = (join_with_books(&mut world), world.join(D, D));
+    assert!(tell(&mut world, key, 1, 1, true));
+    world.call(key, "set", &[]).unwrap();
+    world.wait(8);
+    assert!(!tell(&mut world, key, 2, 1, true), "it should be detained");
+    world.call(giver, "give", &[number(key), Value::Int(3)]).unwrap();
+    world.gateways.clear();
+    world.wait(30);
+    [A, B].into_iter().for_each(|zone| world.fail_over(zone));
+    world.wait(100);
+    let zone = world.holder(player(key)).unwrap();
+    assert_eq!((count(&world, key) / 100, items_in(&world, zone), dead_letters(&world)), (1, 3, 0));
+    assert!(tell(&mut world, key, 2, 1, true));
+}
