@@ -21,3 +21,7 @@ News is ordered by the time at which the connection asked for the lease.
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix for a connection with leases in two tables, and found that each closing still covers every earlier arrival. 80 new seeds whose publishes change the hooks passed.

@@ -22,3 +22,7 @@ In `crates/shard/tests/shard/waiting.rs`: `messages_that_multiply_as_they_come_b
 ## Cost
 
 Such a game leaves up to 256 MiB of waiting messages in the zone, beside its dead letters, until it is mended and those are cleared. Each further caller and handler can add 256 KiB.
+
+## Review
+
+An independent review let messages multiply through two handlers and their `.returned()`s, in three ways. Each time the zone stopped growing at 128 MiB, twice the queue's limit.

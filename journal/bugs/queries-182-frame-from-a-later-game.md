@@ -29,4 +29,4 @@ At a publish, the streams of a gateway that hears of it late pause until it has,
 
 ## Review
 
-An independent review read the fix, and ran 60 new seeds of games that grow at each publish, which passed.
+An independent review read the fix, and ran 60 new seeds of games that grow at each publish, which passed. So did `audit/record/run --seed 28001 --seconds 40 --with growth jumps`.
