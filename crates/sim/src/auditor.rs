@@ -21,6 +21,8 @@ pub struct Auditor {
     pub logs: Vec<ShardLog>,
     /// By node and shard.
     feeds: BTreeMap<(usize, ShardId), Feed>,
+    /// When others were first fed a position that the log lacked. The auditor may reach a new replica after they do.
+    fed_to_others: BTreeMap<(ShardId, Position), Moment>,
     openings: u64,
     next_renewal: Moment,
     /// Feeds are to start with a picture.
@@ -48,6 +50,7 @@ impl Auditor {
         Self {
             logs: scenario.shards().map(|shard| ShardLog { shard, ..ShardLog::default() }).collect(),
             feeds: BTreeMap::new(),
+            fed_to_others: BTreeMap::new(),
             openings: 0,
             next_renewal: Moment(0),
             wants_pictures: false,
@@ -82,8 +85,24 @@ impl Auditor {
         self.feeds.retain(|(other, _), _| *other != node);
     }
 
+    /// Notes a message for somebody else. What a feed shows has been committed by then.
+    pub fn overhear(&mut self, now: Moment, message: &Message) {
+        let (shard, position) = match message {
+            Message::FeedEvent(FeedEvent::Batch { feed, batch, .. }) => (feed.shard, batch.last()),
+            Message::FeedEvent(FeedEvent::Part { feed, part: Part::End(outline), .. }) => {
+                (feed.shard, outline.position)
+            }
+            _ => return,
+        };
+        if position > self.tip(shard) {
+            self.fed_to_others.entry((shard, position)).or_insert(now);
+        }
+    }
+
     fn record(&mut self, now: Moment, shard: ShardId, batch: Batch) -> Result<(), String> {
         let (tip, first) = (self.tip(shard), batch.first);
+        let fed = self.fed_to_others.range((shard, batch.last())..=(shard, Position(u64::MAX)));
+        let committed = fed.map(|(_, time)| *time).fold(now, Moment::min);
         let ShardLog { batches, commit_times, .. } = &mut self.logs[usize::from(shard.0)];
         if first > tip.next() {
             return Err(format!(
@@ -114,7 +133,7 @@ impl Auditor {
                 self.under_way -= i64::from(matches!(change, Change::Release(_)));
             }
         }
-        commit_times.push((batch.last(), now));
+        commit_times.push((batch.last(), committed));
         batches.push(batch);
         Ok(())
     }
@@ -201,5 +220,24 @@ impl Auditor {
             false => Start::After(self.tip(shard)),
         };
         Some(FeedRequest::Open { feed: id, start, stories: true, sieve: Sieve::ALL })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dice::Dice;
+
+    /// A new replica fed a gateway and crashed before the auditor had opened a feed there (checks-270).
+    #[test]
+    fn a_batch_counts_as_committed_when_anybody_is_first_fed_it() {
+        let mut auditor = Auditor::new(&Scenario::draw(&mut Dice::new(1), false, None));
+        let feed = FeedId { shard: ShardId(0), track: 0, opening: 1 };
+        let batch = |first| Batch { first: Position(first), count: 1, ..Batch::default() };
+        let event = FeedEvent::Batch { feed, batch: batch(2), game_version: 0 };
+        auditor.overhear(Moment(7), &Message::FeedEvent(event));
+        (1..=3).for_each(|first| auditor.record(Moment(24), feed.shard, batch(first)).unwrap());
+        let times: Vec<_> = auditor.logs[0].commit_times.iter().map(|(_, time)| time.0).collect();
+        assert_eq!(times, [7, 7, 24]);
     }
 }
