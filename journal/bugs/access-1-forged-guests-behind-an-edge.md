@@ -23,3 +23,7 @@ Drawing a random key was rejected, because guests would lose their characters at
 ## Cost
 
 The handshake between servers has one more field. A world that ran in this way must be given secrets, and its guests' old credentials are then refused.
+
+## Review
+
+An independent review tried gateways with no secret, a short signing secret and a short JWT secret, each behind an edge with a public `--url` and one with `--proxy-protocol`. The edges refused all of them, and took a gateway with a long signing secret.

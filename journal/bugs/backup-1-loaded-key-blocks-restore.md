@@ -21,3 +21,7 @@ A restore is never refused for keys, so it has no check that `verify` lacks. Eac
 ## Cost
 
 If one shard is over 268 million keys ahead of another, a restore of an earlier moment also rebuilds the newest one, which doubles its time and memory.
+
+## Review
+
+An independent review read the fix and ran the script again, which held. It tried no other case.

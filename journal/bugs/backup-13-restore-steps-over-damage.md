@@ -21,3 +21,7 @@ The segments up to the next point must be readable, unless `--at` names the poin
 ## Cost
 
 None.
+
+## Review
+
+An independent review deleted, halved and emptied each of 18 segments in turn, and exported with `--at` and `--before-publish`. Each of the 108 exports was refused or gave the same moment and number of rows as the sound backup.

@@ -21,3 +21,7 @@ A load is planned like a step that cannot be refused: once it carries enough, th
 ## Cost
 
 None.
+
+## Review
+
+An independent review loaded 6,000 items ahead of their owners six times, and killed a node during each load. Every row was there once, also after a restore.

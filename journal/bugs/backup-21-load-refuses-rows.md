@@ -21,3 +21,7 @@ Loaded rows count as gifts. A row that is too large drops the values that equal 
 ## Cost
 
 None.
+
+## Review
+
+An independent review interrupted and resumed a load in which one owner had 52,000 rows without keys, on three nodes. Every row was made once.

@@ -32,3 +32,7 @@ If both copies of a row were played, the play of one is lost. A message that the
 ## Cost
 
 A restore makes one more pass over the keys.
+
+## Review
+
+An independent review read the mending, and looked for a sound world that it would take for damaged. All 13 moments of a backup that was taken during loads and failovers were restored without a warning. It made no new case of lost transactions.

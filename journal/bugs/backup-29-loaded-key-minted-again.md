@@ -21,3 +21,7 @@ Only the shard that stored a row raised its count.
 ## Cost
 
 There is a new request to shards, and a new order to the directory.
+
+## Review
+
+An independent review loaded keys of four zones into a world of one, which added the shared shard during a backup, and restored that world twice. No key was doubled. It found the same fault with a key that is minted before its row is loaded: see [backup-290](backup-290-key-minted-ahead-of-its-row.md).

@@ -21,3 +21,7 @@ A survey has the logical timestamp of each replica's last transaction. The agent
 ## Cost
 
 A survey, which is a message between servers, has one more number for each replica.
+
+## Review
+
+An independent review looked for false alarms. It killed nodes nine times under an agent, in a busy world and in an idle restored one, and the agent never started over. It did not make a shard go back.

@@ -21,3 +21,7 @@ A survey becomes a point only if its own game is stored, and no game can lie bet
 ## Cost
 
 Two publishes within one interval cost the moment before them.
+
+## Review
+
+An independent review published six pairs of games in quick succession while nodes were killed, and exported 16 moments. None had a table of a game that was published after the time asked for.

@@ -21,3 +21,7 @@ The offset is split off and applied. Any ending other than none, `Z`, `+HH:MM` o
 ## Cost
 
 None.
+
+## Review
+
+An independent review tried ten extreme or malformed times, and exported 16 moments that were named in another time zone. Each was read correctly or refused.

@@ -21,3 +21,7 @@ A home remembers the set of shards that its deleted rows had been in. A loaded r
 ## Cost
 
 Logs and checkpoints have a new record, at most once for each pair of shards. A row that is loaded into a world with a past carries a few bytes for each of those shards.
+
+## Review
+
+An independent review read the fix and ran the script again, which held. It tried no other order of events. A home knows only of the deletions since its upgrade.

@@ -21,3 +21,7 @@ A shard is told to hold a job that can be resumed, and does not forget it until 
 ## Cost
 
 A load of a file takes two more transactions in each shard that it fills, and a new request and record. A load that is abandoned leaves a few dozen bytes in each for good. While `FILE.resume` names another cluster, a load needs every zone to answer.
+
+## Review
+
+An independent review killed a load of 78,000 rows together with a node, ran two loads of the file at once, and resumed a load after a publish that widened and added columns, after two restores in a row, and after an upgrade from 501c02f. No row was doubled. By reading, a load that 501c02f began is not held, so a restored world does not recognise it unless it was resumed before the restore.

@@ -21,3 +21,7 @@ An abandoned run is consumed, and its failure is reported through the host itsel
 ## Cost
 
 None.
+
+## Review
+
+An independent review let 61 runs end for time in a loop of `ctx.update`, `ctx.within`, `ctx.get` and `Date.now()`. No node died.

@@ -21,3 +21,7 @@ A hook's first try waits for the node's next turn once the turn's time for scrip
 ## Cost
 
 A zone's timers and messages wait until its hook has had its first turn.
+
+## Review
+
+An independent review published two endless start hooks to 256 zones, and then killed each node in turn. Calls went on committing and the old game could be published again, but on a very busy machine calls took up to 6 s, and one had no answer in 10 s. An endless `everyZone` in the hooks' place made calls about as slow, so the delay was not traced to start hooks. It should be measured on an idle machine.

@@ -21,3 +21,7 @@ The arguments are packed again by name when the timer takes the new name, throug
 ## Cost
 
 None.
+
+## Review
+
+An independent review took a timer through ten publishes that renamed its handler among three names, and reordered, widened and added parameters and the fields of structs in a list. Its arguments never changed.

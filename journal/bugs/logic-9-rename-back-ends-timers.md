@@ -21,3 +21,7 @@ A publish moves each handler's name that the previous game lacks to the end of t
 ## Cost
 
 A publish loads the previous game once more, in the command.
+
+## Review
+
+An independent review renamed a handler among three names in ten publishes, twice back to an earlier name and once with all three exported. Its timer never stopped.

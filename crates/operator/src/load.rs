@@ -51,6 +51,20 @@ impl LoadJob {
     }
 }
 
+/// The last of some keys that each shard of a world would mint.
+#[derive(Default)]
+pub struct LastKeys(BTreeMap<ShardId, Key>);
+
+impl LastKeys {
+    fn add(&mut self, map: &Map, key: Key) {
+        let is_ours =
+            |minter: &ShardId| *minter <= map.world.grid.shared_shard() && key.0 < Key::LOADED_LIMIT;
+        if let Some(minter) = key.minter().filter(is_ours) {
+            self.0.entry(minter).and_modify(|last| *last = key.max(*last)).or_insert(key);
+        }
+    }
+}
+
 impl Operator {
     /// An owned row without a key must follow its owner, or another row of that owner. Returns how many rows were loaded.
     ///
@@ -97,16 +111,18 @@ impl Operator {
     /// Keeps the world from minting those of these keys that a shard other than `holder` would mint. They come from a
     /// world of another grid, in which the shared shard had another number.
     pub(crate) async fn skip_keys(&self, map: &Map, holder: ShardId, keys: Vec<Key>) -> Result<()> {
-        let (shared, mut last) = (map.world.grid.shared_shard(), BTreeMap::new());
-        for key in keys.into_iter().filter(|key| key.0 < Key::LOADED_LIMIT) {
-            if let Some(minter) = key.minter().filter(|minter| *minter != holder && *minter <= shared) {
-                last.entry(minter).and_modify(|last| *last = key.max(*last)).or_insert(key);
-            }
-        }
+        let mut last = LastKeys::default();
+        keys.into_iter().for_each(|key| last.add(map, key));
+        last.0.remove(&holder);
+        self.reserve_keys(map, last).await
+    }
+
+    /// Keeps the world from minting these keys, and all earlier ones.
+    pub async fn reserve_keys(&self, map: &Map, LastKeys(last): LastKeys) -> Result<()> {
         if last.is_empty() {
             return Ok(());
         }
-        if last.contains_key(&shared) && map.shared_shard().is_none() {
+        if last.contains_key(&map.world.grid.shared_shard()) && map.shared_shard().is_none() {
             match self.direct(DirectoryOrder::AddSharedShard).await? {
                 Response::Done { map_version } => _ = self.hub.map(map_version).await?,
                 other => return Err(crate::orders::failure(other)),
@@ -133,9 +149,16 @@ impl Operator {
         Ok(outcomes)
     }
 
-    /// Finds what `try_load` would object to, but for keys that are taken, and loads nothing.
-    pub async fn check_rows(&self, rows: impl Iterator<Item = Parsed>) -> Result<()> {
-        routed(&*self.latest_map().await?, rows).try_for_each(|routed| routed.map(drop))
+    /// Finds what `try_load` would object to, but for keys that are taken, and loads nothing. It returns the keys of the
+    /// rows and of their owners, for [`Operator::reserve_keys`].
+    pub async fn check_rows(&self, rows: impl Iterator<Item = Parsed>) -> Result<LastKeys> {
+        let (map, mut last) = (self.latest_map().await?, LastKeys::default());
+        for routed in routed(&map, rows) {
+            let (.., row) = routed?;
+            let owner = if let Place::With(owner) = row.cells.place() { Some(owner.key()) } else { None };
+            row.key.into_iter().chain(owner).for_each(|key| last.add(&map, key));
+        }
+        Ok(last)
     }
 
     /// Sends one load until it has committed. `writer` is where to try first, and is left at where that was.

@@ -44,8 +44,10 @@ pub async fn run(args: Args) -> Result<()> {
         // A mistake is best found before anything has changed. A pipe cannot be read twice.
         if args.file.is_file() {
             let checked = operator.check_rows(rows(BufReader::new(open()?), &game.schema)).await;
-            checked.context("nothing was loaded")?;
+            let keys = checked.context("nothing was loaded")?;
             progress = Progress::open(&args.file, &operator).await?;
+            // Otherwise the game, or a row without a key, could be given the key of a row that has yet to be loaded.
+            operator.reserve_keys(&map, keys).await.context("nothing was loaded")?;
         }
         Box::new(BufReader::new(open()?))
     };

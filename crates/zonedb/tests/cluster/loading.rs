@@ -198,6 +198,22 @@ async fn keys_that_another_grid_gave_to_other_shards_are_not_minted_again() {
 }
 
 #[tokio::test]
+async fn no_key_that_a_file_names_is_minted_before_its_row_is_loaded() {
+    let cluster = Cluster::start(forest(1, 1)).await;
+    let key = |count| Key::minted(ShardId(0), count).0;
+    succeed(&cluster, &["load", &write_rows(&cluster, [tree(None), tree(Some(key(0)))])]).await;
+
+    // This owner is in a later file, and the world mints keys meanwhile.
+    let next = cluster.rows(ShardId(0)).await.iter().map(|row| row.id.key().0).max().unwrap();
+    let owner = key(Key(next).minted_count(ShardId(0)).unwrap() + 1);
+    let nut = ("nut", json!({ "id": 1, "at": { "table": "tree", "key": owner }, "text": "" }));
+    for row in [nut, tree(None), tree(Some(owner))] {
+        succeed(&cluster, &["load", &write_rows(&cluster, [row])]).await;
+    }
+    assert_eq!(count_rows(&cluster).await, 5);
+}
+
+#[tokio::test]
 async fn an_owner_with_sixty_thousand_rows_and_a_row_that_fits_only_without_its_defaults_are_loaded() {
     let cluster = Cluster::start(forest(1, 1)).await;
     let nut = |text: String| {
