@@ -10,7 +10,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [storage-1](bugs/storage-1-power-cut-tears-a-copy.md) | A power cut during a purge destroyed a shard's log | fixed |
 | [storage-2](bugs/storage-2-failed-stat-empties-the-log.md) | One failed `stat` made a node empty its own log | fixed |
 | [storage-3](bugs/storage-3-restart-after-a-failed-sync.md) | A restart after a failed sync lost all later writes at the next power cut | fixed |
-| [storage-4](bugs/storage-4-flipped-bit-cuts-the-log.md) | A flipped bit in the newest log file was taken for a torn write | fixed |
+| [storage-4](bugs/storage-4-flipped-bit-cuts-the-log.md) | A flipped bit in the newest log file was taken for a torn write | partly fixed |
 | [storage-5](bugs/storage-5-damage-costs-the-memory.md) | A running node that met damage threw away its memory | fixed |
 | [storage-6](bugs/storage-6-relabel-skips-files.md) | One passing error at a new address made a folder's files foreign for good | fixed |
 | [storage-7](bugs/storage-7-read-error-deletes-a-sound-log.md) | A manifest that could not be read made a node delete its sound log | fixed |
@@ -23,16 +23,16 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-21](bugs/replication-21-log-deleted-at-the-end-of-a-repair.md) | A log that was deleted at the end of a repair was taken for a new one | fixed |
 | [backup-2](bugs/backup-2-failed-restore-leaves-state.md) | A failed restore left checkpoints behind, which a later restart took for a living shard | fixed |
 | [replication-1](bugs/replication-1-power-cut-after-a-move.md) | A power cut just after a replica has moved stopped its shard for good | fixed |
-| [replication-5](bugs/replication-5-purge-fills-the-disk.md) | A purge filled the disk to the last byte | fixed |
+| [replication-5](bugs/replication-5-purge-fills-the-disk.md) | A purge filled the disk to the last byte | partly fixed |
 | [replication-6](bugs/replication-6-cramped-node-stays-full.md) | A node that reopened a nearly full disk stayed full for ever | fixed |
 | [replication-7](bugs/replication-7-failed-disk-blocks-election.md) | One failed disk kept the two healthy replicas of a shard from electing a writer | fixed |
 | [replication-15](bugs/replication-15-old-machine-ousts-replacement.md) | A machine that was replaced during the upgrade from 0.1 came back and stopped its replacement | fixed |
 | [storage-9](bugs/storage-9-power-cut-while-founding.md) | A power cut during `found` or `restore` left nodes that were neither founded nor able to be | fixed |
 | [backup-1](bugs/backup-1-loaded-key-blocks-restore.md) | One loaded row with a large key made the whole backup impossible to restore | fixed |
-| [backup-3](bugs/backup-3-moments-after-lost-transactions.md) | After a shard had lost transactions, no later moment could be restored, and the retention deleted the earlier ones | fixed |
+| [backup-3](bugs/backup-3-moments-after-lost-transactions.md) | After a shard had lost transactions, no later moment could be restored, and the retention deleted the earlier ones | partly fixed |
 | [backup-6](bugs/backup-6-time-zone-ignored.md) | `--at` ignored the time zone of a time with milliseconds | fixed |
-| [backup-11](bugs/backup-11-copy-takes-the-backup.md) | The agent of a staging world took over the live world's backup | fixed |
-| [backup-12](bugs/backup-12-lost-game-unnoticed.md) | The store lost the game, and the status went on naming restorable moments | fixed |
+| [backup-11](bugs/backup-11-copy-takes-the-backup.md) | The agent of a staging world took over the live world's backup | partly fixed |
+| [backup-12](bugs/backup-12-lost-game-unnoticed.md) | The store lost the game, and the status went on naming restorable moments | partly fixed |
 | [backup-13](bugs/backup-13-restore-steps-over-damage.md) | `--before-publish` and `--at` stepped over missing segments | fixed |
 | [backup-31](bugs/backup-31-idle-shard-went-back.md) | The agent missed that an idle shard had gone back and grown to the same position | fixed |
 | [backup-32](bugs/backup-32-game-from-after-the-moment.md) | A moment could be restored with a game that was published after it | fixed |
@@ -50,6 +50,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-14](bugs/replication-14-folder-sync-aborts-the-node.md) | An error from the sync of a folder ended the process | fixed |
 | [logic-2](bugs/logic-2-slow-start-hook-stops-world.md) | A start hook that ran out of time stopped the whole world | fixed |
 | [backup-16](bugs/backup-16-old-game-does-not-load.md) | Some games of release 0.1 never ran after the upgrade | fixed |
+| [backup-241](bugs/backup-241-running-world-after-lost-transactions.md) | After a zone has lost transactions, its queues in the running world stall or drop what is sent | open |
 
 ## Wrong answers
 
@@ -79,8 +80,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logic-9](bugs/logic-9-rename-back-ends-timers.md) | Renaming a handler back to an earlier name ended its timers | fixed |
 | [logic-11](bugs/logic-11-cancel-timer-across-the-shared-shard.md) | `ctx.cancelTimer` commits and does nothing between a zone and the shared shard | fixed |
 | [logic-12](bugs/logic-12-request-becomes-handler.md) | A publish could turn a request into a handler while replies were under way | fixed |
-| [clients-1](bugs/clients-1-arguments-in-another-history.md) | Arguments changed their names in another world | fixed |
-| [backup-7](bugs/clients-1-arguments-in-another-history.md) | Arguments changed their names in another world | fixed |
+| [clients-1](bugs/clients-1-arguments-in-another-history.md) | Arguments changed their names in another world | partly fixed |
+| [backup-7](bugs/clients-1-arguments-in-another-history.md) | Arguments changed their names in another world | partly fixed |
 | [clients-2](bugs/clients-2-order-stale-after-publish.md) | Results kept their old order after a publish | fixed |
 | [clients-8](bugs/clients-8-key-renamed.md) | A publish could rename a table's key | fixed |
 | [queries-3](bugs/queries-3-filter-over-two-tables.md) | A filter over two tables went by the first table's type | fixed |
@@ -88,7 +89,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-18](bugs/clients-18-list-item-options-dropped.md) | `.optional()` on a list's item was dropped without a word | fixed |
 | [replication-11](bugs/replication-11-failed-publish-lands-later.md) | A publish that had failed took effect later by itself | fixed |
 | [backup-9](bugs/backup-9-resumed-load-doubles-rows.md) | An interrupted load that was run again doubled rows | fixed |
-| [backup-10](bugs/backup-10-keys-minted-twice.md) | A restored world minted keys that another world of the same past had minted | fixed |
+| [backup-10](bugs/backup-10-keys-minted-twice.md) | A restored world minted keys that another world of the same past had minted | partly fixed |
 | [backup-29](bugs/backup-29-loaded-key-minted-again.md) | A world minted the key of a row that had come from another grid | fixed |
 | [hooks-1](bugs/hooks-1-late-arrival.md) | A late arrival brings back a player who has gone | fixed |
 | [hooks-2](bugs/hooks-2-old-reports.md) | `onDisconnect` deletes a player who has been playing for 11 s | fixed |
@@ -97,7 +98,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-16](bugs/hooks-16-first-on-connect-skipped.md) | In a game with `onAdmit`, the first `onConnect` is not run for connected players | fixed |
 | [access-10](bugs/access-10-offline-while-playing.md) | A client can make itself offline while it goes on playing | fixed |
 | [logic-21, promises-5](bugs/logic-21-late-pass-runs-rows-twice.md) | After a late pass, `everyRow` runs rows twice in one period | fixed |
-| [promises-4, logic-27, checks-14](bugs/promises-4-search-finds-an-older-version.md) | `ctx.nearby` finds an older version of a row although it has read the newer | fixed |
+| [promises-4, logic-27, checks-14](bugs/promises-4-search-finds-an-older-version.md) | `ctx.nearby` finds an older version of a row although it has read the newer | partly fixed |
 | [clients-3](bugs/clients-3-react-half-a-transaction.md) | React showed half of a transaction | fixed |
 | [clients-9](bugs/clients-9-react-nan-and-null.md) | `useQuery` took `NaN` and `null` for the same argument | fixed |
 | [clients-10](bugs/clients-10-arguments-in-a-map.md) | Arguments in a `Map` or a `FormData` were dropped | fixed |
@@ -115,6 +116,16 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-16](bugs/clients-16-unreadable-shared-tables.md) | An unreadable `shared-tables.json` was ignored | fixed |
 | [clients-21](bugs/clients-21-test-never-ends.md) | `zonedb test` never ended if a test looped | fixed |
 | [clients-26](bugs/clients-26-test-sees-real-clock.md) | A test's `new Date()` was the real time | fixed |
+| [hooks-231](bugs/hooks-231-owed-hook-runs-after-the-return.md) | `onDisconnect` can run up to 2 s after its player has come back | open |
+| [logic-131](bugs/logic-131-subscribers-see-a-large-owners-steps.md) | Subscribers see the move or deletion of an owner of over 40 MiB in steps | open |
+| [logic-180](bugs/logic-180-search-finds-a-row-that-has-left.md) | `ctx.nearby` can still find an older version of a row, if the newer one is out of reach | open |
+| [logic-204](bugs/logic-204-stuffed-table-fails-a-reply.md) | A reply that lists a table which strangers have stuffed ends its exchange halfway | partly fixed |
+| [queries-150](bugs/queries-150-access-ends-by-the-clocks.md) | If clocks disagree, a member hears its guild from before its admission or after its expulsion | open |
+| [queries-151](bugs/queries-151-joining-zone-has-lost-the-past.md) | A zone that has lost the past joins beyond a pivot, with no reset | partly fixed |
+| [queries-180](bugs/queries-180-frontier-lacks-the-deleting-zone.md) | A frontier lacks the zone that deleted a newly named row | partly fixed |
+| [queries-260](bugs/queries-260-zone-is-ahead-of-the-shared-table.md) | A frame shows a zone ahead of the shared version that it used, or part of one version | open |
+| [queries-261](bugs/queries-261-resume-skips-rows-that-made-the-cut.md) | A resume skips the changes of a row that came within a limit or a nearest K | open |
+| [queries-262](bugs/queries-262-large-reset-leaves-results-empty.md) | A reset leaves some results empty if the snapshots are too large together | open |
 
 ## Security
 
@@ -139,7 +150,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [access-16](bugs/access-16-deleting-a-large-owner-stops-its-zone.md) | Two players stop a zone with gifts and one deletion | partly fixed |
 | [access-17](bugs/access-17-new-guests-add-dead-letters-without-bound-and.md) | New guests add dead letters without bound, and each is logged (the journal's suspicion is confirmed) | open |
 | [calls-3](bugs/calls-3-a-player-escapes-its-quota-of-unsettled-outcomes.md) | A player escapes its quota of unsettled outcomes by stepping over a border | open |
-| [calls-10](bugs/calls-10-one-player-can-use-up-a-zones-places.md) | One player can use up a zone's places for parked messages | open |
+| [calls-10](bugs/calls-10-one-player-fills-the-parked-rows.md) | One player can use up a zone's places for parked messages | open |
 | [hooks-6](bugs/hooks-6-slow-admission.md) | One player who makes `onAdmit` slow keeps everybody else out of its zone | fixed |
 | [calls-4](bugs/calls-4-in-a-flooded-zone-a-light-player-who.md) | In a flooded zone, a light player who sends several calls at once has half of them refused | open |
 | [access-3](bugs/access-3-hellos-stall-an-edge.md) | A stranger with no credential could freeze an edge for many seconds | fixed |
@@ -148,7 +159,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [edges-3](bugs/edges-3-one-slow-reader-with-nearest-k-queries-stops.md) | One slow reader with nearest-K queries stops every gateway in turn, even where the mirrors are warm | open |
 | [edges-14](bugs/edges-14-json-token-stalls-an-edge.md) | One JSON player could make its edge write a token of 5 MB into every frame, which delayed everybody on that edge | fixed |
 | [queries-5](bugs/queries-5-one-guest-stops-a-gateway-for-everybody-by.md) | One guest stops a gateway for everybody by carrying many small rows over a border | open |
-| [queries-6](bugs/queries-6-one-resume-by-a-guest-who-has-a.md) | One resume by a guest who has a `q.row()` query stops the gateway for everybody | open |
+| [queries-6](bugs/queries-6-one-resume-by-a-guest-who-has-a.md) | One resume by a guest who has a `q.row()` query stops the gateway for everybody | fixed |
 | [queries-7](bugs/queries-7-one-guest-leaves-hundreds-of-sorted-indexes-in.md) | One guest leaves hundreds of sorted indexes in a gateway, which then falls behind for everybody | open |
 | [calls-1](bugs/calls-1-searches-are-starved.md) | While a zone was stopped, one player could lock out the players whose keys have their home there | fixed |
 | [access-6](bugs/access-6-keys-that-collide-in-the-servers-hash-tables.md) | Keys that collide in the servers' hash tables freeze a gateway and a zone's replicas | open |
@@ -169,55 +180,56 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-13](bugs/queries-13-shared-write-blocks-snapshots.md) | After a write to a shared table, a stop of the shared shard holds up snapshots of other tables | fixed |
 | [queries-14](bugs/queries-14-backlog-fails-a-query.md) | A backlog fails a small query with `Limit` if an aim changed while the client was away | fixed |
 | [queries-15](bugs/queries-14-backlog-fails-a-query.md) | A backlog fails a small query with `Limit` if an aim changed while the client was away | fixed |
-| [queries-19, edges-20](bugs/queries-19-a-connection-can-be-marked-as-queued-without.md) | A connection can be marked as queued without being in the queue, and would then get only heartbeats | open |
+| [queries-19, edges-20](bugs/queries-19-largest-draft-is-served-out-of-turn.md) | A connection that was served out of turn could be left out of the queue for good | fixed |
 | [edges-10](bugs/edges-10-a-slow-client-that-calls-while-a-large.md) | A slow client that calls while a large frame is on its way is closed as idle, and never gets that frame | open |
 | [edges-11](bugs/edges-11-after-a-move-a-client-cannot-unsubscribe-from.md) | After a move, a client cannot unsubscribe from a stopped zone, and all its other results stay frozen | open |
 | [edges-12](bugs/edges-12-an-edge-can-keep-a-new-client-for.md) | An edge can keep a new client for ever, with no `Welcome` and no `Goodbye` | open |
 | [edges-17](bugs/edges-17-messages-that-the-edge-answers-itself-do-not.md) | Messages that the edge answers itself do not count as signs of life | open |
 | [calls-2](bugs/calls-2-everything-that-waits-for-a-stopped-zone-is.md) | Everything that waits for a stopped zone is sent to it again every few tens of milliseconds, which takes over healthy nodes | open |
-| [calls-7](bugs/calls-7-a-message-to-a-row-in-a-stopped.md) | A message to a row in a stopped zone can circle between two healthy zones at full speed until that zone is back | open |
+| [calls-7](bugs/calls-7-message-circles-between-zones.md) | A message to a row in a stopped zone circled between two healthy zones at full speed | fixed |
 | [edges-15](bugs/edges-15-the-reconnects-of-a-stopped-zones-players-fill.md) | The reconnects of a stopped zone's players fill a gateway, which then turns away the players of every zone | open |
 | [logic-22](bugs/logic-22-messages-stop-going-round-a-stopped-home-once.md) | Messages stop going round a stopped home once 4 MiB wait for that zone | open |
 | [hooks-11](bugs/hooks-11-broken-link-keeps-players-online.md) | One gateway that cannot reach one node stops `onDisconnect` in all its zones | fixed |
 | [hooks-14, checks-2](bugs/hooks-14-stopped-directory-and-zone.md) | A stopped directory cuts players off from healthy zones after 10 s | open |
 | [hooks-15](bugs/hooks-15-stopped-gateway-is-awaited.md) | While the directory is stopped, a gateway that is shut down stops `onDisconnect` | fixed |
 | [hooks-20](bugs/hooks-20-drained-node-counts-as-silent.md) | A node that was drained and taken away counts as silent for ever | fixed |
-| [checks-4](bugs/checks-4-when-a-gateways-hold-ends-a-call-to.md) | When a gateway's hold ends, a call to a stopped shard can be answered unknown after 3 s, in place of being refused within 2 s | open |
+| [checks-4](bugs/checks-4-unknown-in-place-of-a-refusal.md) | When a gateway gave a player up, a call to a stopped shard could end as unknown | fixed |
 | [replication-8](bugs/replication-8-returning-node-shuts-out-gateways.md) | After the whole cluster had moved, a node that returned at its old address made other nodes ignore all gateways | fixed |
 | [replication-9](bugs/replication-9-busy-zone-never-repaired.md) | A busy zone on slowish disks was never repaired | fixed |
 | [replication-10](bugs/replication-10-shared-shard-on-a-dead-node.md) | The shared shard could be placed on a node that had just died, and was then never repaired | fixed |
 | [replication-12](bugs/replication-12-cluster-cannot-move-back.md) | A cluster whose move to new addresses was interrupted could never go back to its old ones | fixed |
-| [replication-13](bugs/replication-13-snapshot-never-finishes.md) | A snapshot that took longer than the retention and 30 s began again for ever | fixed |
+| [replication-13](bugs/replication-13-snapshot-never-finishes.md) | A snapshot that took longer than the retention and 30 s began again for ever | partly fixed |
 | [replication-16, backup-23](bugs/replication-16-hung-disk-passes-the-check.md) | `status --check` passed while a node's disk had hung | fixed |
-| [replication-17](bugs/replication-17-full-followers-do-not-refuse.md) | A call was not refused when both followers' disks were full | fixed |
+| [replication-17](bugs/replication-17-full-followers-do-not-refuse.md) | A call was not refused when both followers' disks were full | partly fixed |
 | [replication-18](bugs/replication-18-new-gateway-stops-after-a-move.md) | A new gateway exited when the nodes had come back at each other's addresses | fixed |
 | [replication-19](bugs/replication-19-refused-drain-drains-a-node.md) | A drain of a machine that was refused still drained some of its nodes | fixed |
 | [hooks-9](bugs/hooks-9-after-a-machines-clock-was-far-ahead-for.md) | After a machine's clock was far ahead for 25 minutes, its zones answer `unknown` to every new player until that time comes | open |
 | [hooks-10](bugs/hooks-10-clock-jump-stops-repeating-timers.md) | A clock that is a day ahead for a second stops repeating timers for a day | fixed |
 | [hooks-12](bugs/hooks-12-a-client-that-is-welcomed-while-a-gateways.md) | A client that is welcomed while a gateway's clock is briefly behind has its calls answered `unknown` for as long as it stays connected | open |
-| [hooks-18](bugs/hooks-18-one-call-that-was-born-under-a-clock.md) | One call that was born under a clock far ahead ties a row to a zone that it has left, until that time comes | open |
+| [hooks-18](bugs/hooks-18-early-birth-ties-a-row.md) | One call that was born under a clock far ahead ties a row to a zone that it has left | open |
 | [logic-15](bugs/logic-15-a-tick-that-is-within-every-limit-makes.md) | A tick that is within every limit makes its zone refuse all calls for as long as it runs | open |
-| [hooks-17](bugs/hooks-17-a-long-retention-lets-ordinary-load-fill-a.md) | A long retention lets ordinary load fill a zone's log, and the zone then refuses all calls and connections until the retention has passed | open |
+| [hooks-17](bugs/hooks-17-long-retention-fills-the-log.md) | A long retention lets ordinary load fill a zone's log, and the zone then refuses calls | open |
 | [logic-16](bugs/logic-16-first-table-is-shared.md) | Start hooks and events failed if the game's first table was shared | fixed |
 | [logic-20](bugs/logic-16-first-table-is-shared.md) | Start hooks and events failed if the game's first table was shared | fixed |
 | [logic-17](bugs/logic-17-a-player-who-owns-60-000-rows-can.md) | A player who owns 60,000 rows can never be deleted, in a game with many owned tables | open |
 | [logic-18](bugs/logic-18-slow-game-cannot-be-published.md) | A game that took a few seconds to load could never be published | partly fixed |
 | [logic-19](bugs/logic-19-zonedb-share-never-succeeds-while-a-timer-changes.md) | `zonedb share` never succeeds while a timer changes a row of another shared table | open |
-| [calls-9](bugs/calls-9-a-large-owner-that-has-walked-through-about.md) | A large owner that has walked through about a thousand zones can neither move nor be deleted | open |
+| [calls-9](bugs/calls-9-trails-make-an-owner-immovable.md) | A large owner that has walked through about a thousand zones can neither move nor be deleted | open |
 | [backup-14](bugs/backup-14-slow-link.md) | Over a slow link the agent never completed a snapshot | fixed |
 | [backup-15](bugs/backup-15-two-restores-at-once.md) | Two restores at once never ended, or founded a cluster whose shards had no state | fixed |
 | [backup-17](bugs/backup-17-stuck-without-shared-shard.md) | The backup stopped for good when the cluster went back to before its shared shard | fixed |
 | [backup-18](bugs/backup-18-log-stops-at-rotation.md) | `zonedb log --follow` stopped in silence when the admin token was rotated | fixed |
 | [clients-4](bugs/clients-4-a-c-game-that-updates-between-one-and.md) | A C# game that updates between one and four times a second never leaves a dead server | open |
 | [clients-25](bugs/clients-25-a-c-client-stops-with-no-server-answers.md) | A C# client stops with "no server answers" if the game loads for 15 s after its first update | open |
+| [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md) | After a clock has been set back, ticks wait for as long as it went back | open |
 
 ## Other broken promises
 
 | Bug | Subject | Status |
 |---|---|---|
 | [access-19, clients-22, edges-16](bugs/access-19-seventeenth-connection.md) | In a game with `onAdmit`, a player's seventeenth connection is turned away | fixed |
-| [checks-3](bugs/checks-3-an-edge-sends-a-new-client-away-beside.md) | An edge sends a new client away beside a usable gateway, because it never asks again one that has turned that client away | open |
-| [checks-5](bugs/checks-5-l4-gained-exceptions-for-games-with-hooks-and.md) | L4 gained exceptions for games with hooks, and without them one seed in six of `--focus kicks` fails | open |
+| [checks-3](bugs/checks-3-new-client-is-not-tried-again.md) | An edge sent a new client away beside a usable gateway | fixed |
+| [checks-5](bugs/checks-5-a-move-needs-the-players-shard.md) | In a game with hooks, a gateway's failure disconnects a player whose own zone has no writer | open |
 | [edges-18](bugs/edges-18-a-client-in-a-quiet-zone-is-sent.md) | A client in a quiet zone is sent away at the fourth outage of a gateway, although the other gateway is well each time | open |
 | [clients-24](bugs/clients-24-players-of-a-gateway-that-is-stopped-on.md) | Players of a gateway that is stopped on purpose see a reconnect | open |
 | [calls-5](bugs/calls-5-committed-calls-lose-their-first-answers-once-a.md) | Committed calls lose their first answers once a session has 256 KiB of results under way | open |
@@ -243,38 +255,62 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-27](bugs/clients-27-a-c-struct-that-was-made-with-create.md) | A C# struct that was made with `Create` throws when a field that was left to its default is read | open |
 | [clients-28](bugs/clients-28-zonedb-generate-lang-csharp-writes-code-that-does.md) | `zonedb generate --lang csharp` writes code that does not compile | open |
 | [clients-29](bugs/clients-29-the-tarballs-documents-link-to-files-that-it.md) | The tarball's documents link to files that it does not have | open |
+| [backup-240](bugs/backup-240-one-shard-makes-a-gap.md) | One shard without a writer makes a gap in the backup of the whole world | open |
+| [edges-190](bugs/edges-190-new-signing-secret-resets-streams.md) | Streams are reset when they move between gateways that were started with different signing secrets first | open |
 
 ## The project's own checks
 
 | Bug | Subject | Status |
 |---|---|---|
-| [checks-1](bugs/checks-1-the-check-of-l3-cannot-fail-for-a.md) | The check of L3 cannot fail for a call, because a refusal counts as a prompt answer | open |
-| [checks-10](bugs/checks-10-a-zone-that-keeps-two-of-its-three.md) | A zone that keeps two of its three replicas is excused for stopping, if it was replacing one | open |
-| [checks-11](bugs/checks-11-the-tests-bounds-on-when-a-dead-gateways.md) | The tests' bounds on when a dead gateway's players go offline were raised | open |
-| [checks-12](bugs/checks-12-ten-fixed-bugs-in-journal-bugs-md-have.md) | Ten fixed bugs in `journal/bugs.md` have no test of their own | open |
-| [checks-13](bugs/checks-13-the-audit-still-allows-a-guest-four-connections.md) | The audit still allows a guest four connections for each thread of a gateway | open |
-| [checks-15](bugs/checks-15-the-check-of-a3-has-no-clock-and.md) | The check of A3 has no clock, and looks only at connections that are still open when a run ends | open |
-| [checks-6](bugs/checks-6-the-check-of-l3-blames-streams-that-do.md) | The check of L3 blames streams that do touch a stopped shard, because it looks only at a frame's two ends | open |
-| [checks-7](bugs/checks-7-the-check-of-l4-takes-a-shard-for.md) | The check of L4 takes a shard for reachable while its writer is a twin that no gateway can reach | open |
-| [checks-8](bugs/checks-8-the-check-of-s4-takes-an-old-token.md) | The check of S4 takes an old token for the current one if their frontiers are equal | open |
-| [checks-9](bugs/checks-9-the-simulator-holds-back-the-feeds-of-a.md) | The simulator holds back the feeds of a shared shard that has regained its majority | open |
-| [checks-16](bugs/checks-16-the-full-audit-exits-with-2-because-one.md) | The full audit exits with 2, because one of its trials no longer reaches its case | open |
-| [edges-19](bugs/edges-19-the-test-a-json-script-is-redirected-by.md) | The test `a_json_script_is_redirected_by_a_gateway_unless_redirects_are_off` has a race of its own | open |
+| [checks-1](bugs/checks-1-refusals-count-as-prompt.md) | The check of L3 cannot fail for a call, because a refusal counts as a prompt answer | open |
+| [checks-10](bugs/checks-10-excuse-for-swaps-had-no-limit.md) | A zone was excused for giving up its majority at any time during an outage | fixed |
+| [checks-11](bugs/checks-11-dead-gateways-players-go-offline-later.md) | A dead gateway's players go offline later than they once did | open |
+| [checks-12](bugs/checks-12-fixed-bugs-without-tests.md) | Some early fixes have no test of their own | partly fixed |
+| [checks-13](bugs/checks-13-audit-counted-connections-by-thread.md) | The audit allowed a guest four connections for each thread of a gateway | fixed |
+| [checks-15](bugs/checks-15-check-of-kicks-has-no-clock.md) | The check of A3 has no clock, and missed a kicked session that came back | partly fixed |
+| [checks-6](bugs/checks-6-l3-saw-only-a-frames-ends.md) | The check of L3 blamed streams that did touch a stopped shard | fixed |
+| [checks-7](bugs/checks-7-l4-missed-a-twin.md) | The check of L4 took a shard for reachable while its writer was a twin | fixed |
+| [checks-8](bugs/checks-8-old-token-taken-for-current.md) | The checks of S4 and S6 took an old token for the current one if their frontiers were equal | fixed |
+| [checks-9](bugs/checks-9-simulator-silenced-a-running-shard.md) | The simulator held back the feeds of a shared shard that had regained its majority | fixed |
+| [checks-16](bugs/checks-16-audit-never-saw-a-row-forget.md) | The full audit exited with 2, because one of its trials no longer reached its case | fixed |
+| [edges-19](bugs/edges-19-race-in-the-test-of-redirects.md) | The test of redirects for JSON clients had a race of its own | fixed |
 
 ## Found while fixing the others
 
 | Bug | Subject | Status |
 |---|---|---|
+| [access-250](bugs/access-250-json-token-floors.md) | A stranger's JSON token could hold millions of floors | fixed |
+| [access-251](bugs/access-251-numeric-secret-printed.md) | An error in a config file or a secrets file could still print a secret | fixed |
 | [backup-160](bugs/backup-160-move-keeps-silent-client-online.md) | A client whose connection was half open stayed online for another minute with each move | fixed |
-| [hooks-180](bugs/hooks-180-repeating-timer-repeats-a-time.md) | After a clock has come back, a repeating timer fires twice for some of its times | open |
+| [backup-232](bugs/backup-232-old-game-with-a-global-map.md) | A game of release 0.1 with a typed array in a global `Map` never ran after the upgrade | fixed |
+| [backup-242](bugs/backup-242-mending-loses-data.md) | The restore of a world that had lost transactions lost more | fixed |
+| [backup-243](bugs/backup-243-doubled-row-crashes-nodes.md) | A node crashed when the two copies of a doubled row met | fixed |
+| [backup-244](bugs/backup-244-few-keys-in-silence.md) | A restore was given few keys without a warning | fixed |
+| [backup-290](bugs/backup-290-key-minted-ahead-of-its-row.md) | A world minted a key that a load had yet to reach | fixed |
+| [calls-280](bugs/calls-280-given-row-circles-between-zones.md) | A row that is given to an owner in a stopped zone can circle between two healthy zones | open |
+| [checks-266](bugs/checks-266-checker-misses-lapsed-keys.md) | The checker demands the changes of a key that a column stopped naming within a frame | fixed |
+| [checks-270](bugs/checks-270-simulator-dates-a-commit-too-late.md) | The simulator dates a commit too late, and so reports a reset that was allowed | fixed |
+| [clients-250](bugs/clients-250-later-call-overtakes.md) | In another world, a call with arguments was lost if a call without any followed it | fixed |
+| [clients-251](bugs/clients-251-two-worlds-cause-a-loop.md) | Two worlds behind one address made clients reconnect without any pause | fixed |
+| [clients-252](bugs/clients-252-token-carries-foreign-ids.md) | A move could resume a subscription with the ids of another world | fixed |
+| [clients-253](bugs/clients-253-rust-packs-before-the-lock.md) | The Rust client could send arguments with the ids of the world that it had just left | fixed |
+| [hooks-180](bugs/hooks-180-repeating-timer-repeats-a-time.md) | After a clock has come back, a repeating timer fires twice for some of its times | fixed |
+| [hooks-201](bugs/hooks-201-hooks-pass-the-limits.md) | Hooks go past the limits on queues, dead letters and large moves | fixed |
+| [hooks-230](bugs/hooks-230-hooks-return-to-a-closed-lease.md) | `onDisconnect` runs for a connected player when a publish brings the hooks back | fixed |
 | [logic-130](bugs/logic-130-share-file-names-a-table-twice.md) | A file for `zonedb share` that names a table twice keeps only the second list | fixed |
-| [logic-131](bugs/logic-131-subscribers-see-a-large-owners-steps.md) | Subscribers see the move or deletion of an owner of over 40 MiB in steps | open |
-| [logic-180](bugs/logic-180-search-finds-a-row-that-has-left.md) | `ctx.nearby` can still find an older version of a row, if the newer one is out of reach | open |
-| [queries-150](bugs/queries-150-access-ends-by-the-clocks.md) | If clocks disagree, an old token shows a former member what was said just after its expulsion | open |
-| [queries-151](bugs/queries-151-joining-zone-has-lost-the-past.md) | A zone that has lost the past joins beyond a pivot, with no reset | partly fixed |
-| [queries-180](bugs/queries-180-frontier-lacks-the-deleting-zone.md) | A frontier lacks the zone that deleted a newly named row | partly fixed |
+| [logic-200](bugs/logic-200-waiting-messages-grow-without-bound.md) | Messages that multiply as they come back take a zone's memory without bound | fixed |
+| [logic-202](bugs/logic-202-heavy-row-fails-a-zones-tick.md) | One heavy row makes an `everyZone` that moves it fail for everybody | fixed |
+| [queries-152](bugs/queries-152-shard-of-a-stray-row-is-dropped.md) | A frontier drops the shard of a row that has yet to follow its owner | fixed |
 | [queries-181](bugs/queries-181-honest-token-refused.md) | An honest token gets the reset `BadToken` | fixed |
-| [queries-182](bugs/queries-182-frame-from-a-later-game.md) | Just after a publish, a frame can show a variant as `""` | open |
+| [queries-182](bugs/queries-182-frame-from-a-later-game.md) | Just after a publish, a frame can show a variant as `""` | fixed |
+| [queries-263](bugs/queries-263-tracing-waits-for-an-unrelated-zone.md) | A stream waits for a stopped zone that none of its queries touches | open |
+| [queries-264](bugs/queries-264-forged-floor-of-a-frontier-zone.md) | A forged floor shows a former member what its guild said later | fixed |
+| [queries-265](bugs/queries-265-forged-floor-at-a-blank.md) | A forged floor at a blank shows a former member what its guild has now | fixed |
+| [replication-210](bugs/replication-210-wiped-replica-of-a-restored-shared-shard.md) | A wiped replica of a restored world's shared shard came back without the restored state | fixed |
+| [replication-211](bugs/replication-211-restart-revives-an-overtaken-restore.md) | A restart of a node let a restore that had been overtaken go on | fixed |
+| [replication-212](bugs/replication-212-unheard-machine-ousts-replacement.md) | A machine that had run release 0.2.0 only by itself came back and stopped its replacement | fixed |
 | [storage-100](bugs/storage-100-purge-panics-on-replaced-records.md) | A purge ended the process if records were replaced while it copied them | fixed |
 | [storage-101](bugs/storage-101-replaced-records-come-back.md) | Records that a new leader had replaced came back at a start | fixed |
 | [storage-102](bugs/storage-102-false-alarm-after-power-loss.md) | A file of copies was reported as cut short after a simulated power loss | fixed |
+| [storage-220](bugs/storage-220-stale-block-sets-every-log-aside.md) | A torn write that showed a deleted file's bytes set every node's log aside | fixed |
+| [storage-221](bugs/storage-221-guide-puts-back-one-node.md) | The guide's way to put lost files back lost committed calls | fixed |

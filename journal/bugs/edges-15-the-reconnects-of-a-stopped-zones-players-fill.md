@@ -11,6 +11,8 @@ It breaks L3.
 `Presences` (`gateway/src/presences.rs`) keeps a departure for every connection, not for every session, in one queue for all shards, and `Gateway::on_connect` refuses everybody once that has 200,000.
 Keep only a session's latest news, and refuse only the players for whose rows news is owed.
 
+Since the fix of access-10, a gateway keeps one departure for each session, so reconnects within a session no longer show this. The test now uses a new session each time, as a page that is reloaded does.
+
 ## Fix
 
 No fix has been tried yet.

@@ -11,6 +11,8 @@ game-api.md lets a row own 65,536 others, and says that a row of any size is sti
 `Draft::delete` in `crates/shard/src/draft.rs` calls `owned_by` once for each table, and each call goes through all the owner's rows and all the run's writes.
 Go through the index of owners once, as for logic-4.
 
+The index of owners is now read by table, so 60 tables no longer show this. Each table still goes through all the run's writes, and the test now has 900 tables.
+
 ## Fix
 
 No fix has been tried yet.
