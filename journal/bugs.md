@@ -211,7 +211,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-17](bugs/hooks-17-long-retention-fills-the-log.md) | A long retention lets ordinary load fill a zone's log, and the zone then refuses calls | open |
 | [logic-16](bugs/logic-16-first-table-is-shared.md) | Start hooks and events failed if the game's first table was shared | fixed |
 | [logic-20](bugs/logic-16-first-table-is-shared.md) | Start hooks and events failed if the game's first table was shared | fixed |
-| [logic-17](bugs/logic-17-a-player-who-owns-60-000-rows-can.md) | A player who owns 60,000 rows can never be deleted, in a game with many owned tables | open |
+| [logic-17](bugs/logic-17-large-owner-cannot-be-deleted.md) | A player who owned 60,000 rows could never be deleted, in a game with many owned tables | fixed |
 | [logic-18](bugs/logic-18-slow-game-cannot-be-published.md) | A game that took a few seconds to load could never be published | partly fixed |
 | [logic-19](bugs/logic-19-zonedb-share-never-succeeds-while-a-timer-changes.md) | `zonedb share` never succeeds while a timer changes a row of another shared table | open |
 | [calls-9](bugs/calls-9-trails-make-an-owner-immovable.md) | A large owner that has walked through about a thousand zones can neither move nor be deleted | open |
@@ -221,7 +221,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-18](bugs/backup-18-log-stops-at-rotation.md) | `zonedb log --follow` stopped in silence when the admin token was rotated | fixed |
 | [clients-4](bugs/clients-4-a-c-game-that-updates-between-one-and.md) | A C# game that updates between one and four times a second never leaves a dead server | open |
 | [clients-25](bugs/clients-25-a-c-client-stops-with-no-server-answers.md) | A C# client stops with "no server answers" if the game loads for 15 s after its first update | open |
+| [calls-280](bugs/calls-280-given-row-circles-between-zones.md) | A row that is given to an owner in a stopped zone can circle between two healthy zones | open |
 | [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md) | After a clock has been set back, ticks wait for as long as it went back | open |
+| [queries-263](bugs/queries-263-tracing-waits-for-an-unrelated-zone.md) | A stream waits for a stopped zone that none of its queries touches | open |
 
 ## Other broken promises
 
@@ -287,7 +289,6 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-243](bugs/backup-243-doubled-row-crashes-nodes.md) | A node crashed when the two copies of a doubled row met | fixed |
 | [backup-244](bugs/backup-244-few-keys-in-silence.md) | A restore was given few keys without a warning | fixed |
 | [backup-290](bugs/backup-290-key-minted-ahead-of-its-row.md) | A world minted a key that a load had yet to reach | fixed |
-| [calls-280](bugs/calls-280-given-row-circles-between-zones.md) | A row that is given to an owner in a stopped zone can circle between two healthy zones | open |
 | [checks-266](bugs/checks-266-checker-misses-lapsed-keys.md) | The checker demands the changes of a key that a column stopped naming within a frame | fixed |
 | [checks-270](bugs/checks-270-simulator-dates-a-commit-too-late.md) | The simulator dates a commit too late, and so reports a reset that was allowed | fixed |
 | [clients-250](bugs/clients-250-later-call-overtakes.md) | In another world, a call with arguments was lost if a call without any followed it | fixed |
@@ -303,7 +304,6 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-152](bugs/queries-152-shard-of-a-stray-row-is-dropped.md) | A frontier drops the shard of a row that has yet to follow its owner | fixed |
 | [queries-181](bugs/queries-181-honest-token-refused.md) | An honest token gets the reset `BadToken` | fixed |
 | [queries-182](bugs/queries-182-frame-from-a-later-game.md) | Just after a publish, a frame can show a variant as `""` | fixed |
-| [queries-263](bugs/queries-263-tracing-waits-for-an-unrelated-zone.md) | A stream waits for a stopped zone that none of its queries touches | open |
 | [queries-264](bugs/queries-264-forged-floor-of-a-frontier-zone.md) | A forged floor shows a former member what its guild said later | fixed |
 | [queries-265](bugs/queries-265-forged-floor-at-a-blank.md) | A forged floor at a blank shows a former member what its guild has now | fixed |
 | [replication-210](bugs/replication-210-wiped-replica-of-a-restored-shared-shard.md) | A wiped replica of a restored world's shared shard came back without the restored state | fixed |

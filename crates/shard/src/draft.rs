@@ -539,9 +539,10 @@ impl Host for Draft<'_> {
             self.effects.emptied.insert(id);
         }
         let (schema, written) = (self.schema, self.effects.writes.len());
-        for table in schema.tables.iter().filter(|table| table.owner() == Some(id.table())) {
-            self.owned_by(table.id, id).into_iter().for_each(|owned| self.erase(owned.id));
-        }
+        // Each search goes through the run's writes, so all are made before any row is erased.
+        let tables = schema.tables.iter().filter(|table| table.owner() == Some(id.table()));
+        let owned: Vec<_> = tables.flat_map(|table| self.owned_by(table.id, id)).collect();
+        owned.into_iter().for_each(|owned| self.erase(owned.id));
         self.cascaded += self.effects.writes.len() - written;
         self.erase(id);
         Ok(())

@@ -2,6 +2,8 @@
 
 use crate::game::{ITEM, player};
 use crate::world::{SHARDS, World, middle, point};
+use nix::time::ClockId;
+use std::time::Duration;
 use zonedb_model::request::{Answer, Ask, Decline, Limit, Outcome};
 use zonedb_model::{Position, ShardId, Value};
 use zonedb_shard::Limits;
@@ -222,4 +224,33 @@ fn a_shard_that_is_full_of_dead_letters_stops_only_their_senders_and_drops_none(
     world.call(other, "give", &gift).unwrap();
     world.ask(A, Ask::DeadLetters { after: Position(u64::MAX), clear: true }).unwrap();
     world.call(key, "give", &gift).unwrap();
+}
+
+/// It compares the thread's processor time, which other work on the machine does not add to.
+#[test]
+fn deleting_an_owner_takes_no_more_work_in_a_game_with_many_owned_tables() {
+    let processor_time = || Duration::from(ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap());
+    let cost = |tables: usize| {
+        let thing = |n| format!("export const thing{n} = table({{ id: t.key(), at: t.owner(player) }});");
+        let mut world = World::running(&format!(
+            r#"import {{ call, t, table }} from "zonedb";
+            export const player = table({{ id: t.key() }});
+            {}
+            export const gather = call(player, {{}}, (ctx) => {{
+              if (!ctx.get(player, ctx.key)) ctx.insert(player, {{ id: ctx.key }});
+              for (let count = 0; count < 2000; count++) ctx.insert(thing0, {{ at: {{ owner: ctx.key }} }});
+            }});
+            export const quit = call(player, {{}}, (ctx) => ctx.delete(player, ctx.key));"#,
+            (0..tables).map(thing).collect::<String>()
+        ));
+        let mut once = |key| {
+            (0..10).for_each(|_| _ = world.call(key, "gather", &[]).unwrap());
+            let before = processor_time();
+            world.call(key, "quit", &[]).unwrap();
+            processor_time() - before
+        };
+        (1..=3).map(&mut once).min().unwrap()
+    };
+    let (one, many) = (cost(1), cost(1000));
+    assert!(2 * many < 5 * one, "{many:?} against {one:?}");
 }
