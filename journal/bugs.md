@@ -126,6 +126,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-260](bugs/queries-260-zone-is-ahead-of-the-shared-table.md) | A frame shows a zone ahead of the shared version that it used, or part of one version | open |
 | [queries-261](bugs/queries-261-resume-skips-rows-that-made-the-cut.md) | A resume skips the changes of a row that came within a limit or a nearest K | open |
 | [queries-262](bugs/queries-262-large-reset-leaves-results-empty.md) | A reset leaves some results empty if the snapshots are too large together | open |
+| [queries-271](bugs/queries-271-zone-joins-beyond-a-step.md) | A zone joins a frame beyond a change that matched after the centre had moved | open |
 
 ## Security
 
