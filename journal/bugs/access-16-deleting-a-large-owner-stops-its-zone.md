@@ -21,6 +21,8 @@ With three million rows the zone now serves no call for 0.6 s, and one honest ca
 
 In `crates/shard/tests/shard/completing.rs`: `a_zone_serves_others_while_it_deletes_a_large_owners_rows_which_they_do_not_find`.
 
+[`access/gifts_stop_zone.py`](../../known-bugs/access/gifts_stop_zone.py) shows what is still open, and is expected to fail.
+
 ## Cost
 
 None.

@@ -23,6 +23,8 @@ What else is left: the rate is for each row, so a player who can move many large
 
 In `crates/shard/tests/shard/completing.rs`: `a_row_that_owns_megabytes_cannot_fill_the_log_whatever_moves_it_to_and_fro`.
 
+[`access/wolfmarch_border_walker.py`](../../known-bugs/access/wolfmarch_border_walker.py) shows what is still open, and is expected to fail.
+
 ## Cost
 
 A row that has been given 32 MiB can leave a given zone about once in 100 s, whatever moves it.

@@ -20,6 +20,8 @@ One case is left to try. A gateway that hears a majority of the directory's repl
 
 - `a_gateway_that_hears_only_some_node_keeps_its_players_for_ten_seconds_after_the_directory_heard_it` (gateway) shows the present behaviour
 
+[`hooks/stopped_directory_drops_players.py`](../../known-bugs/hooks/stopped_directory_drops_players.py) shows what is still open, and is expected to fail.
+
 ## Cost
 
 None.

@@ -24,4 +24,6 @@ A zone's timers and messages wait until its hook has had its first turn.
 
 ## Review
 
-An independent review published two endless start hooks to 256 zones, and then killed each node in turn. Calls went on committing and the old game could be published again, but on a very busy machine calls took up to 6 s, and one had no answer in 10 s. An endless `everyZone` in the hooks' place made calls about as slow, so the delay was not traced to start hooks. It should be measured on an idle machine.
+An independent review published two endless start hooks to 256 zones, and then killed each node in turn. Calls went on committing and the old game could be published again, but on a very busy machine calls took up to 6 s, and one had no answer in 10 s. An endless `everyZone` in the hooks' place made calls about as slow, so the delay was not traced to start hooks.
+
+A second review measured this on a less busy machine. After the restarts every call committed within 0.9 s. During them, the slowest call took 3.1 and 3.5 s with endless start hooks, and 1% were refused. It took 3.5 s with only an endless `everyZone`, and 0.2 s with no endless logic. So endless logic of either kind slows a failover.

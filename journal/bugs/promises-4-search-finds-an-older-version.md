@@ -19,6 +19,8 @@ Both take each row's newest version first. That is not enough if the newer versi
 In `crates/shard/tests/shard/borders.rs`: `a_search_does_not_find_an_older_version_of_a_row_whose_newer_one_is_out_of_its_circle` and `a_search_does_not_find_a_stale_copy_of_a_row_that_has_come_and_gone_again`.
 In the simulator: `it_finds_a_search_that_sees_a_row_in_transit_after_its_arrival`.
 
+The test of [logic-180](logic-180-search-finds-a-row-that-has-left.md) shows what is still open, and is expected to fail.
+
 ## Cost
 
 Border updates between servers have a new field. A search looks each row up in each neighbour that it reads.
