@@ -21,3 +21,7 @@ In `crates/shard/tests/shard/completing.rs`: `a_completing_step_may_give_to_a_ro
 ## Cost
 
 None.
+
+## Review
+
+An independent review reran the case that first showed the bug on real processes, and it held. It tried no new variant.

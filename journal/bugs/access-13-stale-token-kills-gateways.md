@@ -22,3 +22,7 @@ In `crates/gateway/tests/gateway/resuming.rs`: `a_token_of_transactions_that_the
 ## Cost
 
 Each seal is 4 bytes longer. Older seals still open, without the bound.
+
+## Review
+
+An independent review resumed with such a token before and after the log had reached its position, with another guild in place of the lost one. No gateway died, and each stream was reset once the log had passed the token. Until then it gets no answer through an edge: [access-320](access-320-token-ahead-of-the-log-waits.md).

@@ -21,3 +21,7 @@ The pairs are checked in the code, after parsing.
 ## Cost
 
 None.
+
+## Review
+
+An independent review put half of each pair in a config file. An edge and a gateway refused to start. `zonedb export` does not notice `at` or `before-publish` in a file without `from`, but it then fails and exports nothing.

@@ -21,3 +21,7 @@ A slash, a backslash, a colon, a percent sign and control characters are escaped
 ## Cost
 
 None.
+
+## Review
+
+An independent review exported tables named `..`, by an absolute path, by that path's escaped form, and with a backslash and a line break. The absolute path was not written to, and it and its escaped form got different files in the folder.

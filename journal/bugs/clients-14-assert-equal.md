@@ -21,3 +21,7 @@ In `crates/zonedb/tests/cluster/game_tests.rs`: `equal_compares_all_that_values_
 ## Cost
 
 None.
+
+## Review
+
+An independent review compared 11 unequal pairs, among them maps with objects as keys, sets with equal members, typed arrays, views and sparse lists. Each was told apart.

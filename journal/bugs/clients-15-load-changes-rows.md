@@ -21,3 +21,7 @@ In `crates/zonedb/tests/cluster/game_tests.rs`: `loaded_rows_are_not_changed`.
 ## Cost
 
 None.
+
+## Review
+
+An independent review found that `NaN` in a list and `-Infinity` are refused, and that a part of a buffer loads as it is. Some other values are still changed: [clients-324](clients-324-load-drops-a-map.md).

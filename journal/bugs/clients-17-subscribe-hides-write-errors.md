@@ -21,3 +21,7 @@ Only a closed pipe is excused.
 ## Cost
 
 None.
+
+## Review
+
+An independent review wrote to `/dev/full`, which gave an error and the status 1.

@@ -21,3 +21,7 @@ A publish refuses `.optional()`, `.default()` and `.indexed()` on an item. A gam
 ## Cost
 
 None.
+
+## Review
+
+An independent review put such lists inside a struct, inside a variant and in an optional argument of a query. Each publish was refused.

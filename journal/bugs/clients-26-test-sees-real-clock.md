@@ -21,3 +21,7 @@ In `crates/zonedb/tests/cluster/game_tests.rs`: `a_tests_dates_are_those_of_the_
 ## Cost
 
 Outside a test, `new Date()` now throws, as `Date.now()` did.
+
+## Review
+
+An independent review ran tests in the time zone of Tokyo. `new Date()`, `Date()`, `Date.parse` and local dates all followed the game's clock and UTC.

@@ -21,3 +21,7 @@ In `crates/zonedb/tests/cluster/game_tests.rs`: `what_a_test_has_started_is_chec
 ## Cost
 
 None.
+
+## Review
+
+An independent review ended tests before a chain of 20 messages whose last handler throws, and before a call that follows another. Both failed, as they should. A `world.until` that begins after the end is missed: [clients-323](clients-323-late-until-passes.md). Work that waits for an unawaited `world.advance` or `world.connect` is not checked either.

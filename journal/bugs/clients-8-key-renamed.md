@@ -21,3 +21,7 @@ The change is refused, like that of a column.
 ## Cost
 
 None.
+
+## Review
+
+An independent review renamed the keys of a table and of a shared table, swapped a key's name with a column's, and gave an event a key. Each publish was refused.

@@ -21,3 +21,7 @@ Every lease now has the client's own session ([access-10](access-10-offline-whil
 ## Cost
 
 None.
+
+## Review
+
+An independent review reran the case that first showed the bug on real processes, and it held. It tried no new variant.

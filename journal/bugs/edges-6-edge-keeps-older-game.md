@@ -21,3 +21,7 @@ The edge chooses again at every poll: the newest game among the usable gateways,
 ## Cost
 
 None.
+
+## Review
+
+An independent review reran the case that first showed the bug on real processes, and it held. It tried no new variant.

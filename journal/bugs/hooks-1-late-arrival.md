@@ -23,3 +23,7 @@ Every attempt at an arrival carries an expiry, by the steady clock of the node t
 ## Cost
 
 Messages between servers have changed. An arrival at a node that has yet to answer the gateway takes one more round trip.
+
+## Review
+
+An independent review reran the case that first showed the bug on real processes, and it held. It tried no new variant.

@@ -21,3 +21,7 @@ Many rules were checked only by `zonedb.js`, which runs in the game's own engine
 ## Cost
 
 None.
+
+## Review
+
+An independent review changed intervals, reaches, hooks, claims and owners after their declaration, also through `Object.prototype.toJSON`, and published each on a real cluster. No server died. A table that owns itself is accepted, but each write that would nest its rows is rejected. A world that already had such a game was not tried.

@@ -23,3 +23,7 @@ A row counts as online only if the running game has one of the two hooks on its 
 ## Cost
 
 A publish of a game with `onAdmit` takes one small transaction for each connection. The log of a game whose only hook is `onAdmit` no longer has `connect` and `disconnect` entries.
+
+## Review
+
+An independent review published the hooks again, removed them and brought them back while a player stayed connected, and had it leave and return while there were none. `onConnect` ran once for each visit.

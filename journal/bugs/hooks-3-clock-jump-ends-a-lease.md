@@ -22,3 +22,7 @@ The lease stores how much silence has been counted, and each writer adds to that
 ## Cost
 
 Stored leases and kicks have one new variant each, and old ones still read. Each player of a dead gateway costs up to four more small transactions. A failover loses up to 4 s of the count, which makes the hook that much later.
+
+## Review
+
+An independent review reran the case that first showed the bug on real processes, and it held. It tried no new variant.

@@ -21,3 +21,7 @@ A folder is tried after every file of that name, and only under the name as it w
 ## Cost
 
 A game that imports `./name.js` to mean `name/index.ts` must change that import at its next publish.
+
+## Review
+
+An independent review tried nine spellings of an import, with a file and a folder of one name. Files are found as they should be, but an import that can only mean the folder may get the file: [logic-322](logic-322-import-of-a-folder-finds-a-file.md).

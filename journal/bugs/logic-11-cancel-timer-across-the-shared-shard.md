@@ -21,3 +21,7 @@ It checks first that this shard may write the table, as the other writes do.
 ## Cost
 
 None.
+
+## Review
+
+An independent review cancelled timers of absent rows in both directions between a zone and the shared shard, and of keys with homes in each of four zones. Only the call in the key's own home committed.

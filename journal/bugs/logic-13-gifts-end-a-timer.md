@@ -21,3 +21,7 @@ In `crates/shard/tests/shard/completing.rs`: `a_timer_of_an_owned_row_sets_itsel
 ## Cost
 
 None.
+
+## Review
+
+An independent review reran the case that first showed the bug on real processes, and it held. It tried no new variant.

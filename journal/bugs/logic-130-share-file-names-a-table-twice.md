@@ -21,3 +21,7 @@ Such a file is refused, with the table's name and the line.
 ## Cost
 
 None.
+
+## Review
+
+An independent review named a table twice through an escape and with empty lists, repeated a key, and joined two documents. Each file was refused. A row that names one member twice is accepted.

@@ -21,3 +21,7 @@ In `crates/shard/tests/shard/completing.rs`: `a_run_is_made_again_if_it_used_up_
 ## Cost
 
 None.
+
+## Review
+
+An independent review reran the case that first showed the bug on real processes, and it held. It tried no new variant.

@@ -21,3 +21,7 @@ Such an insert leaves out the cells that the row lacked and that read the same, 
 ## Cost
 
 None.
+
+## Review
+
+An independent review tried six ways to write a row back as it was. A plain deletion and insertion sends no column that is absent or has a simple default. Two other ways still send an update: [promises-321](promises-321-unchanged-cells-are-sent.md).

@@ -21,3 +21,7 @@ A publish refuses such a select. If one is already published, a gateway leaves i
 ## Cost
 
 None.
+
+## Review
+
+An independent review published some 40 odd queries on a real cluster, many with their declarations changed afterwards: no selects, an empty select last, shared tables mixed with others, and wrong operands. Each was refused, failed its subscription or was served. No server died. A game that already had such a select was not tried.

@@ -21,3 +21,7 @@ In `crates/gateway/tests/gateway/resuming.rs`: `it_hears_an_event_for_its_delete
 ## Cost
 
 One more frame for each deletion or departure of an owner.
+
+## Review
+
+An independent review used a query of events alone, emitted before and after the deletion, with the row at its home and away from it, and with a resume at another gateway. Each event was heard once, in order.

@@ -21,3 +21,7 @@ The filter's value was typed by the first table, and values of different kinds a
 ## Cost
 
 Subscriptions to such a query fail until the game reads the tables in two selects.
+
+## Review
+
+An independent review tried 15 pairs of column types in both orders, with constants and arguments, on a real cluster. They included integers with floats and keys, enums in different orders, and lists of those. Each query was refused or showed the right number of rows.

@@ -22,3 +22,7 @@ A shorter lag is allowed, since no order is promised between shards.
 ## Cost
 
 All the queries of such a stream wait while that shard is stopped. Those of other shards used to go on.
+
+## Review
+
+An independent review reran the case that first showed the bug on real processes, and it held. It tried no new variant.
