@@ -116,10 +116,14 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-16](bugs/clients-16-unreadable-shared-tables.md) | An unreadable `shared-tables.json` was ignored | fixed |
 | [clients-21](bugs/clients-21-test-never-ends.md) | `zonedb test` never ended if a test looped | fixed |
 | [clients-26](bugs/clients-26-test-sees-real-clock.md) | A test's `new Date()` was the real time | fixed |
+| [clients-323](bugs/clients-323-late-until-passes.md) | `zonedb test` passes a test whose `world.until` begins after its end | open |
+| [clients-324](bugs/clients-324-load-drops-a-map.md) | `world.load` takes a `Map` for an empty struct | open |
 | [hooks-231](bugs/hooks-231-owed-hook-runs-after-the-return.md) | `onDisconnect` can run up to 2 s after its player has come back | open |
 | [logic-131](bugs/logic-131-subscribers-see-a-large-owners-steps.md) | Subscribers see the move or deletion of an owner of over 40 MiB in steps | open |
 | [logic-180](bugs/logic-180-search-finds-a-row-that-has-left.md) | `ctx.nearby` can still find an older version of a row, if the newer one is out of reach | open |
 | [logic-204](bugs/logic-204-stuffed-table-fails-a-reply.md) | A reply that lists a table which strangers have stuffed ends its exchange halfway | partly fixed |
+| [logic-322](bugs/logic-322-import-of-a-folder-finds-a-file.md) | An import of `./prices/` gets `prices.ts` | open |
+| [promises-321](bugs/promises-321-unchanged-cells-are-sent.md) | Two kinds of write that change no column of a query are still sent as updates | open |
 | [queries-150](bugs/queries-150-access-ends-by-the-clocks.md) | If clocks disagree, a member hears its guild from before its admission or after its expulsion | open |
 | [queries-151](bugs/queries-151-joining-zone-has-lost-the-past.md) | A zone that has lost the past joins beyond a pivot, with no reset | partly fixed |
 | [queries-180](bugs/queries-180-frontier-lacks-the-deleting-zone.md) | A frontier lacks the zone that deleted a newly named row | partly fixed |
@@ -222,6 +226,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-18](bugs/backup-18-log-stops-at-rotation.md) | `zonedb log --follow` stopped in silence when the admin token was rotated | fixed |
 | [clients-4](bugs/clients-4-a-c-game-that-updates-between-one-and.md) | A C# game that updates between one and four times a second never leaves a dead server | open |
 | [clients-25](bugs/clients-25-a-c-client-stops-with-no-server-answers.md) | A C# client stops with "no server answers" if the game loads for 15 s after its first update | open |
+| [access-320](bugs/access-320-token-ahead-of-the-log-waits.md) | After a world is put back to a copy, a token that is ahead of the log gets no answer at an edge | open |
 | [calls-280](bugs/calls-280-given-row-circles-between-zones.md) | A row that is given to an owner in a stopped zone can circle between two healthy zones | open |
 | [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md) | After a clock has been set back, ticks wait for as long as it went back | open |
 | [queries-263](bugs/queries-263-tracing-waits-for-an-unrelated-zone.md) | A stream waits for a stopped zone that none of its queries touches | open |
