@@ -21,3 +21,7 @@ The sweeps `loses_nothing_to_a_failed_read`, in `crates/zonedb/src/disk/fault_te
 ## Cost
 
 None.
+
+## Review
+
+An independent review made reads fail, be interrupted or come back short on all three real nodes at once, together with syncs and `stat`, while their logs were being purged. In 10 rounds, with about 290 failed calls and five kills of every node, no count went back and nothing was taken for damage.

@@ -23,3 +23,7 @@ In `crates/zonedb/src/disk/fault_tests`:
 ## Cost
 
 None.
+
+## Review
+
+An independent review deleted a real node's log again within about 2 ms of the end of its repair, eight times. The node's log shows that this hit the window. A restart found every committed call each time.

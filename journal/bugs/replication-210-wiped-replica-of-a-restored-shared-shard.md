@@ -26,3 +26,7 @@ If every copy of such a shard is lost before the game has a shared table, it is 
 ## Cost
 
 None.
+
+## Review
+
+An independent review wiped all three nodes of a restored world in turn, once with the others running and once with all three killed each time. It then published the first shared table. The original world and the two restored ones minted keys from three different ranges.

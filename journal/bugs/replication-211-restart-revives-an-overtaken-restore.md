@@ -24,3 +24,7 @@ The older tests there, and the simulator, now claim a node before they send to i
 ## Cost
 
 A restore takes two more round trips to each node. If every node restarts while two restores run, the earlier one may win.
+
+## Review
+
+An independent review started two restores within 80 ms of each other on real nodes, and killed and restarted one to three of the nodes meanwhile. In nine runs of 12 exactly one restore succeeded. In three both failed and said why, and a third then succeeded. None hung, and every world had all its rows.

@@ -25,3 +25,7 @@ In `crates/zonedb/src/disk/fault_tests`:
 ## Cost
 
 A node that holds no data, and whose files are deleted, writes them again only once it has joined a cluster.
+
+## Review
+
+An independent review put the files back under a running node one at a time, 1.5 s apart, in both orders, by renaming and by copying. All four runs kept every committed call.

@@ -24,3 +24,7 @@ In `crates/zonedb/src/disk/fault_tests`:
 ## Cost
 
 None.
+
+## Review
+
+An independent review wrote an older copy over the files in place, as `cp` does, which keeps the inode and the length. That went unnoticed and lost committed calls. It is fixed as [storage-310](storage-310-older-copy-written-over-a-file.md).

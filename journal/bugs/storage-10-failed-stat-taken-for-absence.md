@@ -24,3 +24,7 @@ In `crates/zonedb/src/disk/fault_tests`:
 ## Cost
 
 None.
+
+## Review
+
+An independent review included failures of `stat` in its random faults on real nodes, at starts and in repairs (see storage-3 and storage-5). Nothing was lost. It did not aim at the two places that the tests cover.

@@ -23,3 +23,7 @@ In `crates/zonedb/src/disk/fault_tests`:
 ## Cost
 
 None.
+
+## Review
+
+An independent review deposed writers that had uncommitted entries, on three real nodes whose logs were being purged. No process ended. Nothing shows that a replacement fell within a purge's copying, so this is weak evidence.

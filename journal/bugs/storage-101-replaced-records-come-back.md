@@ -24,3 +24,7 @@ In `crates/zonedb/src/disk/fault_tests`:
 ## Cost
 
 None.
+
+## Review
+
+An independent review deposed writers that had uncommitted entries, on three real nodes whose logs were being purged, and killed all three after every second round. No start found a log corrupt. Nothing shows that a purge had copied the replaced entries, so this is weak evidence.

@@ -23,3 +23,7 @@ In `crates/zonedb/src/disk/fault_tests`:
 ## Cost
 
 None.
+
+## Review
+
+An independent review gave a real node a folder three new levels deep, made its folder syncs fail from each of 12 places on, and started it again. After a founding and a power cut in a model of the disk, the folder was there each time.

@@ -21,3 +21,7 @@ A seal counts only if a batch of this very file follows it. The checksum of a ba
 ## Cost
 
 Damage to the last synced batch is now cut off also when a torn batch with an intact seal follows it (storage-4).
+
+## Review
+
+An independent review found the same failure by another road, which is open as [storage-311](storage-311-stale-page-of-a-replaced-log.md): the stale page comes from a file with the same number, of a log that has since been written again.

@@ -24,3 +24,7 @@ In `crates/zonedb/src/disk/fault_tests`:
 ## Cost
 
 A start after a crash writes up to two log files of about 16 MiB again.
+
+## Review
+
+An independent review ran 65 rounds on a real node. Each set a sync of the log and random other calls to fail, stopped or killed the node, started it under more errors, and then cut the power in a model of the disk that loses any unsynced page. About 250 calls failed in all, and no committed call was lost.

@@ -26,3 +26,7 @@ In `crates/zonedb/src/disk/fault_tests`:
 ## Cost
 
 None.
+
+## Review
+
+An independent review flipped a bit in every log file, every checkpoint and the manifest of a running node at once, while syncs, reads and `stat` failed. In three rounds of six it also deleted the log over and over. The node recovered each time, and a restart found the last count.

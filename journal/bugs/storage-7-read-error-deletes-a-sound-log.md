@@ -23,3 +23,7 @@ In `crates/zonedb/src/disk/fault_tests`:
 ## Cost
 
 On a disk with no room for two logs, a repair first fills the room that there is, and reads the old log.
+
+## Review
+
+An independent review stopped and killed a real node while random calls failed, with EIO or ENOSPC (see storage-3). No log was deleted or set aside. It did not try a disk that is really too small for two logs. By reading, a kill after a damaged log has been deleted, and before the new one is whole, still costs that replica.

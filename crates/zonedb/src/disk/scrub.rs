@@ -1,8 +1,8 @@
 //! Looks at a running node's files, so that damage is found while there are good copies to mend it from.
 //!
-//! A running node reads nothing from its disk. Without this, three disks could rot, or be emptied by mistake, unnoticed
-//! until a power cut. One thread checks every second that each file is still there, which is cheap. Another reads them
-//! all again, slowly. They only look. What to do is up to the driver.
+//! A running core reads nothing from its disk. Without this, three disks could rot, or be emptied by mistake, unnoticed
+//! until a power cut. One thread checks every second that each file is still there and is not an older copy, which is
+//! cheap. Another reads them all again, slowly. They only look. What to do is up to the driver.
 
 use super::checkpoints::Checkpoints;
 use super::label::Label;
@@ -100,6 +100,8 @@ impl Findings {
                 && fs::metadata(self.checkpoints.path(group)).is_err_and(|error| is_missing(&error))
             {
                 self.report_checkpoint(group, label, "is missing");
+            } else if has_other_label(&self.checkpoints.path(group), label).unwrap_or(false) {
+                self.report_checkpoint(group, label, "has been damaged or replaced by another file");
             }
         }
         for (path, sum) in self.medium.sums() {
@@ -109,7 +111,7 @@ impl Findings {
                 fs::metadata(&path).map_or_else(
                     |error| is_missing(&error),
                     |found| found.len() < written.length || file_id(&found) != written.file,
-                )
+                ) || is_written_over(&path, &sum, &written).unwrap_or(false)
             };
             if !self.damaged_logs().iter().any(|known| known.ptr_eq(&sum)) && is_lost() && is_lost() {
                 self.report_log(&path, sum, "is missing, cut short or replaced by another file");
@@ -184,6 +186,22 @@ impl Findings {
 
 fn copy(sum: &LogFile) -> Option<Sum> {
     Some(sum.upgrade()?.lock().expect("no holder of this lock panics").clone())
+}
+
+/// Whether the file lacks what was last written to it. `cp` over it keeps its inode, and a copy may be just as long.
+fn is_written_over(path: &Path, sum: &LogFile, written: &Sum) -> io::Result<bool> {
+    let found = written.read_again(&File::open(path)?)?;
+    let matches = found.value() == written.value();
+    if matches && let Some(sum) = sum.upgrade() {
+        sum.lock().expect("no holder of this lock panics").note_checked(written, found);
+    }
+    Ok(!matches)
+}
+
+fn has_other_label(path: &Path, label: Label) -> io::Result<bool> {
+    let mut found = label;
+    io::Read::read_exact(&mut File::open(path)?, &mut found)?;
+    Ok(found != label)
 }
 
 fn is_missing(error: &io::Error) -> bool {

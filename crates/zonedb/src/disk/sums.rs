@@ -9,6 +9,8 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 const CHUNK_BYTES: u64 = 256 << 10;
+/// This much of a file's end is read at every check, even if nothing has been added. An older copy lacks it.
+const RECHECKED_BYTES: u64 = 64;
 
 /// A device and an inode. They tell an open file from a copy that has taken its name.
 pub type FileId = (u64, u64);
@@ -24,19 +26,44 @@ pub struct Sum {
     /// The file that is being written.
     pub file: FileId,
     hasher: Hasher,
+    /// The length and the sum of the first bytes, which [`Sum::read_again`] need not read.
+    checked: (u64, Hasher),
 }
 
 impl Sum {
     /// It calls `after_chunk` as it goes.
-    pub fn read(file: &File, length: u64, mut after_chunk: impl FnMut(usize)) -> io::Result<Self> {
-        let (mut sum, mut buffer) = (Self::default(), vec![0; CHUNK_BYTES.min(length) as usize]);
-        while sum.length < length {
-            let chunk = &mut buffer[..CHUNK_BYTES.min(length - sum.length) as usize];
-            file.read_exact_at(chunk, sum.length)?;
-            sum.extend(chunk);
+    pub fn read(file: &File, length: u64, after_chunk: impl FnMut(usize)) -> io::Result<Self> {
+        Self::default().read_on(file, length, after_chunk)
+    }
+
+    /// The sum that the file has now, reading only what has been added since it was last checked, and a little before that.
+    pub fn read_again(&self, file: &File) -> io::Result<Self> {
+        let (length, hasher) = self.checked.clone();
+        Self { length, hasher, ..self.clone() }.read_on(file, self.length, drop)
+    }
+
+    /// Records that `found`, which was read again from `earlier`, matched it. The file may have grown or been cut meanwhile.
+    pub fn note_checked(&mut self, earlier: &Self, found: Self) {
+        if self.checked.0 == earlier.checked.0 && self.length >= found.length {
+            self.checked = found.checked;
+        }
+    }
+
+    fn read_on(mut self, file: &File, length: u64, mut after_chunk: impl FnMut(usize)) -> io::Result<Self> {
+        let mut buffer = vec![0; CHUNK_BYTES.min(length - self.length) as usize];
+        while self.length < length {
+            let chunk = &mut buffer[..CHUNK_BYTES.min(length - self.length) as usize];
+            file.read_exact_at(chunk, self.length)?;
+            let settled = length.saturating_sub(RECHECKED_BYTES).saturating_sub(self.length);
+            let (early, late) = chunk.split_at(chunk.len().min(settled as usize));
+            if !early.is_empty() {
+                self.extend(early);
+                self.checked = (self.length, self.hasher.clone());
+            }
+            self.extend(late);
             after_chunk(chunk.len());
         }
-        Ok(sum)
+        Ok(self)
     }
 
     /// Makes it the sum of the first `length` bytes, which it nearly always is.

@@ -298,6 +298,40 @@ fn a_file_that_is_replaced_by_its_copy_is_noticed() {
 }
 
 #[test]
+fn a_log_file_that_an_older_copy_is_written_over_is_noticed() {
+    for is_written_to_afterwards in [false, true] {
+        let mut node = new_node();
+        let scrubber = Scrubber::start(&node.data(), &node.medium(), Duration::from_secs(3600)).unwrap();
+        let path = node.data().join("log/0000000000000001.raftlog");
+        let mut older = fs::read(&path).unwrap();
+        node.write(vec![DiskOp::Map("newer".into())]);
+        scrubber.check_presence();
+        assert!(!scrubber.is_log_damaged());
+        older.resize(fs::read(&path).unwrap().len(), 0);
+        fs::write(&path, older).unwrap();
+        if is_written_to_afterwards {
+            node.write(vec![DiskOp::Map("newest".into())]);
+        }
+        scrubber.check_presence();
+        assert!(scrubber.is_log_damaged(), "the older copy was not noticed");
+    }
+}
+
+#[test]
+fn an_older_copy_of_a_checkpoint_is_noticed() {
+    let mut node = started();
+    let scrubber = Scrubber::start(&node.data(), &node.medium(), Duration::from_secs(3600)).unwrap();
+    let path = node.data().join("checkpoints").join(SLOW[0].0.to_string());
+    let older = fs::read(&path).unwrap();
+    node.checkpoint(SLOW[0], "newer".into());
+    scrubber.check_presence();
+    assert_eq!(scrubber.damaged_checkpoints(), []);
+    fs::write(&path, older).unwrap();
+    scrubber.check_presence();
+    assert_eq!(scrubber.damaged_checkpoints(), [SLOW[0]]);
+}
+
+#[test]
 fn an_older_copy_of_a_checkpoint_is_replaced_by_the_repair() {
     let mut node = started();
     let path = node.data().join("checkpoints").join(SLOW[0].0.to_string());

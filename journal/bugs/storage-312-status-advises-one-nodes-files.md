@@ -1,0 +1,23 @@
+# storage-312: A node's own message advises putting back the files of only one node
+
+**Status:** open
+
+## How it showed
+
+For a shard whose every replica has lost its files, the nodes say "put back those of one node and restart it". Those are the steps that lost committed calls in storage-221. An independent review found it.
+
+## Cause
+
+The fix of storage-221 corrected the guide, and not this message in `crates/model/src/operator.rs`.
+
+## Fix
+
+None has been tried. The message should say what the guide says: stop all the shard's nodes, and put back the files of every one before starting any.
+
+## Test
+
+`known-bugs/extra/status_advises_one_nodes_files.py`, which is expected to fail.
+
+## Cost
+
+None.
