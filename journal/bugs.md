@@ -51,6 +51,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logic-2](bugs/logic-2-slow-start-hook-stops-world.md) | A start hook that ran out of time stopped the whole world | fixed |
 | [backup-16](bugs/backup-16-old-game-does-not-load.md) | Some games of release 0.1 never ran after the upgrade | fixed |
 | [backup-241](bugs/backup-241-running-world-after-lost-transactions.md) | After a zone has lost transactions, its queues in the running world stall or drop what is sent | open |
+| [storage-311](bugs/storage-311-stale-page-of-a-replaced-log.md) | A torn write that shows a page of a replaced log sets the whole log aside | open |
 
 ## Wrong answers
 
@@ -320,3 +321,5 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [storage-102](bugs/storage-102-false-alarm-after-power-loss.md) | A file of copies was reported as cut short after a simulated power loss | fixed |
 | [storage-220](bugs/storage-220-stale-block-sets-every-log-aside.md) | A torn write that showed a deleted file's bytes set every node's log aside | fixed |
 | [storage-221](bugs/storage-221-guide-puts-back-one-node.md) | The guide's way to put lost files back lost committed calls | fixed |
+| [storage-310](bugs/storage-310-older-copy-written-over-a-file.md) | An older copy that was written over a running node's files went unnoticed | fixed |
+| [storage-312](bugs/storage-312-status-advises-one-nodes-files.md) | A node's own message advises putting back the files of only one node | fixed |

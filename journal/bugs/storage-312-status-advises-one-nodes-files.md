@@ -1,6 +1,6 @@
 # storage-312: A node's own message advises putting back the files of only one node
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,11 +12,11 @@ The fix of storage-221 corrected the guide, and not this message in `crates/mode
 
 ## Fix
 
-None has been tried. The message should say what the guide says: stop all the shard's nodes, and put back the files of every one before starting any.
+The message now says what the guide says: stop all the shard's nodes, and put back the files of every one before starting any.
 
 ## Test
 
-`known-bugs/extra/status_advises_one_nodes_files.py`, which is expected to fail.
+`the_advice_for_lost_files_is_to_put_back_every_nodes_before_starting_any` in `model`.
 
 ## Cost
 

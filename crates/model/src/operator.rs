@@ -209,7 +209,7 @@ impl fmt::Display for Stall {
                 return write!(f, "an entry of {bytes} bytes has not reached the disks of nodes {nodes}");
             }
             StallCause::DataLost => {
-                "every replica has lost its files, so put back those of one node and restart it"
+                "every replica has lost its files, so stop all its nodes, and put back the files of every one before starting any"
             }
             StallCause::DiskFull => "its writer's disk is full or failing",
             StallCause::NoGame => "its writer's node has not loaded the game that it needs",
@@ -255,4 +255,11 @@ pub struct GatewayLoad {
     pub mirrors: u32,
     /// The identities and the zones that have lately cost it the most.
     pub heaviest: Vec<Consumer>,
+}
+
+/// A node that starts with its files back makes the others copy from it, although they may have held more.
+#[test]
+fn the_advice_for_lost_files_is_to_put_back_every_nodes_before_starting_any() {
+    let advice = Stall { span: Duration::ZERO, cause: StallCause::DataLost }.to_string();
+    assert!(advice.contains("put back the files of every one before starting any"), "{advice}");
 }
