@@ -176,7 +176,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
-| [edges-7](bugs/edges-7-catching-up-is-quadratic.md) | A crowd never catches up after 20 s away | fixed |
+| [edges-7](bugs/edges-7-catching-up-is-quadratic.md) | A crowd never catches up after 20 s away | partly fixed |
 | [edges-8](bugs/edges-8-in-a-world-of-16-zones-or-fewer.md) | In a world of 16 zones or fewer, a gateway never gets its clients back, so a pause of 0.6 s overloads another for good | open |
 | [edges-9](bugs/edges-9-in-a-world-with-regions-an-overloaded-gateway.md) | In a world with regions, an overloaded gateway cannot hand clients back, because they are behind | open |
 | [edges-21](bugs/edges-21-three-armies-on-the-march-put-gateways-so.md) | Three armies on the march put gateways so far behind that they do not catch up, which release 0.1 survived | open |

@@ -17,4 +17,4 @@ No fix has been tried yet.
 
 ## Test
 
-The workload `workloads/three_armies.toml` shows it. That needs a whole machine with 32 cores and 45 GB, so `./test` does not run it. It has not been run since edges-7 was fixed. The test of edges-9 shows a small form of it.
+The workload `workloads/three_armies.toml` shows it. That needs a whole machine with 32 cores and 45 GB, so `./test` does not run it. It has not been run since edges-7 was partly fixed. The test of edges-9 shows a small form of it.

@@ -1,6 +1,6 @@
 # edges-7: A crowd never catches up after 20 s away
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -18,6 +18,8 @@ The same crowd was then 20, 18, 9, 4 and 0 s behind, at intervals of 5 s.
 ## Test
 
 `a_read_at_an_old_position_looks_at_about_one_change_of_each_row` in `crates/gateway/src/mirror/history.rs`.
+
+[`edges/crowd_never_catches_up.py`](../../known-bugs/edges/crowd_never_catches_up.py) passed when the fix was made, but failed twice on a busy machine once the other fixes were in, and is expected to fail. The crowd no longer falls further behind and no stream is reset, but a minute after its return it was still 8 and 13 s behind.
 
 ## Cost
 
