@@ -298,6 +298,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-290](bugs/backup-290-key-minted-ahead-of-its-row.md) | A world minted a key that a load had yet to reach | fixed |
 | [checks-266](bugs/checks-266-checker-misses-lapsed-keys.md) | The checker demands the changes of a key that a column stopped naming within a frame | fixed |
 | [checks-270](bugs/checks-270-simulator-dates-a-commit-too-late.md) | The simulator dates a commit too late, and so reports a reset that was allowed | fixed |
+| [checks-330](bugs/checks-330-audit-rejects-refusals-before-a-goodbye.md) | The audit took refusals before a `Goodbye` for a malformed stream | fixed |
 | [clients-250](bugs/clients-250-later-call-overtakes.md) | In another world, a call with arguments was lost if a call without any followed it | fixed |
 | [clients-251](bugs/clients-251-two-worlds-cause-a-loop.md) | Two worlds behind one address made clients reconnect without any pause | fixed |
 | [clients-252](bugs/clients-252-token-carries-foreign-ids.md) | A move could resume a subscription with the ids of another world | fixed |

@@ -54,7 +54,7 @@ class Connection:
         self.held, self.answered = Held(), {}
         self.asked, self.at_least = {}, {}  # Subscriptions without snapshots, and the answers known when each was made.
         self.leaving, self.failed = set(), set()
-        self.welcomed = self.resuming = self.inscrutable = self.has_streamed = False
+        self.welcomed = self.resuming = self.inscrutable = self.has_streamed = self.was_refused_early = False
         self.stalled, self.edition = [], None
         self.dishonest = bool({"corrupt", "stolen"} & self.opening.keys())
 
@@ -80,13 +80,22 @@ class Connection:
             case "call":
                 self.calls.sent(self.name, self.session, message, time_s)
 
+    def check_opening(self, message):
+        """The first message is a welcome or a goodbye, and only a goodbye may come after refusals of calls."""
+        if message["type"] == "answer" and message["outcome"] == "refused":
+            self.was_refused_early = True
+        elif message["type"] not in ("welcome", "goodbye"):
+            raise Broken("well formed", f"the first message is a {message['type']}")
+        elif message["type"] == "welcome" and self.was_refused_early:
+            raise Broken("well formed", "a refusal came before the welcome")
+
     def got(self, message, time_s):
         self.seen["binary messages in pieces"] += "pieces" in message
         if "schema" in message:
             stamp = next(call for call in message["schema"]["calls"] if call["name"] == "stamp")
             self.edition = stamp["params"][0]["default"]
-        if not self.welcomed and message["type"] not in ("welcome", "goodbye"):
-            raise Broken("well formed", f"the first message is a {message['type']}")
+        if not self.welcomed:
+            self.check_opening(message)
         match message["type"]:
             case "welcome":
                 is_bad = self.opening.get("bad_credential", inf) + LEEWAY_S < message["time"] / 1e6
