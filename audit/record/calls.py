@@ -22,6 +22,10 @@ def unfold(step, runs):
     return ("committed", f"{outcome[1]}<{step['id']}") if branch == "after" else outcome
 
 
+def is_unfinished(ran, due):
+    return sorted(ran) == sorted(due[: len(ran)])
+
+
 def gather(record):
     """Every connection, and every attempt at each call, by its tag."""
     connections, attempts, twice = [], collections.defaultdict(list), []
@@ -83,7 +87,7 @@ def check(history, findings):
             ran = [(step["what"], step["id"]) for step in steps.pop(note["plan"]["id"][:-1], [])]
             seen["exchanges begun by ticks"] += 1
             if sorted(ran) != sorted(due) and note["time"] < record.times["quiet"]:
-                fail("C11", f"a tick's exchange should have run {due}, and ran {ran}")
+                fail("C11", f"a tick's exchange should have run {due}, and ran {ran}", timed=is_unfinished(ran, due))
     for tag in (runs.keys() | steps.keys()) - attempts.keys():
         fail("A5", f"{tag} ran, and nobody sent it")
     for tag, tries in attempts.items():
@@ -178,7 +182,11 @@ def check_call(history, findings, tag, tries, runs, steps):
         verdict = unfold(json.loads(first["args"]["plan"]), due)
         seen["exchanges"] += 1
     if sorted(due) != sorted(ran := [(note["what"], note["id"]) for note in steps]):
-        fail("C11", f"{first['where']}: the exchange {tag} should have run {due}, and ran {ran}")
+        fail(
+            "C11",
+            f"{first['where']}: the exchange {tag} should have run {due}, and ran {ran}",
+            timed=is_unfinished(ran, due),
+        )
     elif due:
         run = next(note["entry"] for note in steps if (note["what"], note["id"]) == due[-1])
         if any(note["caller"] != cause["id"]["caller"] for note in steps):
@@ -204,14 +212,19 @@ def check_call(history, findings, tag, tries, runs, steps):
         elif outcome == "unknown":
             evidence = f"{attempt['where']}: {tag} was answered unknown after {attempt['t'] - attempt['sent']:.1f} s, and ran at {places}"
             if not record.troubled(first["sent"] - 10, attempt["t"]):
-                fail(once, evidence + ", with no fault about")
+                stalls = record.stalls(first["sent"], attempt["t"])
+                fail(once, f"{evidence}, with no fault about. {stalls}", timed=True)
             elif run and run["time"] / 1e6 < attempt["sent"]:
                 findings.excuse("W7", evidence)
         elif answer["error"]["code"] not in ("unavailable", "overloaded", "forbidden"):
             if answer["error"]["code"] != "unauthorized" or ROLES.get(first["name"], {"other", "gm"}) & set(
                 attempt["roles"]
             ):
-                fail("C1", f"{attempt['where']}: an honest call was answered {answer}")
+                fail(
+                    "C1",
+                    f"{attempt['where']}: an honest call was answered {answer}",
+                    timed=answer["error"]["code"] == "clock",
+                )
         elif answer["error"]["code"] == "unavailable" and attempt["connection"] and not record.skew:
             check_contained(history, findings, attempt)
 
@@ -318,6 +331,7 @@ def check_access(history, findings, connections, attempts, runs):
                 fail(
                     "A3" if cause and cause["judge"] == "kick" else "A2",
                     f"{where}: forbidden for {connection['reason']!r}, in a session begun {late}",
+                    timed=True,
                 )
 
 
@@ -326,7 +340,9 @@ def check_edges(record, findings, connections):
         closed, why = connection["closed"], connection["why"]
         if why in ("protocol", "unauthorized", "limit", "expired", "idle"):
             findings.fail(
-                "P6", f"{connection['where']}: an honest client was sent away with {why}: {connection['reason']}"
+                "P6",
+                f"{connection['where']}: an honest client was sent away with {why}: {connection['reason']}",
+                timed=why in ("idle", "limit", "protocol"),
             )
         if (
             connection["server"].startswith("edge")
@@ -339,4 +355,4 @@ def check_edges(record, findings, connections):
             count = lambda kind: sum(server.startswith(kind) for server in troubled)
             if connection["server"] not in troubled and count("gateway") < 3 and count("node") < 2:
                 evidence = f"{connection['where']}: a healthy edge ended the connection ({why}: {connection['reason']}), with faults on {sorted(troubled)}"
-                findings.excuse("W6", evidence)
+                findings.excuse("W6", f"{evidence}. {record.stalls(closed - 9, closed)}")

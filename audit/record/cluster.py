@@ -241,6 +241,37 @@ class Cluster:
         began, done = time.time(), await self.tool("share", "wares.json", seconds=seconds) is not None
         self.note("share", v=self.share, began=began, done=done)
 
+    async def watch_machine(self):
+        """Notes when the machine itself is slow to sync a file or to run a thread, which no fault would explain."""
+        with open(self.folder / "pulse", "wb", buffering=0) as pulse:
+            while True:
+                began = time.time()
+                await asyncio.sleep(0.1)
+                await asyncio.to_thread(lambda: (os.pwrite(pulse.fileno(), b".", 0), os.fsync(pulse.fileno())))
+                if time.time() - began > 0.4:
+                    self.note("machine stalled", began=began)
+
+    def note_panics(self):
+        for server in self.nodes + self.gateways + self.edges:
+            text = (self.folder / f"{server.name}.txt").read_text(errors="replace")
+            if found := re.search(r"panicked at.*\n.*", text):
+                self.note("panicked", server=server.name, text=found[0])
+
+    async def wait_for_follower(self):
+        """Waits until the record has all that is committed now, so that a slow follower is not taken for a loss."""
+        lines = map(json.loads, (await self.tool("log", "--picture") or "").splitlines())
+        heads = {line["shard"]: line["position"] for line in lines if "picture" in line}
+        with open(self.folder / "log.jsonl", "rb") as log:
+            unfinished, reached = b"", {}
+
+            def has_followed():
+                nonlocal unfinished
+                *whole, unfinished = (unfinished + log.read()).split(b"\n")
+                reached.update((entry["shard"], entry["position"]) for entry in map(json.loads, whole))
+                return all(reached.get(shard, 0) >= head for shard, head in heads.items())
+
+            self.note("followed", done=len(heads) > COLUMNS * ROWS and await until(has_followed, 30))
+
     def close(self):
         for process in self.processes:
             process.kill()

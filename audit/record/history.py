@@ -28,6 +28,10 @@ def zone_of(point):
     return point[1] // ZONE * COLUMNS + point[0] // ZONE
 
 
+# Every check of these allows some time for a thing to happen, or compares the times of different shards.
+TIMED = {"L1", "A3", "C10", "D5", "G5", "G6", "O10", "T5", "T1 (late pass)", "R7 (W8)", "S8 (W9)"}
+
+
 def present(columns):
     return {name: value for name, value in columns.items() if value is not None}
 
@@ -37,16 +41,20 @@ class Findings:
 
     def __init__(self):
         self.broken, self.excused = collections.defaultdict(list), collections.defaultdict(list)
-        self.seen = collections.Counter()
+        self.seen, self.certain = collections.Counter(), set()
 
-    def fail(self, promise, evidence):
+    def fail(self, promise, evidence, timed=False):
+        """A finding is `timed` if a machine that is slow enough could cause it. The others are certain."""
         self.broken[promise].append(evidence)
+        if not timed and promise not in TIMED:
+            self.certain.add(promise)
 
     def excuse(self, exception, evidence):
         self.excused[exception].append(evidence)
 
     def add(self, other):
         self.seen += other.seen
+        self.certain |= other.certain
         for mine, theirs in (self.broken, other.broken), (self.excused, other.excused):
             for name, evidence in theirs.items():
                 mine[name] += evidence
@@ -72,6 +80,12 @@ class Record:
                 began[fact["server"]] = fact["t"]
             elif fact["what"] == "healed":
                 self.faults.append((fact["server"], began[fact["server"]], fact["t"], fact["fault"]))
+
+    def stalls(self, start, end):
+        """Says how slow the machine was in this period. That excuses nothing, but may explain it."""
+        stalls = [fact for fact in self.facts if fact["what"] == "machine stalled"]
+        lengths = [fact["t"] - fact["began"] for fact in stalls if fact["began"] <= end and fact["t"] >= start]
+        return f"The machine stalled for {sum(lengths):.1f} s, up to {max(lengths, default=0):.1f} s at a time"
 
     def troubled(self, start, end):
         """The servers that were under a fault at some time in this period."""
@@ -226,7 +240,7 @@ class History:
             step.before, departure.after = departure, step
         for departure in self.departures.values():
             if not departure.after and departure.time < self.record.times["quiet"]:
-                fail("C7", f"{departure} never arrived in {departure.to}")
+                fail("C7", f"{departure} never arrived in {departure.to}", timed=True)
         for step in sorted(self.births, key=lambda step: step.position):  # A key is only ever given a row by one shard.
             life = self.lives[step.row]
             self.births_of[step.row].append(step)
@@ -235,7 +249,11 @@ class History:
                 or life[-1].time > step.time + 0.1 + self.record.skew
                 or life[0].shard != step.shard
             ):
-                fail("G3", f"{step} makes a row whose key is in use: its other life goes on to the {life[-1]}")
+                fail(
+                    "G3",
+                    f"{step} makes a row whose key is in use: its other life goes on to the {life[-1]}",
+                    timed=life[-1].op == "delete" and life[0].shard == step.shard,
+                )
             if life:
                 step.before, life[-1].after = life[-1], step
             while step:

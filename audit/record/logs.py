@@ -35,8 +35,10 @@ def servers(history, findings):
     for fact in history.record.facts:
         if fact["what"] in ("died", "would not stop") or (fact["what"] == "whole" and not fact["done"]):
             findings.fail("L1", f"a server ended or hung by itself, or the cluster never became whole again: {fact}")
+        if fact["what"] == "panicked":
+            findings.fail("L1 (panic)", f"{fact['server']} panicked: {fact['text']}")
         if fact["what"] == "end" and fact["follower"] is not None:
-            findings.fail("O9", "`zonedb log --follow` ended by itself: see follower.txt")
+            findings.fail("O9", "`zonedb log --follow` ended by itself: see follower.txt", timed=True)
         if fact["what"] == "flaky":
             findings.seen["failed calls on disks"] += fact["calls"]
         if fact["what"] == "drain before a power cut":
@@ -73,7 +75,9 @@ def final_state(history, findings):
         if last.owner and last.time < history.record.times["quiet"] - 1 and (owner := history.lives.get(last.owner)):
             due = owner[0].shard if owner[-1].op == "delete" else owner[-1].shard
             if due != last.shard and owner[-1].op != "depart" and owner[-1].time < history.record.times["picture"]:
-                findings.fail("G2", f"{row} stays in {last.shard}, and belongs in {due} since the {owner[-1]}")
+                findings.fail(
+                    "G2", f"{row} stays in {last.shard}, and belongs in {due} since the {owner[-1]}", timed=True
+                )
 
 
 def messages(history, findings):
@@ -102,7 +106,11 @@ def messages(history, findings):
             fate = fates.pop(id, [])
             findings.seen["messages"] += 1
             if len(fate) > 1 or (not fate and note["time"] < history.record.times["quiet"]):
-                fail("C7", f"the message {id}, sent at {place(note)}, ran at {[place(each) for each in fate]}")
+                fail(
+                    "C7",
+                    f"the message {id}, sent at {place(note)}, ran at {[place(each) for each in fate]}",
+                    timed=not fate,
+                )
             elif fate and fate[0]["what"] == "taken" and (fate[0]["table"], fate[0]["key"]) != (table, key):
                 fail("C7", f"the message {id} was taken by the wrong row at {place(fate[0])}")
             elif fate and fate[0]["what"] == "back" and not bounces:
@@ -131,7 +139,9 @@ def events(history, findings):
     logged = grouped(history.events, lambda step: step.value["tag"])
     for note in history.notes:
         if "emits" in note and len(steps := logged.pop(note["tag"], [])) != 1:
-            findings.fail("S8", f"the {note['emits']} of {note['tag']} at {place(note)} is logged as {steps}")
+            findings.fail(
+                "S8", f"the {note['emits']} of {note['tag']} at {place(note)} is logged as {steps}", timed=not steps
+            )
     for tag, steps in logged.items():
         findings.fail("S8", f"{steps} comes from {tag}, which did not commit")
     for step in history.events:
@@ -140,7 +150,9 @@ def events(history, findings):
         is_at_home = not life or (life[0].shard == step.shard and was_absent(history, step.owner, step.time, step.time))
         is_with_owner = step.owner in held[step.position] or step.owner in held[step.position - 1]
         if (step.point and zone_of(step.point) != step.shard) or (step.owner and not is_with_owner and not is_at_home):
-            findings.fail("S8", f"{step} is not in the shard of its place, {step.point or step.owner}")
+            findings.fail(
+                "S8", f"{step} is not in the shard of its place, {step.point or step.owner}", timed=not step.point
+            )
 
 
 def timers(history, findings):
@@ -177,7 +189,7 @@ def timers(history, findings):
                     fired.add(times)
         for name, note in wound.items():
             if note and note["time"] + note["ms"] / 1000 * (1 + (beats if name == "beat" else 0)) < quiet:
-                fail("C9", f"the timer {note['tag']}, set at {place(note)}, never fired or has stopped")
+                fail("C9", f"the timer {note['tag']}, set at {place(note)}, never fired or has stopped", timed=True)
 
 
 def hooks(history, findings):
@@ -246,10 +258,10 @@ def ticks(history, findings):
         *(f"graze {key}" for table, key in history.lives if table == "sheep"),
     ]:
         if newest[name] < record.times["picture"] - 2:
-            fail("T1", f"the tick {name} has stopped")
+            fail("T1", f"the tick {name} has stopped", timed=True)
     for shard in range(SHARED):
         if shard % COLUMNS >= 3 and newest["toll", shard] < record.times["picture"] - 9:
-            fail("T1", f"the tick toll has stopped in zone {shard}")
+            fail("T1", f"the tick toll has stopped in zone {shard}", timed=True)
     for entry in record.log:
         if entry["cause"]["kind"] == "tick" and not entry["changes"]:
             fail("T6", f"{entry['shard']}:{entry['position']} logs a tick that changed nothing")
@@ -258,8 +270,11 @@ def ticks(history, findings):
     for shard in range(SHARED):
         ran = [note["id"] for note in starts[shard]]
         findings.seen["start hooks"] += len(ran)
-        if len(ran) <= max(editions) or ran != ["populate", *(f"later{n}" for n in range(len(ran) - 1))]:
-            fail("T2", f"zone {shard} ran the start hooks {ran}, and the game has {max(editions) + 1}")
+        is_in_order = ran == ["populate", *(f"later{n}" for n in range(len(ran)))][: len(ran)]
+        if len(ran) <= max(editions) or not is_in_order:
+            fail(
+                "T2", f"zone {shard} ran the start hooks {ran}, and the game has {max(editions) + 1}", timed=is_in_order
+            )
 
 
 def borders(history, findings):

@@ -504,7 +504,7 @@ def count(promise, part):
     history = History(spoilt, findings)
     for each in spoilt.clients if part == "every client" else [part]:
         check_one(history, findings, each)
-    return findings.broken[promise]
+    return [] if is_untimed and promise not in findings.certain else findings.broken[promise]
 
 
 def try_one(index):
@@ -520,10 +520,10 @@ def try_one(index):
     )
 
 
-def try_all(record, findings, jobs):
+def try_all(record, findings, jobs, untimed=False):
     """The names of the plants that were not found. Each has a process of its own, and so a copy of the record."""
-    global spoilt, before
-    spoilt, before = record, findings
+    global spoilt, before, is_untimed
+    spoilt, before, is_untimed = record, findings, untimed
     with multiprocessing.get_context("fork").Pool(jobs, maxtasksperchild=1) as pool:
         results = pool.map(try_one, range(len(PLANTS)), chunksize=1)
     for name, promise, found in results:

@@ -512,6 +512,7 @@ class World:
         cluster, self.started, clients, tasks = self.cluster, asyncio.Event(), [], []
         try:
             await cluster.start()
+            tasks.append(asyncio.create_task(cluster.watch_machine()))
             clients += [Client(self, f"p{key}", key) for key in PLAYERS] + [
                 Client(self, f"t{key}", key) for key in TWO_TABS
             ]
@@ -603,4 +604,6 @@ class World:
         for server in cluster.nodes + cluster.gateways + cluster.edges:
             server.look()
         await asyncio.sleep(3)  # The log must reach further than any client's record.
+        cluster.note_panics()
         cluster.note("end", follower=cluster.follower.poll())
+        await cluster.wait_for_follower()

@@ -24,8 +24,8 @@ class Stream:
         self.answered, self.asked, self.listening_since, self.stalls = collections.defaultdict(dict), {}, 0, []
         self.tags, self.writes, self.writes_before = {}, collections.defaultdict(list), {}
 
-    def fail(self, promise, evidence):
-        self.findings.fail(promise, f"clients/{self.name}.jsonl:{self.line}: {evidence}")
+    def fail(self, promise, evidence, timed=False):
+        self.findings.fail(promise, f"clients/{self.name}.jsonl:{self.line}: {evidence}", timed)
 
     def excuse(self, exception, evidence):
         self.findings.excuse(exception, f"clients/{self.name}.jsonl:{self.line}: {evidence}")
@@ -73,7 +73,11 @@ class Stream:
                 self.failed.add(message["id"])
                 is_right = self.lacks_role(message["id"]) and message["error"]["code"] == "unauthorized"
                 self.seen["queries refused for a role"] += is_right
-                is_right or self.fail("P3", f"an honest {self.asked[message['id']][0]} failed: {message}")
+                is_right or self.fail(
+                    "P3",
+                    f"an honest {self.asked[message['id']][0]} failed: {message}",
+                    timed=message["error"]["code"] in ("limit", "overloaded", "unavailable"),
+                )
             elif kind == "frame":
                 if not self.frame(message, event["t"]):
                     return

@@ -1,0 +1,101 @@
+"""Upgrades, waiting shards, the backup's window and `zonedb dev`."""
+
+import json
+import signal
+import time
+
+from stage import GAME, OLD_GAME, Player, World, eventually, expect, expect_receipts, is_ready, require, scene
+
+
+@scene("O13", "P8")
+def a_world_of_release_0_1_is_upgraded(stage):
+    world = World(stage, binary=stage.old_binary()).found(OLD_GAME)
+    gateway = world.gateway()
+    player, guest = world.player(gateway, version=1).walk(), Player(gateway, version=1).walk(3)
+    done, _ = stage.run("commands", env=world.environment("admin-token"))
+    expect(not done, "a new command works with old nodes")
+    with player.walking():
+        time.sleep(1)
+        world.kill(*world.nodes, gateway)
+    old, world.binary = world.binary, stage.binary
+    world.start_nodes()
+    expect(world.becomes_whole(), f"the converted cluster is not whole: {stage.said(world.nodes[0])[-400:]}")
+    world.gateway()
+    edge = world.edge()
+    expect_receipts(player.receipts, world.player(edge, version=1), "after the upgrade")
+    expect_receipts(guest.receipts, Player(edge, guest.first["credential"], version=1), "for a guest of 0.1")
+    expect(not stage.run("log", 0, env=world.environment("admin-token"), binary=old)[0], "an old command is served")
+    as_player = "--url", f"ws://127.0.0.1:{edge}", "--as", 1, "--jwt-secret", world.secrets["jwt-secret"]
+    done, said = stage.run("call", "step", "tag=1", 'to={"x":5,"y":5}', "name=old", *as_player, binary=old)
+    expect(done, f"the client of 0.1 cannot call: {said}")
+    expect(world.publish(OLD_GAME + "// again\n")[0], "the game of 0.1 cannot be published")
+    expect(world.player(edge, version=1).is_welcome, "version 1 is refused by a game that uses no addition")
+    require(world.publish(GAME)[0], "the game with additions cannot be published")
+    is_refused = lambda: world.player(edge, version=1).first.get("error", {}).get("code") == "protocol"
+    expect(eventually(is_refused, 10), "version 1 is not told that the game uses an addition")
+
+
+@scene("O15")
+def stop_waiting_loses_nothing_with_intact_disks(stage):
+    """One survivor is behind, and the other has the only other copy of the last commits."""
+    world = World(stage).found()
+    gateway, (behind, current, gone) = world.gateway(), world.nodes
+    player = world.player(gateway).walk()
+    world.kill(behind)
+    player.walk()
+    with player.walking():
+        time.sleep(0.5)
+        world.kill(current, gone)
+    world.restart(behind)
+    world.restart(current)
+    require(eventually(lambda: "wait" in world.tool("status")[1], 30), "no shard waits")
+    time.sleep(3)
+    expect(eventually(lambda: world.tool("stop-waiting", "m2", "--accept-data-loss")[0], 30), "the command fails")
+    later = world.player(gateway).walk()
+    expect_receipts(player.receipts | later.receipts, world.player(gateway), "after `stop-waiting`")
+
+
+@scene("B6")
+def every_moment_within_keep_can_be_read(stage):
+    world = World(stage, nodes=4).found()
+    player = world.player(world.gateway()).walk(2)
+    flags = "--to", "backup", "--keep", "8s", "--snapshot-every", "3s"
+    agent = stage.spawn("agent", [stage.binary, "backup", "run", *flags], world.environment("admin-token"))
+    known = []  # Times, each with the commits that had been answered by then.
+    with player.walking():
+        for n in range(24):
+            if n in (3, 9):
+                require(world.publish(f"{GAME}// {n}\n")[0], "a publish fails")
+            if n == 12:
+                world.must("drain", "m3")
+            time.sleep(1)
+            known.append((set(player.receipts.copy()), time.time()))
+    agent.kill()
+    agent.wait()
+    ended = time.time()
+    for ago in range(3, 9):
+        at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment := int(ended) - ago + 1))
+        done, said = stage.run("export", f"out{ago}", "--from", "backup", "--at", at)
+        expect(done or moment > ended - 3, f"the moment {ended - moment:.1f} s before the end is gone: {said}")
+        if done:
+            lines = (stage.folder / f"out{ago}/receipt.jsonl").read_text().splitlines()
+            due = [tags for tags, when in known if when < moment - 3][-1]
+            expect(due <= {json.loads(line)["row"]["tag"] for line in lines}, f"the moment {at} lacks commits")
+    for listed in world.must("commands"), world.must("commands", "--from", "backup"):
+        expect(listed.count("publish") == 3 and "drain" in listed, f"three publishes and a drain are not in {listed}")
+
+
+@scene("O18")
+def dev_has_its_data_after_ctrl_c(stage):
+    stage.write("game/index.ts", GAME)
+    port, credential, receipts = stage.ports.pop(0), None, {}
+    for _ in range(3):
+        dev = stage.spawn("dev", [stage.binary, "dev", "game", "--port", port])
+        is_open = lambda: is_ready(port) and Player(port, credential).is_welcome
+        expect(eventually(is_open, 60), f"`zonedb dev` does not start: {stage.said('dev')[-400:]}")
+        player = Player(port, credential)
+        credential = credential or player.first["credential"]
+        expect_receipts(receipts, player, "after Ctrl-C")
+        receipts |= player.walk(5).receipts
+        dev.send_signal(signal.SIGINT)
+        expect(eventually(lambda: dev.poll() is not None, 30), "`zonedb dev` does not stop")
