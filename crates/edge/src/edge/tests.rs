@@ -338,6 +338,25 @@ fn while_its_gateway_takes_nothing_only_a_client_with_many_waiting_calls_is_refu
     }
 }
 
+/// The bug calls-400 is open.
+#[test]
+#[should_panic(expected = "a call that may have run was given up at its first refusal")]
+fn a_call_that_is_refused_after_a_failover_still_gets_its_first_answer() {
+    let mut rig = Rig::new(2);
+    rig.welcome();
+    rig.call(1, Cells::default());
+    let (first, ..) = rig.hellos[0];
+    rig.edge.on_link_down(rig.now, GatewayId(first as u64));
+    rig.run(Duration::from_millis(5));
+    rig.welcome();
+    let (second, id, _) = *rig.hellos.last().unwrap();
+    assert_ne!(first, second);
+    let answer = Answer::Refused(unavailable("the row's zone is slow"));
+    rig.links[second].tell(id, ServerMessage::Answer { number: 1, answer });
+    rig.run(Duration::from_millis(5));
+    assert_ne!(rig.answers, [Answer::Unknown], "a call that may have run was given up at its first refusal");
+}
+
 #[test]
 fn a_client_that_is_closed_without_a_welcome_still_gets_its_refusals() {
     let mut rig = Rig::new(1);

@@ -1,0 +1,28 @@
+# calls-400: A call that has run is answered *unknown* if its edge sends it again and that attempt is refused
+
+**Status:** open
+
+## How it showed
+
+The record check ran with no faults, on one core that it shared with 40 busy loops (seed 7122). Of 77 calls that ended *unknown*, 73 came through edges, and 13 of those had already run when their client sent them again.
+Those 13 ended after 3 to 4 s. No call ran twice. An earlier run, on a debug build and a machine with a load average of 150, had also ended three calls so after 3 s.
+This is the first part of exception W7 to C5, in [the audit's list](../../audit/promises.md).
+
+## Cause
+
+An edge takes a gateway that is silent for 300 ms for dead, and sends its unanswered calls to another. That gateway refuses a call that finds no writer within 1.5 s.
+A refusal says nothing of the first attempt, so the edge turns it into *unknown* (`Calls::on_answer`). A client must not send an answered call again, so it never learns the outcome, although the row still has it.
+
+The record cannot show what passed between the servers. So this cause is from reading the code, and the test shows only that the edge behaves so.
+
+## Fix
+
+None has been tried. The edge could keep such a call and send it again until it has a verdict. The session's later calls to that row must not run meanwhile, or the repeat is answered *unknown* by the row itself.
+
+## Test
+
+`a_call_that_is_refused_after_a_failover_still_gets_its_first_answer` in `crates/edge/src/edge/tests.rs`, which is expected to fail.
+
+## Cost
+
+None.
