@@ -319,10 +319,12 @@ pub enum Decline {
 /// The limits that a shard puts on each caller.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Limit {
-    /// The outcomes that its sessions have left unsettled on this row take too much room.
+    /// The outcomes that its sessions have left unsettled, on this row or on this node, take too much room.
     UnsettledOutcomes,
     /// It has lately moved too many bytes out of this shard.
     LargeMoves,
     /// It has lately added more than its share of bytes to the logs of this shard's node.
     LogBytes,
+    /// Too many of the messages that its calls have led to are still waiting.
+    WaitingMessages,
 }

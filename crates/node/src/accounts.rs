@@ -1,7 +1,7 @@
 //! What each identity and each zone has lately cost this node, and the limits that follow from that.
 //!
-//! Every request is charged to its zone and its caller, and every timer, message and hook to its zone. The bytes of an
-//! exchange are also charged to the player who began it. The same charge decides whose turn it is in `load/backlog.rs`.
+//! Every request is charged to its zone and its caller, and every timer, message and hook to its zone. A message or a
+//! timer is also charged to the caller who led to it. The same charge decides whose turn it is in `load/backlog.rs`.
 //! The rules here refuse a heavy caller before a limit that all of a zone's callers share is reached, so that the others
 //! never meet it.
 
@@ -18,6 +18,8 @@ pub const REQUEST_OVERHEAD: Duration = Duration::from_micros(3);
 const LOG_ROOM_DIVISOR: usize = 256;
 /// The limits on a heavy caller's bytes apply once this part of a shared limit has been used.
 const FREE_PART_DIVISOR: usize = 8;
+/// A payer who has lately added less than this is not what has filled a log or a tail.
+pub const LITTLE_BYTES: usize = 256 << 10;
 const PRUNE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -49,9 +51,9 @@ impl Accounts {
         }
     }
 
-    /// Charges an identity for bytes that a zone has been charged for already.
-    pub fn charge_bytes(&mut self, identity: Key, bytes: usize) {
-        self.identities.charge(self.now, identity, Cost { time: Duration::ZERO, bytes: bytes as u64 });
+    /// Charges an identity for work that a zone has been charged for already.
+    pub fn charge_identity(&mut self, identity: Key, cost: Cost) {
+        self.identities.charge(self.now, identity, cost);
     }
 
     /// Fetches an identity's account from memory. It has no effect but on speed.
@@ -63,9 +65,23 @@ impl Accounts {
         self.identities.usage(self.now, identity)
     }
 
-    /// Whether an identity uses under a quarter of an equal share of a zone that has so many callers.
-    pub fn is_light(&self, identity: Key, zone: ShardId, callers: usize) -> bool {
-        self.usage(identity).share() * 4.0 * (callers as f64) < self.zones.usage(self.now, zone).share()
+    /// How much more time an identity can take, and still use under a quarter of an equal share of a zone that has so many
+    /// callers.
+    pub fn light_time(&self, identity: Key, zone: ShardId, callers: usize) -> Duration {
+        let share = self.zones.usage(self.now, zone).share() / (4 * callers.max(1)) as f64;
+        WINDOW.mul_f64((share - self.usage(identity).share()).max(0.0))
+    }
+
+    /// How many bytes one payer may lately have added, if it is to add to a log of `log_bytes`.
+    pub fn log_share(&self, log_bytes: usize, limits: &Limits) -> usize {
+        // All the node's logs count here, or a caller could take the free part of each in turn.
+        let is_log_scarce = self.retained_bytes.max(log_bytes) > limits.log_bytes / FREE_PART_DIVISOR;
+        if is_log_scarce { limits.log_bytes.saturating_sub(log_bytes) / LOG_ROOM_DIVISOR } else { usize::MAX }
+    }
+
+    /// Whether an identity has lately added next to nothing to the logs.
+    pub fn has_written_little(&self, identity: Key) -> bool {
+        self.usage(identity).bytes_a_second * WINDOW.as_secs_f64() < LITTLE_BYTES as f64
     }
 
     /// Whether a caller with this usage may add to a zone's log, which has `log_bytes` and `uncommitted_bytes`.
@@ -77,10 +93,7 @@ impl Accounts {
         limits: &Limits,
     ) -> Result<(), Decline> {
         let recent_bytes = (usage.bytes_a_second * WINDOW.as_secs_f64()) as usize;
-        let room = limits.log_bytes.saturating_sub(log_bytes);
-        // All the node's logs count here, or a caller could take the free part of each in turn.
-        let is_log_scarce = self.retained_bytes.max(log_bytes) > limits.log_bytes / FREE_PART_DIVISOR;
-        if is_log_scarce && recent_bytes > room / LOG_ROOM_DIVISOR {
+        if recent_bytes > self.log_share(log_bytes, limits) {
             rare!("node: a call was declined for its caller's share of the log");
             return Err(Decline::Limit(Limit::LogBytes));
         }

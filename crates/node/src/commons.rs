@@ -3,6 +3,7 @@
 use crate::accounts::Accounts;
 use crate::api::{Config, Effect, Metrics};
 use crate::backfill::Backfills;
+use crate::burdens::Burdens;
 use crate::disk::GroupId;
 use crate::gateways::GatewayReports;
 use crate::incarnations::Incarnations;
@@ -93,6 +94,7 @@ pub struct Commons {
     /// The shards that this node has begun to write since the last poll.
     pub began_writing: Vec<ShardId>,
     pub accounts: Accounts,
+    pub burdens: Burdens,
     pub budgets: Budgets,
     pub backfills: Backfills,
     /// Writers keep their batches open until then.
@@ -132,6 +134,7 @@ impl Commons {
             writers: FastMap::default(),
             began_writing: Vec::new(),
             accounts: Accounts::default(),
+            burdens: Burdens::default(),
             budgets: Budgets::default(),
             backfills: Backfills::default(),
             seal_at: now,

@@ -11,6 +11,7 @@
 mod accounts;
 mod api;
 mod backfill;
+mod burdens;
 mod commons;
 mod disk;
 mod gateways;

@@ -168,6 +168,10 @@ impl Logic for Scheduler {
         result
     }
 
+    fn last_run_time(&self) -> Duration {
+        self.logic.last_run_time()
+    }
+
     fn must_wait(&self, entry: Entry) -> bool {
         let (shard, work) = self.current;
         let is_light = |caller: Usage| caller.cores < DEBT_ALLOWED.div_duration_f64(WINDOW);

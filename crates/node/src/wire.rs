@@ -128,6 +128,8 @@ pub enum Item {
         from: ShardId,
         to: ShardId,
     },
+    /// Those that the sender's shards have.
+    Burdens(Vec<zonedb_shard::Burden>),
 }
 
 /// From one replica of a group to another.

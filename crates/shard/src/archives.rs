@@ -96,6 +96,7 @@ impl Transaction<'_> {
             self.note(Note::Calls(row, None));
         } else {
             rare!("shard: call record archived");
+            self.bill_archive(row);
             self.note(Note::CallsArchived(row));
             calls = calls.after_archiving(self.state.id, self.position(), row.key(), room).into();
         }

@@ -17,8 +17,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zonedb_model::request::{Answer, Call, Decline, Limit, Outcome};
 use zonedb_model::{CallId, Key, Position, SessionId, ShardId, Timestamp, rare};
 
-/// A session holds little if it takes no more than this part of its caller's quota, which is usually 4 KiB.
-const SMALL_SESSION_SHARE: usize = 1024;
+/// An outcome of no more bytes than this takes no more than its session does anyway.
+const TINY_OUTCOME_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Calls {
@@ -93,10 +93,30 @@ impl Calls {
     /// A session that holds little, or that settles all that it holds, is never declined. So the quota never leaves
     /// a player unable to act.
     fn is_over_quota(&self, call: &Call, limits: &Limits) -> bool {
-        let quota = limits.call_bytes_per_caller;
-        let holds_much =
-            |it: &Session| it.bytes() > quota / SMALL_SESSION_SHARE && it.has_unsettled(call.settled_below);
-        self.session(call.id).is_some_and(holds_much) && !fit(self.sessions.of_caller(call.id.caller), quota)
+        self.has_unsettled(call, limits.small_session_bytes())
+            && !fit(self.sessions.of_caller(call.id.caller), limits.call_bytes_per_caller)
+    }
+
+    /// Whether the call's session holds more than `bytes`, and has left an outcome unsettled.
+    fn has_unsettled(&self, call: &Call, bytes: usize) -> bool {
+        self.session(call.id).is_some_and(|it| it.bytes() > bytes && it.has_unsettled(call.settled_below))
+    }
+
+    /// Whether a call with an outcome of so many bytes would add to a record that is large already. Archiving makes
+    /// every session small again. So on a row that has archives, this asks whether the caller would cause another.
+    pub fn would_pile_up(&self, call: &Call, bytes: usize, limits: &Limits) -> bool {
+        let room = limits.carried_call_bytes.saturating_sub(bytes + 2 * TINY_OUTCOME_BYTES);
+        let grows = bytes > TINY_OUTCOME_BYTES || self.has_unsettled(call, 0);
+        self.has_unsettled(call, limits.small_session_bytes())
+            || !self.archives.is_empty() && grows && !fit(self.sessions.of_caller(call.id.caller), room)
+    }
+
+    pub fn session_bytes(&self, id: CallId) -> usize {
+        self.session(id).map_or(0, Session::bytes)
+    }
+
+    pub fn sessions(&self) -> impl Iterator<Item = &Session> {
+        self.sessions.iter()
     }
 
     /// Looks for a call among the sessions here, and not in any archive.

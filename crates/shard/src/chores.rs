@@ -1,7 +1,8 @@
 //! What a writer does unasked: errands, timers, ticks, and forgetting what nobody will ask about again.
 
+use crate::delays::{self, Turn};
 use crate::leases::{Gateways, check_leases};
-use crate::limits::{BATCH_BYTES, CHORES_PER_TICK, ROWS_PER_PRUNING};
+use crate::limits::{BATCH_BYTES, CHORES_PER_TICK, rows_per_pruning};
 use crate::mail::{Content, Errand};
 use crate::moves::Plan;
 use crate::parked;
@@ -11,7 +12,6 @@ use crate::ticks::run_ticks;
 use crate::timers::review_timers;
 use crate::transaction::Transaction;
 use zonedb_model::log::Cause;
-use zonedb_model::logic::Entry;
 use zonedb_model::{CallId, RowId, Timestamp, rare};
 
 pub fn next_deadline(state: &State, writer: &Writer, wall: Timestamp) -> Option<Timestamp> {
@@ -20,7 +20,8 @@ pub fn next_deadline(state: &State, writer: &Writer, wall: Timestamp) -> Option<
     let leases = (!state.books.leases.is_empty()).then_some(writer.lease_watch.next_check(wall));
     let is_waiting = !state.books.parked.is_empty() || !state.books.detained.is_empty();
     let parked = is_waiting.then(|| writer.detours.next_deadline(wall));
-    [errand, timer, writer.ticks.next_deadline(wall), leases, parked].into_iter().flatten().min()
+    let delayed = writer.lines_aside.next_deadline(wall);
+    [errand, timer, delayed, writer.ticks.next_deadline(wall), leases, parked].into_iter().flatten().min()
 }
 
 pub fn tick(state: &mut State, writer: &mut Writer, context: &mut Context, gateways: &dyn Gateways) {
@@ -39,6 +40,10 @@ pub fn tick(state: &mut State, writer: &mut Writer, context: &mut Context, gatew
 }
 
 fn run_errands_and_timers(state: &mut State, writer: &mut Writer, context: &mut Context) {
+    writer.lines_aside.go_first ^= true;
+    if writer.lines_aside.go_first {
+        delays::resume(state, writer, context);
+    }
     if writer.timers_go_first && fire_timers(state, writer, context) > 0 {
         writer.timers_go_first = false;
         run_errands(state, writer, context);
@@ -47,18 +52,25 @@ fn run_errands_and_timers(state: &mut State, writer: &mut Writer, context: &mut 
         let timers = fire_timers(state, writer, context);
         writer.timers_go_first |= errands > 0 && timers == 0 && due_timer(writer, context.wall).is_some();
     }
+    if !writer.lines_aside.go_first {
+        delays::resume(state, writer, context);
+    }
 }
 
 /// Runs them in order, up to the first that has to wait or that fills a batch. Returns how many it ran.
 fn run_errands(state: &mut State, writer: &mut Writer, context: &mut Context) -> usize {
     for count in 0..CHORES_PER_TICK {
         let Some(errand) = state.books.errands.front().cloned() else { return count };
-        if matches!(&*errand, Errand::Letter(letter) if context.must_wait(state, Entry::Handler(&letter.handler)))
-        {
+        let turn = match &*errand {
+            Errand::Letter(_) if state.is_busy() => Turn::Later,
+            Errand::Letter(letter) => writer.turn_of_letter(state, context, letter),
+            _ => Turn::Now,
+        };
+        if turn == Turn::Later {
             return count;
         }
         let before = writer.tail.bytes();
-        Transaction::new(state, writer, context.wall).run_errand(context, &errand);
+        Transaction::new(state, writer, context.wall).run_errand(context, &errand, turn);
         if writer.tail.bytes() - before > BATCH_BYTES {
             return count + 1;
         }
@@ -69,11 +81,12 @@ fn run_errands(state: &mut State, writer: &mut Writer, context: &mut Context) ->
 /// Fires those that are due in order, up to the first that has to wait. Returns how many it fired.
 fn fire_timers(state: &mut State, writer: &mut Writer, context: &mut Context) -> usize {
     for count in 0..CHORES_PER_TICK {
-        let Some(row) = due_timer(writer, context.wall) else { return count };
-        if context.must_wait(state, Entry::Handler(&writer.agenda.timers(state, row)[0].handler)) {
-            return count;
+        let Some(row) = due_timer(writer, context.wall).filter(|_| !state.is_busy()) else { return count };
+        match writer.take_turn_of_timer(state, context, row) {
+            Turn::Now => Transaction::new(state, writer, context.wall).fire_timer(context, row),
+            Turn::Aside => {}
+            Turn::Later => return count,
         }
-        Transaction::new(state, writer, context.wall).fire_timer(context, row);
     }
     CHORES_PER_TICK
 }
@@ -84,10 +97,10 @@ fn due_timer(writer: &Writer, wall: Timestamp) -> Option<RowId> {
 }
 
 impl Transaction<'_> {
-    fn run_errand(mut self, context: &mut Context, errand: &Errand) {
+    fn run_errand(mut self, context: &mut Context, errand: &Errand, turn: Turn) {
         self.note(Note::ErrandDone);
         let cause = match errand {
-            Errand::Letter(letter) => self.deliver(context, letter),
+            Errand::Letter(letter) => self.deliver_in(turn, context, letter),
             Errand::Chase { rows, origin } => self.send_on(context, self.plan_chase(rows, *origin), *origin),
             Errand::Follow { rows, to, origin } => {
                 self.send_on(context, self.plan_follow(rows, *to, *origin), *origin)
@@ -121,6 +134,7 @@ impl Transaction<'_> {
             self.prune_exchanges();
             self.prune_turns();
             self.writer.move_budgets.prune(self.wall);
+            self.writer.payers.prune(self.wall);
         }
     }
 
@@ -133,7 +147,11 @@ impl Transaction<'_> {
                 && !state.is_home_of(**row)
                 && !in_transit()
         });
-        for row in expired.map(|(&row, _)| row).take(ROWS_PER_PRUNING).collect::<Vec<_>>() {
+        for row in expired
+            .map(|(&row, _)| row)
+            .take(rows_per_pruning(state.books.pointers.len()))
+            .collect::<Vec<_>>()
+        {
             rare!("shard: pointer expired");
             self.note(Note::Pointer(row, None));
         }
@@ -145,7 +163,7 @@ impl Transaction<'_> {
         let absent = state.books.calls.iter().filter(|(row, _)| !state.rows.contains_key(row));
         let births = absent.map(|(&row, calls)| (row, calls.latest_birth()));
         let old = births.filter(|&(_, born)| born < self.writer.age.long_ago());
-        for (row, born) in old.take(ROWS_PER_PRUNING).collect::<Vec<_>>() {
+        for (row, born) in old.take(rows_per_pruning(state.books.calls.len())).collect::<Vec<_>>() {
             rare!("shard: calls to an absent row forgotten");
             self.note(Note::Calls(row, None));
             self.forget_through(born);
@@ -157,7 +175,8 @@ impl Transaction<'_> {
         let records = self.state.books.calls.iter();
         let expired =
             records.filter_map(|(&row, calls)| Some((row, calls.expired_through(long_ago, limits)?)));
-        for (row, through) in expired.take(ROWS_PER_PRUNING).collect::<Vec<_>>() {
+        for (row, through) in expired.take(rows_per_pruning(self.state.books.calls.len())).collect::<Vec<_>>()
+        {
             rare!("shard: sessions forgotten");
             self.note(Note::CallsExpired(row, through));
         }
@@ -169,7 +188,8 @@ impl Transaction<'_> {
             let births = archives.iter().map(move |archive| (row, archive.latest_birth));
             births.take_while(|(_, born)| *born < long_ago)
         });
-        for (row, born) in expired.take(ROWS_PER_PRUNING).collect::<Vec<_>>() {
+        for (row, born) in expired.take(rows_per_pruning(self.state.books.archives.len())).collect::<Vec<_>>()
+        {
             rare!("shard: archive expired");
             self.note(Note::ArchiveExpired(row));
             self.forget_through(born);

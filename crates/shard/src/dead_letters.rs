@@ -3,17 +3,21 @@
 //! A dead letter may carry something of value, so only an operator deletes it. Once a shard holds too many, it
 //! stops them at their source: whoever already has a dead letter of some handler here can send no more to that
 //! handler from this shard. Other callers, and other handlers, carry on.
+//!
+//! Anyone can come back as a new guest. So there is only as much room again for those others, and one run may send such a
+//! handler only a small part of what is left of it.
 
 use crate::state::State;
 use std::collections::BTreeMap;
-use zonedb_model::Key;
 use zonedb_model::log::{DeadLetter, Letter};
+use zonedb_model::{Cells, Key};
 
 /// A writer's count of its shard's dead letters.
 #[derive(Default)]
 pub struct DeadLetterCounts {
     bytes: usize,
     by_source: BTreeMap<Source, usize>,
+    by_handler: BTreeMap<String, usize>,
 }
 
 impl DeadLetterCounts {
@@ -26,22 +30,39 @@ impl DeadLetterCounts {
     pub fn add(&mut self, dead: &DeadLetter) {
         self.bytes += bytes(dead);
         *self.by_source.entry(source(&dead.letter)).or_default() += 1;
+        *self.by_handler.entry(dead.letter.handler.clone()).or_default() += 1;
     }
 
     pub fn remove(&mut self, dead: &DeadLetter) {
         self.bytes -= bytes(dead);
-        let source = source(&dead.letter);
-        let count = self.by_source.get_mut(&source).expect("the letter was counted");
-        *count -= 1;
-        if *count == 0 {
-            self.by_source.remove(&source);
-        }
+        count_down(&mut self.by_source, source(&dead.letter));
+        count_down(&mut self.by_handler, dead.letter.handler.clone());
     }
 
-    /// Whether a message to `handler`, on behalf of `caller`, must not be sent.
-    pub fn forbids(&self, caller: Option<Key>, handler: &str, limit_bytes: usize) -> bool {
-        self.bytes >= limit_bytes && self.by_source.contains_key(&(caller, handler.to_owned()))
+    /// Whether a message to `handler`, on behalf of `caller`, must not be sent. With it, its run has sent `sent_bytes`.
+    pub fn forbids(&self, caller: Option<Key>, handler: &str, sent_bytes: usize, limit_bytes: usize) -> bool {
+        if self.bytes < limit_bytes {
+            return false;
+        }
+        let room = (2 * limit_bytes.max(ROOM_BYTES_MIN)).saturating_sub(self.bytes);
+        self.by_source.contains_key(&(caller, handler.to_owned()))
+            || caller.is_some() && sent_bytes > room / ROOM_DIVISOR && self.by_handler.contains_key(handler)
     }
+}
+
+/// One run may take this part of the room that is left.
+const ROOM_DIVISOR: usize = 1024;
+/// The room for other callers' dead letters is at least this much, however small the limit is.
+const ROOM_BYTES_MIN: usize = 1 << 20;
+
+/// About what a message would take as a dead letter.
+pub fn bytes_for(handler: &str, args: &Cells) -> usize {
+    size_of::<DeadLetter>() + handler.len() + args.view().bytes().len()
+}
+
+fn count_down<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K) {
+    let count = counts.remove(&key).expect("the letter was counted") - 1;
+    counts.extend((count > 0).then_some((key, count)));
 }
 
 /// The caller whose call led to a message, if any, and its handler.

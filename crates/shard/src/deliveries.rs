@@ -2,9 +2,12 @@
 //!
 //! Every envelope is taken by one transaction, whatever becomes of its content, so no queue is ever stuck.
 
+use crate::delays::Turn;
 use crate::draft::Scene;
+use crate::index::owner_of;
 use crate::mail::{Ack, Content, Envelope, Errand};
 use crate::papers::{Papers, Pointer};
+use crate::payers::Payer;
 use crate::shard::{Context, Writer};
 use crate::state::{Note, State};
 use crate::transaction::Transaction;
@@ -17,7 +20,7 @@ use zonedb_model::planted::Bug;
 use zonedb_model::{CallId, Cells, Row, RowId, ShardId, Timestamp, rare};
 
 impl Transaction<'_> {
-    pub fn open(mut self, context: &mut Context, envelope: &Envelope) {
+    pub fn open(mut self, context: &mut Context, envelope: &Envelope, turn: Turn) {
         self.take(envelope);
         self.catch_up_with(context.shared);
         let cause = match &*envelope.content {
@@ -29,7 +32,7 @@ impl Transaction<'_> {
                     rare!("shard: letter kept from circling");
                     Cause::Message { letter: letter.clone(), fate: self.hold(letter) }
                 } else {
-                    self.deliver(context, letter)
+                    self.deliver_in(turn, context, letter)
                 }
             }
             Content::Notices(rows) => {
@@ -70,6 +73,9 @@ impl Transaction<'_> {
             assert!(old.is_none(), "row {id:?} arrived in shard {}, which has it already", self.state.id);
             self.txn.changes.push(Change::Arrive(Row { id, cells: cells.clone() }));
             self.take_over(papers);
+            let full =
+                owner_of(cells).filter(|owner| self.writer.has_been_given_too_much(self.state, *owner));
+            self.writer.payers.full_owners.extend(full);
             let home = self.state.grid.home(id.key());
             if home != self.state.id && home != source {
                 notices.entry(home).or_default().push((id, papers.trail.hops));
@@ -98,11 +104,7 @@ impl Transaction<'_> {
     }
 
     pub fn deliver(&mut self, context: &mut Context, letter: &Letter) -> Cause {
-        if let (Leg::Request(_) | Leg::Reply(..) | Leg::Conclusion(..), Some(call)) =
-            (&letter.leg, letter.origin)
-        {
-            self.payer = Some((call.caller, self.writer.tail.bytes()));
-        }
+        self.charge_to(Payer::of_letter(letter));
         let fate = match (&letter.leg, self.state.route(letter.addressee())) {
             (Leg::Conclusion(site, outcome), _) => self.take_conclusion(letter, *site, outcome),
             (_, Some(via)) => {
@@ -165,7 +167,10 @@ impl Transaction<'_> {
     /// Keeps a message as a dead letter.
     pub fn bury(&mut self, letter: &Letter, reason: String) -> Fate {
         rare!("shard: dead letter");
-        self.writer.log(format!("a `{}` message became a dead letter: {reason}", letter.handler));
+        self.writer.log_details(
+            self.wall,
+            &format!("a `{}` message became a dead letter: {reason}", letter.handler),
+        );
         let dead = DeadLetter { letter: letter.clone(), reason: reason.clone(), position: self.position() };
         self.writer.dead_letters.add(&dead);
         self.note(Note::Dead(Arc::new(dead)));

@@ -3,11 +3,13 @@
 //! Logic never touches the state itself. So a run that fails leaves nothing to undo, and a row that is
 //! written many times makes one change.
 
+use crate::dead_letters;
 use crate::index::{SortKey, owner_of};
 use crate::limits::{
     BYTES_PER_TRANSACTION, HANDLER_NAME_BYTES, LETTERS_PER_TRANSACTION, LINES_WAITING, TIMERS_PER_ROW,
     WRITES_PER_TRANSACTION, shorten,
 };
+use crate::payers::Payer;
 use crate::shard::Writer;
 use crate::shared::SharedTables;
 use crate::sizes::owned_bytes;
@@ -83,6 +85,8 @@ pub struct Draft<'a> {
     wall: Timestamp,
     scene: Scene,
     bytes: usize,
+    /// What its messages would take as dead letters.
+    sent_bytes: usize,
     /// How many of the writes only delete a row along with its owner. They do not count towards the limit.
     cascaded: usize,
     /// What the owners that it has deleted along with their rows had owned.
@@ -118,6 +122,7 @@ impl<'a> Draft<'a> {
             wall,
             scene,
             bytes: 0,
+            sent_bytes: 0,
             cascaded: 0,
             cascaded_bytes: 0,
             is_completing: false,
@@ -297,6 +302,7 @@ impl<'a> Draft<'a> {
         if index >= LETTERS_PER_TRANSACTION {
             return Err(format!("a transaction may send at most {LETTERS_PER_TRANSACTION} messages"));
         }
+        self.sent_bytes += dead_letters::bytes_for(handler, &args);
         match self.check_room(to, handler, &leg) {
             Err(_) if self.is_completing => self.is_blocked = true,
             result => result?,
@@ -328,7 +334,16 @@ impl<'a> Draft<'a> {
             ));
         }
         let caller = self.scene.origin.map(|call| call.caller);
-        if self.writer.dead_letters.forbids(caller, handler, self.writer.limits.dead_letter_bytes) {
+        let payer = caller.map_or(Payer::Row(self.scene.row), Payer::Caller);
+        if self.state.books.delayed.bytes_of(payer) >= runaway / 2 {
+            return Err("too many earlier messages with the same cause are waiting in this zone".into());
+        }
+        if self.writer.dead_letters.forbids(
+            caller,
+            handler,
+            self.sent_bytes,
+            self.writer.limits.dead_letter_bytes,
+        ) {
             return Err(format!(
                 "this zone is full of dead letters, among them `{handler}` messages like this one: \
                  an operator must clear them with `zonedb dead-letters --clear`"
@@ -575,10 +590,11 @@ impl Host for Draft<'_> {
 
     fn set_timer(&mut self, on: RowId, handler: &str, delay: Duration, args: Cells) -> Result<(), String> {
         let delay_micros = delay.min(LONGEST_DELAY).as_micros() as u64;
+        let payer = self.scene.origin.map(|call| call.caller);
         let due = self.wall + delay.clamp(SHORTEST_DELAY, LONGEST_DELAY);
         self.add_timer(
             on,
-            Timer { handler: handler.to_owned(), due, args, repeat_micros: None, unfired: Vec::new() },
+            Timer { handler: handler.to_owned(), due, args, repeat_micros: None, unfired: Vec::new(), payer },
         )?;
         self.record_timer_request(on, TimerRequest::Set { handler: handler.to_owned(), delay_micros });
         Ok(())
@@ -601,6 +617,7 @@ impl Host for Draft<'_> {
                 args,
                 repeat_micros: Some(interval_micros),
                 unfired: Vec::new(),
+                payer: None,
             },
         )?;
         self.record_timer_request(on, TimerRequest::Repeat { handler: handler.to_owned(), interval_micros });

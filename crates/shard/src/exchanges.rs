@@ -7,8 +7,9 @@
 
 use crate::calls::Calls;
 use crate::draft::Scene;
-use crate::limits::{OPEN_REQUESTS_PER_EXCHANGE, ROWS_PER_PRUNING};
+use crate::limits::{OPEN_REQUESTS_PER_EXCHANGE, rows_per_pruning};
 use crate::moves::Plan;
+use crate::sessions::outcome_bytes;
 use crate::shard::{Context, Held};
 use crate::state::Note;
 use crate::transaction::Transaction;
@@ -125,6 +126,7 @@ impl Transaction<'_> {
         if self.state.books.exchanges.contains_key(&site.position) {
             let (shard, position) = (letter.id.shard, letter.id.position);
             let answer = Answer::Done { shard, position, outcome: outcome.clone() };
+            letter.origin.inspect(|call| self.bill_kept(call.caller, 0, outcome_bytes(outcome)));
             self.end_exchange(site.position, Some(answer));
         }
         Fate::Handled
@@ -145,12 +147,20 @@ impl Transaction<'_> {
     }
 
     /// Forgets the exchanges of this shard that `call` settles. Others are forgotten when they are old.
-    pub fn settle_exchanges(&mut self, call: &Call) {
+    /// A call that does not run makes no transaction, and so can end no open exchange.
+    pub fn settle_exchanges(&mut self, call: &Call, runs: bool) {
         let here = self.state.id;
         let settled = |calls: &Arc<Calls>| calls.pending_settled_by(call, here);
         for position in self.state.books.calls.get(&call.row).map(settled).unwrap_or_default() {
-            if self.state.books.exchanges.contains_key(&position) {
-                self.end_exchange(position, None);
+            match self.state.books.exchanges.get(&position).map(|exchange| &**exchange) {
+                Some(Exchange::Open) if runs => self.end_exchange(position, None),
+                Some(Exchange::Concluded { answer, .. }) => {
+                    let bytes =
+                        if let Answer::Done { outcome, .. } = answer { outcome_bytes(outcome) } else { 0 };
+                    self.bill_kept(call.id.caller, bytes, 0);
+                    self.note(Note::Exchange(position, None));
+                }
+                _ => {}
             }
         }
     }
@@ -161,7 +171,11 @@ impl Transaction<'_> {
         let is_old =
             |exchange: &Exchange| matches!(exchange, Exchange::Concluded { at, .. } if *at < long_ago);
         let old = self.state.books.exchanges.iter().filter(|(_, exchange)| is_old(exchange));
-        for position in old.map(|(position, _)| *position).take(ROWS_PER_PRUNING).collect::<Vec<_>>() {
+        for position in old
+            .map(|(position, _)| *position)
+            .take(rows_per_pruning(self.state.books.exchanges.len()))
+            .collect::<Vec<_>>()
+        {
             rare!("shard: an exchange's outcome expired");
             self.note(Note::Exchange(position, None));
         }

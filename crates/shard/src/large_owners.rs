@@ -37,6 +37,11 @@ impl State {
         self.deleted_owner().is_some_and(|owner| !self.books.withheld.contains_key(&owner))
     }
 
+    /// Whether no logic may run, because such a deletion or an upload is under way.
+    pub fn is_busy(&self) -> bool {
+        self.is_deleting() || self.is_applying_upload()
+    }
+
     /// Whether this is a large owner that is being moved or deleted, or one of its rows.
     #[inline]
     pub fn is_withheld(&self, row: RowId) -> bool {
@@ -51,7 +56,7 @@ impl State {
 impl Context<'_> {
     /// Whether this logic may not run yet, because it is throttled, or a deletion or an upload is under way.
     pub(crate) fn must_wait(&self, state: &State, entry: Entry) -> bool {
-        state.is_deleting() || state.is_applying_upload() || self.logic.must_wait(entry)
+        state.is_busy() || self.logic.must_wait(entry)
     }
 }
 

@@ -60,6 +60,11 @@ impl Limits {
     pub(crate) fn runaway_bytes(&self) -> usize {
         self.queue_bytes.max(1 << 20).saturating_mul(RUNAWAY_QUEUE_FACTOR)
     }
+
+    /// A session holds little if it takes no more than this, which is usually 4 KiB.
+    pub(crate) fn small_session_bytes(&self) -> usize {
+        self.call_bytes_per_caller / 1024
+    }
 }
 
 const RUNAWAY_QUEUE_FACTOR: usize = 64;
@@ -95,6 +100,13 @@ pub const LARGE_MOVE_BYTES: usize = 16 << 10;
 pub const MOVE_BYTES_A_SECOND: usize = 1 << 20;
 pub const MOVE_BURST_BYTES: usize = 64 << 20;
 
+/// Once a row owns this many times `Limits::carried_bytes`, every zone refuses to give it more.
+pub const GIFTS_FACTOR: usize = 4;
+/// A payer whose messages and timers have lately taken this long gives way to others when the node is short of time.
+pub const HEAVY_TIME: Duration = Duration::from_millis(5);
+/// Of room that all share, one payer may take this part of what is still free.
+pub const ROOM_DIVISOR: usize = 64;
+
 /// A search is large if its rows come to this much, each counted as an owned row is. That is 1,024 small rows.
 pub const LARGE_SEARCH_BYTES: usize = 512 << 10;
 
@@ -107,7 +119,7 @@ pub const OUTCOME_BYTES_PER_SESSION: usize = 256 << 10;
 /// So many open, and so many closed. A further open one waits for a place,
 /// and a closed one takes the oldest's.
 pub const LEASES_PER_ROW: usize = 16;
-/// Messages to further rows are not parked, and wait in the queue to the shard that has stopped.
+/// Messages to further rows are parked only for callers who have few. Others wait in the queue to the shard that has stopped.
 pub const PARKED_ROWS: usize = 4096;
 /// A load that is sent again after this many other jobs of loading runs again, unless its job is held.
 pub const LOADS_REMEMBERED: usize = 1024;
@@ -117,8 +129,13 @@ pub const BATCH_BYTES: usize = 128 << 10;
 pub const CHORES_PER_TICK: usize = 128;
 /// A start hook that has failed is tried again after this long.
 pub const START_RETRY: Duration = Duration::from_secs(5);
-/// One pruning drops this many pointers, and as many call records.
+/// One pruning may drop this many pointers, and as many of each kind of record.
 pub const ROWS_PER_PRUNING: usize = 16_384;
+
+/// How many of so many pointers or records one pruning may drop. It keeps up, however fast they are made.
+pub fn rows_per_pruning(count: usize) -> usize {
+    (count / 16).max(ROWS_PER_PRUNING)
+}
 
 pub fn shorten(mut text: String) -> String {
     text.truncate(text.floor_char_boundary(TEXT_BYTES));

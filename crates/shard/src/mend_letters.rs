@@ -75,7 +75,7 @@ fn retain_letters(shards: &mut [Shard], mut keep: impl FnMut(&Letter) -> bool) {
         }
     });
     for shard in shards {
-        let Books { errands, parked, orders, .. } = &mut shard.state_to_restore().books;
+        let Books { errands, parked, delayed, orders, .. } = &mut shard.state_to_restore().books;
         let mut all = take(errands);
         while let Some(errand) = all.pop() {
             if !matches!(&*errand, Errand::Letter(letter) if !keep(letter)) {
@@ -83,6 +83,7 @@ fn retain_letters(shards: &mut [Shard], mut keep: impl FnMut(&Letter) -> bool) {
             }
         }
         parked.retain(&mut keep);
+        delayed.retain(&mut keep);
         for entry in orders.values().flat_map(Order::values) {
             if let Entry::Early(letter) = entry {
                 keep(letter);

@@ -59,6 +59,20 @@ impl Plan {
             && timers.iter().all(|(&row, timers)| state.timers_of(row) == timers)
     }
 
+    pub fn sends(&self) -> bool {
+        !self.effects.letters.is_empty()
+    }
+
+    pub fn has_asked(&self) -> bool {
+        self.effects.has_asked()
+    }
+
+    /// Whether it leaves this row in being, here or on its way.
+    pub fn writes(&self, row: RowId) -> bool {
+        self.effects.writes.get(&row).is_some_and(Option::is_some)
+            || self.departures.values().flatten().any(|it| it.id == row)
+    }
+
     /// If the run has asked: who waits for that request. The run leaves this empty.
     pub fn request(&mut self) -> Option<&mut Waiting> {
         self.effects.letters.iter_mut().find_map(|letter| match &mut letter.leg {

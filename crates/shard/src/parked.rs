@@ -11,8 +11,9 @@
 //! and between its rounds if it is going to and fro between two shards that do not know where its row is.
 
 use crate::dead_letters::{Source, source};
+use crate::delays::Turn;
 use crate::large_owners::release_detained;
-use crate::limits::{CHORES_PER_TICK, PARKED_ROWS};
+use crate::limits::{CHORES_PER_TICK, PARKED_ROWS, ROOM_DIVISOR};
 use crate::shard::{Context, Writer};
 use crate::state::{Note, State};
 use crate::transaction::Transaction;
@@ -21,12 +22,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::log::{Cause, Fate, Letter};
-use zonedb_model::logic::Entry;
 use zonedb_model::{RowId, ShardId, Timestamp, rare};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// A swamped run has used a whole budget, so its row's messages are tried this seldom.
 const REST_WHEN_SWAMPED: Duration = Duration::from_secs(30);
+/// A caller and handler whose parked messages take no more than this have their rows searched for first.
+const FEW_BYTES: usize = 4 << 10;
 
 /// The parked messages of a shard.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -73,7 +75,7 @@ impl Parked {
 }
 
 /// Part of the checkpoint, so it must not depend on the sizes of types.
-fn weight(letter: &Letter) -> usize {
+pub fn weight(letter: &Letter) -> usize {
     const OVERHEAD_BYTES: usize = 128;
     OVERHEAD_BYTES + letter.variable_bytes()
 }
@@ -85,6 +87,8 @@ pub struct Detours {
     pub stopped: Arc<[ShardId]>,
     /// The rows that the node has yet to be asked to find.
     pub wanted: Vec<RowId>,
+    /// Those of them that a caller and handler with few parked messages wait for.
+    pub wanted_first: Vec<RowId>,
     /// The rows whose messages can go on, each with the shard in which it was found, if it was.
     ready: BTreeMap<RowId, Option<ShardId>>,
     last_review: Timestamp,
@@ -109,6 +113,16 @@ impl Detours {
         let source = source(letter);
         let bytes = self.by_source.remove(&source).expect("the letter was counted") - weight(letter);
         self.by_source.extend((bytes > 0).then_some((source, bytes)));
+    }
+
+    /// The bytes of the parked messages that have this one's caller and handler.
+    fn bytes_like(&self, letter: &Letter) -> usize {
+        self.by_source.get(&source(letter)).copied().unwrap_or(0)
+    }
+
+    fn want(&mut self, letter: &Letter) {
+        self.wanted.push(letter.addressee());
+        self.wanted_first.extend((self.bytes_like(letter) <= FEW_BYTES).then(|| letter.addressee()));
     }
 
     fn is_stopped(&self, shard: ShardId) -> bool {
@@ -139,15 +153,24 @@ impl Transaction<'_> {
         if via == self.state.id || !self.writer.detours.is_stopped(via) {
             return false;
         }
-        let (parked, row) = (&self.state.books.parked, letter.addressee());
-        let is_new = !parked.letters.contains_key(&row);
-        if parked.bytes >= self.writer.limits.queue_bytes || is_new && parked.letters.len() >= PARKED_ROWS {
+        if !self.has_room_to_park(letter) {
             return false;
         }
         rare!("shard: message parked");
-        self.writer.detours.wanted.extend(is_new.then_some(row));
+        if !self.state.books.parked.letters.contains_key(&letter.addressee()) {
+            self.writer.detours.want(letter);
+        }
         self.keep_parked(letter);
         true
+    }
+
+    /// Once the usual room is gone, there is more for the callers and handlers that have taken little of it.
+    pub fn has_room_to_park(&self, letter: &Letter) -> bool {
+        let (parked, limit) = (&self.state.books.parked, self.writer.limits.queue_bytes);
+        let has_place =
+            parked.letters.len() < PARKED_ROWS || parked.letters.contains_key(&letter.addressee());
+        let room = limit.saturating_mul(4).saturating_sub(parked.bytes);
+        parked.bytes < limit && has_place || self.writer.detours.bytes_like(letter) < room / ROOM_DIVISOR
     }
 
     fn keep_parked(&mut self, letter: &Letter) {
@@ -173,12 +196,12 @@ impl Transaction<'_> {
     }
 
     /// Sends a row's oldest parked message to the shard in which the row was found, or else the usual way.
-    fn unpark(mut self, context: &mut Context, letter: &Letter, found_in: Option<ShardId>) {
+    fn unpark(mut self, context: &mut Context, letter: &Letter, found_in: Option<ShardId>, turn: Turn) {
         let row = letter.addressee();
         self.writer.detours.uncount(letter);
         self.note(Note::Unparked(row));
         let cause = match self.state.route(row) {
-            None => self.deliver(context, letter),
+            None => self.deliver_in(turn, context, letter),
             Some(usual) => {
                 self.send_via(
                     letter.clone(),
@@ -197,10 +220,11 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
     if !(detours.last_review..detours.last_review + REVIEW_EVERY).contains(&wall) {
         detours.last_review = wall;
         detours.wanted.clear();
+        detours.wanted_first.clear();
         detours.resting.retain(|_, since| (*since..*since + REST_WHEN_SWAMPED).contains(&wall));
-        for &row in state.books.parked.letters.keys() {
+        for (&row, letters) in &state.books.parked.letters {
             match state.route(row) {
-                Some(via) if detours.is_stopped(via) => detours.wanted.push(row),
+                Some(via) if detours.is_stopped(via) => detours.want(&letters[0]),
                 None if state.is_withheld(row) || detours.resting.contains_key(&row) => {}
                 _ => _ = detours.ready.entry(row).or_default(),
             }
@@ -213,12 +237,17 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
             unreachable!("a ready row has messages")
         };
         let letter = queue[0].clone();
-        if state.route(row).is_none() && context.must_wait(state, Entry::Handler(&letter.handler)) {
+        let turn = if state.route(row).is_some() {
+            Turn::Now
+        } else {
+            writer.turn_of_letter(state, context, &letter)
+        };
+        if turn == Turn::Later || state.route(row).is_none() && state.is_busy() {
             break;
         }
         if queue.len() == 1 {
             writer.detours.ready.remove(&row);
         }
-        Transaction::new(state, writer, wall).unpark(context, &letter, found_in);
+        Transaction::new(state, writer, wall).unpark(context, &letter, found_in, turn);
     }
 }

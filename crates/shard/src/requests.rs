@@ -8,6 +8,7 @@ use crate::draft::{Draft, Scene};
 use crate::limits::{DEAD_LETTER_PAGE_BYTES, LOADS_REMEMBERED, shorten};
 use crate::moves::Plan;
 use crate::papers::Trail;
+use crate::payers::Burden;
 use crate::sessions::Ran;
 use crate::shard::{Context, Held};
 use crate::state::{Loaded, Note};
@@ -108,7 +109,15 @@ impl Transaction<'_> {
         }
         let keep_from = calls.keep_from(call, limits);
 
-        let (outcome, plan) = match self.run_call(context, call) {
+        let run = self.run_call(context, call);
+        if self.keeps_too_much(call, &run) {
+            self.settle_exchanges(call, false);
+            return self.reply(Err(Decline::Limit(Limit::UnsettledOutcomes)));
+        }
+        let (outcome, plan) = match run {
+            Ok((_, plan)) if plan.sends() && self.may_not_send(call.id.caller) => {
+                return self.reply(Err(Decline::Limit(Limit::WaitingMessages)));
+            }
             Ok((_, plan)) if self.overloads(&plan) => {
                 rare!("shard: call declined for a full queue");
                 return self.reply(Err(Decline::Overloaded));
@@ -125,7 +134,7 @@ impl Transaction<'_> {
         };
 
         if !self.state.books.exchanges.is_empty() {
-            self.settle_exchanges(call);
+            self.settle_exchanges(call, true);
         }
 
         // The record is written first, so that it goes along if the call moves or deletes its row.
@@ -137,15 +146,23 @@ impl Transaction<'_> {
             position: self.position(),
             outcome: outcome.clone(),
         };
+        let (held, is_absent) = (self.session_bytes(call), self.is_for_absent_row(call, plan.as_ref()));
         self.note(Note::Called(
             call.row,
             Called { caller: id.caller, session: id.session, born: call.born, keep_from, ran },
         ));
+        self.bill_record(call, held, is_absent);
         if let Some(plan) = plan {
             self.carry_out(plan, context.schema);
         }
         let (name, args) = (call.name.clone(), call.args.clone());
         self.answer(Cause::Call { id, row: call.row, name, args, outcome: outcome.clone() }, outcome)
+    }
+
+    /// Whether too many of this caller's messages wait, here or in another zone.
+    fn may_not_send(&self, caller: Key) -> bool {
+        self.writer.has_too_many_messages(self.state, caller)
+            || self.writer.payers.burdens.contains(&Burden::Messages(caller))
     }
 
     fn run_call(&mut self, context: &mut Context, call: &Call) -> Result<(Value, Plan), String> {

@@ -133,7 +133,7 @@ fn bytes_of(outcomes: &[Ran]) -> usize {
     outcomes.iter().map(Ran::bytes).sum()
 }
 
-fn outcome_bytes(outcome: &Outcome) -> usize {
+pub fn outcome_bytes(outcome: &Outcome) -> usize {
     match outcome {
         Outcome::Committed(value) => value_bytes(value),
         Outcome::Rejected(reason) | Outcome::Failed(reason) => reason.len(),

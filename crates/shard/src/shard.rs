@@ -4,10 +4,12 @@ use crate::age::Age;
 use crate::borders::{BorderReception, BorderUpdate, Borders};
 use crate::calls::Calls;
 use crate::dead_letters::DeadLetterCounts;
+use crate::delays::{Lines, Turn};
 use crate::image::Rows;
 use crate::index::Indexes;
 use crate::leases::{Gateways, LeaseWatch};
 use crate::parked::Detours;
+use crate::payers::{Bill, Burden, Payers};
 use crate::shared::SharedTables;
 use crate::sizes::MoveBudgets;
 use crate::state::{Note, State};
@@ -20,18 +22,19 @@ use crate::versions::needs_game;
 use crate::{Ack, Envelope, Image, Limits, Reception, chores, deliveries};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_model::Sieve;
 use zonedb_model::access::Kick;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::feed::Outline;
-use zonedb_model::log::{Batch, Letter, LoneUpdate};
-use zonedb_model::logic::{Entry, Logic};
+use zonedb_model::log::{Batch, LoneUpdate};
+use zonedb_model::logic::Logic;
 use zonedb_model::planted::Bug;
 use zonedb_model::request::{Answer, Decline, Presence, Request};
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{TickCounts, TickTrouble};
-use zonedb_model::{GatewayId, Grid, Key, Position, RowId, Seq, ShardId, Timestamp, prefetch, rare};
+use zonedb_model::{GatewayId, Grid, Position, RowId, Seq, ShardId, Timestamp, prefetch, rare};
 
 /// More rows than this would push each other out of the cache.
 const EXPECTED_MAX: usize = 256;
@@ -92,8 +95,8 @@ pub struct Writer {
     pub dead_letters: DeadLetterCounts,
     /// The exchanges that have ended since the node last asked, by their calls' positions.
     pub ended_exchanges: Vec<(Position, Held)>,
-    /// What each step of an exchange has added to the log since the node last asked, and the player who began it.
-    pub exchange_bytes: Vec<(Key, usize)>,
+    pub payers: Payers,
+    pub lines_aside: Lines,
     pub random: SmallRng,
     pub lines: Vec<String>,
     /// A second of the wall clock, and how many failed calls have had details to log in it.
@@ -279,7 +282,8 @@ impl Shard {
             move_budgets: MoveBudgets::default(),
             dead_letters: DeadLetterCounts::of(&self.state),
             ended_exchanges: Vec::new(),
-            exchange_bytes: Vec::new(),
+            payers: Payers::default(),
+            lines_aside: Lines::of(&self.state),
             random: SmallRng::seed_from_u64(seed),
             lines: Vec::new(),
             details_logged: (0, 0),
@@ -348,12 +352,15 @@ impl Shard {
             // Only lost transactions double a row. The queue waits until this copy has left, or a restore has dropped one.
             return Reception::Later;
         }
-        let is_throttled =
-            |letter: &Letter| !has_started || context.logic.must_wait(Entry::Handler(&letter.handler));
-        if state.is_deleting() || envelope.letter().is_some_and(is_throttled) {
+        let turn = match envelope.letter() {
+            Some(_) if !has_started => Turn::Later,
+            Some(letter) => writer.turn_of_letter(state, context, letter),
+            None => Turn::Now,
+        };
+        if state.is_deleting() || turn == Turn::Later {
             return Reception::Later;
         }
-        Transaction::new(state, writer, context.wall).open(context, envelope);
+        Transaction::new(state, writer, context.wall).open(context, envelope, turn);
         Reception::Taken
     }
 
@@ -390,6 +397,11 @@ impl Shard {
         std::mem::take(&mut self.writing().1.detours.wanted)
     }
 
+    /// Those of them that should not wait for the rest, since their callers are waiting for few.
+    pub fn take_rows_wanted_first(&mut self) -> Vec<RowId> {
+        std::mem::take(&mut self.writing().1.detours.wanted_first)
+    }
+
     /// Takes hints of where rows are. Returns whether any messages are parked, so that `tick` may have work.
     pub fn on_rows_found(&mut self, found: &[(RowId, ShardId)]) -> bool {
         let (state, writer) = self.writing();
@@ -417,6 +429,11 @@ impl Shard {
         self.writer.as_ref().map_or(0, |writer| writer.tail.bytes())
     }
 
+    /// The size of the largest of those that have been closed.
+    pub fn largest_uncommitted_batch(&self) -> usize {
+        self.writer.as_ref().map_or(0, |writer| writer.tail.largest_batch())
+    }
+
     /// The lines that the game has logged since they were last taken. Bounded.
     pub fn take_lines(&mut self) -> Vec<String> {
         self.writer.as_mut().map(|writer| std::mem::take(&mut writer.lines)).unwrap_or_default()
@@ -433,10 +450,28 @@ impl Shard {
         self.writer.as_ref().map(|writer| writer.tick_health.troubles()).unwrap_or_default()
     }
 
-    /// Writer: the bytes that players' exchanges have added to the log since this was last called. A small call can have
-    /// a large reply, so these count towards the player's share of the log too.
-    pub fn take_exchange_bytes(&mut self) -> Vec<(Key, usize)> {
-        std::mem::take(&mut self.writing().1.exchange_bytes)
+    /// Writer: what callers have cost since this was last called, beside the runs of their calls.
+    pub fn take_bill(&mut self) -> Bill {
+        std::mem::take(&mut self.writing().1.payers.bill)
+    }
+
+    /// Writer: from now on, a payer that has lately added more bytes than this to the log has its messages and timers wait.
+    pub fn set_log_share(&mut self, bytes: usize) {
+        self.writing().1.payers.log_share = bytes;
+    }
+
+    /// Writer: from now on it refuses what would add to these burdens, whichever shards have them.
+    #[inline]
+    pub fn set_burdens(&mut self, burdens: &Arc<BTreeSet<Burden>>) {
+        let known = &mut self.writing().1.payers.burdens;
+        if !Arc::ptr_eq(known, burdens) {
+            *known = burdens.clone();
+        }
+    }
+
+    /// The burdens of its own that other shards should know of. A follower has none.
+    pub fn burdens(&mut self) -> Vec<Burden> {
+        self.writer.as_mut().map(|writer| writer.burdens(&self.state)).unwrap_or_default()
     }
 
     /// The exchanges that have ended since this was last called. Each has its call's position, and the reply for the

@@ -16,6 +16,7 @@ use crate::limits::{
     LARGE_MOVE_BYTES, MOVE_BURST_BYTES, MOVE_BYTES_A_SECOND, OWNED_ROW_BYTES_MIN, OWNED_ROW_OVERHEAD_BYTES,
     TRANSACTION_BYTES_MAX,
 };
+use crate::payers::Burden;
 use crate::state::State;
 use crate::timers::Timer;
 use crate::transaction::Transaction;
@@ -87,7 +88,9 @@ impl Transaction<'_> {
         for (owner, (removed, added)) in changes {
             let held = self.writer.indexes.bytes_owned_by(state, owner);
             let removed = if effects.emptied.contains(&owner) { held } else { removed };
-            if added > removed && held + added - removed > limit {
+            let is_full = self.writer.payers.burdens.contains(&Burden::Owner(owner))
+                && !effects.emptied.contains(&owner);
+            if added > removed && (is_full || held + added - removed > limit) {
                 rare!("shard: write rejected for what its owner owns");
                 return Err(format!(
                     "a row may own at most {limit} bytes of other rows: \

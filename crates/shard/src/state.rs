@@ -5,12 +5,14 @@
 
 use crate::archives::Archive;
 use crate::calls::{Called, Calls};
+use crate::delays::Delayed;
 use crate::exchanges::Exchange;
 use crate::leases::Leases;
 use crate::mail::{Ack, Envelope, Errand, Queue};
 use crate::ordering::{self, Order, Slot};
 use crate::papers::{Pointer, Trail};
 use crate::parked::Parked;
+use crate::payers::Payer;
 use crate::sessions::Earlier;
 use crate::shared::UploadProgress;
 use crate::tick_past::Past;
@@ -108,6 +110,9 @@ pub struct Books {
     /// In a restored world: where the counts of keys begin that other restores were given.
     #[serde(skip)]
     pub key_limit: Option<u64>,
+    /// The messages that have been set aside.
+    #[serde(skip)]
+    pub delayed: Delayed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -174,6 +179,9 @@ pub enum Note {
     VisitedByDeleted(ShardId, Option<()>),
     KeyLimit(Option<u64>),
     Detained((RowId, ShardId), Option<()>),
+    Delayed(Arc<Letter>),
+    /// The oldest of this payer's delayed messages.
+    Resumed(Payer),
 }
 
 /// How to take back one step. They are applied last first.
@@ -201,6 +209,8 @@ pub enum Undo {
     DeadCleared(Arc<DeadLetter>),
     Parked(RowId),
     Unparked(Arc<Letter>),
+    Delayed(Payer),
+    Resumed(Arc<Letter>),
     CallsArchived(RowId),
     ArchiveExpired(RowId, Archive),
     ZoneStarted,
@@ -356,6 +366,8 @@ impl State {
             Undo::LoadForgotten(index, loaded) => books.loads.insert(index, loaded),
             Undo::Parked(row) => _ = books.parked.take(row, VecDeque::pop_back),
             Undo::Unparked(letter) => books.parked.put(letter, VecDeque::push_front),
+            Undo::Delayed(payer) => _ = books.delayed.take(payer, VecDeque::pop_back),
+            Undo::Resumed(letter) => books.delayed.put(letter, VecDeque::push_front),
             Undo::ZoneStarted => _ = books.started.pop(),
             Undo::FirstTickRun => _ = books.ticks.pop(),
             Undo::Dead => _ = books.dead_letters.pop_back(),
@@ -390,6 +402,7 @@ impl Books {
         notes.extend(self.detained.keys().map(|row| Note::Detained(*row, Some(()))));
         notes.extend(self.held_jobs.keys().map(|job| Note::HeldJob(*job, Some(()))));
         notes.extend(self.visited_by_deleted.keys().map(|shard| Note::VisitedByDeleted(*shard, Some(()))));
+        notes.extend(self.delayed.letters().cloned().map(Note::Delayed));
         notes.extend(self.key_limit.map(|limit| Note::KeyLimit(Some(limit))));
         notes
     }
@@ -452,6 +465,14 @@ impl Books {
             }
             Note::Unparked(row) => {
                 Undo::Unparked(self.parked.take(row, VecDeque::pop_front).ok_or(Malformed)?)
+            }
+            Note::Delayed(letter) => {
+                let payer = Payer::of_letter(&letter);
+                self.delayed.put(letter, VecDeque::push_back);
+                Undo::Delayed(payer)
+            }
+            Note::Resumed(payer) => {
+                Undo::Resumed(self.delayed.take(payer, VecDeque::pop_front).ok_or(Malformed)?)
             }
             Note::Loaded(loaded) => {
                 self.loads.push_back(loaded);

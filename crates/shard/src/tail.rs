@@ -66,6 +66,10 @@ impl Tail {
         self.sealed_bytes + if self.open.count > 0 { self.open.bytes() } else { 0 }
     }
 
+    pub fn largest_batch(&self) -> usize {
+        self.sealed.iter().map(|batch| batch.bytes).max().unwrap_or(0)
+    }
+
     pub fn keep(&mut self, undo: Undo) {
         self.undos.push_back(undo);
         self.open.undos += 1;

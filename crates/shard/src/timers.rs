@@ -10,6 +10,7 @@
 
 use crate::draft::Scene;
 use crate::limits::CHORES_PER_TICK;
+use crate::payers::Payer;
 use crate::shard::{Context, Writer};
 use crate::state::State;
 use crate::timer_gaps::Span;
@@ -21,7 +22,7 @@ use zonedb_model::leg::Leg;
 use zonedb_model::log::{Cause, Letter, TimerRequest};
 use zonedb_model::logic::{Entry, HandlerName};
 use zonedb_model::planted::Bug;
-use zonedb_model::{Cells, FastMap, FastSet, RowId, Timestamp, rare};
+use zonedb_model::{Cells, FastMap, FastSet, Key, RowId, Timestamp, rare};
 
 /// How far clocks may differ before one of them counts as wrong.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
@@ -37,6 +38,8 @@ pub struct Timer {
     pub repeat_micros: Option<u64>,
     /// For a timer that repeats and has gaps: all the times for which it may yet fire, in ascending order. Otherwise empty.
     pub unfired: Vec<Span>,
+    /// For a timer that does not repeat: the caller who set it, if any did.
+    pub payer: Option<Key>,
 }
 
 impl Timer {
@@ -52,12 +55,17 @@ impl Timer {
 const INTERVAL_FOLLOWS: Timestamp = Timestamp(0);
 /// In the same way, in one that has gaps it is preceded by this value, the interval and the spans.
 const GAPS_FOLLOW: Timestamp = Timestamp(1);
+/// And in one that has a payer, by this value and the payer.
+const PAYER_FOLLOWS: Timestamp = Timestamp(2);
 
 impl Serialize for Timer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { handler, due, args, repeat_micros, unfired } = self;
+        let Self { handler, due, args, repeat_micros, unfired, payer } = self;
         match repeat_micros {
-            None => (handler, due, args).serialize(serializer),
+            None => match payer {
+                Some(payer) => (handler, PAYER_FOLLOWS, payer, due, args).serialize(serializer),
+                None => (handler, due, args).serialize(serializer),
+            },
             Some(micros) if unfired.is_empty() => {
                 (handler, INTERVAL_FOLLOWS, micros, due, args).serialize(serializer)
             }
@@ -84,6 +92,7 @@ impl<'de> de::Visitor<'de> for TimerVisitor {
     fn visit_seq<A: de::SeqAccess<'de>>(self, mut fields: A) -> Result<Timer, A::Error> {
         let short = || de::Error::custom("a timer is cut short");
         let handler = fields.next_element()?.ok_or_else(short)?;
+        let mut payer = None;
         let (repeat_micros, unfired, due) = match fields.next_element()?.ok_or_else(short)? {
             INTERVAL_FOLLOWS => {
                 (fields.next_element()?, Vec::new(), fields.next_element()?.ok_or_else(short)?)
@@ -92,9 +101,20 @@ impl<'de> de::Visitor<'de> for TimerVisitor {
                 let (micros, unfired) = fields.next_element()?.ok_or_else(short)?;
                 (Some(micros), unfired, fields.next_element()?.ok_or_else(short)?)
             }
+            PAYER_FOLLOWS => {
+                payer = fields.next_element()?;
+                (None, Vec::new(), fields.next_element()?.ok_or_else(short)?)
+            }
             due => (None, Vec::new(), due),
         };
-        Ok(Timer { handler, due, args: fields.next_element()?.ok_or_else(short)?, repeat_micros, unfired })
+        Ok(Timer {
+            handler,
+            due,
+            args: fields.next_element()?.ok_or_else(short)?,
+            repeat_micros,
+            unfired,
+            payer,
+        })
     }
 }
 
@@ -114,6 +134,8 @@ pub struct Agenda {
     began: Option<Timestamp>,
     /// The rows that have a later place in the queue than their first timer's time.
     put_off: FastMap<RowId, Timestamp>,
+    /// Those of them whose first timer waits for its payer's turn. See `delays`.
+    aside: FastSet<RowId>,
     /// The repeating timers that are due too late, by their rows and times, and when to look at each again.
     doubted: FastSet<(RowId, Timestamp)>,
     reviews: BTreeSet<(Timestamp, RowId, Timestamp)>,
@@ -177,6 +199,19 @@ impl Agenda {
         self.queue.insert((wall + RETRY_AFTER, row));
     }
 
+    /// Passes over a row until this time, or until its timers change.
+    pub fn set_aside(&mut self, state: &State, row: RowId, until: Timestamp) {
+        let due = self.timers(state, row)[0].due;
+        self.queue.remove(&(self.put_off.insert(row, until).unwrap_or(due), row));
+        self.queue.insert((until, row));
+        self.aside.insert(row);
+    }
+
+    /// A row's first timer, if the row is still being passed over.
+    pub fn timer_aside<'a>(&'a self, state: &'a State, row: RowId) -> Option<&'a Timer> {
+        self.timers(state, row).first().filter(|_| self.aside.contains(&row))
+    }
+
     /// The time and the row of the timer that is due first.
     pub fn first(&self) -> Option<(Timestamp, RowId)> {
         self.queue.first().copied()
@@ -193,6 +228,7 @@ impl Agenda {
             self.queue.remove(&(self.put_off.remove(&row).unwrap_or(due), row));
         }
         self.unlogged.remove(&row);
+        self.aside.remove(&row);
         self.queue.extend(timers.first().map(|timer| (timer.due, row)));
     }
 
@@ -244,6 +280,7 @@ impl Transaction<'_> {
             return self.writer.agenda.put_off(self.state, row, before, self.wall);
         }
         let (timer, mut timers) = (before[0].clone(), before[1..].to_vec());
+        self.charge_to(Payer::of_timer(self.state, row, &timer));
         let (entry, scene) = (Entry::Handler(&timer.handler), Scene { row, ..Scene::default() });
         let name = timer.repeat_micros.map(|_| context.logic.handler_name(&timer.handler, &timer.args));
         if let (Some(micros), Some(HandlerName::Current)) = (timer.repeat_micros, &name) {

@@ -8,6 +8,7 @@ use crate::draft::{Draft, Effects, Scene};
 use crate::limits::{RESULT_BYTES, shorten};
 use crate::mail::{Content, Envelope, Errand};
 use crate::moves::Plan;
+use crate::payers::Payer;
 use crate::sessions::value_bytes;
 use crate::shard::{Context, Writer};
 use crate::state::{Note, State, Undo, put};
@@ -18,7 +19,8 @@ use zonedb_model::borders::Search;
 use zonedb_model::log::{Cause, Letter, Need, Receipt, Sent, Story, TimerRequest, Txn};
 use zonedb_model::logic::{Entry, OUT_OF_TIME, without_numbers};
 use zonedb_model::shared::Version;
-use zonedb_model::{Cells, Frontier, Key, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value};
+use zonedb_model::usage::Cost;
+use zonedb_model::{Cells, Frontier, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value};
 
 pub struct Transaction<'a> {
     pub state: &'a mut State,
@@ -37,8 +39,8 @@ pub struct Transaction<'a> {
     searches: Vec<Search>,
     /// The version of the shared tables that it has used or made.
     pub shared_version: Option<Version>,
-    /// For a step of an exchange: the player who began that, and the size of the tail before this step.
-    pub payer: Option<(Key, usize)>,
+    /// For a message or a timer: who pays for it, and the size of the tail before it.
+    payer: Option<(Payer, usize)>,
     /// Its run has met an obstacle that will pass. A completing step then waits, whatever the run's result.
     pub is_blocked: bool,
     /// Its run was a completing step, and went beyond the limits of a run after a large search.
@@ -70,6 +72,10 @@ impl<'a> Transaction<'a> {
         self.state.position.next()
     }
 
+    pub fn charge_to(&mut self, payer: Payer) {
+        self.payer = Some((payer, self.writer.tail.bytes()));
+    }
+
     /// Puts this transaction after one of another shard. It must come before any envelope is posted.
     pub fn follow(&mut self, stamp: Stamp) {
         self.txn.stamp = self.txn.stamp.max(Stamp(stamp.0 + 1));
@@ -90,7 +96,15 @@ impl<'a> Transaction<'a> {
         self.writer.indexes.bytes_owned_by(self.state, scene.row);
         loop {
             let (builds, lines) = (self.writer.indexes.builds(), self.writer.lines.len());
-            match self.attempt(context, entry, args, scene) {
+            let result = self.attempt(context, entry, args, scene);
+            if let Some((payer, _)) = self.payer {
+                self.writer.payers.charge(
+                    payer,
+                    Cost { time: context.logic.last_run_time(), bytes: 0 },
+                    self.wall,
+                );
+            }
+            match result {
                 // An index is built when a run first needs it, and that time is not the run's own.
                 Err(why) if why.ends_with(OUT_OF_TIME) && self.writer.indexes.builds() > builds => {
                     self.writer.lines.truncate(lines)
@@ -171,7 +185,7 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn log_failure(&mut self, entry: Entry, row: RowId, reason: &str) {
-        self.writer.log(format!("{entry:?} failed on key {}: {reason}", row.key()));
+        self.writer.log_details(self.wall, &format!("{entry:?} failed on key {}: {reason}", row.key()));
     }
 
     pub fn note(&mut self, note: Note) {
@@ -270,8 +284,9 @@ impl<'a> Transaction<'a> {
             borders.observe(state, &txn);
         }
         writer.tail.append(state, &txn, &Story { time: wall, cause, sent, timers, reads, searches });
-        if let Some((caller, before)) = payer {
-            writer.exchange_bytes.push((caller, writer.tail.bytes().saturating_sub(before)));
+        if let Some((payer, before)) = payer {
+            let bytes = writer.tail.bytes().saturating_sub(before) as u64;
+            writer.payers.charge(payer, Cost { bytes, ..Cost::default() }, wall);
         }
         state.position
     }

@@ -107,7 +107,7 @@ impl Network {
                     Item::Border(BorderUpdate { from, .. }) | Item::BorderWanted { from, .. } => {
                         now < lost_until && from == unlucky
                     }
-                    Item::Redirect { .. } => false,
+                    Item::Redirect { .. } | Item::Burdens(_) => false,
                 };
                 (
                     at,

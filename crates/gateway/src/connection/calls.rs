@@ -239,11 +239,14 @@ pub fn answer_to(result: Result<request::Answer, Refusal>) -> Option<Answer> {
         Err(Refusal::Limit(limit)) => {
             let why = match limit {
                 Limit::UnsettledOutcomes => {
-                    "this player's sessions have left too many outcomes unsettled on this row: \
+                    "this player's sessions have left too many outcomes unsettled: \
                      wait for each answer, and raise `settled_below` to the number of the next call"
                 }
                 Limit::LogBytes => {
                     "this player's calls have lately written too many bytes: wait, or send less"
+                }
+                Limit::WaitingMessages => {
+                    "too many messages of this player's earlier calls have yet to be handled: wait, or send fewer"
                 }
                 Limit::LargeMoves => {
                     "this player has lately moved too many bytes out of this zone: wait, or carry less"

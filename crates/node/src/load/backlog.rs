@@ -97,18 +97,20 @@ struct CallerQueue {
     /// The newest request's place.
     last: usize,
     bytes: usize,
+    /// For a light caller: how long its requests may run before it has to give up its turn.
+    credit: Duration,
     /// The session and number of the last call that was refused.
     refused: Option<(SessionId, u64)>,
 }
 
 impl Backlog {
-    /// Gives the request back if it is refused. `is_light` says whether its caller uses far less than an equal share
-    /// of the zone, if that is shared by so many callers.
+    /// Gives the request back if it is refused. `light_time` says how much more its caller can take and still use far less
+    /// than an equal share of the zone, if that is shared by so many callers.
     pub fn push(
         &mut self,
         from: Peer,
         request: Request,
-        is_light: impl FnOnce(&Request, usize) -> bool,
+        light_time: impl FnOnce(&Request, usize) -> Duration,
     ) -> Option<Request> {
         let bytes = size(&request);
         if self.waiting.is_empty()
@@ -120,7 +122,7 @@ impl Backlog {
             return None;
         }
         self.sort();
-        self.enqueue(from, request, is_light)
+        self.enqueue(from, request, light_time)
     }
 
     /// Moves the unsorted requests to their callers' queues.
@@ -139,11 +141,16 @@ impl Backlog {
         &mut self,
         from: Peer,
         request: Request,
-        is_light: impl FnOnce(&Request, usize) -> bool,
+        light_time: impl FnOnce(&Request, usize) -> Duration,
     ) -> Option<Request> {
         let zone = self.zones.queue(request.shard, |_| false);
         let caller = Caller::of(from, &request);
-        let queue = zone.callers.queue(caller, |callers| callers >= CROWD && is_light(&request, callers));
+        let mut credit = Duration::ZERO;
+        let queue = zone.callers.queue(caller, |callers| {
+            credit = if callers >= CROWD { light_time(&request, callers) } else { Duration::ZERO };
+            !credit.is_zero()
+        });
+        queue.credit += credit;
         let waited = queue.first.map_or(0, |(_, since)| self.slices - since);
         let is_full = queue.bytes * ROOM_DIVISOR >= BYTES_MAX.saturating_sub(self.bytes);
         if queue.judge(&request, is_full || waited >= REFUSE_AFTER_SLICES) == Verdict::Refuse {
@@ -180,6 +187,11 @@ impl Backlog {
                 let verdict = queue.judge(request, is_expired);
                 took = handle(from, request, verdict);
                 self.waiting.remove(index);
+                let credit = queue.credit;
+                queue.credit = credit.saturating_sub(took);
+                if took < credit {
+                    return Duration::ZERO;
+                }
                 // One call a turn keeps a round short in a zone that has thousands of callers.
                 if verdict == Verdict::Run { took.max(QUANTUM) } else { took }
             });

@@ -55,7 +55,7 @@ impl LoadControl {
     #[inline]
     pub fn receive(&mut self, node: &mut Node, now: Moment, from: Peer, message: Message) {
         let Message::Request(request) = message else { return node.on_message(now, from, message) };
-        if let Some(request) = self.backlog.push(from, request, |it, callers| node.is_light(it, callers)) {
+        if let Some(request) = self.backlog.push(from, request, |it, callers| node.light_time(it, callers)) {
             rare!("node: a request was declined because the backlog was too long");
             node.turn_away(from, &request);
             if Bug::RunDeclinedRequest.is_planted() {

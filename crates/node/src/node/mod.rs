@@ -134,11 +134,11 @@ impl Node {
         if self.may_serve() { self.on_request(from, request) } else { Cost::default() }
     }
 
-    /// Whether the request's caller has lately used far less than one in `callers` parts of what its zone has.
-    pub fn is_light(&self, request: &Request, callers: usize) -> bool {
-        request
-            .identity()
-            .is_some_and(|identity| self.commons.accounts.is_light(identity, request.shard, callers))
+    /// How much more time the request's caller can take, and still have used far less than one in `callers` parts of what
+    /// its zone has.
+    pub fn light_time(&self, request: &Request, callers: usize) -> Duration {
+        let accounts = &self.commons.accounts;
+        request.identity().map_or(Duration::ZERO, |it| accounts.light_time(it, request.shard, callers))
     }
 
     /// Declines a request that the driver has no room to queue.
@@ -324,6 +324,24 @@ impl Node {
         budgets.applies = APPLIES_PER_POLL;
     }
 
+    /// Tells all nodes of the burdens that its shards have.
+    fn share_burdens(&mut self) {
+        let node = &mut self.commons;
+        if !node.burdens.is_review_due(node.now) {
+            return;
+        }
+        let mut own = Vec::new();
+        for group in self.replicas.groups() {
+            own.extend(self.replicas.get_mut(group).expect("it is hosted").burdens());
+        }
+        node.burdens.hear(node.now, &own);
+        node.burdens.review(node.now, &node.config.limits.shard);
+        if !own.is_empty() {
+            let others: Vec<_> = node.map().nodes.keys().copied().filter(|it| *it != node.me()).collect();
+            others.into_iter().for_each(|to| node.post(to, crate::wire::Item::Burdens(own.clone())));
+        }
+    }
+
     fn tick(&mut self) {
         let node = &mut self.commons;
         let now = node.now;
@@ -341,6 +359,7 @@ impl Node {
             self.announce_address();
             self.keep_in_touch();
             self.search();
+            self.share_burdens();
             self.commons.tend_shared();
         }
         let is_map_confirmed = self.has_confirmed_map();

@@ -190,6 +190,7 @@ impl Node {
                     &envelopes,
                 )
             }
+            Item::Burdens(burdens) => self.commons.burdens.hear(self.commons.now, &burdens),
             Item::Ack(ack) if exist(ack.from, ack.to) => {
                 self.commons.writers.insert(ack.from.into(), sender);
                 if let Some(replica) = self.replicas.touch(ack.to.into()) {

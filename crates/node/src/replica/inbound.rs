@@ -109,6 +109,7 @@ impl Replica {
             rare!("node: envelopes waited for the shared tables");
             return Some(0);
         }
+        self.set_terms(node);
         let shard = self.machine.shard();
         let game = node.game.as_mut().expect("it was admitted");
         let mut context = game.context(node.wall, node.shared.copy.as_ref(), shard.id(), Work::Background);

@@ -8,6 +8,7 @@ use super::awaiting::Awaiting;
 use super::borders::Neighbours;
 use super::couriers::Couriers;
 use super::inbound::Deferred;
+use crate::accounts::LITTLE_BYTES;
 use crate::api::Effect;
 use crate::commons::Commons;
 use crate::machine::Machine;
@@ -19,7 +20,8 @@ use std::time::Duration;
 use zonedb_model::request::{Ask, Decline, Presence, Reply, Request};
 use zonedb_model::ticks::TickTrouble;
 use zonedb_model::usage::{Cost, Usage};
-use zonedb_model::{Message, Moment, Peer, Position, RowId, ShardId, rare};
+use zonedb_model::{Key, Message, Moment, Peer, Position, RowId, ShardId, rare};
+use zonedb_shard::{Bill, Burden};
 
 /// A writer whose oldest entry has been uncommitted for this long cannot reach a majority's disks.
 const STALLED_AFTER: Duration = Duration::from_millis(1200);
@@ -79,6 +81,24 @@ impl Replica {
 
     /// Whether it may begin a transaction now.
     pub(super) fn admit(&self, node: &Commons) -> Result<(), Decline> {
+        self.admit_for(node, None)
+    }
+
+    /// One transaction can be larger than a whole tail may be. It does not count against those who have written little.
+    fn is_tail_full(&self, node: &Commons, identity: Option<Key>) -> bool {
+        let (Machine::Shard(shard), limit) = (&self.machine, node.config.limits.uncommitted_bytes) else {
+            return false;
+        };
+        let is_spared = |identity| {
+            let largest = shard.largest_uncommitted_batch();
+            largest > limit / 2
+                && shard.uncommitted_bytes() - largest <= limit
+                && node.accounts.has_written_little(identity)
+        };
+        shard.uncommitted_bytes() > limit && !identity.is_some_and(is_spared)
+    }
+
+    fn admit_for(&self, node: &Commons, identity: Option<Key>) -> Result<(), Decline> {
         if self.writer.is_none() || self.is_handing_over() || node.writes.has_failed() {
             return Err(Decline::NotWriter(self.writer_hint(node)));
         }
@@ -86,10 +106,7 @@ impl Replica {
             rare!("node: a stalled writer declined");
             return Err(Decline::NotWriter(None));
         }
-        let limits = &node.config.limits;
-        let full = matches!(&self.machine, Machine::Shard(shard) if shard.uncommitted_bytes() > limits.uncommitted_bytes)
-            || node.writes.is_full(limits.unsynced_bytes);
-        if full {
+        if self.is_tail_full(node, identity) || node.writes.is_full(node.config.limits.unsynced_bytes) {
             return Err(Decline::Overloaded);
         }
         if node.game.is_none() {
@@ -138,7 +155,7 @@ impl Replica {
 
     /// Runs a request, and returns how many bytes it added to the log.
     pub fn on_request(&mut self, node: &mut Commons, from: Peer, request: &Request) -> Result<u64, Decline> {
-        self.admit(node)?;
+        self.admit_for(node, request.identity())?;
         self.check_log_size(node)?;
         let uncommitted = self.machine.shard().uncommitted_bytes();
         let usage = match &request.ask {
@@ -157,6 +174,7 @@ impl Replica {
             return Err(Decline::Overloaded);
         }
         let shard = self.machine.shard();
+        shard.set_burdens(&node.burdens.all);
         let held = shard.request(
             &mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, Work::Request(usage)),
             request,
@@ -189,9 +207,11 @@ impl Replica {
         let urgent = self.is_handing_over();
         let shard = self.machine.shard();
         node.effects.extend(shard.take_lines().into_iter().map(|line| Effect::Log(shard.id(), line)));
-        node.search.want(shard.take_wanted_rows());
-        for (caller, bytes) in shard.take_exchange_bytes() {
-            node.accounts.charge_bytes(caller, bytes);
+        node.search.want(shard.take_wanted_rows(), shard.take_rows_wanted_first());
+        let Bill { work, kept } = shard.take_bill();
+        work.into_iter().for_each(|(caller, cost)| node.accounts.charge_identity(caller, cost));
+        for (caller, bytes) in kept {
+            node.burdens.on_kept(caller, bytes, &node.config.limits.shard);
         }
         if shard.position() == sealed {
             return timers;
@@ -250,6 +270,7 @@ impl Replica {
         if self.machine.shard().next_deadline(node.wall)? <= node.wall {
             // Whatever is in the way, its end will advance this replica.
             self.admit(node).ok()?;
+            self.set_terms(node);
             let gateways = node.gateways.view(node.now, node.wall, node.atlas.map()?);
             let mut context =
                 node.game.as_mut()?.context(node.wall, node.shared.copy.as_ref(), id, Work::Background);
@@ -265,6 +286,18 @@ impl Replica {
             Duration::ZERO => Some(node.game.as_ref()?.scheduler.retry_at(id, node.now)),
             wait => Some(node.now + wait),
         }
+    }
+
+    /// Tells the shard what the payers of its messages and timers may take. However full the log is, they may take a little.
+    pub(super) fn set_terms(&mut self, node: &Commons) {
+        let share = node.accounts.log_share(self.log().bytes(), &node.config.limits);
+        self.machine.shard().set_log_share(share.max(LITTLE_BYTES));
+        self.machine.shard().set_burdens(&node.burdens.all);
+    }
+
+    /// The burdens that its shard has, if it is a shard's writer.
+    pub fn burdens(&mut self) -> Vec<Burden> {
+        if self.writer.is_some() { self.machine.shard().burdens() } else { Vec::new() }
     }
 
     /// Charges the zone for the timers, messages and hooks that have run since its tail had `uncommitted` bytes.

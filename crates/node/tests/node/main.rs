@@ -8,6 +8,7 @@ mod feeds;
 mod fencing;
 mod isolation;
 mod leases;
+mod payers;
 mod promotions;
 mod publishing;
 mod relocating;

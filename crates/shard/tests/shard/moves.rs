@@ -312,9 +312,8 @@ fn a_row_given_to_an_owner_in_a_stopped_zone_does_not_circle_between_healthy_zon
     [true, false].into_iter().for_each(give_a_row_to_a_stranded_walker);
 }
 
-/// The bug calls-10 is open: one caller can take every place for parked messages.
+/// Bug calls-10: one caller could take every place for parked messages.
 #[test]
-#[should_panic(expected = "the gift waits for the stopped home")]
 fn messages_to_thousands_of_absent_keys_keep_no_other_caller_s_from_going_round_a_stopped_home() {
     let mut world = World::default();
     let (spammer, giver, taker) = (world.join(A, A), world.join(A, A), world.join(D, B));
@@ -326,6 +325,8 @@ fn messages_to_thousands_of_absent_keys_keep_no_other_caller_s_from_going_round_
     }
     let gift = world.new_call(giver, "give", &[Value::Int(taker as i64), Value::Int(1)]);
     world.ask(A, Ask::Call(gift)).unwrap();
+    let first = world.zone(A).writer.take_rows_wanted_first();
+    assert!(first.len() < 40 && first.contains(&player(taker)), "its row is searched for behind the others");
     world.zone(A).writer.on_rows_found(&[(player(taker), B)]);
     world.tick(A);
     world.commit(A);

@@ -228,3 +228,41 @@ fn what_is_addressed_to_a_detained_row_takes_effect_once_when_it_goes_on() {
     assert_eq!((count(&world, key) / 100, items_in(&world, zone), dead_letters(&world)), (1, 3, 0));
     assert!(tell(&mut world, key, 2, 1, true));
 }
+
+/// Bug access-17.
+#[test]
+fn new_callers_add_a_bounded_amount_of_dead_letters_and_of_lines_about_them() {
+    let more = "export const write = call(player, { to: t.key(), count: t.u32(), size: t.u32() }, (ctx, { to, count, size }) => {
+      while (count-- > 0) ctx.send(player, to, nothing, { text: 'x'.repeat(size) });
+    });";
+    let mut world = world(Limits { dead_letter_bytes: 1 << 20, ..Limits::default() }, "", more);
+    let (honest, nobody) = (world.join(A, A), key_at(A, 500));
+    for _ in 0..20 {
+        let guest = world.join(A, A);
+        _ = world.call(guest, "write", &[number(nobody), Value::Int(60), Value::Int(5000)]);
+    }
+    assert!((180..=420).contains(&dead_letters(&world)), "{} dead letters", dead_letters(&world));
+    let lines = world.zone(A).writer.take_lines();
+    assert!(lines.iter().filter(|line| line.contains("became a dead letter")).count() <= 20);
+    world.call(honest, "write", &[number(honest), Value::Int(1), Value::Int(200)]).unwrap();
+}
+
+#[test]
+fn messages_and_timers_that_have_been_set_aside_run_once_after_a_failover_and_a_move() {
+    let more = "export const bump = handler({}, (ctx) => add(ctx, 1));
+        export const burst = call(player, {}, (ctx) => {
+          for (let n = 0; n < 5; n++) ctx.send(player, ctx.key, bump);
+          ctx.setTimer(player, ctx.key, ring, 1);
+        });";
+    let mut world = world(Limits::default(), "add(ctx, 100);", more);
+    let (key, honest) = (world.join(A, A), world.join(A, A));
+    world.zone(A).writer.set_log_share(1);
+    world.call(key, "burst", &[]).unwrap();
+    world.call(honest, "arm", &[]).unwrap();
+    world.wait(1);
+    assert_eq!((count(&world, key), count(&world, honest)), (1, 100));
+    world.call(key, "move", &[crate::world::middle(B)]).unwrap();
+    world.fail_over(A);
+    world.wait(1);
+    assert_eq!((count(&world, key), dead_letters(&world)), (105, 0));
+}

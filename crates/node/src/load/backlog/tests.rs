@@ -26,7 +26,9 @@ fn call(zone: u16, caller: u64, number: u64, after: Option<u64>, args: Cells) ->
 
 /// Returns whether it was taken. Caller 1 is the light one.
 fn push(backlog: &mut Backlog, request: Request) -> bool {
-    backlog.push(GATEWAY, request, |request, _| request.identity() == Some(Key(1))).is_none()
+    backlog
+        .push(GATEWAY, request, |request, _| SLICE * u32::from(request.identity() == Some(Key(1))))
+        .is_none()
 }
 
 fn is_taken(backlog: &mut Backlog, zone: u16, caller: u64) -> bool {
@@ -130,4 +132,19 @@ fn large_calls_leave_room_for_other_callers() {
         while push(&mut backlog, call(0, caller, 0, None, args.clone())) {}
     }
     assert!(backlog.bytes <= BYTES_MAX && is_taken(&mut backlog, 0, 1));
+}
+
+/// Bug calls-4: each of the light caller's calls waited for a whole round of the others.
+#[test]
+fn a_light_callers_burst_runs_at_once_in_a_flooded_zone_until_it_is_light_no_more() {
+    for (cost_of_light, expected) in [(QUICK, 20..=20), (4 * QUANTUM, 5..=8)] {
+        let (mut backlog, mut runs) = (Backlog::default(), 0);
+        for slice in 0..100 {
+            (100..200).for_each(|caller| _ = is_taken(&mut backlog, 0, caller));
+            assert!(slice != 20 || (0..20).all(|_| is_taken(&mut backlog, 0, 1)));
+            let callers = run_slice(&mut backlog, |caller| if caller == 1 { cost_of_light } else { QUANTUM });
+            runs += callers.into_iter().filter(|caller| *caller == 1 && slice < 30).count();
+        }
+        assert!(expected.contains(&runs), "{runs} calls of {cost_of_light:?} ran");
+    }
 }

@@ -70,6 +70,7 @@ pub struct Rig {
     /// What nodes have sent to the test itself.
     pub received: Vec<Message>,
     shape: Shape,
+    limits: Limits,
     grid: Grid,
     network: BTreeMap<(Moment, u64), (Peer, NodeId, Message)>,
     messages: u64,
@@ -84,6 +85,10 @@ impl Rig {
 
     /// The same for a game that has all of Driftmere in it.
     pub fn with_game(shape: Shape, game: Arc<Game>) -> Self {
+        Self::within(shape, game, Limits { checkpoint_bytes: 256, piece_bytes: 100, ..Limits::default() })
+    }
+
+    pub fn within(shape: Shape, game: Arc<Game>, limits: Limits) -> Self {
         let grid = Grid { columns: shape.columns, rows: 1, zone_mm: 64_000 };
         let mut rig = Self {
             now: Moment(0),
@@ -98,6 +103,7 @@ impl Rig {
             bytes_between_nodes: 0,
             received: Vec::new(),
             shape,
+            limits,
             grid,
             network: BTreeMap::new(),
             messages: 0,
@@ -135,7 +141,7 @@ impl Rig {
                 repair_after: self.shape.repair_after,
                 ..Default::default()
             },
-            limits: Limits { checkpoint_bytes: 256, piece_bytes: 100, ..Limits::default() },
+            limits: self.limits,
         });
         host.start(self.now);
         self.hosts.push(host);

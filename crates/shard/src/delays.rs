@@ -1,0 +1,241 @@
+//! The messages and timers that have been set aside, so that one payer's do not hold up everybody else's.
+//!
+//! One is set aside if its payer is beyond its share of the log, if its function is throttled, or if the node is short of
+//! time and its payer is heavy. The payer's later ones then join it, and the payers take turns. Nothing is dropped.
+//!
+//! A message is kept in the books, and the log shows it as one that the shard has sent to itself. A timer stays on its
+//! row, and only the writer's agenda passes over it.
+
+use crate::limits::CHORES_PER_TICK;
+use crate::parked::weight;
+use crate::payers::Payer;
+use crate::shard::{Context, Writer};
+use crate::state::{Note, State};
+use crate::transaction::Transaction;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+use std::time::Duration;
+use zonedb_model::log::{Cause, Fate, Letter};
+use zonedb_model::logic::Entry;
+use zonedb_model::{RowId, Timestamp};
+
+/// How soon to look again when no payer could go on.
+const RETRY_AFTER: Duration = Duration::from_millis(5);
+
+type Letters = VecDeque<Arc<Letter>>;
+
+/// The messages that have been set aside.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Delayed {
+    /// Each payer's, oldest first, with their bytes. No queue is empty.
+    queues: BTreeMap<Payer, (Letters, usize)>,
+    bytes: usize,
+}
+
+impl Delayed {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn bytes_of(&self, payer: Payer) -> usize {
+        self.queues.get(&payer).map_or(0, |(_, bytes)| *bytes)
+    }
+
+    pub fn payers(&self) -> impl Iterator<Item = Payer> {
+        self.queues.keys().copied()
+    }
+
+    pub fn letters(&self) -> impl Iterator<Item = &Arc<Letter>> {
+        self.queues.values().flat_map(|(letters, _)| letters)
+    }
+
+    /// Adds a message at one end of its payer's queue.
+    pub fn put(&mut self, letter: Arc<Letter>, push: fn(&mut Letters, Arc<Letter>)) {
+        let (letters, bytes) = self.queues.entry(Payer::of_letter(&letter)).or_default();
+        *bytes += weight(&letter);
+        self.bytes += weight(&letter);
+        push(letters, letter);
+    }
+
+    /// Takes the message from one end of a payer's queue.
+    pub fn take(
+        &mut self,
+        payer: Payer,
+        pop: fn(&mut Letters) -> Option<Arc<Letter>>,
+    ) -> Option<Arc<Letter>> {
+        let (letters, bytes) = self.queues.get_mut(&payer)?;
+        let letter = pop(letters)?;
+        *bytes -= weight(&letter);
+        self.bytes -= weight(&letter);
+        if letters.is_empty() {
+            self.queues.remove(&payer);
+        }
+        Some(letter)
+    }
+
+    pub fn retain(&mut self, mut keep: impl FnMut(&Letter) -> bool) {
+        let all = std::mem::take(self).queues.into_values().flat_map(|(letters, _)| letters);
+        all.filter(|letter| keep(letter)).for_each(|letter| self.put(letter, VecDeque::push_back));
+    }
+}
+
+/// The payers who have something set aside.
+#[derive(Default)]
+pub struct Lines {
+    by_payer: BTreeMap<Payer, Line>,
+    last_served: Option<Payer>,
+    /// When none of them last could go on.
+    stuck_at: Option<Timestamp>,
+    /// They share the node's time with the zone's other work, so they come before it at every other tick.
+    pub go_first: bool,
+}
+
+#[derive(Default)]
+struct Line {
+    /// When each timer was due, and its row. The row's timers may have changed since.
+    timers: BTreeSet<(Timestamp, RowId)>,
+    has_fired_last: bool,
+}
+
+impl Lines {
+    pub fn of(state: &State) -> Self {
+        let by_payer = state.books.delayed.payers().map(|payer| (payer, Line::default())).collect();
+        Self { by_payer, ..Self::default() }
+    }
+
+    pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
+        let retry = self.stuck_at.filter(|at| *at <= wall).map(|at| at + RETRY_AFTER);
+        (!self.by_payer.is_empty()).then(|| retry.unwrap_or(wall))
+    }
+
+    fn join(&mut self, payer: Payer) -> &mut Line {
+        self.by_payer.entry(payer).or_default()
+    }
+
+    /// The payer whose turn comes after this one's.
+    fn after(&self, payer: Option<Payer>) -> Option<Payer> {
+        let later = payer.and_then(|payer| self.by_payer.range((Excluded(payer), Unbounded)).next());
+        later.or_else(|| self.by_payer.first_key_value()).map(|(payer, _)| *payer)
+    }
+}
+
+/// What is to be done with the message or timer that is the next in its queue.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Turn {
+    Now,
+    Aside,
+    /// It waits where it is, and so does all that is behind it.
+    Later,
+}
+
+impl Writer {
+    /// `payer` is `None` for what cannot be set aside.
+    fn turn(&self, context: &Context, payer: Option<Payer>, handler: &str) -> Turn {
+        let must_wait = context.logic.must_wait(Entry::Handler(handler));
+        let gives_way = |payer| {
+            self.lines_aside.by_payer.contains_key(&payer)
+                || self.payers.is_beyond_log_share(payer, context.wall)
+                || must_wait && (!context.logic.must_yield() || self.payers.is_heavy(payer, context.wall))
+        };
+        match (payer.is_some_and(gives_way), must_wait) {
+            (true, _) => Turn::Aside,
+            (false, true) => Turn::Later,
+            (false, false) => Turn::Now,
+        }
+    }
+
+    pub fn turn_of_letter(&self, state: &State, context: &Context, letter: &Letter) -> Turn {
+        if !letter.leg.runs_logic() || letter.event().is_some() || state.route(letter.addressee()).is_some() {
+            return if context.logic.must_yield() { Turn::Later } else { Turn::Now };
+        }
+        let has_room = state.books.delayed.bytes < self.limits.runaway_bytes();
+        self.turn(context, has_room.then(|| Payer::of_letter(letter)), &letter.handler)
+    }
+
+    /// Says what is to be done with the first of a row's timers, and sets it aside if that is the answer.
+    pub fn take_turn_of_timer(&mut self, state: &State, context: &Context, row: RowId) -> Turn {
+        let (first, rest) = self.agenda.timers(state, row).split_first().expect("a timer is due");
+        let (payer, due) = (Payer::of_timer(state, row, first), first.due);
+        // A row's timers fire in order, so this one may wait only until another payer's is due.
+        let another = rest.iter().find(|timer| timer.payer != first.payer);
+        let until = another.map_or(Timestamp(u64::MAX), |timer| timer.due);
+        let turn = self.turn(context, (until > context.wall).then_some(payer), &first.handler);
+        if turn == Turn::Aside {
+            self.agenda.set_aside(state, row, until);
+            self.lines_aside.join(payer).timers.insert((due, row));
+        }
+        turn
+    }
+}
+
+impl Transaction<'_> {
+    /// Delivers a message, or sets it aside.
+    pub fn deliver_in(&mut self, turn: Turn, context: &mut Context, letter: &Letter) -> Cause {
+        if turn != Turn::Aside {
+            return self.deliver(context, letter);
+        }
+        let payer = Payer::of_letter(letter);
+        self.charge_to(payer);
+        self.writer.lines_aside.join(payer);
+        self.note(Note::Delayed(Arc::new(letter.clone())));
+        self.record_held(letter);
+        Cause::Message { letter: letter.clone(), fate: Fate::Forwarded }
+    }
+}
+
+/// Runs a bounded number of the messages and timers that have been set aside, one for each payer in turn.
+pub fn resume(state: &mut State, writer: &mut Writer, context: &mut Context) {
+    let (mut payer, mut served, mut passed) = (writer.lines_aside.last_served, 0, 0);
+    writer.lines_aside.stuck_at = None;
+    while served < CHORES_PER_TICK && !context.logic.must_yield() {
+        payer = writer.lines_aside.after(payer);
+        let Some(payer) = payer.filter(|_| passed < writer.lines_aside.by_payer.len()) else {
+            return writer.lines_aside.stuck_at = Some(context.wall);
+        };
+        if !writer.payers.is_beyond_log_share(payer, context.wall) && serve(state, writer, context, payer) {
+            (writer.lines_aside.last_served, served, passed) = (Some(payer), served + 1, 0);
+        } else {
+            passed += 1;
+        }
+    }
+}
+
+/// Runs a payer's oldest message or its oldest timer. Returns false if neither can go on.
+fn serve(state: &mut State, writer: &mut Writer, context: &mut Context, payer: Payer) -> bool {
+    let line = writer.lines_aside.join(payer);
+    line.has_fired_last ^= true;
+    let steps = if line.has_fired_last { [fire, deliver] } else { [deliver, fire] };
+    let has_served = steps.into_iter().any(|step| step(state, writer, context, payer));
+    if writer.lines_aside.join(payer).timers.is_empty() && state.books.delayed.bytes_of(payer) == 0 {
+        writer.lines_aside.by_payer.remove(&payer);
+    }
+    has_served
+}
+
+fn deliver(state: &mut State, writer: &mut Writer, context: &mut Context, payer: Payer) -> bool {
+    let oldest = state.books.delayed.queues.get(&payer).map(|(letters, _)| &letters[0]);
+    let Some(letter) = oldest.filter(|it| !context.must_wait(state, Entry::Handler(&it.handler))).cloned()
+    else {
+        return false;
+    };
+    let mut transaction = Transaction::new(state, writer, context.wall);
+    transaction.note(Note::Resumed(payer));
+    let cause = transaction.deliver(context, &letter);
+    transaction.finish(cause);
+    true
+}
+
+fn fire(state: &mut State, writer: &mut Writer, context: &mut Context, payer: Payer) -> bool {
+    let Some(&(due, row)) = writer.lines_aside.join(payer).timers.first() else { return false };
+    let timer = writer.agenda.timer_aside(state, row).filter(|timer| timer.due == due);
+    if timer.is_some_and(|it| due > context.wall || context.must_wait(state, Entry::Handler(&it.handler))) {
+        return false;
+    }
+    let is_waiting = timer.is_some();
+    writer.lines_aside.join(payer).timers.pop_first();
+    if is_waiting {
+        Transaction::new(state, writer, context.wall).fire_timer(context, row);
+    }
+    true
+}
