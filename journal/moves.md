@@ -36,4 +36,4 @@ timers would go on making them. So they are kept, and the operator is told three
 and a warning in `zonedb status` that names the worst shard. `status --check` still passes, since a rolling restart waits on it.
 
 That reasoning missed a narrower refusal, which is now built (`crates/shard/src/dead_letters.rs`). Once a shard has 64 MiB of dead letters, `send` fails only for a caller and handler
-that already have one there. Nothing is dropped, and other calls go on. Each new caller can still add to them, so this slows the growth and is not a hard bound.
+that already have one there. Nothing is dropped, and other calls go on. New callers share another 64 MiB, of which one run may take a thousandth of what is left ([access-17](bugs/access-17-new-guests-add-dead-letters-without-bound-and.md)).

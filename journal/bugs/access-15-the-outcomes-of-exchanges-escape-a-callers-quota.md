@@ -1,20 +1,23 @@
-# access-15: The outcomes of exchanges escape a caller's quota (the journal's suspicion is confirmed)
+# access-15: The outcomes of exchanges escape a caller's quota
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+One guest made 17,000 calls in a minute that were answered with 16 KB, and settled none. The zone's checkpoint then took 257 to 280 MiB.
 
-One guest, in one session, made 17,000 to 18,000 calls in a minute that were answered with 16 KB, and settled none. The zone's checkpoint then took 257 to 280 MiB, against under 1 MiB when the call returns the text itself. It grows for ten minutes at least.
-This breaks "one caller leaves at most 4 MiB of outcomes unsettled on one row" (`docs/game-api.md`).
-`outcome_bytes` in `crates/shard/src/sessions.rs` counts a call that asked as 128 bytes. When a session drops an old outcome, `Books::exchanges` keeps its answer until `prune_exchanges`, which drops about 1,100 a second.
-Drop an exchange together with its entry in the session, and count its answer towards the caller.
+## Cause
+
+A call that asked counted as 128 bytes, whatever its exchange's outcome was.
 
 ## Fix
 
-No fix has been tried yet.
+The outcome counts towards what a node keeps for its caller, until it is settled. Beyond 4 MiB that caller's calls may not ask ([Who pays](../who-pays.md)). A refused call still settles the earlier ones.
 
 ## Test
 
-[`access/exchange_outcomes_fill_memory.py`](../../known-bugs/access/exchange_outcomes_fill_memory.py), which is expected to fail.
+In `crates/node/tests/node/payers.rs`: `the_outcomes_of_exchanges_count_towards_their_callers_quota_until_they_are_settled`.
+
+## Cost
+
+Only a later call to the same row in the same zone settles an outcome. A player who gets 4 MiB of answers through different rows within ten minutes is slowed to that rate. Exchanges that are under way when the limit is reached still end, so one burst can pass it.

@@ -1,6 +1,6 @@
 # access-16: Two players stop a zone with gifts and one deletion
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -8,24 +8,23 @@ The deletion of a player who had been given three million rows kept its zone fro
 
 ## Cause
 
-The zone ran no logic until all the rows were gone.
+The zone ran no logic until all the rows were gone, and a giver's zone could not know what the receiver owned.
 
 ## Fix
 
-The rows are withheld from logic at once, as in [logic-6](logic-6-reply-overtakes-a-large-owners-rows.md), and deleted in the background. Only what is addressed to the deleted key or its rows waits, and the zone's messages to itself.
+The rows are withheld from logic at once, as in [logic-6](logic-6-reply-overtakes-a-large-owners-rows.md), and deleted in the background. That alone left a pause of 0.6 s and one refused call.
 
-What is left: nothing bounds the gifts or their memory, and the deleting transaction still lists the rows' ids in one pass over the zone.
-With three million rows the zone now serves no call for 0.6 s, and one honest call was still refused.
+A node now tells all others of a row that owns over 160 MiB, and every zone then rejects gifts to it ([Who pays](../who-pays.md)). That bounds the memory, and the list of ids that the deletion makes. One large transaction no longer keeps light callers out.
 
 ## Test
 
 In `crates/shard/tests/shard/completing.rs`: `a_zone_serves_others_while_it_deletes_a_large_owners_rows_which_they_do_not_find`.
 
-[`access/gifts_stop_zone.py`](../../known-bugs/access/gifts_stop_zone.py) shows what is still open, and is expected to fail.
+In `crates/node/tests/node/payers.rs`: `gifts_from_another_zone_are_refused_once_their_owner_has_far_too_many`.
 
 ## Cost
 
-None.
+A run that gives to such a row is rejected, as it always was in the row's own zone.
 
 ## Review
 

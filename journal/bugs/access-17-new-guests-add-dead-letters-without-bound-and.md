@@ -1,20 +1,25 @@
-# access-17: New guests add dead letters without bound, and each is logged (the journal's suspicion is confirmed)
+# access-17: New guests add dead letters without bound, and each is logged
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+After a zone was full at 65 MiB, 100 new guests took it to 409 MiB in 13 s. The node logged up to 600 lines a second about them.
 
-After a zone was full at 65 MiB, 100 new guests from one address took it to 409 MiB in 13 s. That stays in every replica until an operator clears it. The node logged up to 600 lines a second about them.
-This breaks the limit on dead letters, and "each zone logs 20 failed calls and messages a second" (`docs/game-api.md`).
-`DeadLetterCounts::forbids` in `crates/shard/src/dead_letters.rs` stops only a caller who has a dead letter there already. `bury` in `deliveries.rs`, and `run_unasked` for timers and hooks, call `Writer::log` and not `log_details`.
-Beyond a second, higher limit, fail `send` for that handler whoever calls, and put those lines under the same rate.
+## Cause
+
+The limit stopped only a caller who had a dead letter there already, and those lines had no rate.
 
 ## Fix
 
-No fix has been tried yet.
+Callers who have none share another 64 MiB. One run may send a thousandth of what is left of that, if its handler has dead letters there. Dead letters, and failed timers and hooks, are logged at the rate of failed calls.
+
+To fail that handler for everybody at a second limit would have let twenty guests take it from all players.
 
 ## Test
 
-[`access/dead_letters_unbounded.py`](../../known-bugs/access/dead_letters_unbounded.py), which is expected to fail.
+In `crates/shard/tests/shard/waiting.rs`: `new_callers_add_a_bounded_amount_of_dead_letters_and_of_lines_about_them`.
+
+## Cost
+
+In a zone that is full of a handler's dead letters, an honest run that sends it over 64 KiB fails too. Very many guests can shrink that to nothing, until an operator clears them. A zone cannot tell them from new players.

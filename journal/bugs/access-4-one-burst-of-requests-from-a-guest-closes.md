@@ -1,20 +1,25 @@
 # access-4: One burst of requests from a guest closes a zone's border for a minute
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+A guest sent 4,000 calls, each of which asked for a search of 3,000 rows in the next zone. An honest player who then crossed that border was in transit for 56 to 59 s.
 
-A guest sent 4,000 calls, each of which asks for a search of 3,000 rows in the next zone, and left. An honest player who then crossed that border was in transit for 56 to 59 s, and all its calls were refused meanwhile. The guest can repeat that for ever, and a signed-in player can queue many times as many.
-This breaks "a server shares each zone's time equally between its callers" (`docs/game-api.md`, "A busy zone"). The same search as a direct call delays nobody.
-The call is cheap and is admitted at once. Its handler's time is charged to no caller (`Work::Background` in `crates/node/src/scheduler.rs`), and the one queue between two zones makes arriving rows wait behind it. `Transaction::overloads` in `crates/shard/src/moves.rs` bounds that queue only in bytes.
-Charge a message's time to the caller in its `origin`, and decline that caller's calls while it has more than a little work waiting in queues.
+## Cause
+
+A handler's time was charged to no caller, and arriving rows waited behind its message in the one queue between two zones. Timers waited for each other in the same way.
 
 ## Fix
 
-No fix has been tried yet.
+A message or a timer that has to wait is set aside with its payer's others, and the queue goes on. A caller who has 4 MiB set aside can send no more ([Who pays](../who-pays.md)).
 
 ## Test
 
-[`access/requests_close_border.py`](../../known-bugs/access/requests_close_border.py), which is expected to fail.
+In `crates/node/tests/node/payers.rs`: `one_callers_slow_messages_hold_up_neither_the_rows_nor_the_messages_of_others`, `one_callers_slow_timers_do_not_hold_up_those_of_others` and `a_caller_whose_messages_pile_up_in_another_zone_can_send_no_more_until_they_have_run`.
+
+In `crates/shard/tests/shard/waiting.rs`: `messages_and_timers_that_have_been_set_aside_run_once_after_a_failover_and_a_move`.
+
+## Cost
+
+A message that is set aside takes one more transaction, and plain messages of different callers can overtake each other. Logs and checkpoints have two new records, and nodes have a new message.

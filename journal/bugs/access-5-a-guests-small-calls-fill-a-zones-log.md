@@ -1,20 +1,23 @@
-# access-5: A guest's small calls fill a zone's log through the handlers of plain messages (the journal's suspicion is confirmed)
+# access-5: A guest's small calls fill a zone's log through the handlers of plain messages
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+Each of a guest's calls sent a message whose handler rewrote a row of 60 KB. In 44 s that filled the zone's 2 GiB of log, and every honest call was then refused.
 
-Each call sends a message whose handler changes one byte of a 60 KB row. 17,852 calls of one guest, in 44 s, filled the 2 GiB, and then every honest call was refused with `Overloaded` (27 of 27). When the call writes the row itself, the log stays at 306 MiB.
-This breaks "one caller adds about 4 MiB a second to one server's logs" (`docs/game-api.md`, "Limits on sizes").
-`Transaction::deliver` in `crates/shard/src/deliveries.rs` sets `payer` only for the legs of an exchange. Timers have no payer either, so in Driftmere a player can store chat for minutes and have all of it fade at one moment.
-Charge every transaction that has an `origin` to that caller, and let a timer remember who set it.
+## Cause
+
+Only calls and the steps of exchanges counted towards a caller's share of the log.
 
 ## Fix
 
-No fix has been tried yet.
+Every message and timer counts towards its payer's share, and is set aside beyond it. A timer stores the caller who set it ([Who pays](../who-pays.md)).
 
 ## Test
 
-[`access/message_handler_fills_log.py`](../../known-bugs/access/message_handler_fills_log.py), which is expected to fail.
+In `crates/node/tests/node/payers.rs`: `a_callers_messages_and_timers_do_not_fill_the_log`.
+
+## Cost
+
+A timer that a caller has set takes up to 11 more bytes. Once a server retains 256 MiB of logs, one payer's timers and messages run late if they write over about 4 MiB a second.

@@ -1,20 +1,23 @@
 # access-7: Rejected calls to rows that do not exist take 600 MiB of a node's memory a minute
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+One player made 2.4 million rejected calls in a minute, each to a new key, and the node grew by 620 MiB.
 
-One signed-in Wolfmarch player made 2.4 million calls of `withdraw` in a minute, each with a new key. With the log gone, the node had grown by 620 MiB, against 20 MiB when the key stays the same. Any call with `.addressedTo()` will do, and every replica and checkpoint has the records.
-This breaks "each caller has limits of its own" (`docs/guarantees.md`, under C5).
-The quota in `Calls::is_over_quota` (`crates/shard/src/calls.rs`) is for each row. A record lasts ten minutes at least, and `prune_calls` in `chores.rs` then drops only 16,384 every 15 s in each zone, about 1,100 a second. So memory grows for as long as the player goes on.
-Give each caller a quota of records for the whole shard, and prune as fast as records can be made.
+## Cause
+
+The quota of outcomes was for each row, and a zone forgot only 1,100 records a second.
 
 ## Fix
 
-No fix has been tried yet.
+A node adds up what it keeps for each caller. After about 100,000 such calls it refuses that caller's calls to absent keys, but for about 170 a second ([Who pays](../who-pays.md)). One pruning may now drop a sixteenth of a zone's records, so it keeps up.
 
 ## Test
 
-[`access/absent_rows_fill_memory.py`](../../known-bugs/access/absent_rows_fill_memory.py), which is expected to fail.
+In `crates/node/tests/node/payers.rs`: `a_caller_leaves_a_bounded_number_of_records_on_keys_that_have_no_row`.
+
+## Cost
+
+That rate also holds for an honest service that calls keys which have no row, and creates none.
