@@ -7,8 +7,10 @@
 
 use crate::calls::Calls;
 use crate::draft::Effects;
-use crate::mail::{Content, Errand};
+use crate::limits::{BATCH_BYTES, CHORES_PER_TICK};
+use crate::mail::{Content, Envelope, Errand};
 use crate::papers::{Extras, Papers, Pointer, Trail};
+use crate::parked::weight;
 use crate::state::{Note, State};
 use crate::transaction::Transaction;
 use std::collections::BTreeMap;
@@ -17,7 +19,7 @@ use zonedb_model::leg::{Leg, Waiting};
 use zonedb_model::log::{Change, Transit};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::{CallId, Cells, Place, Row, RowId, ShardId, TableId, Timestamp, rare};
+use zonedb_model::{CallId, Cells, Place, Row, RowId, Seq, ShardId, TableId, Timestamp, rare};
 
 /// An older pointer may be the start of a long walk, so the key's home is the better first guess.
 const POINTER_FRESH_FOR: Duration = Duration::from_secs(5);
@@ -173,7 +175,21 @@ impl Transaction<'_> {
     pub fn overloads(&self, plan: &Plan) -> bool {
         let letters = plan.effects.letters.iter().map(|letter| self.state.first_hop(letter.to, self.wall));
         let mut destinations = plan.departures.keys().copied().chain(letters);
-        destinations.any(|to| self.state.queued_bytes(to) >= self.writer.limits.queue_bytes)
+        destinations.any(|to| self.is_queue_full(to, plan))
+    }
+
+    /// One envelope can be larger than a whole queue may be. It does not count against a plan that adds little.
+    fn is_queue_full(&self, to: ShardId, plan: &Plan) -> bool {
+        let (queued, limit) = (self.state.queued_bytes(to), self.writer.limits.queue_bytes);
+        let is_spared = || {
+            let sent: usize = plan.effects.letters.iter().map(weight).sum();
+            let next = self.state.books.outbox.get(&to).into_iter().flat_map(|queue| queue.after(Seq(0)));
+            let largest = next.take(CHORES_PER_TICK).map(Envelope::bytes).max().unwrap_or(0);
+            plan.moved_bytes + sent < BATCH_BYTES
+                && largest > BATCH_BYTES.max(limit / 2)
+                && queued - largest < limit
+        };
+        queued >= limit && !is_spared()
     }
 
     pub fn carry_out(&mut self, plan: Plan, schema: &Schema) {

@@ -26,7 +26,7 @@ use zonedb_model::{RowId, ShardId, Timestamp, rare};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// A swamped run has used a whole budget, so its row's messages are tried this seldom.
-const REST_WHEN_SWAMPED: Duration = Duration::from_secs(30);
+pub const REST_WHEN_SWAMPED: Duration = Duration::from_secs(30);
 /// A caller and handler whose parked messages take no more than this have their rows searched for first.
 const FEW_BYTES: usize = 4 << 10;
 

@@ -26,7 +26,9 @@ pub enum Payer {
 
 impl Payer {
     pub fn of_letter(letter: &Letter) -> Self {
-        letter.origin.map_or(Self::Row(letter.from), |call| Self::Caller(call.caller))
+        // A run for the whole zone serves all its players, so each pays for what it is sent.
+        let row = if letter.from.is_zone() { letter.to } else { letter.from };
+        letter.origin.map_or(Self::Row(row), |call| Self::Caller(call.caller))
     }
 
     pub fn of_timer(state: &State, row: RowId, timer: &Timer) -> Self {

@@ -68,8 +68,9 @@ pub struct LargeMove {
 }
 
 impl Transaction<'_> {
-    /// Fails if these effects would make some row own more than it may. What shrinks is never refused.
-    pub fn check_owners(&self, effects: &Effects) -> Result<(), String> {
+    /// Fails if these effects would make some row own more than it may. What shrinks is never refused, and nor is
+    /// what a run for the whole zone gives to a row elsewhere.
+    pub fn check_owners(&self, effects: &Effects, is_for_zone: bool) -> Result<(), String> {
         let state = &*self.state;
         let mut changes = BTreeMap::<RowId, (usize, usize)>::new();
         let retimed = effects.timers.keys().filter(|id| !effects.writes.contains_key(id));
@@ -88,7 +89,8 @@ impl Transaction<'_> {
         for (owner, (removed, added)) in changes {
             let held = self.writer.indexes.bytes_owned_by(state, owner);
             let removed = if effects.emptied.contains(&owner) { held } else { removed };
-            let is_full = self.writer.payers.burdens.contains(&Burden::Owner(owner))
+            let is_full = !is_for_zone
+                && self.writer.payers.burdens.contains(&Burden::Owner(owner))
                 && !effects.emptied.contains(&owner);
             if added > removed && (is_full || held + added - removed > limit) {
                 rare!("shard: write rejected for what its owner owns");

@@ -10,6 +10,7 @@
 
 use crate::draft::Scene;
 use crate::limits::CHORES_PER_TICK;
+use crate::parked::REST_WHEN_SWAMPED;
 use crate::payers::Payer;
 use crate::shard::{Context, Writer};
 use crate::state::State;
@@ -318,6 +319,12 @@ impl Transaction<'_> {
             if self.is_blocked {
                 return self.writer.agenda.put_off(self.state, row, before, self.wall);
             }
+            if let Some(reason) =
+                result.as_ref().err().filter(|_| self.is_swamped && timer.repeat_micros.is_none())
+            {
+                self.log_failure(entry, row, &format!("{reason}. It will be tried again"));
+                return self.set_again(row, timer, timers);
+            }
             self.set_timers(row, timers);
             match result {
                 Ok((_, plan)) => self.carry_out(plan, context.schema),
@@ -330,7 +337,17 @@ impl Transaction<'_> {
         self.finish(Cause::Timer { row, handler: timer.handler });
     }
 
-    /// Keeps a timer that is swamped, or has no handler any more, as a dead letter from its row to itself.
+    /// Sets a swamped timer for later, so that it holds up none of the row's `others`.
+    fn set_again(mut self, row: RowId, timer: Timer, mut others: Vec<Timer>) {
+        let (handler, delay_micros) = (timer.handler.clone(), REST_WHEN_SWAMPED.as_micros() as u64);
+        self.timer_requests.push((row, TimerRequest::Set { handler, delay_micros }));
+        insert_timer(&mut others, Timer { due: self.wall + REST_WHEN_SWAMPED, ..timer });
+        self.set_timers(row, others);
+        self.finish(Cause::Upkeep);
+    }
+
+    /// Keeps a timer that has no handler any more, or whose last run under an old name is swamped,
+    /// as a dead letter from its row to itself.
     fn bury_timer(&mut self, row: RowId, timer: &Timer, reason: String) {
         let (id, Timer { handler, args, .. }) = (self.state.letter_id(u16::MAX), timer.clone());
         self.bury(&Letter { id, from: row, to: row, handler, args, origin: None, leg: Leg::Sent }, reason);

@@ -163,7 +163,7 @@ impl<'a> Transaction<'a> {
         }
         let is_completing = scene.is_completing(entry);
         if !is_completing {
-            self.check_owners(&effects)?;
+            self.check_owners(&effects, scene.row.is_zone())?;
         }
         let mut plan = self.plan(effects, scene.origin, is_completing || scene.row.is_zone())?;
         for moved in moves.into_iter().filter(|_| !(self.is_blocked && is_completing)) {

@@ -190,17 +190,44 @@ fn a_reply_that_goes_beyond_its_limits_by_itself_fails() {
     assert_eq!((world.holder(player(key)), dead_letters(&world)), (Some(A), 1));
 }
 
-/// Bug logic-204 is open for timers and hooks.
+const LISTING: &str =
+    "for (const _ of ctx.ownedBy(item, ctx.key)) for (let n = 0; n < 400; n++); add(ctx, 1);";
+
+/// Bug logic-204.
 #[test]
-#[should_panic(expected = "the timer had no effect")]
-fn a_timer_fires_however_many_rows_others_have_added_to_its_search() {
-    let body = "for (const _ of ctx.ownedBy(item, ctx.key)) for (let n = 0; n < 400; n++); add(ctx, 1);";
-    let mut world = world(Limits::default(), body, "");
+fn a_timer_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone_and_holds_up_no_other() {
+    let more = "export const sweep = handler({}, (ctx) => { for (const { id } of ctx.all(item)) ctx.delete(item, id); });
+        export const tidy = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, sweep, 3000));";
+    let mut world = world(Limits::default(), LISTING, more);
     let (key, _) = stuff(&mut world, 5);
-    world.call(key, "arm", &[]).unwrap();
+    ["arm", "tidy"].into_iter().for_each(|name| _ = world.call(key, name, &[]).unwrap());
     world.wait(2);
-    assert_eq!(count(&world, key) + dead_letters(&world) as i64, 1, "the timer has vanished");
-    assert_eq!(count(&world, key), 1, "the timer had no effect");
+    world.fail_over(A);
+    world.wait(2);
+    assert_eq!((count(&world, key), dead_letters(&world), items_in(&world, A)), (0, 0, 0));
+    world.wait(70);
+    assert_eq!(count(&world, key), 1);
+}
+
+/// Bug logic-204 is open for hooks, and no step can complete while the rows are there.
+#[test]
+#[should_panic(expected = "the hook had no effect")]
+fn a_hook_runs_however_many_rows_others_have_added_to_its_search() {
+    let mut world = world(Limits::default(), LISTING, "export const hello = onConnect(player, complete);");
+    world.gateways = vec![GatewayId(1)];
+    let (key, _) = stuff(&mut world, 5);
+    tell(&mut world, key, 1, 1, true);
+    world.wait(2);
+    assert_eq!(count(&world, key), 1, "the hook had no effect");
+}
+
+/// Bug access-2.
+#[test]
+fn a_large_move_does_not_close_its_border_to_small_ones() {
+    let mut world = world(Limits::default(), "", BOOKS);
+    let keys = [join_with_books(&mut world), world.join(A, A), join_with_books(&mut world)];
+    let moves = keys.map(|key| begin(&mut world, A, key, "move", &[crate::world::middle(B)]).is_ok());
+    assert_eq!(moves, [true, true, false]);
 }
 
 #[test]
