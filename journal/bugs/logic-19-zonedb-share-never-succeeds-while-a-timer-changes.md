@@ -1,20 +1,23 @@
 # logic-19: `zonedb share` never succeeds while a timer changes a row of another shared table
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+With a world clock that advances ten times a second, three runs on a file of 100,000 wares all failed with "the shared tables were changed by someone else meanwhile". The file named no table that the timer touched.
 
-With a world clock that advances ten times a second, three runs on a file of 100,000 wares all failed with "the shared tables were changed by someone else meanwhile". The file names no table that the timer touches. journal/shared-tables.md admits the race.
-game-api.md allows timers on shared rows, and the guide only asks that each table has one source.
-`Transaction::upload` in `crates/shard/src/shared/upload.rs` rejects each part unless the version of all the shared tables is still the upload's base.
-Keep the position of each table's last change, and reject an upload only if one of its own tables has changed.
+## Cause
+
+The shared shard rejected each part of an upload unless the version of all the shared tables was still the upload's base.
 
 ## Fix
 
-No fix has been tried yet.
+An upload names its tables, and is rejected only if one of those has changed since its base. The writer keeps each table's last change in memory. A new writer takes all to have changed when it began, so a failover costs one more attempt.
 
 ## Test
 
-[`logic/share_never_wins.py`](../../known-bugs/logic/share_never_wins.py), which is expected to fail.
+`an_upload_conflicts_only_with_changes_of_its_own_tables`, in `crates/shard/tests/shard/uploads.rs`.
+
+## Cost
+
+An operator's upload has a new field.

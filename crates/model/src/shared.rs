@@ -65,8 +65,10 @@ pub type RowEdit = (RowId, Option<Cells>);
 pub struct Upload {
     /// Drawn at random for each change. The first part of another change discards what this one has staged.
     pub job: u64,
-    /// The version from which the edits were worked out. The change is rejected if that is no longer the latest.
+    /// The version from which the edits were worked out. The change is rejected if one of `tables` has changed since.
     pub base: Position,
+    /// The tables that the edits were worked out from, which include all that they change.
+    pub tables: Vec<TableId>,
     /// Counts from 0.
     pub index: u32,
     pub is_last: bool,
@@ -81,9 +83,22 @@ impl Upload {
 
     /// Cuts a change into parts of about `part_bytes`. A world's first change has a part even if it has no edits, because
     /// start hooks may be waiting for a version.
-    pub fn parts(job: u64, base: Position, edits: Vec<RowEdit>, part_bytes: usize) -> Vec<Self> {
+    pub fn parts(
+        job: u64,
+        base: Position,
+        tables: &[TableId],
+        edits: Vec<RowEdit>,
+        part_bytes: usize,
+    ) -> Vec<Self> {
         let (mut parts, mut room) = (Vec::<Self>::new(), 0usize);
-        let part = |index: usize| Self { job, base, index: index as u32, is_last: false, edits: Vec::new() };
+        let part = |index: usize| Self {
+            job,
+            base,
+            tables: tables.into(),
+            index: index as u32,
+            is_last: false,
+            edits: Vec::new(),
+        };
         parts.extend((edits.is_empty() && base == Position(0)).then(|| part(0)));
         for edit in edits {
             if room == 0 {

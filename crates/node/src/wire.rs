@@ -115,7 +115,7 @@ pub enum Item {
         envelopes: Vec<Envelope>,
     },
     Ack(Ack),
-    /// Answers `Envelopes` that came to a node that does not write `to`.
+    /// Answers `Envelopes` or `WriterWanted` that came to a node that does not write `to`.
     Redirect {
         from: ShardId,
         to: ShardId,
@@ -130,6 +130,16 @@ pub enum Item {
     },
     /// Those that the sender's shards have.
     Burdens(Vec<zonedb_shard::Burden>),
+    /// The writer of `from` has envelopes to send again, and asks whether this node writes `to`.
+    WriterWanted {
+        from: ShardId,
+        to: ShardId,
+    },
+    /// It does.
+    WriterFound {
+        from: ShardId,
+        to: ShardId,
+    },
 }
 
 /// From one replica of a group to another.

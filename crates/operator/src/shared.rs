@@ -37,7 +37,7 @@ impl Operator {
             let written = edits.len() - deleted;
             let created = edits.iter().filter(|(id, _)| !rows.contains_key(id)).map(|(id, _)| id.key());
             self.skip_keys(&map, map.world.grid.shared_shard(), created.collect()).await?;
-            let parts = Upload::parts(zonedb_net::random(), base, edits, PART_BYTES);
+            let parts = Upload::parts(zonedb_net::random(), base, &contents.tables, edits, PART_BYTES);
             if let Some(version) = self.upload(base, parts).await? {
                 self.wait_for_copies(version).await?;
                 return Ok(Shared { version, written, deleted });
@@ -82,7 +82,7 @@ impl Operator {
         }
     }
 
-    /// Returns the version that has the parts, or `None` if `base` was not the latest.
+    /// Returns the version that has the parts, or `None` if one of their tables has changed since `base`.
     async fn upload(&self, base: Position, parts: Vec<Upload>) -> Result<Option<Position>> {
         let map = self.map().await?;
         let shard = map.world.grid.shared_shard();

@@ -11,6 +11,7 @@ use crate::state::{Note, State};
 use crate::ticks::run_ticks;
 use crate::timers::review_timers;
 use crate::transaction::Transaction;
+use std::collections::BTreeMap;
 use zonedb_model::log::Cause;
 use zonedb_model::{CallId, RowId, Timestamp, rare};
 
@@ -138,6 +139,8 @@ impl Transaction<'_> {
         }
     }
 
+    /// A row's home may still point here, if the row's next shard has stopped. It is therefore told what this shard
+    /// forgets, or the two would pass whatever is for that row to and fro.
     fn prune_pointers(&mut self) {
         let state = &*self.state;
         let expired = state.books.pointers.iter().filter(|(row, pointer)| {
@@ -147,13 +150,21 @@ impl Transaction<'_> {
                 && !state.is_home_of(**row)
                 && !in_transit()
         });
-        for row in expired
-            .map(|(&row, _)| row)
+        let mut forwardings = BTreeMap::<_, Vec<_>>::new();
+        for (row, pointer) in expired
+            .map(|(&row, &it)| (row, it))
             .take(rows_per_pruning(state.books.pointers.len()))
             .collect::<Vec<_>>()
         {
             rare!("shard: pointer expired");
             self.note(Note::Pointer(row, None));
+            let home = self.state.home(row.key());
+            if pointer.to != home {
+                forwardings.entry(home).or_default().push((row, pointer.to, pointer.hops));
+            }
+        }
+        for (home, rows) in forwardings {
+            self.post(home, Content::Forwardings(rows));
         }
     }
 

@@ -39,6 +39,10 @@ impl Transaction<'_> {
                 rows.iter().for_each(|&(row, hops)| self.take_notice(row, envelope.from, hops));
                 Cause::Upkeep
             }
+            Content::Forwardings(rows) => {
+                rows.iter().for_each(|&(row, holder, hops)| self.take_notice(row, holder, hops));
+                Cause::Upkeep
+            }
             Content::Obituaries(papers) => {
                 papers.iter().for_each(|papers| self.take_over(papers));
                 Cause::Upkeep

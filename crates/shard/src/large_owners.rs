@@ -24,7 +24,7 @@ use std::sync::Arc;
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
-use zonedb_model::{CallId, RowId, ShardId, Timestamp, rare};
+use zonedb_model::{CallId, RowId, ShardId, TableId, Timestamp, rare};
 
 impl State {
     /// The deleted owner whose rows are being deleted now, if there is one.
@@ -63,6 +63,7 @@ impl Context<'_> {
 impl Writer {
     /// Whether a transaction moves or deletes this owner's rows along with it. `taken` counts the bytes of those that it
     /// takes along. Too many of them cannot reject a completing step, so they make its further owners count as large.
+    /// So do its rows' trails, which grow with each new zone that it walks through.
     pub fn takes_rows_along(
         &self,
         state: &State,
@@ -70,7 +71,12 @@ impl Writer {
         is_completing: bool,
         taken: &mut usize,
     ) -> bool {
-        let bytes = self.indexes.bytes_owned_by(state, owner) + if is_completing { *taken } else { 0 };
+        let mut bytes = self.indexes.bytes_owned_by(state, owner);
+        if (1..=self.limits.carried_bytes).contains(&bytes) {
+            let owned = self.indexes.owned_by(state, owner, TableId(0)..=TableId(u16::MAX));
+            bytes = bytes.max(owned.map(|row| state.trail_bytes(row)).sum());
+        }
+        bytes += if is_completing { *taken } else { 0 };
         let fits = bytes <= self.limits.carried_bytes;
         if fits {
             *taken = bytes;
@@ -133,7 +139,7 @@ impl Transaction<'_> {
                     *room = step_bytes;
                 }
             }
-            *room = room.saturating_sub(owned_bytes(cells, state.timers_of(id)));
+            *room = room.saturating_sub(owned_bytes(cells, state.timers_of(id)).max(state.trail_bytes(id)));
         }
         steps
     }

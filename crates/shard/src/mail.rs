@@ -40,6 +40,8 @@ pub enum Content {
     Coming(RowId),
     /// All the rows of this large owner have come, or its move is paid for.
     Came(RowId),
+    /// To their home: the sender is forgetting that these rows went on to these shards, after so many hops.
+    Forwardings(Vec<(RowId, ShardId, u64)>),
 }
 
 impl Envelope {

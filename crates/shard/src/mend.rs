@@ -245,7 +245,7 @@ fn point_to(shards: &mut [Shard], latest: &FastMap<RowId, Whereabouts>) {
     shards.iter_mut().for_each(|shard| shard.state_to_restore().books.pointers.clear());
     // A notice may be of a copy that has been dropped or lost.
     edit_under_way(shards, |it| {
-        if matches!(*it.content, Content::Notices(_)) {
+        if matches!(*it.content, Content::Notices(_) | Content::Forwardings(_)) {
             empty(it);
         }
     });

@@ -173,7 +173,9 @@ impl Transaction<'_> {
 
     /// Whether the plan would add rows or letters to a queue that is full.
     pub fn overloads(&self, plan: &Plan) -> bool {
-        let letters = plan.effects.letters.iter().map(|letter| self.state.first_hop(letter.to, self.wall));
+        let letters = plan.effects.letters.iter().filter_map(|letter| {
+            Some(self.state.first_hop(letter.to, self.wall)).filter(|via| !self.would_park(letter, *via))
+        });
         let mut destinations = plan.departures.keys().copied().chain(letters);
         destinations.any(|to| self.is_queue_full(to, plan))
     }

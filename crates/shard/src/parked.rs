@@ -147,13 +147,18 @@ impl Detours {
 }
 
 impl Transaction<'_> {
-    /// Parks the message if `via` has stopped, and returns whether it did. Once there is no room, messages wait
-    /// in the queue to the stopped shard, which has its own bound.
-    pub fn park(&mut self, letter: &Letter, via: ShardId) -> bool {
+    /// Whether `via` has stopped, and there is room to park this message. Without room, messages wait in the queue to
+    /// the stopped shard, which has its own bound.
+    pub fn would_park(&self, letter: &Letter, via: ShardId) -> bool {
         if via == self.state.id || !self.writer.detours.is_stopped(via) {
             return false;
         }
-        if !self.has_room_to_park(letter) {
+        self.has_room_to_park(letter)
+    }
+
+    /// Parks the message if it `would_park`, and returns whether it did.
+    pub fn park(&mut self, letter: &Letter, via: ShardId) -> bool {
+        if !self.would_park(letter, via) {
             return false;
         }
         rare!("shard: message parked");

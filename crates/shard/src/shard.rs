@@ -10,7 +10,7 @@ use crate::index::Indexes;
 use crate::leases::{Gateways, LeaseWatch};
 use crate::parked::Detours;
 use crate::payers::{Bill, Burden, Payers};
-use crate::shared::SharedTables;
+use crate::shared::{SharedTables, TableChanges};
 use crate::sizes::MoveBudgets;
 use crate::state::{Note, State};
 use crate::tail::Tail;
@@ -89,6 +89,7 @@ pub struct Writer {
     pub borders: Option<Box<Borders>>,
     pub lease_watch: LeaseWatch,
     pub detours: Detours,
+    pub table_changes: TableChanges,
     pub last_pruned: Timestamp,
     pub age: Age,
     pub move_budgets: MoveBudgets,
@@ -277,6 +278,7 @@ impl Shard {
             borders: None,
             lease_watch: LeaseWatch::new(&self.state),
             detours: Detours::of(&self.state),
+            table_changes: TableChanges::of(&self.state),
             last_pruned: Timestamp(0),
             age: Age::default(),
             move_budgets: MoveBudgets::default(),

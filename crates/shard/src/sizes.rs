@@ -49,6 +49,11 @@ impl State {
         self.books.timers.get(&row).map_or(&[], Vec::as_slice)
     }
 
+    /// What a row's trail adds to the log when the row moves or is deleted.
+    pub fn trail_bytes(&self, row: RowId) -> usize {
+        self.books.trails.get(&row).map_or(0, encoded_bytes)
+    }
+
     /// What goes along with a key's cells, apart from its record of calls, which has a limit of its own.
     fn travelling_bytes(&self, row: RowId) -> usize {
         let books = &self.books;

@@ -20,15 +20,34 @@ impl Past {
         self.spans.iter().any(|&(start, end)| start < period + interval.duration() && period < end)
     }
 
-    /// The latest time up to `limit` at which a recorded period may begin.
-    pub fn latest(&self, limit: Timestamp) -> Option<Timestamp> {
-        self.spans.iter().rfind(|span| span.0 <= limit).map(|span| Timestamp(span.1.0 - 1).min(limit))
+    /// Whether a recorded period may begin between these times.
+    pub fn has_any(&self, from: Timestamp, to: Timestamp) -> bool {
+        self.spans.iter().any(|&(start, end)| start <= to && from < end)
     }
 
     /// Records a period.
     pub fn add(&mut self, period: Timestamp, interval: Interval) {
         // The span ends just after the period's start, so that it bars no later period of a shorter interval.
-        let (mut start, mut end) = (period, Timestamp(period.0.saturating_add(1)));
+        self.add_span((period, Timestamp(period.0.saturating_add(1))), interval);
+        self.shorten(SPANS_MAX, period);
+    }
+
+    /// Records the periods of `other` that are not before `first`.
+    pub fn merge(&mut self, other: &Self, first: Timestamp, interval: Interval, now: Timestamp) {
+        for &(start, end) in other.spans.iter().filter(|span| span.1 > first) {
+            self.add_span((start.max(first), end), interval);
+        }
+        self.shorten(SPANS_MAX, now);
+    }
+
+    /// Joins spans until there are at most `count`.
+    pub fn shorten(&mut self, count: usize, now: Timestamp) {
+        while self.spans.len() > count {
+            self.close_a_gap(now);
+        }
+    }
+
+    fn add_span(&mut self, (mut start, mut end): (Timestamp, Timestamp), interval: Interval) {
         self.spans.retain(|&(from, to)| {
             let is_apart = to + interval.duration() <= start || end + interval.duration() <= from;
             if !is_apart {
@@ -37,9 +56,6 @@ impl Past {
             is_apart
         });
         self.spans.insert(self.spans.partition_point(|span| span.0 < start), (start, end));
-        if self.spans.len() > SPANS_MAX {
-            self.close_a_gap(period);
-        }
     }
 
     /// Closes the gap that the clock is least likely to come to: one that is behind `now` if there is any, and the

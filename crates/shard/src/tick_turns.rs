@@ -1,21 +1,24 @@
 //! What keeps a row that crosses a border from being ticked twice in one period, by two zones that are out of step.
 //!
-//! A departing row takes along, for each tick of its table, the recent periods in which it may have been run. The zone in
-//! which it arrives leaves it out in those. The entry is kept and travels with those of `ordering`.
+//! A departing row takes along, for each tick of its table, the periods in which it may have been run. The zone in which it
+//! arrives leaves it out in those. The entry is kept and travels with those of `ordering`. Once that zone's clock has
+//! left them all behind, they join the zone's own past, which stands in for the entry of every row that has none.
 
 use crate::limits::ROWS_PER_PRUNING;
 use crate::ordering::{Entry, Order, Slot};
 use crate::state::{Note, State};
+use crate::tick_past::Past;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{Interval, Schedule};
 use zonedb_model::{RowId, Timestamp};
 
-/// Periods are remembered for a zone whose clock differs by this much. If it is more, one of the two clocks is wrong.
-const CLOCKS_APART_MAX: Duration = Duration::from_secs(10);
-/// Beyond this many, the two spans that are closest are joined.
+/// A row keeps its entry while one of its periods is this near, so that only that row skips it if the clock goes back a little.
+const NEAR: Duration = Duration::from_secs(10);
+/// A row takes this many spans of periods along.
 const SPANS_MAX: usize = 8;
 
 /// When one tick may have run a row that has lately arrived.
@@ -23,40 +26,21 @@ const SPANS_MAX: usize = 8;
 pub struct Turn {
     tick: String,
     interval: Interval,
-    /// Before it arrived: the first and the last period of each span, in ascending order.
-    spans: Vec<(Timestamp, Timestamp)>,
+    /// Before it arrived.
+    past: Past,
     /// The earliest period in which a run has taken effect since it arrived.
     first_here: Option<Timestamp>,
 }
 
 impl Turn {
-    /// The earliest and the latest period that some zone may be in, while this one is at `wall`.
-    fn window(&self, wall: Timestamp) -> (Timestamp, Timestamp) {
-        let back = (CLOCKS_APART_MAX + self.interval.duration()).as_micros() as u64;
-        (Timestamp(wall.0.saturating_sub(back)), wall + CLOCKS_APART_MAX)
-    }
-
-    fn is_over(&self, wall: Timestamp) -> bool {
-        let (from, to) = self.window(wall);
-        self.spans.iter().all(|&(first, last)| last < from || to < first)
-    }
-
-    /// Adds a span, if there is one, and keeps only what is within the window.
-    fn add(&mut self, span: Option<(Timestamp, Timestamp)>, wall: Timestamp) {
-        let ((from, to), mut spans) = (self.window(wall), std::mem::take(&mut self.spans));
-        spans.extend(span);
-        spans.sort_unstable();
-        let clipped = spans.into_iter().map(|(first, last)| (first.max(from), last.min(to)));
-        for (first, last) in clipped.filter(|(first, last)| first <= last) {
-            match self.spans.last_mut() {
-                Some((_, end)) if first <= *end + self.interval.duration() => *end = last.max(*end),
-                _ => self.spans.push((first, last)),
-            }
+    /// Whether the entry may go. That of a deleted row need not wait for a zone's past to take it.
+    fn is_over(&self, state: &State, row: RowId, wall: Timestamp) -> bool {
+        let lately = Timestamp(wall.0.saturating_sub((NEAR + self.interval.duration()).as_micros() as u64));
+        if !state.rows.contains_key(&row) {
+            return !self.past.has_any(lately, wall + NEAR);
         }
-        let gap = |index: &usize| self.spans[*index].0 - self.spans[*index - 1].1;
-        if let Some(index) = (1..self.spans.len()).min_by_key(gap).filter(|_| self.spans.len() > SPANS_MAX) {
-            self.spans[index - 1].1 = self.spans.remove(index).1;
-        }
+        !self.past.has_any(lately, Timestamp(u64::MAX))
+            && (self.past == Past::default() || state.books.tick_index(&self.tick).is_some())
     }
 }
 
@@ -69,8 +53,7 @@ impl State {
     /// Whether another zone may have run this tick for the row in this period.
     #[inline]
     pub fn had_turn_elsewhere(&self, row: RowId, tick: &str, period: Timestamp) -> bool {
-        let mut spans = self.turns(row).iter().filter(|turn| turn.tick == tick).flat_map(|turn| &turn.spans);
-        spans.any(|&(first, last)| (first..=last).contains(&period))
+        self.turns(row).iter().any(|turn| turn.tick == tick && turn.past.has_any(period, period))
     }
 }
 
@@ -97,26 +80,39 @@ impl Transaction<'_> {
                 continue;
             }
             // A row without an entry has been here for long, or was made here.
-            let (spans, first) = match before.iter_mut().find(|turn| turn.tick == declared.name) {
-                Some(turn) => (std::mem::take(&mut turn.spans), turn.first_here),
-                None => (Vec::new(), Some(Timestamp(0))),
+            let (mut past, first) = match before.iter_mut().find(|turn| turn.tick == declared.name) {
+                Some(turn) => (std::mem::take(&mut turn.past), turn.first_here),
+                None => (Past::default(), Some(Timestamp(0))),
             };
-            let mut turn = Turn { tick: declared.name.clone(), interval, spans, first_here: None };
-            let last = self.state.books.last_turn(&turn.tick, row, turn.window(self.wall).1);
-            turn.add(first.zip(last), self.wall);
-            turns.push(turn);
+            if let Some(first) = first {
+                past.merge(
+                    &self.state.books.past_of(&declared.name, interval, row),
+                    first,
+                    interval,
+                    self.wall,
+                );
+            }
+            past.shorten(SPANS_MAX, self.wall);
+            turns.push(Turn { tick: declared.name.clone(), interval, past, first_here: None });
         }
         order.extend((!turns.is_empty()).then_some((Slot::Turns, Entry::Turns(turns))));
     }
 
     pub fn prune_turns(&mut self) {
+        let state = &*self.state;
         let is_over = |row: &RowId| {
-            let turns = self.state.turns(*row);
-            !turns.is_empty() && turns.iter().all(|turn| turn.is_over(self.wall))
+            let turns = state.turns(*row);
+            !turns.is_empty() && turns.iter().all(|turn| turn.is_over(state, *row, self.wall))
         };
-        let over = self.state.books.orders.keys().copied().filter(is_over);
-        for row in over.take(ROWS_PER_PRUNING).collect::<Vec<_>>() {
-            self.note(Note::Order(row, Slot::Turns, None));
+        let over: Vec<_> =
+            state.books.orders.keys().copied().filter(is_over).take(ROWS_PER_PRUNING).collect();
+        let mut pasts = BTreeMap::new();
+        for turn in over.iter().filter(|row| state.rows.contains_key(row)).flat_map(|row| state.turns(*row)) {
+            let Some(index) = state.books.tick_index(&turn.tick) else { continue };
+            let own = || state.books.tick_pasts.get(&index).cloned().unwrap_or_default();
+            pasts.entry(index).or_insert_with(own).merge(&turn.past, Timestamp(0), turn.interval, self.wall);
         }
+        pasts.into_iter().for_each(|(index, past)| self.note(Note::TickPast(index, Some(past))));
+        over.into_iter().for_each(|row| self.note(Note::Order(row, Slot::Turns, None)));
     }
 }

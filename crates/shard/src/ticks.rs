@@ -15,6 +15,7 @@ use crate::limits::{CHORES_PER_TICK, START_RETRY};
 use crate::shard::{Context, Writer};
 use crate::shared::SharedTables;
 use crate::state::{Books, Note, State, Undo};
+use crate::tick_past::Past;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -355,13 +356,19 @@ impl Books {
         }
     }
 
-    /// The latest period in which a run of this tick for this row may have taken effect here. If the clock has been set
-    /// back, the periods that it had reached count as far as `limit`.
-    pub(crate) fn last_turn(&self, name: &str, row: RowId, limit: Timestamp) -> Option<Timestamp> {
-        let index = self.ticks.iter().position(|last| last.name == name)?;
-        let (last, past) = (&self.ticks[index], self.tick_pasts.get(&index));
-        let current = Some(last.period).filter(|period| row <= last.row && *period <= limit);
-        current.max(past.and_then(|past| past.latest(limit)))
+    /// Where a tick is in `ticks`, if it has ever taken effect here.
+    pub(crate) fn tick_index(&self, name: &str) -> Option<usize> {
+        self.ticks.iter().position(|last| last.name == name)
+    }
+
+    /// The periods in which a run of this tick for this row may have taken effect here.
+    pub(crate) fn past_of(&self, name: &str, interval: Interval, row: RowId) -> Past {
+        let Some(index) = self.tick_index(name) else { return Past::default() };
+        let (last, mut past) = (&self.ticks[index], self.tick_pasts.get(&index).cloned().unwrap_or_default());
+        if row <= last.row {
+            past.add(last.period, interval);
+        }
+        past
     }
 
     pub(crate) fn end_tick_period(&mut self, index: usize, interval: Interval) -> Result<Undo, Malformed> {

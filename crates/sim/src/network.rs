@@ -107,7 +107,10 @@ impl Network {
                     Item::Border(BorderUpdate { from, .. }) | Item::BorderWanted { from, .. } => {
                         now < lost_until && from == unlucky
                     }
-                    Item::Redirect { .. } | Item::Burdens(_) => false,
+                    Item::Redirect { .. }
+                    | Item::WriterWanted { .. }
+                    | Item::WriterFound { .. }
+                    | Item::Burdens(_) => false,
                 };
                 (
                     at,

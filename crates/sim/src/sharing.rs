@@ -90,7 +90,8 @@ impl Sim {
             };
             let edits = (1..10).map(edit).collect();
             let base = self.auditor.prices.sums.keys().next_back().copied().unwrap_or_default();
-            let parts = Upload::parts(self.dice.bits(), base, edits, self.dice.pick(&[100, 200, 2_000]));
+            let parts =
+                Upload::parts(self.dice.bits(), base, &[table], edits, self.dice.pick(&[100, 200, 2_000]));
             self.operator.parts = parts.into();
         }
         if let Some(part) = self.operator.parts.pop_front() {

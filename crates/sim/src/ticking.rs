@@ -52,7 +52,7 @@ impl Sim {
             return Ok(());
         }
         let (grid, tally) = (self.scenario.grid, &self.auditor.ticks);
-        tally.run_twice.clone().filter(|_| !self.scenario.has_wrong_clocks()).map_or(Ok(()), Err)?;
+        tally.run_twice.clone().map_or(Ok(()), Err)?;
         for (name, each) in RUNS_A_ZONE {
             // A timer that was set by a clock that was far ahead is not due yet, and must not fire early.
             let is_ahead = |time: &&Timestamp| {

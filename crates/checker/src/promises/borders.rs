@@ -49,7 +49,7 @@ fn rows_in_view(transaction: &Transaction, search: &Search) -> Option<Vec<Row>> 
     let is_in_circle = |point| search.centre.distance_squared(point) <= (search.radius_mm as u64).pow(2);
     let mut rows = Vec::new();
     for id in ids.into_iter().filter(|id| own.resident(*id, before).is_none()) {
-        let versions = versions_within(&read, id, in_reach);
+        let versions = versions_read(&read, id);
         if matches!(&versions[..], [one, other, ..] if one.stamp() == other.stamp()) {
             // Both are from starting snapshots, which do not say which is the newer.
             return None;
@@ -59,21 +59,22 @@ fn rows_in_view(transaction: &Transaction, search: &Search) -> Option<Vec<Row>> 
             read.iter()
                 .any(|(there, position)| there.shard == to && seq <= there.reached(timeline.shard, *position))
         };
-        if version.point().is_some_and(is_in_circle) && !version.bound().is_some_and(has_arrived) {
+        if version.point().is_some_and(|point| in_reach.contains(point) && is_in_circle(point))
+            && !version.bound().is_some_and(has_arrived)
+        {
             rows.push(Row { id, cells: version.cells.clone() });
         }
     }
     Some(rows)
 }
 
-/// A row's versions in `area` that some shards held, or had in transit, at some positions. The newest is first.
-fn versions_within<'a>(read: &[(&'a Timeline, Position)], id: RowId, area: Rect) -> Vec<Held<'a>> {
+/// A row's versions that some shards held, or had in transit, at some positions. The newest is first.
+fn versions_read<'a>(read: &[(&'a Timeline, Position)], id: RowId) -> Vec<Held<'a>> {
     let mut versions = Vec::new();
     for &(timeline, position) in read {
         let in_transit = timeline.in_transit(position).filter(|version| version.id == id);
         let held = in_transit.chain(timeline.resident(id, position));
-        let within = held.filter(|version| version.point().is_some_and(|point| area.contains(point)));
-        versions.extend(within.map(|version| Held { timeline, version }));
+        versions.extend(held.map(|version| Held { timeline, version }));
     }
     versions.sort_by_key(|held| std::cmp::Reverse(held.stamp()));
     versions

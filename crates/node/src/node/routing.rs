@@ -195,6 +195,14 @@ impl Node {
                 self.commons.writers.insert(ack.from.into(), sender);
                 if let Some(replica) = self.replicas.touch(ack.to.into()) {
                     replica.on_ack(&mut self.commons, ack);
+                    replica.on_writer_found(&mut self.commons, sender, ack.from);
+                }
+            }
+            Item::WriterWanted { from, to } if exist(from, to) => self.on_writer_wanted(sender, from, to),
+            Item::WriterFound { from, to } if exist(from, to) => {
+                self.commons.writers.insert(to.into(), sender);
+                if let Some(replica) = self.replicas.touch(from.into()) {
+                    replica.on_writer_found(&mut self.commons, sender, to);
                 }
             }
             Item::Border(update) if exist(update.from, update.to) => {
@@ -232,6 +240,17 @@ impl Node {
             let vector = self.commons.incarnations.vector();
             self.commons.post(from.node, Item::Note { group, from: to, to: from.replica, note, vector });
         }
+    }
+
+    fn on_writer_wanted(&mut self, sender: NodeId, from: ShardId, to: ShardId) {
+        self.commons.writers.insert(from.into(), sender);
+        let answer = match self.replicas.touch(to.into()).map(|replica| replica.check_open(&self.commons)) {
+            Some(Ok(())) => Item::WriterFound { from, to },
+            Some(Err(Decline::NotWriter(writer))) => Item::Redirect { from, to, writer },
+            None => Item::Redirect { from, to, writer: self.hint(to.into()) },
+            Some(Err(_)) => return,
+        };
+        self.commons.post(sender, answer);
     }
 
     fn on_envelopes(

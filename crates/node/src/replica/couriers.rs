@@ -2,13 +2,15 @@
 //!
 //! The queues, and their numbers, belong to the shards: those make each envelope take effect once and in order.
 //! A courier only has to keep trying, so it has no durable state. It sends a window, and goes back to the first
-//! unacknowledged envelope when no acknowledgement comes. It finds a writer by asking the shard's replicas in turn.
+//! unacknowledged envelope when no acknowledgement comes. Before that it finds the writer, by asking the shard's replicas
+//! in turn and ever less often. So what waits for a stopped shard costs almost nothing, however large it is.
 
 use super::Replica;
 use crate::commons::Commons;
 use crate::wire::Item;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
+use zonedb_model::request::Decline;
 use zonedb_model::{FastMap, Moment, NodeId, Seq, ShardId, rare};
 use zonedb_shard::Ack;
 
@@ -18,6 +20,11 @@ const RESEND_AFTER: Duration = Duration::from_millis(250);
 const SLOWEST_BYTES_A_SECOND: f64 = 4e6;
 /// How long to wait when the destination has no writer.
 const ELECTION_WAIT: Duration = Duration::from_millis(40);
+/// A courier pauses for this part of the time for which it has been asking, and for `PAUSE_MAX` at most.
+const PAUSE_DIVISOR: u32 = 16;
+const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// A shard whose writer has not been found for this long counts as stopped, whether or not the directory can say so.
+const STOPPED_AFTER: Duration = Duration::from_secs(3);
 
 /// One for each destination with envelopes on their way.
 pub type Couriers = FastMap<ShardId, Courier>;
@@ -28,9 +35,19 @@ pub struct Courier {
     window: VecDeque<(Seq, usize)>,
     window_bytes: usize,
     resend_at: Moment,
+    /// Since when it has been asking for the writer. Its window is empty meanwhile.
+    asking_since: Option<Moment>,
 }
 
 impl Courier {
+    fn time_asking(&self, now: Moment) -> Duration {
+        self.asking_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    fn pause(&self, now: Moment) -> Duration {
+        (self.time_asking(now) / PAUSE_DIVISOR).min(PAUSE_MAX)
+    }
+
     fn transfer_time(&self) -> Duration {
         Duration::from_secs_f64(self.window_bytes as f64 / SLOWEST_BYTES_A_SECOND)
     }
@@ -41,8 +58,11 @@ impl Replica {
     pub(super) fn dispatch(&mut self, node: &mut Commons, to: ShardId) {
         let (Some(writer), Some(via)) = (&mut self.writer, node.writer_of(to.into())) else { return };
         let resend_at = node.now + RESEND_AFTER;
-        let new = || Courier { via, window: VecDeque::new(), window_bytes: 0, resend_at };
+        let new = || Courier { via, window: VecDeque::new(), window_bytes: 0, resend_at, asking_since: None };
         let courier = writer.couriers.entry(to).or_insert_with(new);
+        if courier.asking_since.is_some() {
+            return;
+        }
         let shard = self.machine.shard();
         let mut envelopes = Vec::new();
         for envelope in shard.envelopes(to, courier.window.back().map_or(Seq(0), |(seq, _)| *seq)) {
@@ -72,20 +92,54 @@ impl Replica {
 
     pub(super) fn tend_couriers(&mut self, node: &mut Commons) {
         let Some(writer) = &mut self.writer else { return };
-        let mut overdue = Vec::new();
-        writer.couriers.retain(|&to, courier| {
+        let from = self.machine.shard().id();
+        for (&to, courier) in writer.couriers.iter_mut() {
             let (is_due, is_silent) = (node.now >= courier.resend_at, node.peers.is_silent(courier.via));
             if is_due || is_silent {
                 node.guess_again(to.into(), courier.via);
             }
-            let late = is_due || is_silent && node.writer_of(to.into()) != Some(courier.via);
-            if late {
-                rare!("node: envelopes were sent again");
-                overdue.push(to);
-            }
-            !late
-        });
-        overdue.into_iter().for_each(|to| self.dispatch(node, to));
+            let Some(via) =
+                node.writer_of(to.into()).filter(|via| is_due || is_silent && *via != courier.via)
+            else {
+                continue;
+            };
+            *courier = Courier {
+                via,
+                window: VecDeque::new(),
+                window_bytes: 0,
+                resend_at: node.now + RESEND_AFTER.max(courier.pause(node.now)),
+                asking_since: courier.asking_since.or(Some(node.now)),
+            };
+            node.post(via, Item::WriterWanted { from, to });
+        }
+        self.review_unreached(node);
+    }
+
+    /// Tells its shard if the destinations that count as stopped have changed.
+    fn review_unreached(&mut self, node: &Commons) {
+        let Some(writer) = &mut self.writer else { return };
+        let stopped = writer.couriers.iter().filter(|(_, it)| it.time_asking(node.now) >= STOPPED_AFTER);
+        let unreached: BTreeSet<_> = stopped.map(|(to, _)| *to).collect();
+        if writer.unreached != unreached {
+            writer.unreached = unreached;
+            self.learn_stopped(node);
+        }
+    }
+
+    /// Whether it writes, and would take envelopes as soon as it has room.
+    pub fn check_open(&self, node: &Commons) -> Result<(), Decline> {
+        self.admit(node).or_else(|decline| if decline == Decline::Overloaded { Ok(()) } else { Err(decline) })
+    }
+
+    /// The node `sender` has shown that it writes `to`.
+    pub fn on_writer_found(&mut self, node: &mut Commons, sender: NodeId, to: ShardId) {
+        let courier = self.writer.as_mut().and_then(|writer| writer.couriers.get_mut(&to));
+        if let Some(courier) = courier.filter(|courier| courier.asking_since.is_some()) {
+            rare!("node: envelopes were sent again");
+            (courier.via, courier.asking_since, courier.resend_at) = (sender, None, node.now + RESEND_AFTER);
+            self.dispatch(node, to);
+            self.review_unreached(node);
+        }
     }
 
     pub(super) fn couriers_are_settled(&self) -> bool {
@@ -95,7 +149,8 @@ impl Replica {
     pub fn on_redirect(&mut self, node: &mut Commons, from: NodeId, to: ShardId, named: Option<NodeId>) {
         let courier = self.writer.as_mut().and_then(|writer| writer.couriers.get_mut(&to));
         if let Some(courier) = courier.filter(|courier| courier.via == from) {
-            let wait = if named.is_some() { Duration::ZERO } else { ELECTION_WAIT };
+            let wait =
+                if named.is_some() { Duration::ZERO } else { ELECTION_WAIT }.max(courier.pause(node.now));
             courier.resend_at = courier.resend_at.min(node.now + wait);
             node.writers.extend(named.map(|writer| (to.into(), writer)));
         }

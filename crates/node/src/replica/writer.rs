@@ -15,7 +15,7 @@ use crate::machine::Machine;
 use crate::record::{BatchRef, Payload};
 use crate::scheduler::Work;
 use rand::Rng;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use zonedb_model::request::{Ask, Decline, Presence, Reply, Request};
 use zonedb_model::ticks::TickTrouble;
@@ -35,6 +35,8 @@ pub struct Writer {
     /// The last transaction that has been proposed.
     sealed: Position,
     pub couriers: Couriers,
+    /// The shards whose writers those have long been asking for.
+    pub unreached: BTreeSet<ShardId>,
     pub neighbours: Neighbours,
     /// One for each shard whose envelopes wait for the scheduler.
     pub deferred: Vec<Deferred>,
@@ -52,6 +54,7 @@ impl Replica {
             awaiting: Awaiting::default(),
             sealed: shard.position(),
             couriers: Couriers::default(),
+            unreached: BTreeSet::new(),
             neighbours: Neighbours::default(),
             deferred: Vec::new(),
         });
@@ -143,9 +146,12 @@ impl Replica {
 
     /// Passes on to its shard which shards have stopped.
     pub fn learn_stopped(&mut self, node: &Commons) {
-        if self.writer.is_some() {
-            self.machine.shard().set_stopped(node.search.stopped.clone());
+        let Some(Writer { unreached, .. }) = &self.writer else { return };
+        let mut stopped = node.search.stopped.clone();
+        if !unreached.is_empty() {
+            stopped = BTreeSet::from_iter(stopped.iter().chain(unreached)).into_iter().copied().collect();
         }
+        self.machine.shard().set_stopped(stopped);
     }
 
     /// Returns whether it may now have messages to send on.

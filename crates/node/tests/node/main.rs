@@ -18,4 +18,5 @@ mod restoring;
 mod rig;
 mod slow_scripts;
 mod stalls;
+mod stopped_zones;
 mod storms;

@@ -224,7 +224,14 @@ fn a_node_takes_no_copy_of_the_shared_tables_that_a_later_game_may_have_written(
     rig.hosts[laggard].gets_no_maps = true;
     publish(&mut rig, NEWS);
 
-    let upload = shared::Upload { job: 1, base: Position(0), index: 0, is_last: true, edits: Vec::new() };
+    let upload = shared::Upload {
+        job: 1,
+        base: Position(0),
+        tables: Vec::new(),
+        index: 0,
+        is_last: true,
+        edits: Vec::new(),
+    };
     rig.ask(writer, Message::Request(Request { ticket: 0, shard, awaiting: None, ask: Ask::Upload(upload) }));
     rig.run(ms(3000));
     assert!(version(&mut rig, writer) > Some(Position(0)));

@@ -14,6 +14,7 @@ pub struct Slot {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RowCopy {
+    /// Empty if the row is out of reach. Such a copy only hides older ones.
     pub cells: Cells,
     /// How many journeys between shards its key has begun.
     pub hops: u64,
@@ -24,8 +25,12 @@ impl RowCopy {
         if let Place::At(point) = self.cells.place() { Some(point) } else { None }
     }
 
-    pub fn is_in(&self, area: Rect) -> bool {
-        self.point().is_some_and(|point| area.contains(point))
+    /// What a zone that sees this area keeps of it. A row that has made no journey has no older copy to hide.
+    pub fn seen_from(&self, area: Rect) -> Option<Self> {
+        if self.point().is_some_and(|point| area.contains(point)) {
+            return Some(self.clone());
+        }
+        (self.hops > 0).then(|| Self { cells: Cells::default(), hops: self.hops })
     }
 }
 

@@ -6,7 +6,8 @@
 //!
 //! Rows in transit count as their source's until they are released, so a row that crosses a border does not vanish
 //! meanwhile. It can then be in two copies for a moment, and the one that has made more journeys is the newer.
-//! Updates also say which envelopes have arrived, since the newer version may be out of reach or deleted.
+//! The newer version may be out of reach, so of every other row that has made a journey a neighbour is told just that count.
+//! Updates also say which envelopes have arrived, since the row may since have been deleted, or have gone further.
 
 mod copies;
 mod outbound;
@@ -39,9 +40,9 @@ pub enum BorderReception {
 pub struct Borders {
     reaches: Reaches,
     neighbours: Vec<Neighbour>,
-    /// This shard's rows that some neighbour can see, committed or not.
+    /// This shard's rows that some neighbour has a copy of, committed or not.
     shown: FastMap<Slot, RowCopy>,
-    /// This shard's rows in transit that are still within its own reach.
+    /// This shard's rows in transit, as it sees them itself.
     departed: Copies,
 }
 
@@ -117,18 +118,21 @@ impl Borders {
         let slot = Slot { id: row.id, transit: Some((*to, *seq)) };
         let copy = hops.map(|hops| RowCopy { cells: row.cells.clone(), hops });
         let own_reach = state.grid.area(state.id).grown(reach);
-        self.departed.set(slot, copy.clone().filter(|copy| copy.is_in(own_reach)), reach);
+        self.departed.set(slot, copy.as_ref().and_then(|copy| copy.seen_from(own_reach)), reach);
         self.show(state.position, slot, copy, reach);
     }
 
     fn show(&mut self, position: Position, slot: Slot, copy: Option<RowCopy>, reach: i32) {
-        let points = [self.shown.remove(&slot).as_ref(), copy.as_ref()].map(|copy| copy?.point());
-        let mut is_shown = false;
+        let old = self.shown.remove(&slot);
+        let [before, after] =
+            [&old, &copy].map(|it| it.as_ref().map_or((None, 0), |it| (it.point(), it.hops)));
+        let mut is_shown = after.1 > 0;
         for neighbour in &mut self.neighbours {
             let strip = neighbour.area.grown(reach);
-            let [was_in, is_in] = points.map(|point| point.is_some_and(|point| strip.contains(point)));
-            if was_in || is_in {
-                neighbour.outbound.push(position, slot, copy.clone().filter(|_| is_in));
+            let [was_in, is_in] =
+                [before.0, after.0].map(|point| point.is_some_and(|point| strip.contains(point)));
+            if was_in || is_in || before.1 != after.1 {
+                neighbour.outbound.push(position, slot, copy.as_ref().and_then(|copy| copy.seen_from(strip)));
                 is_shown |= is_in;
             }
         }
@@ -138,10 +142,10 @@ impl Borders {
     /// Makes the next update for this neighbour a snapshot. A neighbour is sent nothing before its first.
     pub fn send_snapshot(&mut self, to: ShardId, state: &State) {
         let Some(neighbour) = self.neighbours.iter_mut().find(|it| it.id == to) else { return };
-        let is_near = |(slot, copy): &(&Slot, &RowCopy)| {
-            reach_of(&self.reaches, slot.id.table()).is_some_and(|mm| copy.is_in(neighbour.area.grown(mm)))
-        };
-        let rows = self.shown.iter().filter(is_near).map(|(slot, copy)| (*slot, copy.clone()));
+        let rows = self.shown.iter().filter_map(|(slot, copy)| {
+            let strip = neighbour.area.grown(reach_of(&self.reaches, slot.id.table())?);
+            Some((*slot, copy.seen_from(strip)?))
+        });
         neighbour.outbound = Outbound::from_snapshot(state.position, rows);
         for from in state.grid.shards_in(neighbour.area.grown(1)) {
             neighbour.outbound.push_receipt(state.position, from, state.received(from));

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Position, Seq, ShardId};
 
-/// A row's new value, or `None` if it is no longer within reach.
+/// A row's new value, or `None` if the neighbour is to keep nothing of it.
 type Edit = (Slot, Option<RowCopy>);
 
 /// Brings one zone's copies of another's rows to a committed position. It may be lost, repeated or late.
@@ -32,7 +32,9 @@ impl BorderUpdate {
     /// About how many bytes of rows it has, if it is a snapshot.
     pub fn snapshot_bytes(&self) -> Option<usize> {
         let copies = self.rows.iter().filter_map(|(_, copy)| copy.as_ref());
-        self.after.is_none().then(|| copies.map(|copy| copy.cells.view().bytes().len()).sum())
+        self.after
+            .is_none()
+            .then(|| copies.map(|copy| size_of::<Slot>() + copy.cells.view().bytes().len()).sum())
     }
 }
 

@@ -11,7 +11,7 @@ mod copy;
 mod upload;
 
 pub use copy::SharedTables;
-pub use upload::UploadProgress;
+pub use upload::{TableChanges, UploadProgress};
 
 use crate::draft::Draft;
 use crate::state::{Note, State};
@@ -99,6 +99,9 @@ impl Transaction<'_> {
     /// Records in the state the version that the transaction used or made. It comes just before `finish`.
     #[inline]
     pub fn settle_shared(&mut self) {
+        if self.state.is_shared() {
+            self.writer.table_changes.record(&self.txn.changes, self.state.position.next());
+        }
         if self.state.is_shared()
             && !self.txn.changes.is_empty()
             && (!self.state.is_applying_upload() || Bug::ShowHalfAnUpload.is_planted())

@@ -11,11 +11,11 @@ use crate::state::{Note, State};
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use zonedb_model::log::Cause;
+use zonedb_model::log::{Cause, Change};
 use zonedb_model::request::{Answer, Decline, Outcome};
 use zonedb_model::schema::{self, Schema};
 use zonedb_model::shared::{RowEdit, Upload};
-use zonedb_model::{Cells, Key, RowId, Value, rare};
+use zonedb_model::{Cells, FastMap, Key, Position, RowId, TableId, Value, rare};
 
 /// The latest upload that the shard has heard of.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +23,30 @@ pub struct UploadProgress {
     job: u64,
     /// How many of its parts have been taken.
     parts: u32,
+}
+
+/// When each shared table last changed, as far as this writer knows.
+pub struct TableChanges {
+    /// The version that it began with. Any table may have changed up to there.
+    first: Position,
+    last: FastMap<TableId, Position>,
+}
+
+impl TableChanges {
+    pub fn of(state: &State) -> Self {
+        Self { first: state.books.shared_version.position, last: FastMap::default() }
+    }
+
+    /// Records the changes of the transaction at `position`.
+    pub fn record(&mut self, changes: &[Change], position: Position) {
+        self.last.extend(changes.iter().map(|change| (change.row().table(), position)));
+    }
+
+    /// Whether an upload's tables may differ between its base and the latest `version`.
+    fn conflicts_with(&self, upload: &Upload, version: Position) -> bool {
+        let changed = upload.tables.iter().filter_map(|table| self.last.get(table).copied());
+        upload.base != version && !(changed.fold(self.first, Position::max)..version).contains(&upload.base)
+    }
 }
 
 impl State {
@@ -47,7 +71,7 @@ impl Transaction<'_> {
             let outcome = Outcome::Committed(Value::Int(version.0 as i64));
             return self.reply(Ok(Answer::Done { shard, position, outcome }));
         }
-        if upload.index > taken || upload.base != version {
+        if upload.index > taken || self.writer.table_changes.conflicts_with(upload, version) {
             rare!("shard: an upload lost a race");
             return self.answer(Cause::Upkeep, Outcome::Rejected(Upload::CONFLICT.into()));
         }

@@ -159,15 +159,15 @@ fn a_search_does_not_find_an_older_version_of_a_row_whose_newer_one_is_out_of_it
 
 #[test]
 fn a_search_does_not_find_a_stale_copy_of_a_row_that_has_come_and_gone_again() {
-    let (mut world, [watcher, walker]) = world([900, 1010]);
-    world.call(walker, "move", &[point(990, 500)]).unwrap();
-    run(&mut world, A, walker, "move", &[point(1290, 500)]);
-    assert_eq!(look(&mut world, A, watcher), [900]);
+    for x in [1290, 1900] {
+        let (mut world, [watcher, walker]) = world([900, 1010]);
+        world.call(walker, "move", &[point(990, 500)]).unwrap();
+        run(&mut world, A, walker, "move", &[point(x, 500)]);
+        assert_eq!(look(&mut world, A, watcher), [900], "it has gone to {x}");
+    }
 }
 
-/// Bug logic-180 is open.
 #[test]
-#[should_panic(expected = "it found the older version")]
 fn a_search_does_not_find_a_row_in_one_neighbour_that_it_has_read_to_be_far_away_in_another() {
     const C: ShardId = SHARDS[2];
     let mut world = World::running(&GAME.replace("0.3", "0.6"));
@@ -181,4 +181,13 @@ fn a_search_does_not_find_a_row_in_one_neighbour_that_it_has_read_to_be_far_away
     world.call(walker, "move", &[point(2900, 500)]).unwrap();
     carry(&mut world, C);
     assert_eq!(look(&mut world, B, watcher), [1500], "it found the older version");
+    world.fail_over(C);
+    world.settle();
+    world.zone(C).writer.send_border_snapshot(B);
+    carry(&mut world, C);
+    assert_eq!(look(&mut world, B, watcher), [1500], "a snapshot left the newer version out");
+    run(&mut world, C, walker, "move", &[point(3900, 500)]);
+    world.commit(C);
+    carry(&mut world, C);
+    assert_eq!(look(&mut world, B, watcher), [1500], "a newer version in transit was left out");
 }

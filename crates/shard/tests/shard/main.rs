@@ -17,5 +17,6 @@ mod sizes;
 mod ticks;
 mod trails;
 mod transactions;
+mod uploads;
 mod waiting;
 mod world;

@@ -305,9 +305,7 @@ fn give_a_row_to_a_stranded_walker(is_stop_known: bool) {
     assert_eq!(Vec::from_iter(items.map(|(shard, ..)| shard)), [C]);
 }
 
-/// The bug calls-280 is open.
 #[test]
-#[should_panic(expected = "transactions in the healthy zones")]
 fn a_row_given_to_an_owner_in_a_stopped_zone_does_not_circle_between_healthy_zones() {
     [true, false].into_iter().for_each(give_a_row_to_a_stranded_walker);
 }
@@ -334,4 +332,22 @@ fn messages_to_thousands_of_absent_keys_keep_no_other_caller_s_from_going_round_
     world.commit(B);
     let gold = int(&world.find(player(taker)).unwrap().1, GOLD);
     assert_eq!(gold, STARTING_GOLD + 1, "the gift waits for the stopped home");
+}
+
+#[test]
+fn a_message_goes_round_a_stopped_home_although_the_queue_to_that_zone_is_full() {
+    let mut world = World::new(Limits { queue_bytes: 10_000, ..Limits::default() });
+    let (hoarder, giver, taker) = (world.join(A, A), world.join(A, A), world.join(D, B));
+    world.call(hoarder, "hoard", &[Value::Row(player(hoarder)), Value::Int(20), Value::Int(1000)]).unwrap();
+    world.zone(A).writer.set_stopped([D].into());
+    let mut call = |key, name, args: &[Value]| {
+        let call = world.new_call(key, name, args);
+        world.ask(A, Ask::Call(call)).map(drop)
+    };
+    assert_eq!(call(hoarder, "move", &[middle(D)]), Ok(()));
+    assert_eq!(call(giver, "move", &[middle(D)]), Err(Decline::Overloaded));
+    assert_eq!(call(giver, "give", &[Value::Int(taker as i64), Value::Int(1)]), Ok(()));
+    world.zone(A).writer.on_rows_found(&[(player(taker), B)]);
+    run_healthy_zones(&mut world);
+    assert_eq!(int(&world.find(player(taker)).unwrap().1, GOLD), STARTING_GOLD + 1);
 }

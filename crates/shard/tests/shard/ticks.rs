@@ -414,7 +414,7 @@ fn a_row_that_has_visited_a_zone_whose_clock_is_ahead_skips_only_the_periods_in_
         world.wait(1);
         seen.extend(counts(&world, A));
     }
-    assert_eq!(seen, [4, 5, 5, 5, 5, 6]);
+    assert_eq!(seen, [4, 5, 5, 6, 6, 7]);
 }
 
 /// A world whose clock has been a minute fast for over a minute, and has just been corrected.
@@ -515,5 +515,41 @@ fn a_repeating_timer_repeats_no_time_and_goes_on_after_more_jumps_than_it_can_re
         let distinct: std::collections::BTreeSet<_> = seconds.iter().copied().collect();
         assert_eq!(seconds.len(), distinct.len(), "{seconds:?}");
         assert!((701..=705).all(|second| distinct.contains(&second)), "{distinct:?}");
+    }
+}
+
+#[test]
+fn a_row_is_not_run_twice_in_a_period_by_zones_whose_clocks_are_far_apart() {
+    // The row goes through `B` to `C`. It stays in `B` for long enough that `B` drops its entry, or not.
+    for (stay, back) in [(0, 30), (40, 70), (40, 3600)] {
+        let mut world = world(BEAT);
+        world.settle();
+        let key = world.join(A, A);
+        let run = |world: &mut World, zone, seconds| {
+            for _ in 0..seconds {
+                world.wall = world.wall + Duration::from_secs(1);
+                world.tick(zone);
+                world.commit(zone);
+            }
+        };
+        let step = |world: &mut World, from, to| {
+            let call = world.new_call(key, "move", &[middle(to)]);
+            world.ask(from, Ask::Call(call)).unwrap();
+            world.carry(from, to);
+            world.commit(to);
+            world.fail_over(to);
+        };
+        run(&mut world, A, 60);
+        step(&mut world, A, B);
+        run(&mut world, B, stay);
+        step(&mut world, B, SHARDS[2]);
+        world.wall.0 -= back * 1_000_000;
+        run(&mut world, SHARDS[2], 100);
+        let stories = SHARDS.into_iter().flat_map(|zone| world.history(zone)).map(|(_, story)| story);
+        let runs = stories.filter(|story| matches!(story.cause, Cause::Tick(_)));
+        let periods: Vec<_> = runs.map(|story| story.time.0 / 1_000_000).collect();
+        let distinct: std::collections::BTreeSet<_> = periods.iter().collect();
+        assert_eq!(periods.len(), distinct.len(), "it ran twice in one period");
+        assert_eq!(periods.len() as u64, 60 + stay + if back > 100 { 100 } else { 100 - back });
     }
 }

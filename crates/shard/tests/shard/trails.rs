@@ -1,7 +1,7 @@
 //! An owner that walks through a world of a thousand zones.
 
 use crate::game::{self, Game, player};
-use crate::world::point;
+use crate::world::{Reports, point};
 use zonedb_model::request::{Answer, Ask, Call, Outcome, Request};
 use zonedb_model::{CallId, Cells, Grid, Key, Seq, SessionId, ShardId, Timestamp, Value};
 use zonedb_shard::{Context, Limits, Shard};
@@ -24,10 +24,9 @@ fn commit(shard: &mut Shard) -> usize {
     bytes
 }
 
-/// The bug calls-9 is open: each owned row has a trail of the zones that it has left, which does not count towards its
-/// owner's size. At the default limits the move outgrows the largest transaction, and the owner can never move again.
+/// Each owned row has a trail of the zones that it has left. If those did not count towards their owner's size, its move
+/// would outgrow the largest transaction, and it could never move again.
 #[test]
-#[should_panic(expected = "a move outgrew its bound")]
 fn a_move_of_an_owner_stays_bounded_however_many_zones_it_has_walked_through() {
     let (schema, wall, key) = (game::schema(), Timestamp(1 << 50), Key(1));
     let mut context = Context { wall, game_version: 1, schema: &schema, logic: &mut Game, shared: None };
@@ -62,7 +61,13 @@ fn a_move_of_an_owner_stays_bounded_however_many_zones_it_has_walked_through() {
     call(&mut here, &mut context, "join", &[middle(home)]);
     call(&mut here, &mut context, "hoard", &[Value::Row(player(key.0)), Value::Int(30), Value::Int(1)]);
     for zone in GRID.shards().filter(|zone| *zone != home) {
-        let bytes = call(&mut here, &mut context, "move", &[middle(zone)]);
+        let mut bytes = call(&mut here, &mut context, "move", &[middle(zone)]);
+        while here.next_deadline(wall).is_some_and(|due| due <= wall) {
+            here.tick(&mut context, &Reports::default());
+            commit(&mut here);
+        }
+        let envelopes = here.envelopes(zone, Seq(0));
+        bytes = envelopes.map(|envelope| envelope.bytes()).fold(bytes, usize::max);
         // A move logs each row three times.
         assert!(bytes <= 3 * CARRIED_BYTES, "a move outgrew its bound, with {bytes} bytes, at zone {zone}");
         let mut next = start(zone);
@@ -70,4 +75,5 @@ fn a_move_of_an_owner_stays_bounded_however_many_zones_it_has_walked_through() {
         commit(&mut next);
         here = next;
     }
+    assert_eq!(here.image().rows().count(), 31);
 }

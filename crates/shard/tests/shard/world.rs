@@ -47,7 +47,8 @@ impl Zone {
 }
 
 /// The reports of gateways that are always up to date.
-struct Reports {
+#[derive(Default)]
+pub struct Reports {
     now: zonedb_model::Moment,
     running: Vec<GatewayId>,
     declined: Vec<Presence>,

@@ -1,0 +1,177 @@
+//! What a zone that has lost two of its three nodes costs the others (L3).
+
+use crate::rig::{Rig, Shape, ms};
+use std::sync::Arc;
+use zonedb_model::map::{Map, Placement};
+use zonedb_model::operator::{DirectoryOrder, Order};
+use zonedb_model::request::{Answer, Ask, Call, Decline, Outcome, Reply, Request};
+use zonedb_model::*;
+use zonedb_script::{DRIFTMERE, Sources};
+
+const MORE: &str = r#"
+    export const book = table({ id: t.key(), at: t.owner(player), text: t.string() });
+    export const depart = call(player, { to: t.point() }, (ctx, { to }) => {
+      for (let n = 0; n < 10; n++) ctx.insert(book, { at: { owner: ctx.key }, text: "x".repeat(50000) });
+      ctx.update(player, ctx.key, { at: to });
+    });
+    export const greet = handler({}, (ctx) => ctx.log("greeted"));
+    export const write = call(player, { to: t.key() }, (ctx, { to }) => ctx.send(player, to, greet, {}));"#;
+
+/// Ada stands in her home, `here`. Bob stands in `there`, and his home is `doomed`.
+struct Story {
+    rig: Rig,
+    map: Map,
+    here: ShardId,
+    there: ShardId,
+    doomed: ShardId,
+    calls: u64,
+}
+
+impl Story {
+    /// No two of the zones and the directory have a node in common.
+    fn new(more: &str) -> Self {
+        let mut rig = Rig::new(Shape { nodes: 18, columns: 18, ..Shape::default() });
+        (rig.players.active, rig.audited) = (false, false);
+        rig.until("all are answered", ms(5000), |rig| rig.players.are_answered());
+        let first = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+        let sources = Sources::single(&format!("{DRIFTMERE}{MORE}{more}"));
+        let game = Arc::new(zonedb_script::compile(&sources, Some(&first.game)).unwrap());
+        let publish = DirectoryOrder::Publish { game, replacing: 1 };
+        rig.order(first.directory.writer.0 as usize, Order::Directory(publish));
+        rig.run(ms(3000));
+        let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+        let mut taken = Vec::from_iter(map.directory.nodes());
+        taken.extend(map.shared_shard().iter().flat_map(|shard| map.placement(*shard).nodes()));
+        let mut apart = map.world.grid.shards().filter(|shard| {
+            let is_apart = map.placement(*shard).nodes().all(|node| !taken.contains(&node));
+            taken.extend(map.placement(*shard).nodes().filter(|_| is_apart));
+            is_apart
+        });
+        let [here, there, doomed] = [(); 3].map(|()| apart.next().unwrap());
+        let mut story = Self { rig, map, here, there, doomed, calls: 0 };
+        story.call(here, "join", middle(here)).unwrap();
+        story.call(doomed, "join", middle(there)).unwrap();
+        story.rig.run(ms(500));
+        story
+    }
+
+    fn player(&self, home: ShardId) -> Key {
+        (100..).map(Key).find(|key| self.map.world.grid.home(*key) == home).unwrap()
+    }
+
+    /// A call of the player whose home is `shard`, at that shard's first writer.
+    fn call(&mut self, shard: ShardId, name: &str, argument: Value) -> Result<(), Decline> {
+        self.calls += 1;
+        let call = Call {
+            id: CallId { caller: self.player(shard), session: SessionId(1), number: self.calls },
+            row: RowId::new(TableId(0), self.player(shard)),
+            name: name.into(),
+            args: Cells::numbered([argument]),
+            after: None,
+            arrival: None,
+            settled_below: 0,
+            born: Timestamp(1_800_000_000_000_000 + self.rig.now.0),
+            searched: None,
+            game_version: self.map.game_version,
+            claims: None,
+        };
+        self.rig.received.clear();
+        let request = Request { ticket: 0, shard, awaiting: None, ask: Ask::Call(call) };
+        self.rig.received =
+            self.rig.ask(self.map.placement(shard).writer.0 as usize, Message::Request(request));
+        self.rig.until("an answer", ms(5000), |rig| !rig.received.is_empty());
+        let Some(Message::Reply(Reply { result, .. })) = self.rig.received.pop() else { panic!("no reply") };
+        result.map(|it| assert!(matches!(it, Answer::Done { outcome: Outcome::Committed(_), .. }), "{it:?}"))
+    }
+
+    /// Crashes two nodes of a group, and returns them.
+    fn stop(&mut self, group: impl Fn(&Map) -> &Placement) -> Vec<usize> {
+        let victims = Vec::from_iter(group(&self.map).nodes().take(2).map(|node| node.0 as usize));
+        victims.iter().for_each(|node| self.rig.hosts[*node].crash());
+        victims
+    }
+
+    fn stop_the_doomed_zone(&mut self) -> Vec<usize> {
+        let doomed = self.doomed;
+        self.stop(|map| map.placement(doomed))
+    }
+
+    /// Ada writes to Bob. Returns how many messages he has had five seconds later.
+    fn write_to_bob(&mut self) -> usize {
+        self.call(self.here, "write", Value::Int(self.player(self.doomed).0 as i64)).unwrap();
+        self.rig.run(ms(5000));
+        self.greetings()
+    }
+
+    fn greetings(&self) -> usize {
+        let lines = &self.rig.hosts[self.map.placement(self.there).writer.0 as usize].lines;
+        lines.iter().filter(|line| *line == "greeted").count()
+    }
+
+    fn bytes_between_nodes_in_five_seconds(&mut self) -> usize {
+        let before = self.rig.bytes_between_nodes;
+        self.rig.run(ms(5000));
+        self.rig.bytes_between_nodes - before
+    }
+}
+
+fn middle(shard: ShardId) -> Value {
+    Value::Point(Point { x: i32::from(shard.0) * 64_000 + 32_000, y: 32_000 })
+}
+
+#[test]
+fn what_waits_for_a_stopped_zone_is_not_sent_again_until_that_zone_is_back() {
+    let mut story = Story::new("");
+    let victims = story.stop_the_doomed_zone();
+    story.rig.run(ms(3000));
+    let idle = story.bytes_between_nodes_in_five_seconds();
+    story.call(story.here, "depart", middle(story.doomed)).unwrap();
+    story.rig.run(ms(1000));
+    let more = story.bytes_between_nodes_in_five_seconds().saturating_sub(idle);
+    assert!(more < 250_000, "a waiting move of 500 kB cost {more} bytes in five seconds");
+
+    victims.into_iter().for_each(|node| story.rig.restart(node));
+    let (writer, here) = (story.map.placement(story.here).writer.0 as usize, story.here);
+    let departure = story.rig.replica(writer, here).unwrap().position;
+    story.rig.until("the move is released", ms(8000), |rig| {
+        rig.replica(writer, here).unwrap().position > departure
+    });
+}
+
+#[test]
+fn messages_go_round_a_stopped_home_while_the_directory_is_stopped_too() {
+    let mut story = Story::new("");
+    story.stop(|map| &map.directory);
+    let victims = story.stop_the_doomed_zone();
+    story.write_to_bob();
+    assert!(story.write_to_bob() > 0, "the second message waits for the home");
+    victims.into_iter().for_each(|node| story.rig.restart(node));
+    story.rig.run(ms(8000));
+    assert_eq!(story.greetings(), 2);
+}
+
+/// The bug calls-420 is open.
+#[test]
+#[should_panic(expected = "the message waits for the home")]
+fn a_message_that_was_sent_just_after_its_home_stopped_goes_round_it() {
+    let mut story = Story::new("");
+    story.stop_the_doomed_zone();
+    story.write_to_bob();
+    story.rig.run(ms(5000));
+    assert_eq!(story.greetings(), 1, "the message waits for the home");
+}
+
+/// The bug calls-421 is open.
+#[test]
+#[should_panic(expected = "the zone waits for the shared shard")]
+fn a_zone_runs_after_a_restart_of_all_nodes_while_the_shared_shard_stays_stopped() {
+    let mut story = Story::new(
+        r#"import { shared } from "zonedb"; export const price = shared({ id: t.key(), gold: t.u32() });"#,
+    );
+    (0..story.rig.hosts.len()).for_each(|node| story.rig.restart(node));
+    story.stop(|map| map.placement(map.shared_shard().unwrap()));
+    story.rig.run(ms(10_000));
+    let result = story.call(story.here, "move", middle(story.here));
+    assert_ne!(result, Err(Decline::Early), "the zone waits for the shared shard");
+    result.unwrap();
+}

@@ -1,0 +1,25 @@
+# calls-420: A message that is sent just after its row's home has stopped waits for that home
+
+**Status:** open
+
+## How it showed
+
+This is part of the exception W4 to L3. A message that is sent in the first three seconds of the stop waits until the home is back, although its sender and its row are in healthy zones.
+So does a row that is given to an owner in another zone, whenever it is sent. Nothing is lost.
+
+## Cause
+
+The message is already in the durable queue to the home. The sender cannot tell whether the home took it before it stopped, so sending it another way could deliver it twice, against C7.
+
+## Fix
+
+None has been tried. Either each row would have to remember which messages it has taken, or a sender would have to find every row before it sends, which adds a round trip to every message and still fails if the row has just left.
+A given row could be kept in its zone while the owner's home is stopped, as a message is parked, but it would then be seen apart from its owner there.
+
+## Test
+
+`a_message_that_was_sent_just_after_its_home_stopped_goes_round_it`, in `crates/node/tests/node/stopped_zones.rs`, which is expected to fail.
+
+## Cost
+
+None.
