@@ -69,4 +69,4 @@ wrong: in seeds 71, 86, 181 and 196 a replica had moved, so it silenced a shard 
 - A subscriber sees a large change in steps, although zones see it whole.
 - A gateway that serves one query of a shared table mirrors that whole table, once for each of its threads.
 - A publish that adds an index to a shared table builds it in one go on each node.
-- `zonedb share` gives up after losing eight races with calls on shared tables.
+- `zonedb share` gives up after losing eight races with calls on the tables that its file names.

@@ -37,8 +37,11 @@ impl Story {
         let sources = Sources::single(&format!("{DRIFTMERE}{MORE}{more}"));
         let game = Arc::new(zonedb_script::compile(&sources, Some(&first.game)).unwrap());
         let publish = DirectoryOrder::Publish { game, replacing: 1 };
-        rig.order(first.directory.writer.0 as usize, Order::Directory(publish));
-        rig.run(ms(3000));
+        // An order that has to wait must be repeated.
+        for _ in 0..3 {
+            rig.order(first.directory.writer.0 as usize, Order::Directory(publish.clone()));
+            rig.run(ms(1000));
+        }
         let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
         let mut taken = Vec::from_iter(map.directory.nodes());
         taken.extend(map.shared_shard().iter().flat_map(|shard| map.placement(*shard).nodes()));
