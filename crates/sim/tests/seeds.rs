@@ -146,13 +146,6 @@ fn every_seed_that_ever_failed_passes() {
     all_pass(&failed_seeds());
 }
 
-/// queries-271, which is open.
-#[test]
-#[should_panic(expected = "a shard joined beyond a later change that matches")]
-fn a_zone_joins_no_later_than_the_step_that_reaches_it() {
-    all_pass(&[275_093]);
-}
-
 #[test]
 fn worlds_that_are_backed_up_under_faults_are_restored_and_run_on() {
     let summary = all_pass_with(Some(Focus::Backup), &Vec::from_iter(1..=150));
