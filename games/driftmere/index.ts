@@ -13,7 +13,7 @@ export const player = table({
 export const npc = table({ id: t.key(), at: t.position(), hp: t.u8(), payload: t.bytes() });
 export const prop = table({ id: t.key(), at: t.position(), payload: t.bytes() });
 export const item = table({ id: t.key(), at: t.positionOrOwner(player), payload: t.bytes() });
-export const chat = table({ id: t.key(), at: t.position(), from: t.key(), payload: t.bytes() });
+export const chat = table({ id: t.key(), at: t.position(), from: t.key().indexed(), payload: t.bytes() });
 
 const me = (ctx: Context) => ctx.get(player, ctx.caller) ?? ctx.reject("join the game first");
 
@@ -35,10 +35,24 @@ export const teleport = call(player, { to: t.point() }, (ctx, { to }) => {
   ctx.update(player, ctx.caller, { at: to });
 });
 
+const LONGEST_TTL = 60;
+const CHAT_BYTES_EACH = 1 << 20;
+const LEAST_LINE_BYTES = 1 << 10;
+
+/** Everybody nearby must download what is said, so a player's lines are limited in each zone, and all of them fade. */
+function limitChat(ctx: Context, payload: Uint8Array, ttl: number) {
+  if (ttl > LONGEST_TTL) ctx.reject(`a line lasts at most ${LONGEST_TTL} seconds`);
+  let bytes = Math.max(payload.length, LEAST_LINE_BYTES);
+  for (const line of ctx.find(chat, "from", ctx.caller))
+    bytes += Math.max(line.payload.length, LEAST_LINE_BYTES);
+  if (bytes > CHAT_BYTES_EACH) ctx.reject("wait until some of your lines have faded");
+}
+
 export const say = call(
   player,
   { payload: t.bytes(), ttl: t.float().default(10) },
   (ctx, { payload, ttl }) => {
+    limitChat(ctx, payload, ttl);
     const line = ctx.insert(chat, { at: me(ctx).at, from: ctx.caller, payload });
     ctx.setTimer(chat, line, fade, ttl * 1000);
   },

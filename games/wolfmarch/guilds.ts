@@ -35,7 +35,13 @@ function setMember(ctx: Context, who: Key, isMember: boolean) {
   const others = here(ctx).members.filter((member) => member !== who);
   ctx.update(guild, ctx.key, { members: isMember ? [...others, who] : others });
   ctx.send(player, who, membership, { isMember });
+  // Its name stays taken until its last invitation has expired, or that would admit to a later guild of the same name.
+  if (!isMember && !others.length) ctx.setTimer(guild, ctx.key, disband, INVITATIONS_LAST + 10_000);
 }
+
+export const disband = handler({}, (ctx) => {
+  if (!here(ctx).members.length) ctx.delete(guild, ctx.key);
+});
 
 // These must keep their order. If an expulsion overtook the admission, the player would read on for good.
 export const membership = handler({ isMember: t.bool() }, (ctx, { isMember }) => {

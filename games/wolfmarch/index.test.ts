@@ -161,6 +161,23 @@ test("only a guild's members read its chat, and only while they are members", MA
   assert.equal([heard, chat.rows("line").size, hall.rows("player").size], [["welcome"], 0, 0]);
 });
 
+test("one player can leave behind neither large offers nor guilds without members", MARCH, async (world) => {
+  const [ada, bob] = await neighbours(world);
+  const goods = (count: number) => ({ gold: 0, items: Array(count).fill({ id: 1, kind: KNIFE }) });
+  const offer = (count: number) =>
+    ada.db.call("propose", { to: bob.db.me, gives: goods(count), wants: goods(0) });
+  await offer(20);
+  await assert.rejects(offer(3000), "at most 20 items");
+
+  for (const name of ["First", "Second", "Third"]) {
+    const guild = (await ada.db.call("found", { name })).value;
+    await world.until(() => ada.row().guild === guild);
+  }
+  await assert.rejects(bob.db.call("found", { name: "First" }), "that name is taken");
+  await world.until(() => world.rows("guild").length === 1, 80_000);
+  await bob.db.call("found", { name: "First" });
+});
+
 test("only a game master bans, and the player stays out until pardoned", MARCH, async (world) => {
   const [ada, gm] = [await enter(world, "Ada"), await enter(world, "Gail", { roles: ["gm"] })];
   await assert.rejects(ada.db.call("ban", { who: gm.db.me, reason: "a coup" }), "gm");

@@ -7,6 +7,7 @@ import { addGold, myItem, myName } from "./common.js";
 import { item, player } from "./tables.js";
 
 const OFFERS_LAST = 60_000;
+const ITEMS_MAX = 20;
 
 export const Goods = t.struct({ gold: t.u32(), items: t.list(t.struct({ id: t.key(), kind: t.key() })) });
 type Goods = Infer<typeof Goods>;
@@ -29,6 +30,8 @@ function release(ctx: Context, { items }: Goods, owner: Key) {
 
 export const propose = call(player, { to: t.key(), ...terms }, (ctx, { to, gives, wants }) => {
   if (to === ctx.key) ctx.reject("that is you");
+  if (gives.items.length + wants.items.length > ITEMS_MAX)
+    ctx.reject(`an offer names at most ${ITEMS_MAX} items`);
   const key = ctx.insert(offer, { at: { owner: to }, from: ctx.key, name: myName(ctx), gives, wants });
   ctx.setTimer(offer, key, lapse, OFFERS_LAST);
 });

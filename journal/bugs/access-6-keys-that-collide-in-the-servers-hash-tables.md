@@ -1,20 +1,25 @@
 # access-6: Keys that collide in the servers' hash tables freeze a gateway and a zone's replicas
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+One signed-in Wolfmarch player called `withdraw` on listings whose keys it had chosen. After 110,000 calls and 75 s an honest player began to lose its connection, and waited up to 13 s for a commit. 230,000 random keys disturbed nobody.
 
-One signed-in Wolfmarch player called `withdraw` on listings whose keys it had chosen. 230,000 random keys take 7 s and disturb nobody. With the chosen ones, after 110,000 calls and 75 s an honest player on the same gateway thread began to lose its connection, and had no call committed for 4 s. In five minutes it lost 45 connections and waited up to 13 s. With three gateway threads and 230,000 keys, its longest wait was 5.6 s in one run, with elections, and 1.7 s in another. The cost grows with the square of the number of keys. These runs were on a busy machine, and so were the controls.
-This breaks "one player cannot stop a zone" and the equal sharing of a zone's time (`docs/game-api.md`).
-`FastMap` in `crates/model/src/lib.rs` is `FxHashMap`, whose hash is fixed and can be inverted, and players choose the keys of `Books::calls`, `Books::pointers` and the gateway's `Router::routes`. Every replica has the same table, and the time is charged to nobody.
-Seed the hash of every table whose keys a client can choose. The simulator can pass a fixed seed, as long as nothing that is logged depends on the order of such a table.
+## Cause
+
+`FastMap` was `FxHashMap`, whose hash is fixed and can be inverted, and players choose the keys of a shard's outcomes and pointers and of a gateway's routes. Each lookup of such a key read all the others.
 
 ## Fix
 
-No fix has been tried yet.
+Every `FastMap` and `FastSet` hashes with `foldhash` under a seed of the process (`crates/model/src/hashing.rs`). The `zonedb` command and the Rust client draw it at random. The simulator and `zonedb test` keep a fixed one, so they still repeat. Nothing that replicas must agree on depends on a table's order, which already differed between a replica that had loaded a checkpoint and one that had not.
+
+`foldhash` is not a cryptographic hash. It holds against a player who does not know the seed, and no hash is ever sent to a client. We did not use SipHash, because these tables are in every inner loop.
 
 ## Test
 
-[`access/colliding_keys_freeze_zone.py`](../../known-bugs/access/colliding_keys_freeze_zone.py), which is expected to fail.
+In `hashing.rs`, `keys_that_were_worked_out_for_the_former_hash_are_spread` and `keys_that_collide_under_one_seed_are_spread_under_another`.
+
+## Cost
+
+A hash takes a wider multiplication and one more load. The order of rows in a snapshot, which was never promised, now differs from one process to another.

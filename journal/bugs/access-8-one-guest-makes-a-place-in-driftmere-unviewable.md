@@ -1,20 +1,30 @@
 # access-8: One guest makes a place in Driftmere unviewable for ever
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+A guest said 1,100 lines of 63 KB with a `ttl` of thirty years, at the point where every player joins. Every later player's view failed with "the query's result is too large", and the game has no call that removes a line.
 
-A guest said 1,100 lines of 63 KB with a `ttl` of thirty years, which took 7 s, at the point where every player joins. After it had left, the views of a guest and of a signed-in player both failed with "the query's result is too large". The game has no call that removes a line, and the same calls fill every replica's memory at 4 MB a second.
-This breaks "one player cannot stop a zone", in the game that the documents tell developers to read.
-`say` in `games/driftmere/index.ts` bounds neither `payload` nor `ttl`. The platform has no way to bound the length of a `t.string()`, `t.bytes()` or `t.list()` parameter. Wolfmarch's `propose` and `found` are unbounded in the same way.
-Bound both in the game, and give those types a maximum length so that a game can say so once.
+## Cause
+
+Driftmere's `say` bounded neither `payload` nor `ttl`. Wolfmarch's `propose` took lists of any length, and each `found` left a guild behind for ever.
 
 ## Fix
 
-No fix has been tried yet.
+The games bound these themselves, and the API is unchanged.
+
+- In Driftmere a line lasts at most 60 s, and one player's lines in a zone take at most 1 MiB, of which each counts as 1 KiB at least.
+- In Wolfmarch an offer names at most 20 items, and a guild is deleted 70 s after its last member has left.
+
+Arena and Fireflies already bound what they keep.
 
 ## Test
 
-[`access/driftmere_chat_blinds_all.py`](../../known-bugs/access/driftmere_chat_blinds_all.py), which is expected to fail.
+`one_player_cannot_fill_a_place_with_chat` in `crates/script/tests/logic/driftmere.rs`, and "one player can leave behind neither large offers nor guilds without members" in `games/wolfmarch/index.test.ts`.
+
+The cluster's tests make large and lasting rows by talking. So that their workloads stay as they were, their harness publishes Driftmere without the line that applies these limits. One test of the TypeScript client now asks for a `ttl` of 60 s.
+
+## Cost
+
+`say` reads the speaker's other lines in the zone, by a new index on `chat.from`. A workload's `chat_ttl` can no longer be over 60.

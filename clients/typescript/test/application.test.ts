@@ -215,7 +215,7 @@ test("on a running cluster", async (t) => {
   await t.test("a snapshot of 40 KB loads at 64 kbit/s", async (t) => {
     const speaker = await dev.player();
     await speaker.call("join", { at: { x: 1, y: 1 } });
-    await speaker.call("say", { payload: new Uint8Array(40_000), ttl: 1e6 });
+    await speaker.call("say", { payload: new Uint8Array(40_000), ttl: 60 });
     const client = await dev.player({ WebSocket: await slowWebSocket(t) });
     const city = client.subscribe("city", { min: { x: 0, y: 0 }, max: { x: 2, y: 2 }, kinds: ["chat"] });
     assert.equal(await outcome(city.ready), "resolved");

@@ -13,6 +13,7 @@ pub mod feed;
 pub mod fencing;
 mod frontier;
 mod geometry;
+mod hashing;
 mod ids;
 pub mod leg;
 pub mod log;
@@ -39,6 +40,7 @@ mod value;
 pub use cells::{Cells, CellsBuf, CellsRef, ColumnSet};
 pub use frontier::Frontier;
 pub use geometry::{Grid, Point, Rect};
+pub use hashing::{FastMap, FastSet, seed_tables};
 pub use ids::*;
 pub use message::{Message, Peer};
 pub use prefetch::prefetch;
@@ -46,7 +48,3 @@ pub use row::{Place, Row};
 pub use sieve::Sieve;
 pub use time::{Moment, Timestamp};
 pub use value::Value;
-
-/// A map whose order repeats from run to run, as the simulator needs.
-pub type FastMap<K, V> = rustc_hash::FxHashMap<K, V>;
-pub type FastSet<K> = rustc_hash::FxHashSet<K>;

@@ -130,6 +130,11 @@ pub fn main() -> ExitCode {
 
 fn run() -> anyhow::Result<()> {
     let cli: Cli = config::parse(std::env::args_os().collect())?;
+    // A game's tests must repeat from run to run, and no player reaches them.
+    if !matches!(cli.verb, Verb::Test(_)) {
+        let is_seeded = zonedb_model::seed_tables([zonedb_net::random(), zonedb_net::random()]);
+        assert!(is_seeded, "a hash table was used before it had a seed");
+    }
     logging::start(&cli.logging)?;
     // One thread for a core and its sockets: a process is meant to have one processor.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

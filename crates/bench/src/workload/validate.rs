@@ -36,6 +36,10 @@ fn world(world: &World) -> Result<()> {
         Point::millimetres(world.zone_size * columns.max(rows) as f64).is_some(),
         "the world is too wide"
     );
+    ensure!(
+        world.chat_ttl <= 60.0,
+        "`chat_ttl` must be at most 60, which is as long as Driftmere keeps a line"
+    );
     not_negative("chat_ttl", world.chat_ttl)
 }
 

@@ -93,6 +93,8 @@ impl Builder {
 
     /// Returns once a gateway has welcomed the client.
     pub async fn connect(self) -> Result<Client, Error> {
+        // Other players choose some of the keys that a client holds. An earlier client may have drawn the seed.
+        let _ = zonedb_model::seed_tables([(); 2].map(|()| u64::from_le_bytes(super::socket::random())));
         let dialler = Dialler::new(&self.config.gateways, &self.authorities).map_err(Error::Unreachable)?;
         let state = State {
             core: Core::new(self.config),

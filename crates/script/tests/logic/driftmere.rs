@@ -104,6 +104,19 @@ fn a_chat_line_fades() {
 }
 
 #[test]
+fn one_player_cannot_fill_a_place_with_chat() {
+    let mut world = world();
+    let line = |bytes, ttl| [Value::Bytes(vec![0; bytes]), Value::Float(ttl)];
+    assert_says(world.call("say", line(1, 1e9)), &["at most 60 seconds"]);
+    // Another player's line, which does not count against this one.
+    let others = Cells::numbered([at(0), Value::Int(2), Value::Bytes(vec![0; 63_000])]);
+    world.zone.rows.insert(RowId::new(TableId(4), Key(77)), others);
+    let mut said = |bytes| (0..1100).take_while(|_| world.call("say", line(bytes, 60.0)).is_ok()).count();
+    assert_eq!([said(63_000), said(0)], [16, 39]);
+    assert_says(world.call("say", line(0, 1.0)), &["have faded"]);
+}
+
+#[test]
 fn only_the_inventory_shows_gold() {
     for query in zonedb_script::driftmere().schema.queries {
         let mut sources = query.selects.iter().flat_map(|select| &select.sources);

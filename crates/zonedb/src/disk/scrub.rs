@@ -25,7 +25,7 @@ type LogFile = Weak<Mutex<Sum>>;
 /// Its threads end soon after it is dropped.
 pub struct Scrubber {
     findings: Arc<Findings>,
-    _alive: [mpsc::Sender<()>; 2],
+    alive: Vec<mpsc::Sender<()>>,
 }
 
 struct Findings {
@@ -41,6 +41,14 @@ struct Findings {
 impl Scrubber {
     /// `rest` is the time between two passes that read everything.
     pub fn start(folder: &Path, medium: &Medium, rest: Duration) -> io::Result<Self> {
+        let mut scrubber = Self::without_threads(folder, medium);
+        scrubber.repeat("presence", CHECK_PRESENCE_EVERY.min(rest), Findings::check_presence)?;
+        scrubber.repeat("scrub", rest, Findings::check_contents)?;
+        Ok(scrubber)
+    }
+
+    /// One that looks only when it is told to.
+    pub(super) fn without_threads(folder: &Path, medium: &Medium) -> Self {
         let findings = Arc::new(Findings {
             data: folder.to_owned(),
             checkpoints: Checkpoints::resume(folder, medium),
@@ -49,21 +57,19 @@ impl Scrubber {
             is_identity_damaged: false.into(),
             count: 0.into(),
         });
-        let repeat = |name: &str, rest, pass: fn(&Findings)| {
-            let ((alive, dropped), findings) = (mpsc::channel(), findings.clone());
-            let run = move || {
-                crate::threads::give_way();
-                while dropped.recv_timeout(rest) == Err(mpsc::RecvTimeoutError::Timeout) {
-                    pass(&findings);
-                }
-            };
-            std::thread::Builder::new().name(name.to_owned()).spawn(run).map(|_| alive)
+        Self { findings, alive: Vec::new() }
+    }
+
+    fn repeat(&mut self, name: &str, rest: Duration, pass: fn(&Findings)) -> io::Result<()> {
+        let ((alive, dropped), findings) = (mpsc::channel(), self.findings.clone());
+        self.alive.push(alive);
+        let run = move || {
+            crate::threads::give_way();
+            while dropped.recv_timeout(rest) == Err(mpsc::RecvTimeoutError::Timeout) {
+                pass(&findings);
+            }
         };
-        let _alive = [
-            repeat("presence", CHECK_PRESENCE_EVERY.min(rest), Findings::check_presence)?,
-            repeat("scrub", rest, Findings::check_contents)?,
-        ];
-        Ok(Self { findings, _alive })
+        std::thread::Builder::new().name(name.to_owned()).spawn(run).map(drop)
     }
 
     /// Checks that each file is still there, without waiting for the thread that does so every second.

@@ -10,7 +10,6 @@ use nix::errno::Errno;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
-use std::time::Duration;
 use zonedb_node::{DiskOp, GroupId, Recovered};
 
 fn started() -> StandIn {
@@ -144,7 +143,7 @@ fn a_failed_stat_of_a_log_file_does_not_leave_it_out() {
 #[test]
 fn the_switch_for_a_power_loss_raises_no_alarm_about_what_it_drops() {
     let node = new_node();
-    let scrubber = Scrubber::start(&node.data(), &node.medium(), Duration::from_secs(3600)).unwrap();
+    let scrubber = Scrubber::without_threads(&node.data(), &node.medium());
     // The header of the first file of copies is not synced until there is a copy.
     node.medium().lose_power().unwrap();
     scrubber.check_presence();
@@ -260,7 +259,7 @@ fn damage_to_the_last_batch_that_a_running_node_has_synced_is_not_taken_for_a_to
 #[test]
 fn damage_that_a_purge_finds_is_reported_and_does_not_fail_the_disk() {
     let mut node = new_node();
-    let scrubber = Scrubber::start(&node.data(), &node.medium(), Duration::from_secs(3600)).unwrap();
+    let scrubber = Scrubber::without_threads(&node.data(), &node.medium());
     let (quiet, record) = (GroupId(9), node.draw_bytes(100));
     node.write(vec![DiskOp::Append { group: quiet, first: 1, records: vec![record.clone()] }]);
     rot(&node.data().join("log"), &record);
@@ -286,7 +285,7 @@ fn a_log_that_is_deleted_at_the_end_of_its_repair_is_not_taken_for_a_new_one() {
 fn a_file_that_is_replaced_by_its_copy_is_noticed() {
     for part in ["lock", "log/0000000000000001.raftlog"] {
         let node = new_node();
-        let scrubber = Scrubber::start(&node.data(), &node.medium(), Duration::from_secs(3600)).unwrap();
+        let scrubber = Scrubber::without_threads(&node.data(), &node.medium());
         let (path, copy) = (node.data().join(part), node.data().join("copy"));
         fs::copy(&path, &copy).and_then(|_| fs::rename(copy, path)).unwrap();
         scrubber.check_presence();
@@ -301,7 +300,7 @@ fn a_file_that_is_replaced_by_its_copy_is_noticed() {
 fn a_log_file_that_an_older_copy_is_written_over_is_noticed() {
     for is_written_to_afterwards in [false, true] {
         let mut node = new_node();
-        let scrubber = Scrubber::start(&node.data(), &node.medium(), Duration::from_secs(3600)).unwrap();
+        let scrubber = Scrubber::without_threads(&node.data(), &node.medium());
         let path = node.data().join("log/0000000000000001.raftlog");
         let mut older = fs::read(&path).unwrap();
         node.write(vec![DiskOp::Map("newer".into())]);
@@ -320,7 +319,7 @@ fn a_log_file_that_an_older_copy_is_written_over_is_noticed() {
 #[test]
 fn an_older_copy_of_a_checkpoint_is_noticed() {
     let mut node = started();
-    let scrubber = Scrubber::start(&node.data(), &node.medium(), Duration::from_secs(3600)).unwrap();
+    let scrubber = Scrubber::without_threads(&node.data(), &node.medium());
     let path = node.data().join("checkpoints").join(SLOW[0].0.to_string());
     let older = fs::read(&path).unwrap();
     node.checkpoint(SLOW[0], "newer".into());

@@ -44,7 +44,14 @@ const CORES_A_CLUSTER: usize = 4;
 static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(CORES_A_CLUSTER))
 });
-static DRIFTMERE: LazyLock<Game> = LazyLock::new(zonedb_script::driftmere);
+static DRIFTMERE: LazyLock<Game> = LazyLock::new(|| driftmere_with(""));
+
+/// Driftmere with more source, and without its limits on chat, because tests make large and lasting rows by talking.
+pub fn driftmere_with(more: &str) -> Game {
+    let (before, after) = zonedb_script::DRIFTMERE.split_once("limitChat(ctx, payload, ttl);").unwrap();
+    zonedb_script::compile(&zonedb_script::Sources::single(&format!("{before}{after}\n{more}")), None)
+        .unwrap()
+}
 
 /// Waits until the machine has room for one more cluster.
 pub async fn take_turn() -> SemaphorePermit<'static> {

@@ -24,7 +24,6 @@ use zonedb_model::{
 };
 use zonedb_operator::{Tail, TailFrom, Tailed};
 use zonedb_protocol::SubscriptionId;
-use zonedb_script::Sources;
 
 pub const A: ShardId = ShardId(0);
 pub const B: ShardId = ShardId(1);
@@ -116,9 +115,7 @@ impl Stage {
 
     /// The same as `with_calls`, in any cluster.
     pub async fn with_calls_in(source: &str, shape: Shape) -> Self {
-        let sources = Sources::single(&format!("{}\n{source}", zonedb_script::DRIFTMERE));
-        let game = zonedb_script::compile(&sources, None).unwrap();
-        Self::with_any_game(Shape { game: Some(game), ..shape }).await
+        Self::with_any_game(Shape { game: Some(super::driftmere_with(source)), ..shape }).await
     }
 
     /// A cluster whose game the checker does not know. It checks what holds for every game.
