@@ -9,6 +9,7 @@ use crate::fairness::Fairness;
 use crate::feeds::{Feeds, Want};
 use crate::intake::Intake;
 use crate::metrics::Metrics;
+use crate::mirror::Litter;
 use crate::presences::LeaseHolders;
 use crate::router::Router;
 use crate::stream::{TokenKeys, Workbench};
@@ -37,6 +38,7 @@ pub struct Context {
     pub effects: Effects,
     pub metrics: Metrics,
     pub feed_openings: u64,
+    pub litter: Litter,
 }
 
 /// Every gateway can mirror a world this small, and clients that arrive at random are spread evenly.
@@ -59,6 +61,7 @@ impl Context {
             effects: Effects::default(),
             metrics: Metrics::default(),
             feed_openings: 0,
+            litter: Litter::new(),
         }
     }
 

@@ -372,6 +372,7 @@ impl Gateway {
         let Some(services) = &mut self.services else { return next_ping };
         services.router.poll(&mut self.cx);
         services.workbench.tidy(now);
+        let has_chores = services.feeds.do_chores(&mut self.cx);
         let version = services.feeds.version;
         if now >= self.next_upkeep {
             self.upkeep();
@@ -401,8 +402,12 @@ impl Gateway {
         }
         self.hand_out_answers();
         let services = self.services.as_mut().expect("it has a map");
-        let due =
-            [services.router.next_pause(), next_lane, services.fairness.next_turn_at(now, sweep_is_behind)];
+        let due = [
+            services.router.next_pause(),
+            has_chores.then_some(now),
+            next_lane,
+            services.fairness.next_turn_at(now, sweep_is_behind),
+        ];
         due.into_iter().flatten().fold(next_ping.min(self.next_upkeep), Moment::min).max(now)
     }
 

@@ -76,6 +76,12 @@ impl Work {
     }
 }
 
+/// What it takes to apply a batch to a mirror, or to undo it. Blanks have next to no bytes, and take next to no time.
+pub fn time_to_apply(batch: &Batch) -> Duration {
+    let changes = (batch.count as usize).clamp(batch.txns.len() / 64, batch.txns.len());
+    Step::Lookup.times(2 * changes)
+}
+
 /// The zone whose mirror a feed's event is for, and what taking it costs.
 pub fn cost_of_feed(event: &FeedEvent) -> Option<(ShardId, Cost)> {
     let of_batch = |batch: &Batch| (batch.count as usize, batch.txns.len());

@@ -190,6 +190,7 @@ impl Connection {
                 limits: cx.config.limits_of(self.is_guest),
                 sealer,
                 slice,
+                longest_slice: slice.max(cx.config.slice),
                 with_snapshots,
                 even_if_empty,
             };

@@ -14,6 +14,7 @@ use zonedb_protocol::{Error, ErrorCode, Reset, ServerMessage, Subscription, Subs
 
 /// A client that takes no frames cannot be told of the subscriptions that it ends. After this many, new ones fail.
 const ENDED_LIMIT: usize = 4096;
+const TOO_MANY: &str = "this connection has too many subscriptions, or its player makes them too fast";
 
 impl Connection {
     pub(super) fn subscribe(
@@ -43,22 +44,27 @@ impl Connection {
         subscription: &Subscription,
     ) -> Result<Plan, Error> {
         let limits = cx.config.limits_of(self.is_guest);
-        let is_paid_for = zonedb_edge::is_move(self.number)
-            && self.with_rates(cx, |rates| {
-                rates.interrupted.extract_if(.., |paid| paid == subscription).next().is_some()
-            });
+        let is_paid_for = self.take_interrupted(cx, subscription);
         if self.stream.subscriptions().count() >= limits.subscriptions
             || self.stream.ended() >= ENDED_LIMIT
             || !(is_paid_for || self.with_rates(cx, |rates| rates.subscriptions.take(cx.now)))
         {
-            let why = "this connection has too many subscriptions, or its player makes them too fast";
-            return Err(Error::new(ErrorCode::Limit, why));
+            return Err(Error::new(ErrorCode::Limit, TOO_MANY));
         }
         let plan = self.plan(cx, subscription, self.stream.subscriptions().map(|(_, plan)| plan))?;
         if !is_paid_for {
-            self.take_rates(cx, services, &plan)?;
+            services.feeds.work.add(Step::Lookup, plan.anchors().count());
+            self.take_rates(cx, &plan)?;
         }
         Ok(plan)
+    }
+
+    /// Whether an edge is repeating a subscription that was charged for, and got no snapshot.
+    fn take_interrupted(&self, cx: &Context, subscription: &Subscription) -> bool {
+        zonedb_edge::is_move(self.number)
+            && self.with_rates(cx, |rates| {
+                rates.interrupted.extract_if(.., |paid| paid == subscription).next().is_some()
+            })
     }
 
     /// Has the next frame list subscriptions as ended that this gateway never had.
@@ -80,8 +86,7 @@ impl Connection {
     }
 
     /// Counts the rows that a new snapshot must find, and the zones that it must mirror, against its identity's rates.
-    fn take_rates(&self, cx: &Context, services: &mut Services, plan: &Plan) -> Result<(), Error> {
-        services.feeds.work.add(Step::Lookup, plan.anchors().count());
+    fn take_rates(&self, cx: &Context, plan: &Plan) -> Result<(), Error> {
         let (anchors, zones) = (plan.anchors().count(), plan.most_zones(&cx.map().world.grid));
         let what = if !self.with_rates(cx, |rates| rates.anchors.take_many(cx.now, anchors)) {
             "rows that it follows"
@@ -109,38 +114,51 @@ impl Connection {
                 "the token has too many subscriptions, or one of them twice",
             ));
         }
+        if !self.sealer(cx).is_authentic(&frontier, &seal) {
+            self.drop_beyond_rate(cx, &mut subscriptions);
+        }
         // The seal is for all the token's queries, so one whose role is gone is dropped only once that has been opened.
-        let (mut queries, mut forbidden) = (Vec::new(), Vec::new());
+        let (mut queries, mut failed) = (Vec::new(), Vec::new());
         for subscription in subscriptions {
             let (id, allowed) = (subscription.id, self.check_role(cx, &subscription));
             let plan = self.plan_for_anyone(cx, &subscription, queries.iter().map(|(_, plan)| plan));
+            plan.iter().for_each(|plan| services.feeds.work.add(Step::Lookup, plan.anchors().count()));
             let planned = plan.map(|plan| queries.push((subscription, plan)));
-            if let Err(error) = allowed.and(planned) {
-                forbidden.push(id);
-                self.fail(cx, id, error);
-            }
+            failed.extend(allowed.and(planned).err().map(|error| (id, error)));
         }
-        let sealer = Sealer { keys: &cx.token_keys, history: cx.map().world.history, caller: self.caller };
-        let resumed = self.stream.resume(&sealer, frontier, &seal, queries);
-        forbidden.into_iter().for_each(|id| _ = self.stream.remove(id));
+        let forbidden: Vec<_> = failed.iter().map(|(id, _)| *id).collect();
+        let mut stream = std::mem::take(&mut self.stream);
+        // Anyone can send a bad token, so its snapshots count like those of new subscriptions.
+        let resumed = stream.resume(&self.sealer(cx), frontier, &seal, queries, |subscription, plan| {
+            !forbidden.contains(&subscription.id)
+                && self.take_rates(cx, plan).map_err(|error| failed.push((subscription.id, error))).is_ok()
+        });
+        self.stream = stream;
+        self.stream.remove_all(&forbidden);
+        failed.into_iter().for_each(|(id, error)| self.fail(cx, id, error));
         cx.effects.0.extend((resumed == Resumed::ForOtherQueries).then_some(Effect::VouchForToken(self.id)));
-        if resumed == Resumed::Yes {
-            cx.metrics.resumes += 1;
-        } else {
-            // Anyone can send a bad token, so its snapshots count like those of new subscriptions.
-            let refusal = |(subscription, plan): (&Subscription, _)| {
-                self.take_rates(cx, services, plan).err().map(|error| (subscription.id, error))
-            };
-            for (id, error) in self.stream.subscriptions().filter_map(refusal).collect::<Vec<_>>() {
-                self.stream.remove(id);
-                self.fail(cx, id, error);
-            }
-        }
+        cx.metrics.resumes += u64::from(resumed == Resumed::Yes);
         services.feeds.work.add(Step::Message, count);
         services.feeds.work.add(Step::Lookup, self.stream.anchor_count());
         self.stream.anchors().for_each(|(row, shard)| services.router.learn(cx.now, row, shard));
         self.is_urgent = true;
         Ok(())
+    }
+
+    fn sealer<'a>(&self, cx: &'a Context) -> Sealer<'a> {
+        Sealer { keys: &cx.token_keys, history: cx.map().world.history, caller: self.caller }
+    }
+
+    /// Fails the subscriptions of a made-up token that its identity may not make just now, before any is planned.
+    fn drop_beyond_rate(&self, cx: &mut Context, subscriptions: &mut Vec<Subscription>) {
+        subscriptions.retain(|subscription| {
+            let is_allowed = self.take_interrupted(cx, subscription)
+                || self.with_rates(cx, |rates| rates.subscriptions.take(cx.now));
+            if !is_allowed {
+                self.fail(cx, subscription.id, Error::new(ErrorCode::Limit, TOO_MANY));
+            }
+            is_allowed
+        });
     }
 
     pub fn on_new_game(&mut self, cx: &mut Context, schema: &Arc<Schema>) {

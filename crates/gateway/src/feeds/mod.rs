@@ -10,7 +10,7 @@ mod tests;
 
 use crate::context::Context;
 use crate::mirror::Mirror;
-use crate::work::Work;
+use crate::work::{Step, Work, time_to_apply};
 use reading::Reading;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,6 +38,10 @@ pub struct Feeds {
     supplies: Vec<Option<Box<Supply>>>,
     /// The shards that have one.
     supplied: BTreeSet<ShardId>,
+    /// The shards that may have a picture to develop.
+    developing: BTreeSet<ShardId>,
+    /// The work of the batches that have come since the last chores.
+    intake: Duration,
     next_renewal: Moment,
     last_upkeep: Moment,
     /// Rises whenever any mirror may have changed.
@@ -53,6 +57,8 @@ impl Feeds {
             world,
             supplies,
             supplied: BTreeSet::new(),
+            developing: BTreeSet::new(),
+            intake: Duration::ZERO,
             next_renewal: Moment(0),
             last_upkeep: Moment(0),
             version: 0,
@@ -135,6 +141,7 @@ impl Feeds {
                 self.tell(cx, from, feed, Reading::await_game)
             }
             FeedEvent::Batch { feed, batch, .. } => {
+                self.intake += time_to_apply(&batch);
                 self.tell(cx, from, feed, |it, cx| it.on_batch(cx, &batch))
             }
             FeedEvent::Part { feed, index, part, .. } => {
@@ -174,7 +181,39 @@ impl Feeds {
         if let Some(reading) = reading {
             news(reading, cx);
             supply.settle(cx);
+            if supply.undeveloped().is_some() {
+                self.developing.insert(id.shard);
+            }
         }
+    }
+
+    /// Goes on with developing pictures, and with freeing old changes. Returns whether more of either is left.
+    ///
+    /// Each gets one slice, and as much again as the feeds have brought, so that neither can fall ever further behind.
+    pub fn do_chores(&mut self, cx: &mut Context) -> bool {
+        let budget = cx.config.slice + std::mem::take(&mut self.intake);
+        let mut spent = Duration::ZERO;
+        while spent <= budget
+            && let Some(shard) = self.next_to_develop()
+        {
+            spent += self.supply(shard).expect("it has a picture").develop(cx, budget - spent);
+            self.version += 1;
+        }
+        cx.metrics.work_nanos += spent.as_nanos() as u64;
+        let mut freed = 0;
+        while Step::Change.times(freed) <= budget
+            && let Some(events) = cx.litter.pop()
+        {
+            freed += events.len();
+        }
+        !(self.developing.is_empty() && cx.litter.is_empty())
+    }
+
+    /// The shortest goes first, so that a long past holds up no other zone.
+    fn next_to_develop(&mut self) -> Option<ShardId> {
+        let left = |shard: &ShardId| self.supplies[usize::from(shard.0)].as_ref()?.undeveloped();
+        self.developing.retain(|shard| left(shard).is_some());
+        self.developing.iter().copied().min_by_key(left)
     }
 
     /// Call every few tens of milliseconds. Streams say what they want about once a `round` of the sweep.
@@ -192,14 +231,13 @@ impl Feeds {
                 };
             idle = idle.or((now - supply.wanted > linger).then_some(shard));
             supply.readings().for_each(|reading| reading.tend(cx));
-            supply.trim(now, self.world.retention);
+            supply.trim(now, self.world.retention, &mut cx.litter);
             supply.narrow(cx, linger);
         }
         // Only one: freeing a mirror takes a millisecond or more, and many tend to fall idle together.
         if let Some(shard) = idle {
             self.supplied.remove(&shard);
-            let mut supply = self.supplies[usize::from(shard.0)].take().expect("it was supplied");
-            supply.readings().for_each(|reading| reading.close(cx));
+            self.supplies[usize::from(shard.0)].take().expect("it was supplied").close(cx);
         }
         if now >= self.next_renewal {
             self.next_renewal = now + RENEW_EVERY;

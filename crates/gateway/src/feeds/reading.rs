@@ -4,11 +4,11 @@
 //! whenever its node is silent, out of touch or unable to serve. The mirror stays through all of that.
 
 use crate::context::Context;
-use crate::mirror::{Mirror, Picture};
+use crate::mirror::{Development, Mirror, Picture};
 use std::time::Duration;
 use zonedb_model::feed::{Ending, FeedId, FeedRequest, Part, Since, Start};
 use zonedb_model::log::Batch;
-use zonedb_model::{Message, Moment, NodeId, Position, ShardId, Sieve, rare};
+use zonedb_model::{Message, Moment, NodeId, Position, ShardId, Sieve, Stamp, rare};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 const RETRY_AFTER_MAX: Duration = Duration::from_millis(400);
@@ -18,7 +18,7 @@ const FORGOTTEN_AFTER: Duration = Duration::from_millis(1500);
 const TROUBLE_LASTS: Duration = Duration::from_millis(1500);
 
 pub struct Reading {
-    /// `None` until its picture has come.
+    /// `None` until its picture has come and been developed.
     pub mirror: Option<Mirror>,
     pub id: FeedId,
     pub node: NodeId,
@@ -27,6 +27,8 @@ pub struct Reading {
     pub since: Option<Since>,
     /// From its first part to its last.
     picture: Option<Box<Picture>>,
+    /// From then until it is a mirror.
+    development: Option<Box<Development>>,
     state: State,
     /// When the feed began to fail, and when it last did.
     trouble: Option<(Moment, Moment)>,
@@ -49,9 +51,9 @@ enum State {
 impl Reading {
     /// Asks `node` for a picture. The feed's `opening` is ignored.
     pub fn start(cx: &mut Context, id: FeedId, node: NodeId, sieve: Sieve, since: Option<Since>) -> Self {
-        let (picture, state) = (None, State::LeftBehind);
+        let (mirror, picture, development, state) = (None, None, None, State::LeftBehind);
         let mut reading =
-            Self { mirror: None, id, node, sieve, since, picture, state, trouble: None, refusals: 0 };
+            Self { mirror, id, node, sieve, since, picture, development, state, trouble: None, refusals: 0 };
         reading.open(cx);
         reading
     }
@@ -60,8 +62,47 @@ impl Reading {
         cx.effects.send(self.node, Message::FeedRequest(FeedRequest::Close(self.id)));
     }
 
+    /// Leaves its history to be freed in slices.
+    pub fn discard(self, cx: &mut Context) {
+        let mirror = self.mirror.or(self.development.map(|it| it.mirror));
+        mirror.into_iter().for_each(|mirror| mirror.history.discard(&mut cx.litter));
+    }
+
+    /// The last position that it has been sent.
     pub fn head(&self) -> Option<Position> {
-        self.mirror.as_ref().map(Mirror::head)
+        self.mirror.as_ref().map(Mirror::head).or(self.development.as_ref().map(|it| it.head))
+    }
+
+    /// Where its history begins, once its picture has come.
+    pub fn oldest(&self) -> Option<(Position, Stamp)> {
+        let history = &self.mirror.as_ref().or(self.development.as_ref().map(|it| &it.mirror))?.history;
+        Some((history.oldest(), history.stamp_at(history.oldest())))
+    }
+
+    /// How many steps are left, if its picture is being developed.
+    pub fn undeveloped(&self) -> Option<usize> {
+        self.development.as_ref().map(|it| it.remaining())
+    }
+
+    /// Develops its picture for about `budget`. Returns the work done.
+    pub fn develop(&mut self, cx: &mut Context, budget: Duration) -> Duration {
+        let mut spent = Duration::ZERO;
+        while let Some(development) =
+            self.development.as_mut().filter(|it| spent <= budget || it.remaining() == 0)
+        {
+            match development.step(cx.now) {
+                Ok(Some(work)) => spent += work,
+                Ok(None) => {
+                    self.mirror = self.development.take().map(|it| it.mirror);
+                    cx.metrics.pictures += 1;
+                }
+                Err(_) => {
+                    self.development = None;
+                    self.fail(cx, None);
+                }
+            }
+        }
+        spent
     }
 
     pub fn is_open(&self) -> bool {
@@ -87,11 +128,14 @@ impl Reading {
     }
 
     pub fn on_batch(&mut self, cx: &mut Context, batch: &Batch) {
-        let Some(mirror) = self.mirror.as_mut().filter(|mirror| batch.first <= mirror.head().next()) else {
+        if self.head().is_none_or(|head| batch.first > head.next()) {
             rare!("gateway: a gap in a feed");
             return self.reopen(cx);
-        };
+        }
         self.trouble = None;
+        let Some(mirror) = &mut self.mirror else {
+            return self.development.as_mut().expect("it has a head").add(batch);
+        };
         let head = mirror.head();
         let outcome = mirror.take(cx.now, batch);
         cx.metrics.mirrored_txns += mirror.head().0 - head.0;
@@ -102,7 +146,7 @@ impl Reading {
 
     pub fn on_part(&mut self, cx: &mut Context, index: u32, part: Part) {
         let expected = self.picture.as_ref().map_or(0, |picture| picture.parts);
-        if self.mirror.is_some() {
+        if self.head().is_some() {
             return;
         }
         // A part that comes again may be of a second snapshot, which must not be joined to the first.
@@ -114,11 +158,11 @@ impl Reading {
         let blank =
             || Picture::new(shard, self.sieve, grid.area(shard)).listing_rows(shard == grid.shared_shard());
         let mut picture = self.picture.take().unwrap_or_else(|| Box::new(blank()));
-        match picture.add(part) {
-            Ok(None) => self.picture = Some(picture),
-            Ok(Some(outline)) => {
-                self.mirror = Some(picture.develop(cx.now, outline));
-                cx.metrics.pictures += 1;
+        let Some(outline) = picture.add(part) else { return self.picture = Some(picture) };
+        match picture.finish(outline) {
+            Ok(development) => {
+                self.development = Some(development.into());
+                self.develop(cx, cx.config.slice);
             }
             Err(_) => self.fail(cx, None),
         }

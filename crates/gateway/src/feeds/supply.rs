@@ -6,10 +6,10 @@
 
 use super::reading::Reading;
 use crate::context::Context;
-use crate::mirror::Mirror;
+use crate::mirror::{Litter, Mirror};
 use std::time::Duration;
 use zonedb_model::feed::{FeedId, RENEW_EVERY, RETENTION_SLACK, Since};
-use zonedb_model::{Moment, NodeId, Position, ShardId, Sieve, rare};
+use zonedb_model::{Moment, NodeId, Position, ShardId, Sieve, Stamp, rare};
 
 /// The most by which slow snapshots may hold a mirror's history beyond the retention.
 const PIN_LIMIT: Duration = Duration::from_secs(300);
@@ -23,6 +23,8 @@ pub struct Supply {
     /// It has a mirror.
     serving: Option<Reading>,
     coming: Option<Box<Reading>>,
+    /// The coming picture has been found to be worth developing.
+    is_accepted: bool,
     /// Once the coming mirror exists: how far it must get to take over.
     goal: Option<Position>,
     shard: ShardId,
@@ -45,8 +47,17 @@ struct Past {
 impl Supply {
     pub fn new(cx: &mut Context, shard: ShardId, sieve: Sieve, since: Option<Since>) -> Self {
         let (wanted, used, past) = (cx.now, (sieve, cx.now), Past::default());
-        let mut supply =
-            Self { serving: None, coming: None, goal: None, shard, wanted, used, past, pin: None };
+        let mut supply = Self {
+            serving: None,
+            coming: None,
+            is_accepted: false,
+            goal: None,
+            shard,
+            wanted,
+            used,
+            past,
+            pin: None,
+        };
         let margin = cx.map().world.grid.zone_mm / MARGINS_A_ZONE;
         supply.ask(cx, sieve.with_margin(margin), since);
         supply
@@ -89,7 +100,7 @@ impl Supply {
     }
 
     pub fn has_all_past(&self) -> bool {
-        self.past.is_all
+        self.past.is_all && self.coming.is_none()
     }
 
     /// Keeps the history after `position` for a little longer than the retention says.
@@ -109,23 +120,48 @@ impl Supply {
         if is_left_behind {
             return self.make_anew(cx, self.sieve(), self.since_head());
         }
+        match self.coming.as_ref().and_then(|coming| coming.oldest()) {
+            Some(oldest) if !self.is_accepted => self.on_picture(cx, oldest),
+            oldest => self.is_accepted &= oldest.is_some(),
+        }
         if self.goal.is_none() && self.coming.as_ref().is_some_and(|coming| coming.mirror.is_some()) {
-            self.on_picture(cx);
+            self.goal = Some(self.mirror().map(Mirror::head).unwrap_or_default());
         }
         if let Some(coming) = self.coming.take_if(|coming| self.goal.is_some() && coming.head() >= self.goal)
         {
-            self.serving.replace(*coming).inspect(|old| old.close(cx));
+            if let Some(old) = self.serving.replace(*coming) {
+                old.close(cx);
+                old.discard(cx);
+            }
             self.goal = None;
         }
     }
 
-    fn on_picture(&mut self, cx: &mut Context) {
-        let coming = self.coming.as_deref().expect("it has just had its picture");
-        let (history, world) = (&coming.mirror.as_ref().expect("it is developed").history, &cx.map().world);
-        let oldest = history.oldest();
+    /// How many steps are left, if the coming picture is being developed.
+    pub fn undeveloped(&self) -> Option<usize> {
+        self.coming.as_ref()?.undeveloped()
+    }
+
+    /// Develops the coming picture for about `budget`. Returns the work done.
+    pub fn develop(&mut self, cx: &mut Context, budget: Duration) -> Duration {
+        let spent = self.coming.as_mut().map_or(Duration::ZERO, |coming| coming.develop(cx, budget));
+        self.settle(cx);
+        spent
+    }
+
+    pub fn close(self, cx: &mut Context) {
+        for reading in self.serving.into_iter().chain(self.coming.map(|it| *it)) {
+            reading.close(cx);
+            reading.discard(cx);
+        }
+    }
+
+    /// A picture that adds nothing is dropped without being developed.
+    fn on_picture(&mut self, cx: &mut Context, (oldest, oldest_stamp): (Position, Stamp)) {
+        let (coming, world) = (self.coming.as_deref().expect("it has just had its picture"), &cx.map().world);
         let is_short = coming.since.is_some_and(|since| match since {
             Since::Position(position) => position < oldest,
-            Since::Stamp(stamp) => stamp < history.stamp_at(oldest),
+            Since::Stamp(stamp) => stamp < oldest_stamp,
         });
         if is_short {
             rare!("gateway: a replica lacks the past");
@@ -137,14 +173,14 @@ impl Supply {
             old.sieve == coming.sieve && (old.history.oldest()..=old.head()).contains(&oldest)
         });
         if !adds_nothing {
-            self.goal = Some(self.mirror().map(Mirror::head).unwrap_or_default());
+            self.is_accepted = true;
             return;
         }
         coming.close(cx);
         if let Some(serving) = self.serving.as_mut().filter(|serving| serving.is_left_behind()) {
             serving.reopen_at(cx, coming.node);
         }
-        self.coming = None;
+        self.coming.take().into_iter().for_each(|coming| coming.discard(cx));
     }
 
     /// Stops mirroring the tables that nobody has wanted for a while.
@@ -159,9 +195,10 @@ impl Supply {
         }
     }
 
-    pub fn trim(&mut self, now: Moment, retention: Duration) {
+    pub fn trim(&mut self, now: Moment, retention: Duration, litter: &mut Litter) {
         let (pinned, kept) = (self.pinned(now), retention + RETENTION_SLACK);
         let Some(mirror) = self.serving.as_mut().and_then(|serving| serving.mirror.as_mut()) else { return };
+        mirror.set_time(now);
         let history = &mirror.history;
         // Trimming a little at a time keeps each pause short, but there is no need to do it at every call.
         if history.mirrored_after(history.oldest()).is_none_or(|first| now - first < kept + RENEW_EVERY) {
@@ -178,7 +215,7 @@ impl Supply {
             upto = pinned;
         }
         self.past.is_all |= self.coming.is_none();
-        mirror.trim(upto);
+        mirror.trim(upto, litter);
     }
 
     fn pinned(&self, now: Moment) -> Option<Position> {
@@ -206,7 +243,13 @@ impl Supply {
         let node = self.past.ask_next.take().or(known).unwrap_or_else(|| cx.cluster.writer(self.shard));
         let track = self.serving.as_ref().map_or(0, |serving| 1 - serving.id.track);
         let id = FeedId { shard: self.shard, track, opening: 0 };
-        self.coming.take().filter(|old| old.node != node).inspect(|old| old.close(cx));
+        if let Some(old) = self.coming.take() {
+            if old.node != node {
+                old.close(cx);
+            }
+            old.discard(cx);
+        }
+        self.is_accepted = false;
         (self.coming, self.goal) = (Some(Box::new(Reading::start(cx, id, node, sieve, since))), None);
     }
 }

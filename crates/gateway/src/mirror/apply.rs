@@ -1,6 +1,6 @@
 //! Takes a shard's transactions into its mirror.
 
-use super::{Buckets, Event, Kind, Mirror, Packed, Version};
+use super::{Buckets, Event, Kind, Mirror, Packed, Version, key_of};
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::log::{Batch, Change, LoneUpdate, Receipt, Transit, Txn};
 use zonedb_model::sifting::take_blanks;
@@ -60,7 +60,7 @@ impl Mirror {
                 Change::Depart { transit, old } => {
                     let Transit { row, to, seq } = transit.clone();
                     changed = old.map_or(changed, |old| old.view().differences(row.cells.view()));
-                    self.departed.push((transit, at.position));
+                    self.depart(transit, at.position);
                     (row.id, Kind::Depart { to, seq }, Some(row.cells))
                 }
                 Change::Update { id, new, .. } => {
@@ -120,11 +120,14 @@ impl Mirror {
         At { shard: self.shard, position: self.head().next() }
     }
 
+    pub(super) fn depart(&mut self, transit: Transit, position: Position) {
+        let earlier = self.departed.insert(key_of(&transit), (transit, position));
+        assert!(earlier.is_none(), "an envelope has a row only once");
+    }
+
     fn release(&mut self, transit: &Transit, position: Position) {
-        let index = self.departed.iter().position(|(other, _)| {
-            (other.seq, other.to, other.row.id) == (transit.seq, transit.to, transit.row.id)
-        });
-        let (transit, since) = self.departed.swap_remove(index.expect("only a row in transit is released"));
+        let (transit, since) =
+            self.departed.remove(&key_of(transit)).expect("only a row in transit is released");
         self.released.push_back((transit, since, position));
     }
 

@@ -3,6 +3,7 @@
 //! Each change is kept twice: whole, as an `Event`, and as a small `Mark` that says just which row went
 //! from where to where. An index over the marks leads a stream to those that may concern it.
 
+use super::Litter;
 use super::index::{BLOCK, Block, Clue, Stripes};
 use super::losses::Losses;
 use super::reel::Reel;
@@ -211,15 +212,19 @@ impl History {
         }
     }
 
-    pub fn trim(&mut self, position: Position) {
+    pub fn trim(&mut self, position: Position, litter: &mut Litter) {
         let events = self.span(self.oldest, position).end;
         self.marks.drop_front(events);
-        self.events.drop_front(events);
+        litter.extend(self.events.take_front(events));
         self.blocks.drop_front((self.trimmed_events % BLOCK + events) / BLOCK);
         self.trimmed_events += events;
         self.losses.trim(self.trimmed_events / BLOCK);
         self.boundaries.drop_front((position.0 - self.oldest.0) as usize);
         self.oldest = position;
+    }
+
+    pub fn discard(mut self, litter: &mut Litter) {
+        litter.extend(self.events.take_front(self.events.len()));
     }
 
     /// The events after `after`, up to and including `upto`, whose marks are wanted. All such fit the clue.
@@ -307,6 +312,11 @@ impl History {
         self.span(after, upto).len()
     }
 
+    /// The stamp of the change that follows the first `count` of that span, if there is one.
+    pub fn stamp_beyond(&self, after: Position, upto: Position, count: usize) -> Option<Stamp> {
+        self.span(after, upto).nth(count).map(|index| self.events[index].stamp)
+    }
+
     pub fn stamp_at(&self, position: Position) -> Stamp {
         self.boundary(position).stamp
     }
@@ -385,7 +395,7 @@ mod tests {
             });
             history.end_txn(Stamp(position), Moment(0));
         }
-        history.trim(Position(4999));
+        history.trim(Position(4999), &mut Litter::new());
         let marks = history.marks_of_losses(Position(5000), Clue::Table(TableId(0)));
         let read: Vec<_> = marks.map(|(_, event)| event.at.position.0).collect();
         assert!(read.starts_with(&Vec::from_iter(5001..=5000 + ROWS)) && read.len() < ROWS as usize + BLOCK);

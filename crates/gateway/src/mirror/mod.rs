@@ -17,11 +17,11 @@ mod timeline;
 
 pub use history::{Event, History, Kind, Mark, Packed, Spot, Version};
 pub use index::Clue;
-pub use picture::Picture;
+pub use picture::{Development, Picture};
 pub use sorted::{Extent, SortedBy};
 
 use buckets::Buckets;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use timeline::Timeline;
 use zonedb_model::log::Transit;
 use zonedb_model::{Cells, FastMap, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp, TableId};
@@ -42,13 +42,22 @@ pub struct Mirror {
     listed: Option<BTreeSet<(TableId, RowId)>>,
     sorted: sorted::SortedIndexes,
     /// Rows in transit, each with the position of its departure.
-    departed: Vec<(Transit, Position)>,
+    departed: BTreeMap<TransitKey, (Transit, Position)>,
     /// The same for those since released, each with the position of its release, in that order.
     released: VecDeque<(Transit, Position, Position)>,
     needs: Timeline,
     received: Timeline,
     scratch: Vec<u8>,
 }
+
+type TransitKey = (ShardId, Seq, RowId);
+
+fn key_of(transit: &Transit) -> TransitKey {
+    (transit.to, transit.seq, transit.row.id)
+}
+
+/// Changes that no mirror has any more. Freeing millions takes long, so that is done a list at a time.
+pub type Litter = Vec<Vec<Event>>;
 
 /// A row that a search found. Its cells are looked up only if someone asks.
 #[derive(Clone, Copy)]
@@ -80,7 +89,7 @@ impl Mirror {
             owned: BTreeSet::new(),
             listed: None,
             sorted: Default::default(),
-            departed: Vec::new(),
+            departed: BTreeMap::new(),
             released: VecDeque::new(),
             needs: Timeline::default(),
             received: Timeline::default(),
@@ -92,9 +101,14 @@ impl Mirror {
         self.history.head()
     }
 
+    /// How many rows it has.
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
     /// Forgets the transactions up to and including `position`.
-    pub fn trim(&mut self, position: Position) {
-        self.history.trim(position);
+    pub fn trim(&mut self, position: Position, litter: &mut Litter) {
+        self.history.trim(position, litter);
         self.needs.trim(position);
         self.received.trim(position);
         while self.released.pop_front_if(|(_, _, release)| *release <= position).is_some() {}
@@ -208,7 +222,7 @@ impl Mirror {
     /// The rows that had departed and were not yet released at `position`.
     pub fn transits_at(&self, position: Position) -> impl Iterator<Item = &Transit> {
         let released = self.released.iter().rev().take_while(move |(_, _, release)| *release > position);
-        let all = self.departed.iter().map(|(transit, since)| (transit, since));
+        let all = self.departed.values().map(|(transit, since)| (transit, since));
         let all = all.chain(released.map(|(transit, since, _)| (transit, since)));
         all.filter(move |(_, since)| **since <= position).map(|(transit, _)| transit)
     }
@@ -216,7 +230,8 @@ impl Mirror {
     /// Whether some row that had departed by `departed` was not yet released at `position`.
     pub fn has_transit_at(&self, position: Position, departed: Position) -> bool {
         let released = self.released.iter().rev().take_while(|(_, _, release)| *release > position);
-        let mut all = self.departed.iter().map(|(_, since)| since).chain(released.map(|(_, since, _)| since));
+        let mut all =
+            self.departed.values().map(|(_, since)| since).chain(released.map(|(_, since, _)| since));
         all.any(|since| *since <= departed)
     }
 

@@ -2,14 +2,19 @@
 //!
 //! A node sends the present and the transactions that led to it. Those are undone, newest first, and
 //! then applied again, so that a cold mirror's history is made by the same code as a live one's.
+//! A busy zone's past has millions of them, so this is done a batch at a time.
 
-use super::{History, Mirror, Version};
+use super::{History, Mirror, Version, key_of};
+use crate::work::time_to_apply;
+use std::collections::VecDeque;
+use std::mem::take;
+use std::time::Duration;
 use zonedb_model::codec::Malformed;
 use zonedb_model::feed::{Outline, Part};
-use zonedb_model::log::Change;
+use zonedb_model::log::{Batch, Change};
 use zonedb_model::planted::Bug;
 use zonedb_model::sifting::{Step, steps};
-use zonedb_model::{Cells, FastMap, Moment, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp};
+use zonedb_model::{Cells, FastMap, Frontier, Moment, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp};
 
 /// Stands for any position before a mirror's history.
 const BEFORE: Position = Position(0);
@@ -19,7 +24,7 @@ pub struct Picture {
     pub parts: u32,
     /// It has the rows, each put in its place while it was still in the cache, and nothing else yet.
     mirror: Mirror,
-    past: Vec<Step>,
+    past: Vec<Batch>,
 }
 
 impl Picture {
@@ -34,74 +39,130 @@ impl Picture {
     }
 
     /// Returns the outline if this part was the last.
-    pub fn add(&mut self, part: Part) -> Result<Option<Outline>, Malformed> {
+    pub fn add(&mut self, part: Part) -> Option<Outline> {
         self.parts += 1;
         match part {
             Part::Rows(rows) => {
                 self.mirror.rows.reserve(rows.len());
-                rows.into_iter().for_each(|row| self.put(row.id, Some(row.cells)));
+                rows.into_iter().for_each(|row| self.mirror.put(row.id, Some(row.cells)));
             }
-            Part::Past(batches) => {
-                for step in batches.iter().flat_map(|batch| steps(&batch.txns)) {
-                    self.past.push(step?);
-                }
-            }
-            Part::End(outline) => return Ok(Some(outline)),
+            Part::Past(batches) => self.past.extend(batches),
+            Part::End(outline) => return Some(outline),
         }
-        Ok(None)
+        None
     }
 
-    pub fn develop(mut self, now: Moment, mut outline: Outline) -> Mirror {
-        let past = std::mem::take(&mut self.past);
-        let mut received: FastMap<ShardId, Seq> = outline.received.drain(..).collect();
-        for step in past.iter().rev() {
-            let Step::Txn(txn) = step else { continue };
-            txn.needs.iter().for_each(|need| outline.needs.set(need.shard, need.was));
-            received.extend(txn.received.map(|receipt| (receipt.from, Seq(receipt.seq.0 - 1))));
-            txn.changes.iter().rev().for_each(|change| self.undo(change, &mut outline));
-        }
-
-        let (mut mirror, oldest) =
-            (self.mirror, Position(outline.position.0 - past.iter().map(Step::count).sum::<u64>()));
+    pub fn finish(self, outline: Outline) -> Result<Development, Malformed> {
+        let Self { mut mirror, past, .. } = self;
+        let count = past.iter().map(|batch| u64::from(batch.count)).sum();
+        let oldest = Position(outline.position.0.checked_sub(count).ok_or(Malformed)?);
         mirror.history = History::new(mirror.area, oldest, outline.stamp_before_past);
-        mirror.departed.extend(outline.transits.into_iter().map(|transit| (transit, BEFORE)));
-        outline.needs.iter().for_each(|(other, position)| mirror.needs.raise(other, BEFORE, position.0));
-        received.into_iter().for_each(|(from, seq)| mirror.received.raise(from, BEFORE, seq.0));
-        for step in past {
-            match step {
+        outline.transits.into_iter().for_each(|transit| mirror.depart(transit, BEFORE));
+        Ok(Development {
+            mirror,
+            head: outline.position,
+            needs: outline.needs,
+            received: outline.received.into_iter().collect(),
+            to_undo: past,
+            to_redo: Vec::new(),
+            later: VecDeque::new(),
+        })
+    }
+}
+
+/// A whole picture, on its way to being a mirror.
+pub struct Development {
+    /// Its history begins where it finally will, but it cannot be read yet.
+    pub mirror: Mirror,
+    /// The last position that it has been sent.
+    pub head: Position,
+    /// These two are as of the last transaction undone. The mirror gets them once all have been.
+    needs: Frontier,
+    received: FastMap<ShardId, Seq>,
+    /// The past. The next batch is the last of each list.
+    to_undo: Vec<Batch>,
+    to_redo: Vec<Batch>,
+    /// The batches that have come since the picture.
+    later: VecDeque<Batch>,
+}
+
+impl Development {
+    /// How many steps are left.
+    pub fn remaining(&self) -> usize {
+        2 * self.to_undo.len() + self.to_redo.len() + self.later.len()
+    }
+
+    /// Keeps a batch that begins no later than just after the head.
+    pub fn add(&mut self, batch: &Batch) {
+        self.head = self.head.max(batch.last());
+        self.later.push_back(batch.clone());
+    }
+
+    /// Undoes or applies one batch, and returns the work of that. The result is `None` once the mirror is complete.
+    pub fn step(&mut self, now: Moment) -> Result<Option<Duration>, Malformed> {
+        if let Some(batch) = self.to_undo.pop() {
+            self.undo_batch(&batch)?;
+            let work = time_to_apply(&batch);
+            self.to_redo.push(batch);
+            return Ok(Some(work));
+        }
+        let mirror = &mut self.mirror;
+        take(&mut self.needs).iter().for_each(|(other, need)| mirror.needs.raise(other, BEFORE, need.0));
+        self.received.drain().for_each(|(from, seq)| mirror.received.raise(from, BEFORE, seq.0));
+        if let Some(batch) = self.to_redo.pop() {
+            self.redo_batch(now, &batch)?;
+            return Ok(Some(time_to_apply(&batch)));
+        }
+        let Some(batch) = self.later.pop_front() else { return Ok(None) };
+        mirror.take(now, &batch)?;
+        Ok(Some(time_to_apply(&batch)))
+    }
+
+    fn undo_batch(&mut self, batch: &Batch) -> Result<(), Malformed> {
+        for step in steps(&batch.txns).collect::<Result<Vec<_>, _>>()?.into_iter().rev() {
+            let Step::Txn(txn) = step else { continue };
+            txn.needs.iter().for_each(|need| self.needs.set(need.shard, need.was));
+            self.received.extend(txn.received.map(|receipt| (receipt.from, Seq(receipt.seq.0 - 1))));
+            txn.changes.into_iter().rev().for_each(|change| self.mirror.undo(change));
+        }
+        Ok(())
+    }
+
+    fn redo_batch(&mut self, now: Moment, batch: &Batch) -> Result<(), Malformed> {
+        for step in steps(&batch.txns) {
+            match step? {
                 Step::Txn(mut txn) => {
                     if Bug::ForgetEventsInNewMirror.is_planted() {
                         txn.changes.retain(|change| !matches!(change, Change::Emit(_)));
                     }
-                    mirror.apply(now, txn)
+                    self.mirror.apply(now, txn)
                 }
-                Step::Blanks(count) => mirror.history.end_blanks(count.into(), now),
+                Step::Blanks(count) => self.mirror.history.end_blanks(count.into(), now),
             }
         }
-        mirror
+        Ok(())
     }
+}
 
-    fn undo(&mut self, change: &Change, outline: &mut Outline) {
+impl Mirror {
+    fn undo(&mut self, change: Change) {
         match change {
             Change::Insert(row) | Change::Arrive(row) => self.put(row.id, None),
-            Change::Delete(row) => self.put(row.id, Some(row.cells.clone())),
+            Change::Delete(row) => self.put(row.id, Some(row.cells)),
             Change::Update { id, old, new } => {
-                let Some(row) = self.mirror.rows.get(id) else {
-                    return self.mirror.pass_over(*id, old.view());
-                };
-                self.put(*id, Some(row.cells.view().replace(new.view().columns(), old.view())));
+                let Some(row) = self.rows.get(&id) else { return self.pass_over(id, old.view()) };
+                self.put(id, Some(row.cells.view().replace(new.view().columns(), old.view())));
             }
             Change::Depart { transit, old } => {
-                let index = outline.transits.iter().rposition(|other| other == transit);
-                outline.transits.swap_remove(index.expect("a departed row is in transit"));
-                self.put(transit.row.id, old.clone());
+                self.departed.remove(&key_of(&transit)).expect("a departed row is in transit");
+                self.put(transit.row.id, old);
             }
-            Change::Release(transit) => outline.transits.push(transit.clone()),
+            Change::Release(transit) => self.depart(transit, BEFORE),
             Change::Emit(_) => {}
         }
     }
 
     fn put(&mut self, id: RowId, cells: Option<Cells>) {
-        self.mirror.set(id, cells.map(|cells| Version { cells, since: BEFORE }));
+        self.set(id, cells.map(|cells| Version { cells, since: BEFORE }));
     }
 }

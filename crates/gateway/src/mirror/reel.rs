@@ -40,9 +40,15 @@ impl<T, const CHUNK: usize> Reel<T, CHUNK> {
     }
 
     pub fn drop_front(&mut self, count: usize) {
+        self.take_front(count).for_each(drop);
+    }
+
+    /// Like `drop_front`, but it returns the chunks that are no longer needed.
+    pub fn take_front(&mut self, count: usize) -> impl Iterator<Item = Vec<T>> {
         self.len = self.len.checked_sub(count).expect("only what is there is dropped");
-        self.chunks.drain(..(self.skipped + count) / CHUNK);
-        self.skipped = (self.skipped + count) % CHUNK;
+        let end = self.skipped + count;
+        self.skipped = end % CHUNK;
+        self.chunks.drain(..end / CHUNK)
     }
 
     /// The items in a range, as the slices in which they lie.

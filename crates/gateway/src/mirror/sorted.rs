@@ -3,6 +3,9 @@
 //! An index covers one table's rows of one owner, or those that have a position. The first stream that needs it builds
 //! it, a slice at a time, and from then on the mirror keeps it up to date until it is empty. A mirror that no such
 //! query reads has none.
+//!
+//! Clients choose which filters a query has, and each set of them would get an index. So only a few are kept for the
+//! same rows, and any further query reads a coarser one, at its own expense.
 
 use super::Mirror;
 use crate::work::{Step, Work};
@@ -12,9 +15,15 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::hash::Hasher;
 use std::ops::Bound;
+use std::time::Duration;
 use zonedb_model::order::{Rank, SortKey};
 use zonedb_model::schema::Field;
-use zonedb_model::{Cells, FastMap, Place, Position, RowId, TableId, Value, codec};
+use zonedb_model::{Cells, FastMap, Moment, Place, Position, RowId, TableId, Value, codec};
+
+/// The most indexes with groups that the same rows have.
+const GROUPED_MAX: usize = 16;
+/// One that has not been read for this long gives way to a new one.
+const IDLE_AFTER: Duration = Duration::from_secs(15);
 
 /// The definition of an index.
 #[derive(Clone, PartialEq, Serialize)]
@@ -40,6 +49,12 @@ impl SortedBy {
             }
         }
         hasher.finish()
+    }
+
+    /// Whether each group of `finer` lies within one of this index, and is in the same order.
+    fn covers(&self, finer: &Self) -> bool {
+        (self.table, &self.key) == (finer.table, &finer.key)
+            && self.grouped_by.iter().all(|column| finer.grouped_by.contains(column))
     }
 
     fn entry(&self, id: RowId, cells: &Cells) -> (u64, Rank) {
@@ -69,7 +84,10 @@ impl Extent {
 
 /// A mirror's sorted indexes. Streams only have a shared reference to a mirror, and add to these through it.
 #[derive(Default)]
-pub struct SortedIndexes(RefCell<FastMap<Extent, Vec<Sorted>>>);
+pub struct SortedIndexes {
+    all: RefCell<FastMap<Extent, Vec<Sorted>>>,
+    now: Moment,
+}
 
 struct Sorted {
     by: SortedBy,
@@ -77,18 +95,19 @@ struct Sorted {
     entries: BTreeSet<(u64, Rank)>,
     /// The rows that were there when the index was begun, and may not have been entered yet.
     unread: Vec<RowId>,
+    last_used: Moment,
 }
 
 impl SortedIndexes {
     #[inline]
     pub(super) fn is_empty(&mut self) -> bool {
-        self.0.get_mut().is_empty()
+        self.all.get_mut().is_empty()
     }
 
     /// Takes note of a row's change.
     #[cold]
     pub(super) fn update(&mut self, id: RowId, old: Option<&Cells>, new: Option<&Cells>) {
-        let (all, from, to) = (self.0.get_mut(), old.and_then(Extent::of), new.and_then(Extent::of));
+        let (all, from, to) = (self.all.get_mut(), old.and_then(Extent::of), new.and_then(Extent::of));
         for extent in from.into_iter().chain(to.filter(|to| Some(*to) != from)) {
             let Some(indexes) = all.get_mut(&extent) else { continue };
             for Sorted { by, entries, .. } in indexes.iter_mut().filter(|index| index.by.table == id.table())
@@ -109,9 +128,35 @@ impl SortedIndexes {
 }
 
 impl Mirror {
+    /// Call it now and then, so that idle indexes can be told from the others.
+    pub fn set_time(&mut self, now: Moment) {
+        self.sorted.now = now;
+    }
+
+    /// The index to read in place of `wanted`, if there is no room for that.
+    pub fn substitute(&self, extent: Extent, wanted: &SortedBy) -> Option<SortedBy> {
+        let mut all = self.sorted.all.borrow_mut();
+        let indexes = all.get_mut(&extent).filter(|indexes| indexes.len() >= GROUPED_MAX)?;
+        let is_rival = |index: &Sorted| index.by.table == wanted.table && !index.by.grouped_by.is_empty();
+        if wanted.grouped_by.is_empty()
+            || indexes.iter().filter(|index| is_rival(index)).count() < GROUPED_MAX
+            || indexes.iter().any(|index| index.by == *wanted)
+        {
+            return None;
+        }
+        let is_idle = |index: &Sorted| is_rival(index) && self.sorted.now - index.last_used > IDLE_AFTER;
+        if let Some(idle) = indexes.iter().position(is_idle) {
+            indexes.remove(idle);
+            return None;
+        }
+        let coarser = indexes.iter().map(|index| &index.by).filter(|by| by.covers(wanted));
+        let finest = coarser.max_by_key(|by| by.grouped_by.len()).cloned();
+        Some(finest.unwrap_or_else(|| SortedBy { grouped_by: Vec::new(), ..wanted.clone() }))
+    }
+
     /// Builds an index, or about `rows` more rows of it. Returns whether it was complete already, or had no rows.
     pub fn sort(&self, extent: Extent, by: &SortedBy, rows: usize, work: &Work) -> bool {
-        let mut all = self.sorted.0.borrow_mut();
+        let mut all = self.sorted.all.borrow_mut();
         work.add(Step::Change, 1);
         if all.get(&extent).is_none_or(|indexes| indexes.iter().all(|index| index.by != *by)) {
             let unread = self.ids_in(extent, by.table);
@@ -119,10 +164,13 @@ impl Mirror {
                 return true;
             }
             work.add(Step::Point, 2 * unread.len());
-            all.entry(extent).or_default().push(Sorted { by: by.clone(), entries: BTreeSet::new(), unread });
+            let index =
+                Sorted { by: by.clone(), entries: BTreeSet::new(), unread, last_used: self.sorted.now };
+            all.entry(extent).or_default().push(index);
         }
         let index = all.get_mut(&extent).and_then(|indexes| indexes.iter_mut().find(|index| index.by == *by));
-        let Sorted { entries, unread, .. } = index.expect("it has just been added");
+        let Sorted { entries, unread, last_used, .. } = index.expect("it has just been added");
+        *last_used = self.sorted.now;
         let was_complete = unread.is_empty();
         // Entering a row costs about two lookups.
         for id in unread.drain(unread.len().saturating_sub(rows.div_ceil(2))..) {
@@ -157,7 +205,7 @@ impl Mirror {
         start: Bound<&Rank>,
         count: usize,
     ) -> Vec<Rank> {
-        let all = self.sorted.0.borrow();
+        let all = self.sorted.all.borrow();
         let Some(index) = all.get(&extent).and_then(|indexes| indexes.iter().find(|index| index.by == *by))
         else {
             return Vec::new();

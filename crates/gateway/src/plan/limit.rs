@@ -9,7 +9,7 @@ use serde::Serialize;
 use zonedb_model::order::{Order, Rank};
 use zonedb_model::query::Test;
 use zonedb_model::schema::Table;
-use zonedb_model::{Cells, RowId};
+use zonedb_model::{Cells, RowId, Value};
 
 /// How many rows a selection keeps, and by which order.
 #[derive(Clone, Serialize)]
@@ -28,6 +28,9 @@ pub struct IndexRange {
     pub by: SortedBy,
     /// The group of the rows that pass the filters that test for equality.
     pub group: u64,
+    /// What those filters test for, in the order of the index's columns.
+    #[serde(skip)]
+    values: Vec<Value>,
     /// The bounds that filters on the ordering column give. Both are included.
     pub first: Rank,
     pub last: Option<Rank>,
@@ -47,9 +50,18 @@ impl IndexRange {
                 _ => last = last.into_iter().chain([key.rank_of_value(value, RowId::LAST)]).min(),
             }
         }
-        let group = SortedBy::group_of(equal.clone().map(|(_, _, value)| value.clone()));
+        let values: Vec<_> = equal.clone().map(|(_, _, value)| value.clone()).collect();
+        let group = SortedBy::group_of(values.iter().cloned());
         let grouped_by = equal.map(|(field, ..)| field.clone()).collect();
-        Self { by: SortedBy { table: table.id, grouped_by, key }, group, first, last }
+        Self { by: SortedBy { table: table.id, grouped_by, key }, group, values, first, last }
+    }
+
+    /// The part of an index with only some of these columns that has all the same rows.
+    pub fn within(&self, by: SortedBy) -> Self {
+        let place = |column| self.by.grouped_by.iter().position(|it| it == column).expect("it is coarser");
+        let values: Vec<_> = by.grouped_by.iter().map(|column| self.values[place(column)].clone()).collect();
+        let group = SortedBy::group_of(values.iter().cloned());
+        Self { by, group, values, first: self.first.clone(), last: self.last.clone() }
     }
 }
 

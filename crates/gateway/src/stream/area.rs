@@ -167,36 +167,6 @@ impl<'s> Lens<'s> {
             }
         });
     }
-
-    /// How far the `count` nearest rows reach at `cut`, or `None` if there are fewer. This lens has the whole
-    /// radius. The search starts a little beyond where they last reached, and widens as it must.
-    pub fn reach_of(
-        &self,
-        count: usize,
-        last: Option<Reach>,
-        cut: &Cut,
-        grid: &Grid,
-        near: &mut Vec<Reach>,
-    ) -> Option<Reach> {
-        let (centre, (whole, _)) = self.region.circle?;
-        let mut squared = last.map_or(whole / 256, |(squared, _)| squared + squared / 8);
-        loop {
-            squared = squared.clamp(whole.min(1), whole);
-            let bounds = Rect::around(centre, (squared as f64).sqrt() as i32 + 1).within(self.region.bounds);
-            near.clear();
-            let is_near = |point| centre.distance_squared(point) <= squared;
-            search(self.selection, bounds, is_near, cut, grid, |found, _| {
-                near.push((centre.distance_squared(found.point), found.id))
-            });
-            if near.len() >= count {
-                return Some(nth_nearest(near, count, last.map_or(0, |(squared, _)| squared - squared / 8)));
-            }
-            if squared == whole {
-                return None;
-            }
-            squared = squared.saturating_mul(if near.len() * 2 < count { 4 } else { 2 });
-        }
-    }
 }
 
 /// The top part of `area` that holds about `rows` rows of the selection's tables, or all of it.
@@ -254,14 +224,4 @@ pub fn search<'a>(
             }
         }
     }
-}
-
-/// The `count`-th least. It is nearly always beyond `guess`, and then the many nearer ones need only be counted.
-fn nth_nearest(near: &mut Vec<Reach>, count: usize, guess: u64) -> Reach {
-    let inner = near.iter().filter(|(squared, _)| *squared < guess).count();
-    let skipped = if inner < count { inner } else { 0 };
-    if skipped > 0 {
-        near.retain(|(squared, _)| *squared >= guess);
-    }
-    *near.select_nth_unstable(count - skipped - 1).1
 }

@@ -3,9 +3,10 @@
 //! The end of the frame is fixed when the draft begins. The stream does not move there until the draft is finished,
 //! so a draft can be discarded at any time: that costs the work done, and nothing else.
 
-use super::area::{Lens, Reach};
+use super::area::{Lens, Reach, Region};
 use super::cut::Cut;
 use super::follow::Anchor;
+use super::nearest::Nearest;
 use super::references::{Keyed, NextPlans};
 use super::scan::{Scan, Turn};
 use super::section::Section;
@@ -15,7 +16,7 @@ use crate::feeds::Feeds;
 use crate::plan::Scope;
 use crate::work::Step;
 use bytes::Bytes;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use std::collections::VecDeque;
 use zonedb_model::order::Rank;
 use zonedb_model::{Frontier, ShardId, Sieve, rare};
@@ -77,6 +78,8 @@ struct Unfinished {
 #[derive(Default)]
 pub struct Draft {
     pub sections: Vec<zonedb_protocol::Section>,
+    /// The live queries from this one on have not been begun.
+    pub next_live: Option<SubscriptionId>,
     unfinished: VecDeque<Unfinished>,
     /// The subscriptions whose snapshots have not been begun.
     pub snapshots: VecDeque<SubscriptionId>,
@@ -109,7 +112,7 @@ pub struct Desk<'w, 'a> {
 }
 
 impl Desk<'_, '_> {
-    fn has_time(&self) -> bool {
+    pub fn has_time(&self) -> bool {
         self.request.feeds.work.spent() < self.request.slice
     }
 }
@@ -121,7 +124,7 @@ impl Draft {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.unfinished.is_empty() && self.snapshots.is_empty()
+        self.next_live.is_none() && self.unfinished.is_empty() && self.snapshots.is_empty()
     }
 
     /// How many more bytes of snapshots, or of changes, the frame may have.
@@ -171,17 +174,23 @@ impl Draft {
     }
 
     /// Goes on with the section that is in the workbench's buffer, by running `scans` until they or the slice end.
-    pub fn scan(&mut self, query: &Query, fresh: bool, mut scans: Scans, desk: &mut Desk) {
+    pub fn scan(&mut self, query: &mut Query, fresh: bool, mut scans: Scans, desk: &mut Desk) {
         let (id, room) = (query.subscription.id, self.room(fresh, desk.request));
         let rows = Step::Lookup.within(desk.request.slice);
         while !scans.is_empty() && desk.workbench.bytes.len() <= room {
             let (index, scan) = &mut scans[0];
             let selections = [&query.plan, self.next.of(query)].map(|plan| &plan.selections[*index]);
             let mut section = Section::resume(&mut desk.workbench.bytes, room);
-            if scan.step(selections, desk.turn, rows, &mut section)
-                && let (index, Scan::Top(top)) = scans.remove(0)
-            {
-                self.cutoffs.push((id, index, top.cutoff));
+            let is_finished = scan.step(selections, desk.turn, rows, &mut section);
+            drop(section);
+            match is_finished.then(|| scans.remove(0)) {
+                Some((index, Scan::Top(top))) => self.cutoffs.push((id, index, top.cutoff)),
+                Some((index, Scan::Nearest(search, old))) => {
+                    query.reaches[index] = search.reach;
+                    let next = self.aim_at_reach(query, index, old, desk);
+                    scans.insert_many(0, next.into_iter().map(|scan| (index, scan)));
+                }
+                _ => {}
             }
             if !scans.is_empty() && !desk.has_time() {
                 return self.set_aside(id, scans, desk.workbench);
@@ -191,8 +200,23 @@ impl Draft {
         self.add(id, fresh, ops, desk.request);
     }
 
+    /// The scans for the rows of a nearest K whose reach has just been found. `old` is `None` for a snapshot.
+    fn aim_at_reach(
+        &mut self,
+        query: &Query,
+        index: usize,
+        old: Option<Region>,
+        desk: &Desk,
+    ) -> SmallVec<[Scan; 2]> {
+        let (selection, reach) = (&query.plan.selections[index], query.reaches[index]);
+        let new = Lens::new(selection, desk.anchors, reach, desk.turn.grid).expect("it is by area");
+        let Some(old) = old else { return smallvec![Scan::of_region(selection, new.region)] };
+        self.has_turned |= new.region != old;
+        Scan::of_new_aim(new, old, true, desk.turn)
+    }
+
     /// Like `scan`, but it takes no step once the slice has ended.
-    pub fn scan_if_time(&mut self, query: &Query, scans: Scans, desk: &mut Desk) {
+    pub fn scan_if_time(&mut self, query: &mut Query, scans: Scans, desk: &mut Desk) {
         if scans.is_empty() || desk.has_time() {
             self.scan(query, false, scans, desk);
         } else {
@@ -206,14 +230,13 @@ impl Draft {
     }
 
     /// Writes unfinished sections and then snapshots, until they or the slice end. It always makes some progress.
-    pub fn proceed(&mut self, live: &[Query], starting: &mut [Query], desk: &mut Desk) {
+    pub fn proceed(&mut self, live: &mut [Query], starting: &mut [Query], desk: &mut Desk) {
         loop {
             if let Some(Unfinished { id, ops, scans }) = self.unfinished.pop_front() {
-                let is_it = |query: &&Query| query.subscription.id == id;
-                let old = live.iter().find(is_it);
-                let query = old.or(starting.iter().find(is_it)).expect("a draft has no ended subscription");
+                let fresh = live.iter().all(|query| query.subscription.id != id);
+                let query = live.iter_mut().chain(&mut *starting).find(|query| query.subscription.id == id);
                 desk.workbench.bytes = ops;
-                self.scan(query, old.is_none(), scans, desk);
+                self.scan(query.expect("a draft has no ended subscription"), fresh, scans, desk);
             } else if let Some(id) = self.snapshots.pop_front() {
                 let query = starting.iter_mut().find(|query| query.subscription.id == id);
                 let query = query.expect("a draft has no ended subscription");
@@ -227,13 +250,12 @@ impl Draft {
     }
 
     /// Aims a query, writes the rows that it names, and returns the scans for the rest of its result.
-    fn begin_snapshot(&mut self, query: &mut Query, desk: &mut Desk) -> Scans {
+    fn begin_snapshot(&mut self, query: &Query, desk: &mut Desk) -> Scans {
         let (Turn { after: cut, grid, .. }, anchors) = (desk.turn, desk.anchors);
         let mut section = Section::new(&mut desk.workbench.bytes, self.room(true, desk.request));
         let mut scans = Scans::new();
-        let (id, mut reaches) = (query.subscription.id, std::mem::take(&mut query.reaches));
-        for (index, (selection, reach)) in self.next.of(query).selections.iter().zip(&mut reaches).enumerate()
-        {
+        let id = query.subscription.id;
+        for (index, selection) in self.next.of(query).selections.iter().enumerate() {
             match &selection.scope {
                 Scope::Keys(_) => {
                     let cutoff = Keyed { selection, anchors, cut }.write(None, &mut section);
@@ -245,16 +267,14 @@ impl Draft {
                     scans.push((index, Scan::of_owner(selection, *owner)));
                 }
                 Scope::Within { .. } | Scope::Rect(_) => {
-                    let aim = |reach| Lens::new(selection, anchors, reach, grid).expect("it is by area");
-                    let near = &mut desk.workbench.near;
-                    *reach = selection
-                        .nearest()
-                        .and_then(|count| aim(None).reach_of(count, None, cut, grid, near));
-                    scans.push((index, Scan::of_region(selection, aim(*reach).region)));
+                    let whole = Lens::new(selection, anchors, None, grid).expect("it is by area");
+                    scans.push(match selection.nearest() {
+                        Some(_) => (index, Scan::Nearest(Nearest::new(whole, None, Vec::new()).into(), None)),
+                        None => (index, Scan::of_region(selection, whole.region)),
+                    });
                 }
             }
         }
-        query.reaches = reaches;
         scans
     }
 }

@@ -130,7 +130,22 @@ impl Trace {
 
     /// Visits the row's changes up to `end`, or until told to stop, and returns its whereabouts then.
     pub fn follow<'a>(
+        self,
+        end: &Cut<'a>,
+        grid: &Grid,
+        visit: impl FnMut(&'a Event) -> ControlFlow<()>,
+    ) -> Result<Whereabouts, Lack> {
+        let row = self.row;
+        let changes = |shard, after| {
+            end.marks(shard, after, Clue::Row(row)).filter(move |(mark, _)| mark.id == row).map(|(_, it)| it)
+        };
+        self.follow_among(changes, end, grid, visit)
+    }
+
+    /// Like `follow`, where `changes` gives the row's changes in a shard from a position to `end`.
+    pub fn follow_among<'a, Changes: Iterator<Item = &'a Event>>(
         mut self,
+        mut changes: impl FnMut(ShardId, Position) -> Changes,
         end: &Cut<'a>,
         grid: &Grid,
         mut visit: impl FnMut(&'a Event) -> ControlFlow<()>,
@@ -155,7 +170,7 @@ impl Trace {
                 rare!("gateway: a followed row went where history is short");
                 return Err(Lack::Past(shard, since));
             };
-            for (_, event) in end.marks(shard, after, Clue::Row(row)).filter(|(mark, _)| mark.id == row) {
+            for event in changes(shard, after) {
                 self = Self::after(event);
                 if visit(event).is_break() {
                     break 'hops;

@@ -26,9 +26,19 @@ pub struct Request<'a> {
     pub sealer: Sealer<'a>,
     /// About how much work the turn may do.
     pub slice: Duration,
+    /// The same, for work that is costly to interrupt. It is no less.
+    pub longest_slice: Duration,
     pub with_snapshots: bool,
     /// Make a frame even if it would say only that the frontier has moved.
     pub even_if_empty: bool,
+}
+
+impl Request<'_> {
+    /// Whether the turn must end even in the middle of work that is costly to interrupt.
+    #[inline]
+    pub(super) fn is_overdue(&self) -> bool {
+        self.feeds.work.spent() >= self.longest_slice
+    }
 }
 
 /// How a stream has moved on.
@@ -87,7 +97,17 @@ impl Stream {
         let reshaped = reshape(&self.frontier, &end, &target.frontier);
         let turn = turn(&start, &end, reshaped.as_ref(), request);
         let mut desk = Desk { turn, anchors: &target.anchors, request, workbench };
-        draft.proceed(&self.live, &mut self.starting, &mut desk);
+        let was_writing = draft.next_live.is_some();
+        let written =
+            if was_writing { self.write_live_queries(None, &end, draft, &mut desk) } else { Ok(()) };
+        if let Err(lack) = written {
+            self.suspended = Some(suspended);
+            self.discard_draft();
+            return Err(lack);
+        }
+        if draft.next_live.is_none() && (!was_writing || desk.has_time()) {
+            draft.proceed(&mut self.live, &mut self.starting, &mut desk);
+        }
 
         let fewer_changes = self.fewer_changes(draft, target.changes_max);
         if draft.is_finished() && fewer_changes.is_none() {
@@ -98,6 +118,32 @@ impl Stream {
             self.discard_draft();
             self.begin_frame(changes, request, workbench)
         })
+    }
+
+    /// Begins the sections of the live queries that have none yet, until the turn is overdue. `survey` is `None` unless
+    /// this turn has made all of it.
+    fn write_live_queries<'a>(
+        &mut self,
+        survey: Option<&Survey<'a>>,
+        end: &Cut<'a>,
+        draft: &mut Draft,
+        desk: &mut Desk<'_, 'a>,
+    ) -> Result<(), Lack> {
+        let next = draft.next_live.take();
+        let first = self.live.partition_point(|query| Some(query.subscription.id) < next);
+        for index in first..self.live.len() {
+            let query = &self.live[index];
+            if index > first && desk.request.is_overdue() {
+                (draft.next_live, draft.reads_start) = (Some(query.subscription.id), true);
+                break;
+            }
+            let survey = match survey {
+                Some(survey) => survey,
+                None => &self.survey_again(query, &draft.next, end, desk.anchors, desk.turn.grid)?,
+            };
+            write_live(&mut self.live[index], survey, &self.anchors, draft, desk);
+        }
+        Ok(())
     }
 
     /// Forgets the frame that is being written, if there is one.
@@ -171,16 +217,17 @@ impl Stream {
         let mut desk = Desk { turn, anchors: &survey.anchors, request, workbench };
         (draft.has_turned, draft.is_reset) =
             (reshaped.is_some() || !draft.next.0.is_empty(), self.reset.is_some());
-        for query in &mut self.live {
-            write_live(query, &survey, &self.anchors, &mut draft, &mut desk);
-        }
+        let written =
+            self.write_live_queries(survey.is_whole.then_some(&survey), &survey.end, &mut draft, &mut desk);
         if with_snapshots {
             draft.snapshots.extend(self.starting.iter().map(|query| query.subscription.id));
-            draft.proceed(&self.live, &mut self.starting, &mut desk);
+            if written.is_ok() && draft.next_live.is_none() {
+                draft.proceed(&mut self.live, &mut self.starting, &mut desk);
+            }
         }
 
         let fewer_changes = self.fewer_changes(&draft, changes_max);
-        if draft.is_finished() && fewer_changes.is_none() {
+        if written.is_ok() && draft.is_finished() && fewer_changes.is_none() {
             let target = Target::of(survey, is_cut_short, changes_max);
             return Ok(Some(self.finish_frame(target, draft, request, workbench)));
         }
@@ -191,6 +238,7 @@ impl Stream {
         let old_reaches = self.live.iter().map(of_query).collect();
         let target = Target::of(survey, is_cut_short, changes_max);
         self.suspended = Some(Box::new(Suspended { target, draft, sieves, old_reaches }));
+        written.inspect_err(|_| self.discard_draft())?;
         fewer_changes.map_or(Ok(None), |changes| {
             self.discard_draft();
             self.begin_frame(changes, request, workbench)
@@ -205,7 +253,7 @@ impl Stream {
     ) -> Result<Survey<'a>, Lack> {
         // One anchor is the usual case, and is never worth a second turn.
         partial.clock = SliceClock::new((self.anchor_count() > 1).then_some(request.slice));
-        let survey = self.survey(request.feeds, request.limits, partial);
+        let survey = self.survey(request, partial);
         let Some(cap) = partial.cap else { return survey };
         match survey {
             Ok(Survey { end: Cut { frontier, held_by: Some(late), .. }, .. })
@@ -261,7 +309,7 @@ impl Stream {
         if !(next.0.is_empty() && cutoffs.is_empty() && self.named.is_empty()) {
             self.take_aims(next, cutoffs, is_cut_short);
         }
-        too_large.iter().for_each(|id| _ = self.remove(*id));
+        self.remove_all(&too_large);
         if has_snapshots || draft.may_shrink {
             self.drop_unused_anchors();
         }

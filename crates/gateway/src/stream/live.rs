@@ -1,9 +1,9 @@
 //! Writes the section of a query that has had its snapshot: its changes, and then the rows that enter and leave.
 
-use super::Query;
 use super::area::{Lens, Reach, Region};
 use super::draft::{Desk, Draft, Scans};
 use super::follow::Anchor;
+use super::nearest::Nearest;
 use super::owned::Owner;
 use super::references::Keyed;
 use super::scan::{Scan, Turn};
@@ -11,8 +11,10 @@ use super::section::Section;
 use super::shared_tables;
 use super::survey::{Survey, index_of};
 use super::top::Top;
+use super::{Query, Request};
 use crate::mirror::{Event, Kind};
 use crate::plan::{Scope, Selection};
+use crate::work::Step;
 use smallvec::SmallVec;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Cells, FastSet, RowId, rare};
@@ -53,7 +55,7 @@ pub fn write_live<'a>(
         let (lens, is_disturbed) = lenses[index];
         let mut aimer = Aimer { survey, turn, is_disturbed, index, scans: &mut scans };
         if let Some(old) = lens {
-            draft.has_turned |= aimer.area(old, &mut reaches[index], &mut desk.workbench.near);
+            draft.has_turned |= aimer.area(old, &mut reaches[index], &mut desk.workbench.near, desk.request);
         } else if query.plan.is_shared() {
             if let Some(limit) = selection.limit.as_ref().filter(|_| is_disturbed) {
                 let none = Region::default();
@@ -70,7 +72,7 @@ pub fn write_live<'a>(
             draft.cutoffs.push((id, index, new.write(Some(old), &mut section)));
         }
     }
-    drop(section);
+    drop((section, lenses));
     query.reaches = reaches;
     draft.scan_if_time(query, scans, desk);
 }
@@ -90,28 +92,35 @@ impl Aimer<'_, '_> {
         self.scans.extend(scans.into_iter().map(|scan| (self.index, scan)));
     }
 
-    /// Returns whether the area has turned.
+    /// Returns whether the area is known to have turned. A long search for a nearest K is left to a scan.
     #[inline]
-    fn area(&mut self, old: Lens, reach: &mut Option<Reach>, near: &mut Vec<Reach>) -> bool {
+    fn area(
+        &mut self,
+        old: Lens,
+        reach: &mut Option<Reach>,
+        near: &mut Vec<Reach>,
+        request: &Request,
+    ) -> bool {
         let (selection, Turn { after, grid, .. }, is_reshaped) =
             (old.selection, self.turn, self.turn.is_reshaped());
         let aim = |reach| Lens::new(selection, &self.survey.anchors, reach, grid).expect("it is by area");
         let mut new = aim(*reach);
-        if let Some(count) =
-            selection.nearest().filter(|_| self.is_disturbed || is_reshaped || new.region != old.region)
-        {
-            *reach = aim(None).reach_of(count, *reach, after, grid, near);
+        if selection.nearest().is_some() && (self.is_disturbed || is_reshaped || new.region != old.region) {
+            let mut search = Nearest::new(aim(None), *reach, std::mem::take(near));
+            loop {
+                if request.is_overdue() {
+                    self.plan([Scan::Nearest(search.into(), Some(old.region))]);
+                    return false;
+                }
+                if search.step(selection, after, grid, Step::Lookup.within(request.longest_slice)) {
+                    break;
+                }
+            }
+            (*reach, *near) = (search.reach, search.near);
             new = aim(*reach);
         }
-        let has_turned = is_reshaped || new.region != old.region;
-        match &selection.limit {
-            Some(limit) if has_turned || self.is_disturbed => {
-                self.plan([Top::refill(limit, old.region, new.region, FastSet::default()).into()]);
-            }
-            None if has_turned => self.plan(Scan::of_turn(old.region, new.region, is_reshaped)),
-            _ => {}
-        }
-        has_turned
+        self.plan(Scan::of_new_aim(new, old.region, self.is_disturbed, self.turn));
+        is_reshaped || new.region != old.region
     }
 
     fn other_owner(&mut self, old: &Selection, new: &Selection) {

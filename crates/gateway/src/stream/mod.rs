@@ -22,6 +22,7 @@ mod earlier;
 mod follow;
 mod frame;
 mod live;
+mod nearest;
 mod owned;
 mod partial;
 mod pivots;
@@ -50,7 +51,7 @@ use follow::Anchor;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use zonedb_model::feed::Since;
-use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, prefetch};
+use zonedb_model::{FastSet, Frontier, Position, RowId, ShardId, Stamp, prefetch};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 #[derive(Default)]
@@ -140,6 +141,10 @@ pub enum Lack {
     Truth,
     /// The turn's slice has ended in the middle of a survey, which the next turn continues.
     Time,
+}
+
+fn anchors_of(queries: &[Query]) -> FastSet<RowId> {
+    queries.iter().flat_map(|query| query.plan.anchors()).collect()
 }
 
 impl Stream {
@@ -253,6 +258,17 @@ impl Stream {
 
     /// Drops a subscription without telling the client, and returns it.
     pub fn remove(&mut self, id: SubscriptionId) -> Option<Query> {
+        self.take_query(id).inspect(|_| self.drop_unused_anchors())
+    }
+
+    /// Like `remove`, with one pass over the anchors for them all.
+    pub fn remove_all(&mut self, ids: &[SubscriptionId]) {
+        if ids.iter().filter_map(|id| self.take_query(*id)).count() > 0 {
+            self.drop_unused_anchors();
+        }
+    }
+
+    fn take_query(&mut self, id: SubscriptionId) -> Option<Query> {
         let take =
             |queries: &mut Vec<Query>| queries.extract_if(.., |query| query.subscription.id == id).next();
         let removed = take(&mut self.live).or_else(|| take(&mut self.starting))?;
@@ -260,15 +276,14 @@ impl Stream {
         if let Some(suspended) = &mut self.suspended {
             suspended.draft.remove(id);
         }
-        self.drop_unused_anchors();
         self.may_shrink = true;
         Some(removed)
     }
 
     fn drop_unused_anchors(&mut self) {
-        let uses = |queries: &[Query], row| queries.iter().any(|query| query.plan.has_anchor(row));
-        self.anchors.retain(|anchor| uses(&self.live, anchor.row));
-        self.searches.retain(|row, _| uses(&self.starting, *row));
+        let (live, starting) = (anchors_of(&self.live), anchors_of(&self.starting));
+        self.anchors.retain(|anchor| live.contains(&anchor.row));
+        self.searches.retain(|row, _| starting.contains(row));
     }
 
     /// Whether the survey for its next frame is waiting for another turn.

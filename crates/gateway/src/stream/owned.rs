@@ -15,12 +15,13 @@ use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::{ControlFlow, RangeBounds};
+use std::rc::Rc;
 use zonedb_model::log::Transit;
 use zonedb_model::{Cells, FastSet, Grid, Place, Position, RowId, ShardId, Stamp, TableId};
 
 /// What became of an owner's rows in one frame.
-#[derive(Default)]
 pub struct Belongings<'a> {
+    pub owner: RowId,
     /// Each with whether the row was being followed before it.
     pub changes: Vec<(&'a Event, bool)>,
     /// The rows that changed or were in transit, and are still this owner's at the end.
@@ -33,6 +34,50 @@ impl Belongings<'_> {
     /// Everywhere that the owner has a row at the frame's end.
     pub fn whereabouts(&self) -> impl Iterator<Item = Whereabouts> {
         self.followed.values().copied().chain(self.at_rest_in.iter().copied().map(Whereabouts::Held))
+    }
+}
+
+/// The changes of one owner's rows, sorted by row, so that following them all takes one pass over each history.
+struct ChangesByRow<'s, 'a> {
+    owner: &'s Owner<'s>,
+    end: &'s Cut<'a>,
+    /// Each shard that has been asked about, with its changes from some position to the end.
+    shards: SmallVec<[(ShardId, Position, SortedChanges<'a>); 2]>,
+}
+
+type SortedChanges<'a> = Rc<[((RowId, Position), &'a Event)]>;
+
+impl<'a> ChangesByRow<'_, 'a> {
+    /// The changes of a row that is the owner's at `after`, at least until it no longer is.
+    fn of(
+        &mut self,
+        row: RowId,
+        shard: ShardId,
+        after: Position,
+    ) -> impl Iterator<Item = &'a Event> + use<'a> {
+        let known = self.shards.iter().find(|(other, from, _)| *other == shard && *from <= after);
+        let changes = known.map(|(.., changes)| changes.clone()).unwrap_or_else(|| self.read(shard, after));
+        let first = changes.partition_point(|(key, _)| *key <= (row, after));
+        (first..).map_while(move |index| changes.get(index).filter(|((id, _), _)| *id == row).map(|it| it.1))
+    }
+
+    fn read(&mut self, shard: ShardId, mut from: Position) -> SortedChanges<'a> {
+        let (mirror, upto) = self.end.at(shard);
+        // Each further reading goes at least twice as far back, so that all together cost no more than two of the last.
+        if let Some(index) = self.shards.iter().position(|(other, ..)| *other == shard) {
+            let had = self.shards.swap_remove(index).1.0;
+            let further = Position(had.saturating_sub(upto.0.saturating_sub(had)));
+            from = from.min(further.max(mirror.history.oldest()));
+        }
+        let spot = Spot::with(self.owner.row);
+        let marks = self.end.marks(shard, from, Clue::Tables(&self.owner.selection.tables));
+        let owned = marks.filter(|(mark, _)| mark.from == spot || mark.to == spot);
+        let mut changes: Vec<_> = owned.map(|(mark, event)| ((mark.id, event.at.position), event)).collect();
+        self.end.work.add(Step::Change, changes.len());
+        changes.sort_by_key(|(key, _)| *key);
+        let changes: Rc<[_]> = changes.into();
+        self.shards.push((shard, from, changes.clone()));
+        changes
     }
 }
 
@@ -132,7 +177,9 @@ impl Owner<'_> {
     ) -> Result<Belongings<'a>, Lack> {
         let notable = self.notable_rows(start, end, whereabouts, path);
         let is_notable = |id: RowId| notable.as_ref().is_none_or(|ids| ids.contains(&id));
-        let mut belongings = Belongings::default();
+        let (changes, followed, at_rest_in) = Default::default();
+        let mut belongings = Belongings { owner: self.row, changes, followed, at_rest_in };
+        let mut by_row = ChangesByRow { owner: self, end, shards: SmallVec::new() };
         let moving =
             |(from, it): (_, &Transit)| (it.row.id, Whereabouts::Moving { from, to: it.to, seq: it.seq });
         let mut stirring: BTreeMap<_, _> = self.transits(start).map(moving).collect();
@@ -155,14 +202,17 @@ impl Owner<'_> {
         let mut passed = BTreeMap::new();
         for (row, whereabouts) in stirring {
             let trace = Trace::from(&start.frontier, row, whereabouts, grid);
-            passed.insert(row, self.follow_row(trace, end, grid, &mut belongings)?);
+            passed.insert(row, self.follow_row(trace, &mut by_row, grid, &mut belongings)?);
         }
         for event in self.gains(start, end, path).into_iter().filter(|event| is_notable(event.id)) {
             if event.kind == Kind::Emit {
                 belongings.changes.push((event, false));
             } else if passed.get(&event.id).is_none_or(|stamp| *stamp < event.stamp) {
                 belongings.changes.push((event, false));
-                passed.insert(event.id, self.follow_row(Trace::after(event), end, grid, &mut belongings)?);
+                passed.insert(
+                    event.id,
+                    self.follow_row(Trace::after(event), &mut by_row, grid, &mut belongings)?,
+                );
             }
         }
         Ok(belongings)
@@ -202,13 +252,14 @@ impl Owner<'_> {
     fn follow_row<'a>(
         &self,
         trace: Trace,
-        end: &Cut<'a>,
+        by_row: &mut ChangesByRow<'_, 'a>,
         grid: &Grid,
         belongings: &mut Belongings<'a>,
     ) -> Result<Stamp, Lack> {
-        let mut lost = None;
+        let (mut lost, end) = (None, by_row.end);
         end.work.add(Step::Lookup, 1);
-        let whereabouts = trace.follow(end, grid, |event| {
+        let changes = |shard, after| by_row.of(trace.row, shard, after);
+        let whereabouts = trace.follow_among(changes, end, grid, |event| {
             if !matches!(event.kind, Kind::Arrive { .. }) {
                 belongings.changes.push((event, true));
             }

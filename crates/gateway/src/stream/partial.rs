@@ -4,7 +4,7 @@
 //! kept without a reference to them. Like a draft, it can be discarded at any time.
 
 use super::Lack;
-use super::follow::Anchor;
+use super::follow::{Anchor, Whereabouts};
 use crate::feeds::Want;
 use crate::work::{Step, Work};
 use smallvec::SmallVec;
@@ -65,10 +65,39 @@ pub struct Attempt {
     pub has_searches: bool,
     /// The shards that the anchors have led to, and that the end lacks.
     pub missing: Vec<Want>,
+    /// The same anchors as they were before references changed them, if they have.
+    pub unresolved: Option<SmallVec<[Anchor; 1]>>,
+    pub owners: Owners,
     /// The stream's next frontier, and whether that may shrink.
     pub chosen: Option<(Frontier, bool)>,
     /// What the frame reads in each shard of the end.
     pub sieves: Option<SmallVec<[Sieve; 4]>>,
+}
+
+/// What has been learned of the selections by owner.
+#[derive(Default)]
+pub struct Owners {
+    /// How many of the live queries have been looked at.
+    pub seen: usize,
+    /// Whether anything happened to the rows of any.
+    pub are_touched: bool,
+    /// The shards that those rows are in or between, at the frame's end.
+    pub shards: SmallVec<[ShardId; 2]>,
+    /// Whether some row is apart from its own owner. Another anchor beside it may go at any time.
+    pub has_strays: bool,
+}
+
+impl Owners {
+    /// Notes where a row is, and where its owner is.
+    pub fn note(&mut self, row: Whereabouts, owner: Whereabouts) {
+        self.has_strays |= row != owner;
+        let (Whereabouts::Held(from) | Whereabouts::Moving { from, .. } | Whereabouts::Gone(from)) = row;
+        for shard in [from, row.shard()] {
+            if !self.shards.contains(&shard) {
+                self.shards.push(shard);
+            }
+        }
+    }
 }
 
 /// Decides where a survey stops for this turn.

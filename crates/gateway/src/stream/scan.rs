@@ -5,14 +5,15 @@
 
 use super::area::{Lens, Region, search, top_strip};
 use super::cut::Cut;
+use super::nearest::Nearest;
 use super::owned::Owner;
 use super::section::Section;
 use super::shared_tables;
 use super::top::Top;
 use crate::mirror::Found;
 use crate::plan::Selection;
-use smallvec::SmallVec;
-use zonedb_model::{Grid, Rect, RowId, prefetch};
+use smallvec::{SmallVec, smallvec};
+use zonedb_model::{FastSet, Grid, Rect, RowId, prefetch};
 
 const ENTERING_AT_ONCE: usize = 16;
 
@@ -47,6 +48,8 @@ pub enum Scan {
     Shared { table: usize, next: RowId },
     /// The first rows of a selection with a limit.
     Top(Box<Top>),
+    /// How far a nearest K reaches. The scans for its rows follow: from the region that it had, or for a snapshot.
+    Nearest(Box<Nearest>, Option<Region>),
 }
 
 /// Which rows a scan of an area looks for.
@@ -90,8 +93,20 @@ impl Scan {
         }
     }
 
+    /// The scans for a view that had the region `old` at the frame's start.
+    pub fn of_new_aim(new: Lens, old: Region, is_disturbed: bool, turn: Turn) -> SmallVec<[Self; 2]> {
+        let has_turned = turn.is_reshaped() || new.region != old;
+        match &new.selection.limit {
+            Some(limit) if has_turned || is_disturbed => {
+                smallvec![Top::refill(limit, old, new.region, FastSet::default()).into()]
+            }
+            None if has_turned => Self::of_turn(old, new.region, turn.is_reshaped()).collect(),
+            _ => SmallVec::new(),
+        }
+    }
+
     /// The scans for a view that turns from `old` to `new`. One is enough if the two overlap well.
-    pub fn of_turn(old: Region, new: Region, is_reshaped: bool) -> impl Iterator<Item = Self> {
+    fn of_turn(old: Region, new: Region, is_reshaped: bool) -> impl Iterator<Item = Self> {
         let scan = move |pass, rest| Self::Area { old, new, pass, rest };
         let both = old.bounds.joined(new.bounds);
         let are_close = both.size() < old.bounds.size() + new.bounds.size();
@@ -115,6 +130,7 @@ impl Scan {
         let [_, selection] = selections;
         match self {
             Self::Top(top) => top.step(selections, turn, rows, section),
+            Self::Nearest(search, _) => search.step(selection, turn.after, turn.grid, rows),
             Self::Shared { table, next } => {
                 let Some(&id) = selection.tables.get(*table) else { return true };
                 let rest = shared_tables::read(selection, turn, id, *next, rows, section);

@@ -124,6 +124,11 @@ impl Sealer<'_> {
         scratch
     }
 
+    /// Whether some gateway made this seal for this caller and this frontier.
+    pub fn is_authentic(&self, frontier: &Frontier, seal: &[u8]) -> bool {
+        self.open(frontier, seal).is_some()
+    }
+
     /// Returns the aim, and what `append_aim_of` wrote after it.
     fn open(&self, frontier: &Frontier, seal: &[u8]) -> Option<(Aim, Vec<u8>)> {
         let (ciphertext, tag) = seal.split_last_chunk()?;
@@ -193,13 +198,15 @@ impl Stream {
         workbench.shelf.put(request.sealer.seal(self, &mut workbench.bytes))
     }
 
-    /// Takes up a token. If it is not good for these queries, the stream is reset instead, and says why.
+    /// Takes up a token. If it is not good for these queries, the stream is reset instead, and says why. It
+    /// then begins only those that `admits` allows.
     pub fn resume(
         &mut self,
         sealer: &Sealer,
         frontier: Frontier,
         seal: &[u8],
         mut queries: Vec<(Subscription, Plan)>,
+        mut admits: impl FnMut(&Subscription, &Plan) -> bool,
     ) -> Resumed {
         queries.sort_by_key(|(subscription, _)| subscription.id);
         let aim = sealer.open(&frontier, seal);
@@ -220,6 +227,7 @@ impl Stream {
         let Some((Aim { anchors, reaches, .. }, _)) = aim else {
             rare!("gateway: a bad token");
             self.cut.extend(queries.iter().map(|(subscription, _)| subscription.id));
+            queries.retain(|(subscription, plan)| admits(subscription, plan));
             queries.into_iter().for_each(|(subscription, plan)| self.subscribe(subscription, plan));
             self.reset(Reset::BadToken);
             return if is_authentic { Resumed::ForOtherQueries } else { Resumed::Forged };

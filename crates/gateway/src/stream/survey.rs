@@ -4,12 +4,11 @@ use super::area::Lens;
 use super::cut::{Cut, counted_marks};
 use super::follow::{Anchor, Trace, Whereabouts, point_of};
 use super::owned::{Belongings, Owner};
-use super::partial::{Attempt, PartialSurvey, SliceClock};
+use super::partial::{Attempt, Owners, PartialSurvey, SliceClock};
 use super::references::NextPlans;
 use super::shared::SharedLogs;
 use super::wants::Reads;
-use super::{Lack, Query, Search, Stream};
-use crate::Limits;
+use super::{Lack, Query, Request, Search, Stream};
 use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Event, Mark, Mirror, Spot};
 use crate::plan::{Plan, Scope, Selection};
@@ -18,6 +17,11 @@ use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
 use zonedb_model::{Frontier, Grid, Place, Position, RowId, ShardId, Sieve, Stamp, rare};
+
+/// A frame spans at most this many times its limit of all a shard's changes, whether they concern it or not.
+const SPAN_TIMES_LIMIT: usize = 16;
+/// Or this many times the shard's rows, if that is more. Reading the past at a frame's end costs in proportion to those.
+const SPAN_TIMES_ROWS: usize = 4;
 
 /// An anchor's changes within a frame.
 type Path<'a> = SmallVec<[&'a Event; 2]>;
@@ -31,13 +35,13 @@ pub struct Survey<'a> {
     pub frontier: Frontier,
     /// Whether that has a shard only for the sake of a row in transit, or of one that is apart from its owner.
     pub may_shrink: bool,
-    /// Whether some row is apart from its own owner. Another anchor beside it may go at any time.
-    has_strays: bool,
     pub anchors: SmallVec<[Anchor; 1]>,
     /// One for each of the stream's old anchors.
     pub paths: SmallVec<[Path<'a>; 1]>,
     /// For the selections by owner to which anything happened.
     pub belongings: Vec<(*const Selection, Belongings<'a>)>,
+    /// Whether it has all of those. The ones that an earlier turn found are not kept.
+    pub is_whole: bool,
     pub next: NextPlans,
     /// The stamp at which the frame was cut short, if it was.
     pub cap: Option<Stamp>,
@@ -52,10 +56,10 @@ impl Stream {
     /// has not changed.
     pub(super) fn survey<'a>(
         &self,
-        feeds: &'a Feeds,
-        limits: &Limits,
+        request: &Request<'a>,
         partial: &mut PartialSurvey,
     ) -> Result<Survey<'a>, Lack> {
+        let feeds = request.feeds;
         if !partial.has_searches {
             self.join_found_shards(partial, feeds)?;
         }
@@ -109,7 +113,7 @@ impl Stream {
             let mut survey = Survey::to(end, &self.frontier, *cap);
             let this = attempt.get_or_insert_default();
             survey.anchors = std::mem::take(&mut this.anchors);
-            match self.complete(&mut survey, this, clock, *with_snapshots, limits, &feeds.world().grid) {
+            match self.complete(&mut survey, this, clock, *with_snapshots, request) {
                 Ok(()) => return Ok(survey),
                 Err(Lack::Shards(mut more)) => {
                     merge(&mut more);
@@ -117,7 +121,8 @@ impl Stream {
                     *attempt = None;
                 }
                 Err(lack) => {
-                    (this.end, this.anchors) = ((survey.end.frontier, survey.end.held_by), survey.anchors);
+                    this.end = (survey.end.frontier, survey.end.held_by);
+                    this.anchors = this.unresolved.take().unwrap_or(survey.anchors);
                     this.reach = reach(lowest);
                     return Err(lack);
                 }
@@ -207,9 +212,9 @@ impl Stream {
         attempt: &mut Attempt,
         clock: &mut SliceClock,
         with_snapshots: bool,
-        limits: &Limits,
-        grid: &Grid,
+        request: &Request,
     ) -> Result<(), Lack> {
+        let (limits, grid) = (request.limits, &request.feeds.world().grid);
         let followed_earlier = attempt.followed;
         self.follow_anchors(survey, attempt, clock, grid)?;
         if with_snapshots && !attempt.has_searches {
@@ -223,28 +228,15 @@ impl Stream {
         }
         let queries = self.live.iter().chain(if with_snapshots { &self.starting[..] } else { &[] });
         if queries.clone().any(|query| query.plan.has_references) {
-            // It changes the anchors, so it cannot be repeated in a later turn.
+            // A later turn would have to do this again, so only the rows of owners are worth one.
             clock.slice = None;
+            attempt.unresolved = (self.live.len() > 1).then(|| survey.anchors.clone());
             survey.next = self.resolve_references(queries.clone(), survey, limits, grid)?;
         }
         let next = std::mem::take(&mut survey.next);
-        for (selection, then) in
-            self.live.iter().flat_map(|it| it.plan.selections.iter().zip(&next.of(it).selections))
-        {
-            let Some(row) = selection.lasting_owner(then) else { continue };
-            let index = index_of(&self.anchors, row);
-            let (owner, path) = (Owner { row, selection }, &survey.paths[index]);
-            let has_travelled = path.iter().any(|event| !self.frontier.contains(event.at.shard));
-            if self.may_shrink || has_travelled || owner.is_touched(&survey.start, &survey.end) {
-                let whereabouts = self.anchors[index].whereabouts;
-                let belongings = owner.follow(&survey.start, &survey.end, whereabouts, path, grid)?;
-                let now = survey.anchors[index_of(&survey.anchors, row)].whereabouts;
-                survey.has_strays |= belongings.whereabouts().any(|at| at != now);
-                survey.belongings.push((selection, belongings));
-            }
-        }
+        self.follow_owners(survey, &next, &mut attempt.owners, request)?;
         let is_settled = survey.anchors == self.anchors
-            && survey.belongings.is_empty()
+            && !attempt.owners.are_touched
             && next.0.is_empty()
             && survey.frontier.len() == self.frontier.len();
         let plans = queries.map(|query| next.of(query));
@@ -255,7 +247,7 @@ impl Stream {
             clock.admit(work, size)?;
             let reads_shared = !self.holds_shared && plans.clone().any(Plan::is_shared);
             let sources = if with_snapshots { &self.sources[..] } else { &[] };
-            survey.choose_shards(plans.clone(), reads_shared, sources, grid)?;
+            survey.choose_shards(plans.clone(), reads_shared, sources, &attempt.owners, grid)?;
         }
         // What the shared shard's mirror has was checked before the turn began.
         let is_zone = |shard| shard != grid.shared_shard();
@@ -286,6 +278,76 @@ impl Stream {
         } else {
             Err(Lack::Shards(std::mem::take(&mut attempt.missing)))
         }
+    }
+
+    /// Follows the rows of the live queries' owners, a query at a time.
+    fn follow_owners(
+        &self,
+        survey: &mut Survey,
+        next: &NextPlans,
+        owners: &mut Owners,
+        request: &Request,
+    ) -> Result<(), Lack> {
+        survey.is_whole = !owners.are_touched;
+        for query in &self.live[owners.seen..] {
+            let known = survey.belongings.len();
+            if known > 0
+                && request.is_overdue()
+                && query.plan.selections.iter().any(|it| it.owner().is_some())
+            {
+                return Err(Lack::Time);
+            }
+            self.follow_owners_of(query, next, survey, &request.feeds.world().grid)?;
+            for (_, belongings) in &survey.belongings[known..] {
+                let owner = survey.anchors[index_of(&survey.anchors, belongings.owner)].whereabouts;
+                belongings.whereabouts().for_each(|row| owners.note(row, owner));
+                owners.are_touched = true;
+            }
+            owners.seen += 1;
+        }
+        Ok(())
+    }
+
+    fn follow_owners_of(
+        &self,
+        query: &Query,
+        next: &NextPlans,
+        survey: &mut Survey,
+        grid: &Grid,
+    ) -> Result<(), Lack> {
+        for (selection, then) in query.plan.selections.iter().zip(&next.of(query).selections) {
+            let Some(row) = selection.lasting_owner(then) else { continue };
+            let index = index_of(&self.anchors, row);
+            let (owner, path) = (Owner { row, selection }, &survey.paths[index]);
+            let has_travelled = path.iter().any(|event| !self.frontier.contains(event.at.shard));
+            if self.may_shrink || has_travelled || owner.is_touched(&survey.start, &survey.end) {
+                let whereabouts = self.anchors[index].whereabouts;
+                let belongings = owner.follow(&survey.start, &survey.end, whereabouts, path, grid)?;
+                survey.belongings.push((selection, belongings));
+            }
+        }
+        Ok(())
+    }
+
+    /// All that one query's section needs of a survey that an earlier turn made. `anchors` are as of `end`.
+    pub(super) fn survey_again<'a>(
+        &self,
+        query: &Query,
+        next: &NextPlans,
+        end: &Cut<'a>,
+        anchors: &[Anchor],
+        grid: &Grid,
+    ) -> Result<Survey<'a>, Lack> {
+        let mut survey = Survey::to(end.back_to(&end.frontier), &self.frontier, None);
+        survey.anchors = anchors.into();
+        let followed = query.plan.selections.iter().filter(|selection| selection.walks_with().is_none());
+        let mut indexes: Vec<_> =
+            followed.flat_map(Selection::anchors).map(|row| index_of(&self.anchors, *row)).collect();
+        indexes.sort_unstable();
+        indexes.dedup();
+        self.find_paths_again(&mut survey, self.anchors.len(), &indexes, grid)?;
+        self.follow_owners_of(query, next, &mut survey, grid)?;
+        Ok(survey)
     }
 
     /// Follows the stream's own anchors to the survey's end.
@@ -356,7 +418,7 @@ impl Stream {
     }
 
     /// The stamp at which a frame would pass `limit` changes of one kind from one shard, if it would, or that of an
-    /// earlier pivot.
+    /// earlier pivot. It looks only so far ahead, so its cost does not grow with the distance from the head.
     pub(super) fn cap(&self, feeds: &Feeds, logs: &SharedLogs, limit: usize) -> Option<Stamp> {
         let is_long = |(shard, after)| {
             let history = feeds.mirror(shard).map(|mirror| &mirror.history);
@@ -367,6 +429,15 @@ impl Stream {
         }
         self.check_mirrors(feeds).ok()?;
         let latest = Cut::latest(feeds, &self.frontier, &self.frontier, None).ok()?;
+        let horizon = latest.iter().filter_map(|(mirror, head)| {
+            let most = (SPAN_TIMES_LIMIT * limit).max(SPAN_TIMES_ROWS * mirror.len());
+            mirror.history.stamp_beyond(self.frontier.get(mirror.shard)?, head, most)
+        });
+        let horizon = horizon.min();
+        let latest = match horizon {
+            Some(_) => Cut::latest(feeds, &self.frontier, &self.frontier, horizon).ok()?,
+            None => latest,
+        };
         let pivot = self.first_pivot(feeds, &latest, limit).ok()?;
         let caps = self.frontier.iter().filter_map(|(shard, after)| {
             let (Mirror { history, .. }, head) = latest.at(shard);
@@ -410,7 +481,7 @@ impl Stream {
             feeds.work.add(Step::Point, 4 * self.anchors.len());
             seen.chain(followed).chain(owned).flatten().min()
         });
-        caps.chain(pivot).min()
+        caps.chain(pivot).chain(horizon).min()
     }
 }
 
@@ -497,10 +568,10 @@ impl<'a> Survey<'a> {
             frontier: end.frontier.clone(),
             end,
             may_shrink: false,
-            has_strays: false,
             anchors: SmallVec::new(),
             paths: SmallVec::new(),
             belongings: Vec::new(),
+            is_whole: true,
             next: NextPlans::default(),
         }
     }
@@ -517,6 +588,7 @@ impl<'a> Survey<'a> {
         plans: impl Iterator<Item = &'q Plan> + Clone,
         reads_shared: bool,
         sources: &[ShardId],
+        owners: &Owners,
         grid: &Grid,
     ) -> Result<(), Lack> {
         let selections = plans.clone().flat_map(|plan| &plan.selections);
@@ -536,12 +608,7 @@ impl<'a> Survey<'a> {
         }
 
         let lasting = needed.len();
-        let owned = || self.belongings.iter().flat_map(|(_, belongings)| belongings.whereabouts());
-        for whereabouts in owned() {
-            let (Whereabouts::Held(from) | Whereabouts::Moving { from, .. } | Whereabouts::Gone(from)) =
-                whereabouts;
-            [from, whereabouts.shard()].into_iter().for_each(|shard| need(&mut needed, shard));
-        }
+        owners.shards.iter().for_each(|shard| need(&mut needed, *shard));
         for source in self.end.frontier.shards() {
             let is_seen = |row: &zonedb_model::Row| {
                 let owns = |it: &Selection| {
@@ -565,7 +632,7 @@ impl<'a> Survey<'a> {
             let want = |shard| Want { shard, since: None, sieve: reads.sieve(shard) };
             return Err(Lack::Shards(missing.into_iter().map(want).collect()));
         }
-        (self.may_shrink, self.frontier) = (self.has_strays || needed.len() > lasting, needed);
+        (self.may_shrink, self.frontier) = (owners.has_strays || needed.len() > lasting, needed);
         Ok(())
     }
 }

@@ -13,6 +13,8 @@ use super::section::Section;
 use crate::mirror::Extent;
 use crate::plan::{IndexRange, Limit, Scope, Selection};
 use crate::work::Step;
+use smallvec::SmallVec;
+use std::borrow::Cow;
 use std::ops::{Bound, ControlFlow, RangeBounds};
 use zonedb_model::order::Rank;
 use zonedb_model::{Cells, FastSet, Grid, RowId, ShardId, rare};
@@ -160,11 +162,18 @@ impl Cursor {
             Scope::Shared(_) => (Extent::Unplaced, cut.get(grid.shared_shard()).into_iter().collect()),
             _ => (Extent::Positioned, lens.zones(grid).filter_map(|zone| cut.get(zone)).collect()),
         };
-        let indexes = || mirrors.iter().flat_map(|at| limit.ranges.iter().map(move |range| (*at, range)));
-        let share = (rows / indexes().count().max(1)).max(1);
-        if indexes().filter(|((mirror, _), range)| !mirror.sort(extent, &range.by, share, cut.work)).count()
-            > 0
-        {
+        let share = (rows / (mirrors.len() * limit.ranges.len()).max(1)).max(1);
+        let (mut ranges, mut are_complete) = (SmallVec::<[_; 1]>::new(), true);
+        for &(mirror, position) in &mirrors {
+            for range in &limit.ranges {
+                let coarser = mirror.substitute(extent, &range.by).map(|by| range.within(by));
+                let range = coarser.map_or(Cow::Borrowed(range), Cow::Owned);
+                are_complete &= mirror.sort(extent, &range.by, share, cut.work);
+                ranges.push(((mirror, position), range));
+            }
+        }
+        let indexes = || ranges.iter().map(|(at, range)| (*at, &**range));
+        if !are_complete {
             return false;
         }
 

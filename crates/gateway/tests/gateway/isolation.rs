@@ -19,26 +19,31 @@ const HONEST: SubscriptionId = SubscriptionId(1000);
 const POLL_WORK_MAX: Duration = Duration::from_millis(1);
 
 /// A row of zones. The honest client watches the first, in which one row appears at every poll.
-struct World {
-    rig: Rig,
-    rows: BTreeMap<ShardId, Vec<Row>>,
-    feeds: BTreeMap<ShardId, FeedId>,
-    positions: BTreeMap<ShardId, u64>,
+pub struct World {
+    pub rig: Rig,
+    pub rows: BTreeMap<ShardId, Vec<Row>>,
+    pub feeds: BTreeMap<ShardId, FeedId>,
+    pub positions: BTreeMap<ShardId, u64>,
     /// Whether the keys that are searched for have rows. Those are at their homes.
-    keys_exist: bool,
+    pub keys_exist: bool,
     /// Whether every zone depends on every other.
     is_entangled: bool,
     zones: u16,
-    told: Vec<ServerMessage>,
+    pub told: Vec<ServerMessage>,
     unseen_changes: usize,
     /// The worst so far: in changes that the honest client had not been sent, and in the work of one poll.
-    worst: (usize, Duration),
+    pub worst: (usize, Duration),
     most_searches_a_poll: usize,
 }
 
 impl World {
     fn new(zones: u16, configure: impl FnOnce(&mut Config)) -> Self {
-        let rig = Rig::among(vec![None; zones.into()], zonedb_script::driftmere().schema, configure);
+        Self::of_game(zonedb_script::driftmere().schema, zones, configure)
+    }
+
+    /// The game must have Driftmere's first table, and its query `city`.
+    pub fn of_game(schema: schema::Schema, zones: u16, configure: impl FnOnce(&mut Config)) -> Self {
+        let rig = Rig::among(vec![None; zones.into()], schema, configure);
         let (rows, feeds, positions, told, worst) = Default::default();
         let mut world = Self {
             rig,
@@ -70,7 +75,7 @@ impl World {
         world
     }
 
-    fn subscribe(&mut self, client: ConnectionId, subscription: Subscription) {
+    pub fn subscribe(&mut self, client: ConnectionId, subscription: Subscription) {
         self.rig.gateway.on_client(self.rig.now, client, ClientMessage::Subscribe(subscription));
     }
 
@@ -86,12 +91,12 @@ impl World {
         }));
     }
 
-    fn work(&self) -> Duration {
+    pub fn work(&self) -> Duration {
         Duration::from_nanos(self.rig.gateway.metrics().work_nanos)
     }
 
     /// Lets one millisecond pass, in which the gateway is polled once. Returns the work of that poll.
-    fn poll(&mut self) -> Duration {
+    pub fn poll(&mut self) -> Duration {
         let (before, grid, mut searches) = (self.work(), self.rig.gateway.map().unwrap().world.grid, 0);
         let outcome = Outcome::Committed(Value::Bool(self.keys_exist));
         let told = self.rig.pass(Duration::from_millis(1), |ask| {
@@ -116,7 +121,7 @@ impl World {
     }
 
     /// Polls while the honest client's zone changes.
-    fn play(&mut self, polls: usize) {
+    pub fn play(&mut self, polls: usize) {
         for _ in 0..polls {
             let id = RowId::new(PLAYER, Key(1 << 40 | self.rig.now.0));
             self.commit(ShardId(0), Change::Insert(row(id, Value::Point(Point { x: 1000, y: 1000 }))));
@@ -129,7 +134,7 @@ impl World {
     }
 
     /// Plays until a subscription has its snapshot. Returns the polls that took, and the snapshot's rows.
-    fn play_until_snapshot(&mut self, id: u32) -> (usize, usize) {
+    pub fn play_until_snapshot(&mut self, id: u32) -> (usize, usize) {
         for polls in 1..20_000 {
             let seen = self.told.len();
             self.play(1);
@@ -141,7 +146,7 @@ impl World {
         panic!("subscription {id} got no snapshot");
     }
 
-    fn assert_honest_client_was_served(&self) {
+    pub fn assert_honest_client_was_served(&self) {
         // A poll serves one lane, so a change may wait for as many polls as there are lanes, or for the shortest tick.
         let (unseen, work) = self.worst;
         let lanes = self.rig.gateway.metrics().connections.div_ceil(32) as usize;
@@ -152,11 +157,11 @@ impl World {
     }
 }
 
-fn row(id: RowId, place: Value) -> Row {
+pub fn row(id: RowId, place: Value) -> Row {
     Row { id, cells: Cells::numbered([place]) }
 }
 
-fn sections(told: &[ServerMessage]) -> impl Iterator<Item = &zonedb_protocol::Section> {
+pub fn sections(told: &[ServerMessage]) -> impl Iterator<Item = &zonedb_protocol::Section> {
     told.iter()
         .flat_map(|message| if let ServerMessage::Frame(frame) = message { &frame.sections[..] } else { &[] })
 }
@@ -170,7 +175,7 @@ fn city(id: u32, zone: i32) -> Subscription {
     }
 }
 
-fn follow(id: u32, keys: impl Iterator<Item = u64>) -> Subscription {
+pub fn follow(id: u32, keys: impl Iterator<Item = u64>) -> Subscription {
     let keys = Value::List(keys.map(|key| Value::Int(key as i64)).collect());
     Subscription { id: SubscriptionId(id), query: "follow".into(), args: Cells::numbered([keys]) }
 }

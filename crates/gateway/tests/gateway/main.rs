@@ -5,6 +5,7 @@ mod isolation;
 mod large_results;
 mod limits;
 mod logs;
+mod long_work;
 mod open_bugs;
 mod presence;
 mod publishing;

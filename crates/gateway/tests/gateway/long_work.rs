@@ -1,0 +1,324 @@
+//! One client asks for work that takes seconds, and an honest client plays beside it. The tests check the work that
+//! the gateway counts, so they do not depend on the machine.
+
+use crate::isolation::{World, row, sections};
+use std::time::Duration;
+use zonedb_gateway::ConnectionId;
+use zonedb_model::feed::{FeedEvent, FeedRequest, Outline, Part};
+use zonedb_model::log::{Batch, Change, Need, Receipt, Transit, Txn};
+use zonedb_model::*;
+use zonedb_protocol::{Reset, ServerMessage, Subscription, SubscriptionId, Token};
+use zonedb_script::Sources;
+
+const GAME: &str = r#"
+import { query, t, table } from "zonedb";
+export const player = table({ id: t.key(), at: t.position() });
+export const sheep = table({ id: t.key(), at: t.position(), colour: t.u8().default(0) });
+export const pebble = table({ id: t.key(), at: t.owner(player) });
+const FILTERS = ["a", "b", "c", "d", "e", "f"], each = (value) => Object.fromEntries(FILTERS.map((it) => [it, value()]));
+export const listing = table({ id: t.key(), at: t.owner(player), ...each(() => t.u8()) });
+export const city = query({ min: t.point(), max: t.point() }, (q, { min, max }) => q.from(player).inside(min, max));
+export const follow = query({ players: t.list(t.key()) }, (q, { players }) => q.from(player).keys(players));
+export const pen = query({}, (q) => q.from(sheep).within(3).of(player, q.caller));
+export const flock = query({}, (q) => q.from(sheep).where("colour", "==", 1).within(200).of(player, q.caller).nearest(5));
+export const bag = query({}, (q) => q.from(pebble).ownedBy(player, q.caller).orderBy("id").limit(20));
+export const search = query(each(() => t.u8().optional()), (q, args) =>
+  FILTERS.reduce((it, name) => it.where(name, "==", args[name]), q.from(listing)).ownedBy(player, q.caller).orderBy("id").limit(3));
+"#;
+const ZONE: ShardId = ShardId(1);
+const MIDDLE: Point = Point { x: 768_000, y: 256_000 };
+
+/// The abuser stands in the middle of `ZONE`.
+struct Scene {
+    world: World,
+    player: RowId,
+    client: ConnectionId,
+    /// All that `ZONE` has committed.
+    log: Vec<Batch>,
+}
+
+impl Scene {
+    fn new(rows: impl FnOnce(&Self) -> Vec<Row>) -> Self {
+        let schema = zonedb_script::compile(&Sources::single(GAME), None).unwrap().schema;
+        let mut world = World::of_game(schema, 3, |_| {});
+        let map = world.rig.gateway.map().unwrap();
+        let key = (10..).map(Key).find(|key| map.world.grid.home(*key) == ZONE).unwrap();
+        let player = RowId::new(map.game.schema.table_named("player").unwrap().id, key);
+        world.keys_exist = true;
+        let client = world.rig.connect(key.0, None);
+        let mut scene = Self { world, player, client, log: Vec::new() };
+        let rows = rows(&scene).into_iter().chain([row(player, Value::Point(MIDDLE))]);
+        scene.world.rows.insert(ZONE, rows.collect());
+        scene
+    }
+
+    /// One sheep in every 500 has the colour that `flock` looks for.
+    fn with_sheep(count: u64) -> Self {
+        Self::new(|scene| {
+            let sheep = |key: u64| {
+                let (x, y) = (568_000 + key * 7919 % 400_000, 56_000 + key * 104_729 % 400_000);
+                let at = Value::Point(Point { x: x as i32, y: y as i32 });
+                let cells = Cells::numbered([at, Value::Int((key % 500).min(2) as i64)]);
+                Row { id: scene.id("sheep", key), cells }
+            };
+            (0..count).map(sheep).collect()
+        })
+    }
+
+    fn id(&self, table: &str, key: u64) -> RowId {
+        RowId::new(self.world.rig.gateway.map().unwrap().game.schema.table_named(table).unwrap().id, Key(key))
+    }
+
+    fn subscribe(&mut self, count: u32, query: &str) {
+        (1..=count).for_each(|id| self.world.subscribe(self.client, subscription(id, query)));
+        self.world.play_until_snapshot(count);
+    }
+
+    fn commit(&mut self, shard: ShardId, txns: impl IntoIterator<Item = Txn>) {
+        let position = self.world.positions.entry(shard).or_default();
+        let (first, mut bytes) = (Position(*position + 1), Vec::new());
+        let mut stamp = self.log.last().map_or(Stamp(0), |batch| batch.stamp);
+        for txn in txns {
+            (*position, stamp) = (*position + 1, Stamp(stamp.0 + 1));
+            codec::append(&Txn { stamp, ..txn }, &mut bytes);
+        }
+        let count = (*position + 1 - first.0) as u32;
+        let batch = Batch { first, count, stamp, txns: bytes.into(), ..Batch::default() };
+        self.log.push(batch.clone());
+        let Some(&feed) = self.world.feeds.get(&shard) else { return };
+        self.world.rig.hear(Message::FeedEvent(FeedEvent::Batch { feed, batch, game_version: 1 }));
+    }
+
+    /// Every sheep takes this many steps, there and back again.
+    fn wander(&mut self, steps: usize) {
+        let mut sheep = self.world.rows[&ZONE].clone();
+        sheep.pop();
+        for step in 0..steps {
+            let stride = |Row { id, cells }: &Row| {
+                let Place::At(from) = cells.place() else { unreachable!() };
+                let mut ends = [from, Point { x: from.x + 1, ..from }].map(Value::Point);
+                ends.rotate_left(step % 2);
+                let [old, new] = ends.map(|at| Cells::numbered([at]));
+                txn([Change::Update { id: *id, old, new }])
+            };
+            sheep.chunks(500).for_each(|some| self.commit(ZONE, some.iter().map(stride)));
+        }
+    }
+
+    /// The frames that the abuser has been sent.
+    fn frames(&self) -> impl Iterator<Item = &zonedb_protocol::Frame> {
+        let frames = self.world.told.iter().filter_map(|it| match it {
+            ServerMessage::Frame(frame) => Some(frame),
+            _ => None,
+        });
+        frames.filter(|frame| !frame.frontier.contains(ShardId(0)))
+    }
+
+    /// Plays until the abuser has been told of the zone's head. Returns the work of that, less the honest client's.
+    fn catch_up(&mut self, zone: ShardId) -> Duration {
+        let (head, before) = (Some(Position(self.world.positions[&zone])), self.world.work());
+        self.world.told.clear();
+        for polls in 1..100_000 {
+            self.world.play(1);
+            if self.frames().any(|frame| frame.frontier.get(zone) == head) {
+                let work = self.world.work() - before;
+                self.world.play(polls);
+                return work.saturating_sub(self.world.work() - before - work);
+            }
+            self.world
+                .told
+                .retain(|it| !matches!(it, ServerMessage::Frame(it) if it.frontier.contains(ShardId(0))));
+        }
+        panic!("it did not catch up");
+    }
+
+    /// The abuser stops reading while the sheep wander. Returns the work of catching up afterwards.
+    fn fall_behind(&mut self, steps: usize) -> Duration {
+        self.world.rig.gateway.on_blocked(self.client);
+        self.wander(steps);
+        self.world.rig.gateway.on_drained(self.world.rig.now, self.client);
+        self.catch_up(ZONE)
+    }
+}
+
+fn txn(changes: impl IntoIterator<Item = Change>) -> Txn {
+    Txn { changes: changes.into_iter().collect(), ..Txn::default() }
+}
+
+fn subscription(id: u32, query: &str) -> Subscription {
+    Subscription { id: SubscriptionId(id), query: query.into(), args: Cells::default() }
+}
+
+#[test]
+fn the_long_past_of_an_old_token_is_mirrored_in_slices() {
+    let mut scene = Scene::with_sheep(2000);
+    scene.subscribe(1, "pen");
+    let zonedb_protocol::Frame { frontier, seal, .. } = scene.frames().last().unwrap().clone();
+    scene.world.rig.gateway.on_disconnect(scene.world.rig.now, scene.client);
+    while scene.world.rig.gateway.metrics().mirrors > 1 {
+        scene.world.rig.gateway.on_client(
+            scene.world.rig.now,
+            ConnectionId(1),
+            zonedb_protocol::ClientMessage::Ping,
+        );
+        scene.world.poll();
+    }
+    scene.world.feeds.remove(&ZONE);
+    scene.wander(100);
+
+    scene.world.rig.token = Some(Token { subscriptions: vec![subscription(1, "pen")], frontier, seal });
+    scene.world.rig.connect(scene.player.key().0, Some(1));
+    scene.world.rig.pass(Duration::from_millis(1), |_| unreachable!());
+    scene.world.rig.pass(Duration::from_millis(1), |_| unreachable!());
+    let Some(FeedRequest::Open { feed, .. }) = scene.world.rig.feed_requests.pop() else { panic!() };
+    let (pictures, last) = (scene.world.rig.gateway.metrics().pictures, scene.log.last().unwrap());
+    let outline = Outline { position: last.last(), stamp: last.stamp, ..Outline::default() };
+    let parts =
+        [Part::Rows(scene.world.rows[&ZONE].clone()), Part::Past(scene.log.clone()), Part::End(outline)];
+    for (index, part) in (0..).zip(parts) {
+        scene.world.rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index, part, game_version: 1 }));
+    }
+    scene.world.feeds.insert(ZONE, feed);
+    scene.world.play(20);
+    assert_eq!(scene.world.rig.gateway.metrics().pictures, pictures, "200,000 changes take many polls");
+
+    // What comes meanwhile is not lost.
+    scene.wander(2);
+    scene.world.poll();
+    scene.catch_up(ZONE);
+    assert!(scene.frames().all(|frame| frame.reset.is_none()));
+    assert_eq!(scene.world.rig.gateway.metrics().feeds_reopened, 0);
+    scene.world.assert_honest_client_was_served();
+}
+
+#[test]
+fn made_up_tokens_beyond_an_identitys_rates_are_refused_before_they_are_planned() {
+    let mut scene = Scene::new(|_| Vec::new());
+    let keys = |id: u32| (0..64).map(move |key| u64::from(1000 + 64 * id + key));
+    let subscriptions: Vec<_> = (0..64).map(|id| crate::isolation::follow(id, keys(id))).collect();
+    let hello = |scene: &mut Scene, session: u64| {
+        let (subscriptions, before) = (subscriptions.clone(), scene.world.work());
+        scene.world.rig.token =
+            Some(Token { subscriptions, frontier: Frontier::default(), seal: Default::default() });
+        scene.world.rig.connect_session(666, 100 + session, None);
+        scene.world.work() - before
+    };
+    let works: Vec<_> = (0..100).map(|session| hello(&mut scene, session)).collect();
+    assert!(works[2..].iter().all(|work| *work < Duration::from_micros(300)), "{works:?}");
+    scene.world.play(100);
+    let failures =
+        scene.world.told.iter().filter(|it| matches!(it, ServerMessage::SubscriptionFailed { .. }));
+    assert_eq!(failures.count(), 98 * 64);
+    assert_eq!(scene.frames().filter(|frame| frame.reset == Some(Reset::BadToken)).count().min(98), 98);
+    scene.world.assert_honest_client_was_served();
+}
+
+#[test]
+fn a_slow_readers_nearest_rows_are_found_in_slices() {
+    let mut scene = Scene::with_sheep(20_000);
+    scene.subscribe(64, "flock");
+    scene.fall_behind(4);
+    let changed: FastSet<_> = sections(&scene.world.told).map(|section| section.subscription.0).collect();
+    assert!((1..=64).all(|id| changed.contains(&id)));
+    scene.world.assert_honest_client_was_served();
+}
+
+#[test]
+fn catching_up_costs_the_same_for_each_change_however_far_behind() {
+    let work = |steps| {
+        let mut scene = Scene::with_sheep(2000);
+        scene.subscribe(4, "flock");
+        scene.fall_behind(steps)
+    };
+    let (near, far) = (work(50), work(400));
+    assert!(far < near * 10, "{near:?} and {far:?}");
+}
+
+#[test]
+fn the_rows_that_an_owner_carries_over_a_border_are_followed_in_linear_time_and_a_query_at_a_time() {
+    let crossing = |pebbles: u64, queries| {
+        let mut scene = Scene::new(|it| {
+            (0..pebbles).map(|key| row(it.id("pebble", key), Value::Row(it.player))).collect()
+        });
+        scene.subscribe(queries, "bag");
+        let (next, mut rows) = (ShardId(2), scene.world.rows[&ZONE].clone());
+        let old: Vec<_> = rows.iter().map(|row| row.cells.clone()).collect();
+        *rows.last_mut().unwrap() = row(scene.player, Value::Point(Point { x: 1_280_000, y: 0 }));
+        let transits: Vec<_> =
+            rows.iter().map(|row| Transit { row: row.clone(), to: next, seq: Seq(1) }).collect();
+        let departures = transits
+            .iter()
+            .cloned()
+            .zip(old)
+            .map(|(transit, old)| Change::Depart { transit, old: Some(old) });
+        scene.commit(ZONE, [txn(departures)]);
+        scene.catch_up(ZONE);
+        let needs = |shard| [Need { shard, was: Position(0), now: Position(1) }].into_iter().collect();
+        let received = Some(Receipt { from: ZONE, seq: Seq(1) });
+        scene.commit(
+            next,
+            [Txn { needs: needs(ZONE), received, ..txn(rows.into_iter().map(Change::Arrive)) }],
+        );
+        scene.commit(ZONE, [Txn { needs: needs(next), ..txn(transits.into_iter().map(Change::Release)) }]);
+        (scene.catch_up(next), scene.world.worst.1)
+    };
+    let [(few, _), (many, longest_poll), (_, longest_of_several)] =
+        [crossing(2000, 1), crossing(16_000, 1), crossing(16_000, 16)];
+    assert!(many < few * 10, "{few:?} and {many:?}");
+    assert!(longest_of_several < longest_poll * 2, "{longest_poll:?} and {longest_of_several:?}");
+}
+
+#[test]
+fn only_a_few_combinations_of_filters_get_an_index_and_the_others_get_the_same_rows() {
+    const LISTINGS: u64 = 6400;
+    let mut scene = Scene::new(|scene| {
+        let cells = |key: u64| {
+            [Value::Row(scene.player)]
+                .into_iter()
+                .chain((0..6).map(move |bit| Value::Int((key >> bit & 1) as i64)))
+        };
+        (0..LISTINGS)
+            .map(|key| Row { id: scene.id("listing", key), cells: Cells::numbered(cells(key)) })
+            .collect()
+    });
+    // Whether the search built an index. It asks for a 1 in the columns that `bits` names.
+    let builds = |scene: &mut Scene, bits: u32| {
+        let args = (0..6).map(|bit| if bits >> bit & 1 == 1 { Value::Int(1) } else { Value::Null });
+        let before = scene.world.work();
+        scene.world.told.clear();
+        scene.world.subscribe(
+            scene.client,
+            Subscription { args: Cells::numbered(args), ..subscription(bits, "search") },
+        );
+        scene.world.play_until_snapshot(bits);
+        let snapshot = sections(&scene.world.told).find(|it| it.subscription.0 == bits).unwrap();
+        let keys = snapshot.ops.iter().map(|op| match op.unwrap() {
+            zonedb_protocol::Op::Enter { id, .. } => id.key().0,
+            _ => unreachable!(),
+        });
+        assert!(keys.eq((0..).filter(|key| key & u64::from(bits) == u64::from(bits)).take(3)));
+        scene.world.rig.gateway.on_client(
+            scene.world.rig.now,
+            scene.client,
+            zonedb_protocol::ClientMessage::Unsubscribe(SubscriptionId(bits)),
+        );
+        scene.world.work() - before > Duration::from_nanos(200) * LISTINGS as u32
+    };
+    let built = (0..64).filter(|bits| builds(&mut scene, *bits)).count();
+    assert_eq!(built, 17);
+    scene.world.assert_honest_client_was_served();
+
+    // Those that nobody reads give way.
+    scene.subscribe(1, "search");
+    for _ in 0..16_000 {
+        for client in [ConnectionId(1), scene.client] {
+            scene.world.rig.gateway.on_client(
+                scene.world.rig.now,
+                client,
+                zonedb_protocol::ClientMessage::Ping,
+            );
+        }
+        scene.world.poll();
+    }
+    assert!(builds(&mut scene, 63));
+}
