@@ -7,6 +7,7 @@ use super::live::write_live;
 use super::partial::{PartialSurvey, SliceClock};
 use super::references::NextPlans;
 use super::scan::Turn;
+use super::shared::SharedLogs;
 use super::survey::Survey;
 use super::{Lack, Query, Sealer, Stream, Workbench};
 use crate::Limits;
@@ -165,18 +166,13 @@ impl Stream {
     ) -> Result<Option<Progress>, Lack> {
         let mut partial = self.surveying.take().map_or_else(
             || {
-                let cap =
-                    self.cap(request.feeds, &workbench.logs, changes_max).into_iter().chain(self.goal).min();
-                PartialSurvey {
-                    with_snapshots: request.with_snapshots && cap.is_none(),
-                    cap,
-                    changes_max,
-                    ..Default::default()
-                }
+                let capping = self.begin_capping(request.feeds, changes_max);
+                let with_snapshots = request.with_snapshots && self.goal.is_none() && capping.is_none();
+                PartialSurvey { with_snapshots, cap: self.goal, changes_max, capping, ..Default::default() }
             },
             |partial| *partial,
         );
-        let mut survey = match self.continue_survey(&mut partial, request) {
+        let mut survey = match self.continue_survey(&mut partial, request, &workbench.logs) {
             Err(Lack::Time) => {
                 // The turn that finishes the frame may not be one that wants it even if it is empty.
                 self.owes_frame |= request.even_if_empty;
@@ -250,7 +246,14 @@ impl Stream {
         &self,
         partial: &mut PartialSurvey,
         request: &Request<'a>,
+        logs: &SharedLogs,
     ) -> Result<Survey<'a>, Lack> {
+        if let Some(capping) = &mut partial.capping {
+            self.continue_capping(capping, request, logs, partial.changes_max)?;
+            partial.cap = partial.cap.into_iter().chain(capping.cap).min();
+            (partial.with_snapshots, partial.capping) =
+                (request.with_snapshots && partial.cap.is_none(), None);
+        }
         // One anchor is the usual case, and is never worth a second turn.
         partial.clock = SliceClock::new((self.anchor_count() > 1).then_some(request.slice));
         let survey = self.survey(request, partial);

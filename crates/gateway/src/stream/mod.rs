@@ -16,6 +16,7 @@
 //! keys from a column.
 
 mod area;
+mod cap;
 mod cut;
 mod draft;
 mod earlier;

@@ -4,6 +4,7 @@
 //! kept without a reference to them. Like a draft, it can be discarded at any time.
 
 use super::Lack;
+use super::cap::Capping;
 use super::follow::{Anchor, Whereabouts};
 use crate::feeds::Want;
 use crate::work::{Step, Work};
@@ -20,6 +21,8 @@ pub struct PartialSurvey {
     pub cap: Option<Stamp>,
     /// The limit on changes that `cap` comes from.
     pub changes_max: usize,
+    /// While the cap is being looked for. Nothing else has been done until then.
+    pub capping: Option<Capping>,
     pub clock: SliceClock,
     /// The first search whose shard has yet to be put in `joining`.
     pub next_search: RowId,

@@ -1,27 +1,21 @@
 //! Works out where a frame ends, where the anchors are by then, and which shards the queries touch there.
 
 use super::area::Lens;
-use super::cut::{Cut, counted_marks};
+use super::cut::Cut;
 use super::follow::{Anchor, Trace, Whereabouts, point_of};
 use super::owned::{Belongings, Owner};
 use super::partial::{Attempt, Owners, PartialSurvey, SliceClock};
 use super::references::NextPlans;
-use super::shared::SharedLogs;
 use super::wants::Reads;
 use super::{Lack, Query, Request, Search, Stream};
 use crate::feeds::{Feeds, Want};
-use crate::mirror::{Clue, Event, Mark, Mirror, Spot};
-use crate::plan::{Plan, Scope, Selection};
+use crate::mirror::Event;
+use crate::plan::{Plan, Selection};
 use crate::work::Step;
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
 use zonedb_model::{Frontier, Grid, Place, Position, RowId, ShardId, Sieve, Stamp, rare};
-
-/// A frame spans at most this many times its limit of all a shard's changes, whether they concern it or not.
-const SPAN_TIMES_LIMIT: usize = 16;
-/// Or this many times the shard's rows, if that is more. Reading the past at a frame's end costs in proportion to those.
-const SPAN_TIMES_ROWS: usize = 4;
 
 /// An anchor's changes within a frame.
 type Path<'a> = SmallVec<[&'a Event; 2]>;
@@ -415,73 +409,6 @@ impl Stream {
         }
         attempt.has_searches = true;
         Ok(())
-    }
-
-    /// The stamp at which a frame would pass `limit` changes of one kind from one shard, if it would, or that of an
-    /// earlier pivot. It looks only so far ahead, so its cost does not grow with the distance from the head.
-    pub(super) fn cap(&self, feeds: &Feeds, logs: &SharedLogs, limit: usize) -> Option<Stamp> {
-        let is_long = |(shard, after)| {
-            let history = feeds.mirror(shard).map(|mirror| &mirror.history);
-            history.is_some_and(|it| after >= it.oldest() && it.count(after, it.head()) > limit)
-        };
-        if !self.frontier.iter().any(is_long) {
-            return None;
-        }
-        self.check_mirrors(feeds).ok()?;
-        let latest = Cut::latest(feeds, &self.frontier, &self.frontier, None).ok()?;
-        let horizon = latest.iter().filter_map(|(mirror, head)| {
-            let most = (SPAN_TIMES_LIMIT * limit).max(SPAN_TIMES_ROWS * mirror.len());
-            mirror.history.stamp_beyond(self.frontier.get(mirror.shard)?, head, most)
-        });
-        let horizon = horizon.min();
-        let latest = match horizon {
-            Some(_) => Cut::latest(feeds, &self.frontier, &self.frontier, horizon).ok()?,
-            None => latest,
-        };
-        let pivot = self.first_pivot(feeds, &latest, limit).ok()?;
-        let caps = self.frontier.iter().filter_map(|(shard, after)| {
-            let (Mirror { history, .. }, head) = latest.at(shard);
-            let head = pivot.map_or(head, |pivot| head.min(history.position_by_stamp(pivot)));
-            if history.count(after, head) <= limit {
-                return None;
-            }
-            let beyond = |(after, limit), clue, is_wanted: &dyn Fn(&Mark) -> bool| {
-                let marks = counted_marks(history, after, head, clue, &feeds.work);
-                marks.filter(|(mark, _)| is_wanted(mark)).nth(limit).map(|(_, event)| event.stamp)
-            };
-            let beyond_limit =
-                |clue, is_wanted: &dyn Fn(&Mark) -> bool| beyond((after, limit), clue, is_wanted);
-            let seen = self.live.iter().map(|query| {
-                let is_logged = query.plan.is_fixed && self.frontier.len() == 1;
-                let rest = match if is_logged {
-                    logs.skip(&query.plan, shard, after, limit)
-                } else {
-                    Err((after, limit))
-                } {
-                    Ok(position) => return Some(history.stamp_at(position.min(head))),
-                    Err(rest) => rest,
-                };
-                let lenses = query.lenses(&self.anchors, &feeds.world().grid);
-                lenses.filter_map(|lens| beyond(rest, lens.clue(), &|mark| lens.may_see(mark))).min()
-            });
-            let here = self.anchors.iter().filter(|anchor| {
-                anchor.whereabouts.shards(anchor.row, &feeds.world().grid).any(|it| it == shard)
-            });
-            let followed =
-                here.map(|anchor| beyond_limit(Clue::Row(anchor.row), &|mark| mark.id == anchor.row));
-            let owned = self.live.iter().flat_map(|query| &query.plan.selections).map(|selection| {
-                if let Scope::Shared(_) = selection.scope {
-                    let is_read = |mark: &Mark| selection.reads(mark.id);
-                    return beyond_limit(Clue::Tables(&selection.tables), &is_read);
-                }
-                let Scope::OwnedBy(owner) = selection.scope else { return None };
-                let spot = Spot::with(owner);
-                beyond_limit(Clue::Tables(&selection.tables), &|mark| mark.from == spot || mark.to == spot)
-            });
-            feeds.work.add(Step::Point, 4 * self.anchors.len());
-            seen.chain(followed).chain(owned).flatten().min()
-        });
-        caps.chain(pivot).chain(horizon).min()
     }
 }
 

@@ -209,7 +209,7 @@ fn made_up_tokens_beyond_an_identitys_rates_are_refused_before_they_are_planned(
     let failures =
         scene.world.told.iter().filter(|it| matches!(it, ServerMessage::SubscriptionFailed { .. }));
     assert_eq!(failures.count(), 98 * 64);
-    assert_eq!(scene.frames().filter(|frame| frame.reset == Some(Reset::BadToken)).count().min(98), 98);
+    assert_eq!(scene.frames().filter(|frame| frame.reset == Some(Reset::BadToken)).count(), 98);
     scene.world.assert_honest_client_was_served();
 }
 
@@ -220,7 +220,9 @@ fn a_slow_readers_nearest_rows_are_found_in_slices() {
     scene.fall_behind(4);
     let changed: FastSet<_> = sections(&scene.world.told).map(|section| section.subscription.0).collect();
     assert!((1..=64).all(|id| changed.contains(&id)));
-    scene.world.assert_honest_client_was_served();
+    // One pass over a frame's index for each query's centre is the longest step.
+    let (unseen, longest_poll) = scene.world.worst;
+    assert!(unseen <= 5 && longest_poll < Duration::from_millis(5), "{unseen} and {longest_poll:?}");
 }
 
 #[test]
