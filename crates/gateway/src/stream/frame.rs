@@ -73,6 +73,13 @@ impl Stream {
         request: &Request,
         workbench: &mut Workbench,
     ) -> Result<Option<Progress>, Lack> {
+        let outcome = self.take_turn(request, workbench);
+        // The turn that finishes the frame may not be one that wants it even if it is empty.
+        self.owes_frame |= request.even_if_empty && matches!(outcome, Ok(None) | Err(Lack::Time));
+        outcome
+    }
+
+    fn take_turn(&mut self, request: &Request, workbench: &mut Workbench) -> Result<Option<Progress>, Lack> {
         if self.is_unverified {
             self.verify_token(request.feeds)?;
         }
@@ -174,8 +181,6 @@ impl Stream {
         );
         let mut survey = match self.continue_survey(&mut partial, request, &workbench.logs) {
             Err(Lack::Time) => {
-                // The turn that finishes the frame may not be one that wants it even if it is empty.
-                self.owes_frame |= request.even_if_empty;
                 self.surveying = Some(partial.into());
                 return Err(Lack::Time);
             }

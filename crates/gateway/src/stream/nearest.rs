@@ -7,6 +7,8 @@ use zonedb_model::{Grid, Point, Rect};
 
 /// Without a filter no row is looked up, so this many times more fit in a step.
 const UNFILTERED_TIMES: usize = 5;
+/// One bucket of a mirror's index may hold this many, and thinner strips would only read it again.
+const STRIP_ROWS_MIN: usize = 32;
 
 /// A search that starts a little beyond where the rows last reached, and widens as it must.
 pub struct Nearest {
@@ -43,7 +45,7 @@ impl Nearest {
     /// Reads about `rows` more rows at `cut`. Returns whether the search is finished.
     pub fn step(&mut self, selection: &Selection, cut: &Cut, grid: &Grid, rows: usize) -> bool {
         let Some((centre, (whole, _))) = self.whole.circle else { return true };
-        let rows = if selection.is_filtered { rows } else { rows * UNFILTERED_TIMES };
+        let rows = if selection.is_filtered { rows } else { rows * UNFILTERED_TIMES }.max(STRIP_ROWS_MIN);
         let (strip, squared) = (top_strip(selection, self.rest, rows, cut, grid), self.squared);
         let is_near = |point: Point| {
             (centre.distance_squared(point) <= squared) & (point.y >= strip.min.y) & (point.y < strip.max.y)
