@@ -185,6 +185,7 @@ And a lease was replaced by a connection with a higher number, which the client 
 |---|---|
 | An arrival expires, by its node's steady clock, before its gateway can close the lease | [hooks-1](bugs/hooks-1-late-arrival.md) |
 | A report proves a player's absence for only 2 s | [hooks-2](bugs/hooks-2-old-reports.md) |
+| A gateway is warned before a player is seen off, and holds back that player's welcome meanwhile | [hooks-231](bugs/hooks-231-owed-hook-runs-after-the-return.md) |
 | A span that is stored with a row is counted by its writers' steady clocks | [hooks-3](bugs/hooks-3-clock-jump-ends-a-lease.md) |
 | A lease belongs to one session at one gateway, which counts its connections | [access-10](bugs/access-10-offline-while-playing.md), [edges-4](bugs/edges-4-kick-misses-an-uncounted-session.md), [access-19](bugs/access-19-seventeenth-connection.md) |
 | Reports, closings and kicks go round a broken link, through another node | [hooks-11](bugs/hooks-11-broken-link-keeps-players-online.md), [hooks-7](bugs/hooks-7-kick-never-arrives.md) |

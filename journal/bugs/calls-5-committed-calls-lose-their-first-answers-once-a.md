@@ -1,20 +1,23 @@
-# calls-5: Committed calls lose their first answers once a session has 256 KiB of results under way
+# calls-5: Committed calls lost their first answers once a session had 256 KiB of results under way
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+A player made 60 calls at once that each returned 8 KB, and lost its connection before it read the answers. When they were sent again, 27 were answered *unknown* (C5).
 
-A player made 60 calls at once that each returned 8 KB, and lost its connection before it read the answers. All 60 ran. When they were sent again, 27 were answered *unknown*, in every run.
-This breaks C5: a call that is sent again "gets its first answer, whatever has failed or moved since". The limit that C5 points to is 4 MiB, and refuses new calls instead. Only section 3 of `docs/protocol.md` admits the 256 KiB, and the rule that it gives clients counts calls and not bytes, so no client can keep within it.
-`Session::keep_from` in `crates/shard/src/sessions.rs` drops a session's oldest unsettled outcomes beyond `OUTCOME_BYTES_PER_SESSION`, and lets the new call run.
-Keep outcomes up to the caller's quota, and beyond it decline the new call instead of forgetting an old one. Otherwise put the limit into C5.
+## Cause
+
+A row dropped a session's oldest unsettled outcomes beyond 256 KiB, and let the new call run.
 
 ## Fix
 
-No fix has been tried yet.
+That limit is gone. The caller's quota of 4 MiB remains, and refuses new calls instead of forgetting old ones.
 
 ## Test
 
-[`calls/first_answers_are_dropped.py`](../../known-bugs/calls/first_answers_are_dropped.py), which is expected to fail.
+`large_outcomes_are_kept_up_to_their_caller_s_quota_and_further_calls_do_not_run`
+
+## Cost
+
+One session can now use up its caller's quota, as 16 sessions could before. A client that never settles its calls, and gets results of over 4 KiB, is then refused with `Limit`.

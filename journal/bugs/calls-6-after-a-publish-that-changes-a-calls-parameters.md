@@ -1,20 +1,27 @@
-# calls-6: After a publish that changes a call's parameters, a resent call does not get its first answer
+# calls-6: After a publish that changed a call's parameters, a resent call did not get its first answer
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+A call committed, and its answer was lost with the connection. A publish then added a required parameter. The resent call was refused, which a client reports as *unknown* (C5, C11). The same followed if the call was removed or came to require a role, and over HTTP.
 
-A call committed, its exchange ended, and the answer was lost with the connection. A publish then added a required parameter. The resent call was refused with `BadArguments`, which a client reports as *unknown*, although the row still had its outcome. By reading, the same follows if the call is removed or comes to require a role, and a service's repeat over HTTP then gets 400, 401 or 404.
-This breaks C5, and C11's "through any failure, move or publish ... a resent call waits for that same outcome". The section "Publishing" of `docs/game-api.md` says only that such a call fails.
-`check_call` in `crates/gateway/src/connection/calls.rs`, and `call_arguments` for JSON, check a call against the newest game before any shard has looked for it in its record.
-A call's table and `addressedTo` never change, so the gateway can still find the row. Let it ask the shard for the first answer without running the call, and refuse only if there is none. Otherwise put the exception into C5 and C11.
+## Cause
+
+A gateway checked a call against the newest game before any shard had looked for it in its record.
 
 ## Fix
 
-No fix has been tried yet.
+Such a call becomes an *inquiry*, which gets the first answer and never runs. The call is refused, with the same error as before, only if its row has no record of it.
+A schema keeps the address of each call that has been removed. Calls in JSON and over HTTP become inquiries too. Nothing is looked up before a world's second game, or on a session's first connection.
 
 ## Test
 
-[`calls/publish_hides_first_answer.py`](../../known-bugs/calls/publish_hides_first_answer.py), which is expected to fail.
+- Gateway: `a_resent_call_that_the_new_game_does_not_take_gets_its_first_answer_or_else_is_refused`
+- Shard: `an_inquiry_gets_a_call_s_first_answer_wherever_that_is_kept_and_never_runs`
+- JSON: `a_json_call_that_does_not_fit_the_game_is_an_inquiry_if_it_may_have_been_sent_before`
+- Real processes: `a_repeated_request_gets_its_first_answer_after_a_publish_has_changed_or_removed_its_call`
+
+## Cost
+
+Such a refusal takes a round trip to the row's shard, but no transaction, and is `Unavailable` while that shard is stopped. Format: the stored schema lists removed calls, which clients are not sent. Protocol between servers: one new decline.

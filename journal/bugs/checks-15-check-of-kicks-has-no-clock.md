@@ -1,6 +1,6 @@
-# checks-15: The check of A3 has no clock, and missed a kicked session that came back
+# checks-15: The check of A3 had no clock, and missed a kicked session that came back
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -12,11 +12,12 @@ A planted bug that admits kicked sessions again failed only 4 of 200 seeds. A ki
 
 ## Fix
 
-A session that a kick has stopped must not be welcomed again within ten seconds. The promised second is still not judged, since a record does not say when a writer could reach the gateways.
+A session that a kick has stopped must not be welcomed again within ten seconds. In a run whose outages are all recorded, a kick that meets none must end each connection within a second, unless the client reads slowly.
+`--focus timed-kicks` makes such runs.
 
 ## Test
 
-`a3_is_broken_by_a_kicked_session_that_is_welcomed_again_within_ten_seconds`. What is left is shown by `a3_is_broken_by_a_kick_that_takes_twenty_seconds_while_nothing_has_failed`, which is expected to fail.
+`a3_is_broken_by_a_kicked_session_that_is_welcomed_again_within_ten_seconds`, `a3_is_broken_by_a_kick_that_takes_twenty_seconds_while_nothing_has_failed`, `a3_allows_a_kick_a_second_and_more_only_during_an_outage`, and the simulator's `kicks_are_on_time`.
 
 ## Cost
 

@@ -1,22 +1,25 @@
-# edges-15: The reconnects of a stopped zone's players fill a gateway, which then turns away the players of every zone
+# edges-15: The reconnects of a stopped zone's players filled a gateway, which then turned away the players of every zone
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+In a game with hooks, one zone was stopped and its players connected 200,000 times. Then 9 of 40 players of a healthy zone were turned away with `Overloaded` (L3).
 
-In a game with hooks, one zone is stopped and its players connect 200,000 times, which 2,000 clients that retry every 2 s do in under four minutes. In two runs, 9 and 28 of 40 players of a healthy zone were then turned away with `Overloaded`. An edge's moves meet the same refusal (reasoned).
-It breaks L3.
-`Presences` (`gateway/src/presences.rs`) keeps a departure for every connection, not for every session, in one queue for all shards, and `Gateway::on_connect` refuses everybody once that has 200,000.
-Keep only a session's latest news, and refuse only the players for whose rows news is owed.
+## Cause
 
-Since the fix of access-10, a gateway keeps one departure for each session, so reconnects within a session no longer show this. The test now uses a new session each time, as a page that is reloaded does.
+A gateway owed the stopped zone the closing of a lease for every connection, and after the fix of access-10 for every session. It takes no connections while it owes 200,000.
 
 ## Fix
 
-No fix has been tried yet.
+A gateway counts the requests that may have opened each lease. If the zone has refused them all, there is no lease, and nothing is owed. So a stopped zone is owed only the leases that it had when it stopped.
+Arrivals of connections that have closed no longer take turns in the queue of retries either.
 
 ## Test
 
-[`edges/stopped_zone_shuts_gateway.py`](../../known-bugs/edges/stopped_zone_shuts_gateway.py), which is expected to fail.
+In the gateway's tests: `the_reconnects_of_a_stopped_zone_s_player_do_not_fill_the_gateway` (one session), `nor_do_they_if_each_has_a_new_session`, and `a_lease_that_only_a_refused_call_can_have_opened_is_closed`.
+The players of `news_that_cannot_be_delivered_is_bounded_and_none_is_lost` now get their leases, since nothing would be owed for them otherwise.
+
+## Cost
+
+None.

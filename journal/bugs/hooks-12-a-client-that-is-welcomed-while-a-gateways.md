@@ -1,20 +1,25 @@
-# hooks-12: A client that is welcomed while a gateway's clock is briefly behind has its calls answered `unknown` for as long as it stays connected
+# hooks-12: A client that was welcomed while a gateway's clock was briefly behind had its calls answered `unknown` for as long as it stayed connected
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+The clock was an hour behind for half a second. In the next 30 s, with every clock right, 15 of that client's 15 calls ended *unknown*.
 
-The clock was an hour behind for half a second, in a zone that had run for 25 minutes. In the next 30 s, with every clock right, 15 of that client's 15 calls ended `unknown`, and another new player's committed.
-The guide to operations warns only of a clock that *stays* behind. A client dates every call by the `time` of its `Welcome`, as the TypeScript client does, and nothing corrects that or ends the connection.
-`Connection::admit` (`crates/gateway/src/connection/calls.rs`) allows for a clock that has been put forward only in accepting births. An edge asks for a reconnect when two gateways differ by 20 s, but not when one gateway's clock jumps.
-End connections whose `connected` time is over 20 s from the gateway's clock, or send the time in heartbeats.
+## Cause
+
+A client dates every call by the `time` of its `Welcome`, and nothing corrected that or ended the connection.
 
 ## Fix
 
-No fix has been tried yet.
+When a gateway's wall clock agrees again with its steady clock, it asks the clients to connect again whose time is over 20 s off. They lose no call.
+
+A clock that has been put forward may be the wrong one, so that alone sends nobody away. A client is then asked to connect again only when one of its calls ends *unknown*. This covers a gateway that started with a clock that was behind.
 
 ## Test
 
-[`hooks/welcome_in_a_glitch_spoils_calls.py`](../../known-bugs/hooks/welcome_in_a_glitch_spoils_calls.py), which is expected to fail.
+In the gateway's tests: `a_client_that_was_welcomed_during_a_glitch_of_the_clock_is_asked_to_connect_again_afterwards` and `a_clock_that_is_put_forward_sends_away_only_the_clients_whose_calls_end_unknown`.
+
+## Cost
+
+Availability: those clients see one reconnect.

@@ -1,6 +1,6 @@
-# hooks-18: One call that was born under a clock far ahead ties a row to a zone that it has left
+# hooks-18: One call that was born under a clock far ahead tied a row to a zone that it had left
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,16 +8,16 @@ A row was called once through a gateway whose clock was a day ahead, and then mo
 
 ## Cause
 
-`ArchiveRef::must_be_searched_for` is true for every call that is born before the latest birth in the archive. `prune_archives` also stops at that archive.
+Every call that is born before the latest birth in an archive must first be searched for there.
 
 ## Fix
 
-None has been tried. Let the calls that were born far ahead of the writer's clock travel with the row, and keep them out of the archive's bound.
+A session that was born over a minute ahead of the writer's clock is left out of the archive, and travels with the row. A jump of the writer's own clock does not count (see [hooks-9](hooks-9-after-a-machines-clock-was-far-ahead-for.md)).
 
 ## Test
 
-`one_call_from_a_gateway_whose_clock_is_a_day_ahead_does_not_tie_a_row_to_its_old_zone`, which is expected to fail.
+`one_call_from_a_gateway_whose_clock_is_a_day_ahead_does_not_tie_a_row_to_its_old_zone`
 
 ## Cost
 
-None.
+Format: the log has one new kind of record. A move carries up to 1 MiB more, which is about 7,000 such sessions. If one row has more, they are archived as before.

@@ -1,25 +1,32 @@
-# hooks-231: `onDisconnect` can run up to 2 s after its player has come back
+# hooks-231: `onDisconnect` could run up to 2 s after its player had come back
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-A review of [hooks-2](hooks-2-old-reports.md) found what is left of that bug. A player who has been away for over ten seconds comes back and is welcomed. If the news is delayed, the hook that was owed for the absence can still run in the next 2 s, and `onConnect` follows.
-
-The hooks alternate (C10), and the player's calls to its own row run after both. But release 0.2 promised that `onDisconnect` never runs for a player who is connected.
+A player who had been away for over ten seconds came back and was welcomed. If the news was delayed, the hook that was owed for the absence still ran in the next 2 s, and `onConnect` followed.
+Release 0.2 promised that `onDisconnect` never runs for a player who is connected.
 
 ## Cause
 
-A gateway welcomes a player without waiting for the player's zone. The zone's writer judges by the gateways' last reports, which are up to 2 s old.
+A gateway welcomes a player without waiting for the player's zone. The zone's writer judged by the gateways' last reports, and a player can come back just after any report.
 
 ## Fix
 
-None is possible while a welcome does not wait for the zone. However new a report is, the player can be welcomed after it was sent, and the writer sees the same messages as if the player had stayed away. So it must either run the hook or never run it for a player who has gone. If every welcome waited, a player whose own zone is stopped could not use healthy zones, which breaks L3. A game with `onAdmit` makes that choice, and does not have this bug.
+A node now warns the gateways first. Each answer to a report lists the players that the node is about to see off, and the next report quotes that answer's time, by the node's steady clock.
+The hook runs only while every gateway has quoted such an answer that is under 1.5 s old. A gateway holds back the `Welcome` of a listed player until the shard confirms the connection,
+or an answer no longer lists the player, or 1.5 s have passed. By then the node knows of the connection, or has no quotation that is new enough.
+
+An earlier review held that no fix was possible unless every welcome waited for the player's zone, which breaks L3. It overlooked that only these few players need wait.
 
 ## Test
 
-`a_player_who_has_just_come_back_from_a_long_absence_is_not_seen_off` (node) is expected to fail.
+- Node: `a_player_who_has_just_come_back_from_a_long_absence_is_not_seen_off` and `a_player_is_seen_off_only_once_every_gateway_has_been_warned_of_it`
+- Gateway: `a_player_who_is_about_to_be_seen_off_is_welcomed_only_once_that_cannot_happen` and `an_answer_that_has_been_overtaken_withdraws_no_warning`
+- The simulator's check of absences no longer allows a hook 2 s after a return.
 
 ## Cost
 
-None.
+Availability: a player who returns just as it is being seen off waits for one commit, or for at most 1.5 s if its zone stops just then.
+A row that changes nodes more often than once a second goes offline only when it stays longer, or returns to a node within ten seconds.
+Protocol between servers: a report has one more time, and its answer has up to ten bytes for each player who is about to be seen off.

@@ -1,23 +1,27 @@
 # hooks-9: After a machine's clock was far ahead for 25 minutes, its zones answer `unknown` to every new player until that time comes
 
-**Status:** open
+**Status:** partly fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+A node and a gateway shared a clock that was a year ahead, and was then corrected. Afterwards 20 of 20 new players had their first call answered *unknown*, also after a restart of every server.
 
-A node and a gateway share a clock that is a year ahead, and is then corrected. Afterwards 20 of 20 new players, with new sessions and right clocks, had their first call
-answered `unknown`, also after a restart of every server. It takes one player who called a row and deleted it meanwhile. No command undoes it, since it is in the log and the checkpoints.
-The documents say that wrong clocks can "turn an answer into unknown", and that a new session may call at once. L1 says that all recovers when faults end.
-`Age` (`crates/shard/src/age.rs`) believes the node's clock once the births of calls agree with it, and on one machine they do. `prune_calls` then raises `Books::forgotten`
-(`chores.rs`, `forget_through`) to a time in the future, and `Calls::screen` refuses to run whatever is born before that on any row without a record.
-By the code, `prune_sessions` does the same to existing rows that had over four sessions, and `hand_over` carries the value into other zones.
-Keep forgotten births as a range, or a few, so that calls born between the last honest time and the wrong one can run. Or refuse to forget across a jump of the wall clock against the steady clock.
+## Cause
+
+A writer forgets old sessions, and then runs no call that was born before them. It believed its clock once the births of calls agreed with it, and on one machine they do. So it forgot sessions that were born a year ahead.
 
 ## Fix
 
-No fix has been tried yet.
+A node compares its wall clock with its steady clock (`crates/model/src/jumps.rs`). Time that the wall clock has jumped over does not age a session, until the new time has lasted for a day.
+
+**What is left** is a node that *starts* with such a clock, or keeps it for over a day. It cannot tell that from a world that has been switched off for a year, and it must forget at some time to bound its memory.
+Nor can the damage be undone afterwards. Running calls that were born before a forgotten session, outside the spans of forgotten births, [was tried](../call-records.md#what-the-simulator-found-wrong-clocks),
+and let a delayed call run after a later one of its session (C5). Asking the other nodes for their clocks would cover one wrong machine of several, and has not been built.
 
 ## Test
 
-[`hooks/wrong_clock_locks_players_out.py`](../../known-bugs/hooks/wrong_clock_locks_players_out.py), which is expected to fail.
+In the node's tests, `a_zone_serves_new_players_after_its_clock_has_jumped_a_year_ahead_and_later_back`. What is left is shown by `so_does_one_whose_nodes_have_started_with_such_a_clock`, which is expected to fail.
+
+## Cost
+
+Memory: after a node's clock has been put forward by over 10 s, it keeps sessions longer by that much, for a day or until it restarts.

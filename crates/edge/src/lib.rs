@@ -24,5 +24,5 @@ mod session;
 
 pub use edge::{Client, Config, Edge, Effect, Metrics};
 pub use edge_links::{EdgeLinks, Input};
-pub use limits::Limits;
+pub use limits::{CLOCKS_DIFFER_BY, Limits};
 pub use session::{household, is_move};

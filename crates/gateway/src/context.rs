@@ -10,26 +10,29 @@ use crate::feeds::{Feeds, Want};
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::mirror::Litter;
-use crate::presences::LeaseHolders;
+use crate::presences::{LeaseHolders, Warnings};
 use crate::router::Router;
 use crate::stream::{TokenKeys, Workbench};
 use std::sync::Arc;
 use zonedb_model::map::{GATEWAY_HOLD, Map};
 use zonedb_model::request::NodeClock;
 use zonedb_model::schema::Schema;
-use zonedb_model::{FastMap, Moment, NodeId, ShardId, Timestamp};
+use zonedb_model::{FastMap, JumpWatch, Moment, NodeId, ShardId, Timestamp};
 
 /// What every part needs.
 pub struct Context {
     pub now: Moment,
     /// The last reading of the wall clock.
     pub wall: Timestamp,
+    /// It is set from that clock's first reading on.
+    pub jumps: Option<JumpWatch>,
     pub config: Config,
     pub token_keys: TokenKeys,
     pub cluster: Cluster,
     /// Until then this gateway may serve any player without that player's shard, since every node waits for it.
     pub may_serve_until: Moment,
     pub lease_holders: LeaseHolders,
+    pub warnings: Warnings,
     /// The last reading of each node's clock, and when that came.
     pub node_clocks: FastMap<NodeId, (NodeClock, Moment)>,
     pub edges: Edges,
@@ -50,11 +53,13 @@ impl Context {
         Self {
             now,
             wall: Timestamp::default(),
+            jumps: None,
             token_keys: TokenKeys::new(&config.seal_key),
             config,
             cluster,
             may_serve_until: Moment(0),
             lease_holders: LeaseHolders::default(),
+            warnings: Warnings::default(),
             node_clocks: FastMap::default(),
             edges: Edges::default(),
             schema: Arc::default(),

@@ -224,8 +224,9 @@ impl Gateway {
     }
 
     /// Say it often, so that a clock which has been put forward counts for the connections that are already open.
-    pub fn set_wall(&mut self, wall: Timestamp) {
+    pub fn set_wall(&mut self, now: Moment, wall: Timestamp) {
         self.cx.wall = wall;
+        self.cx.jumps.get_or_insert(zonedb_model::JumpWatch::new(now, wall)).observe(now, wall);
     }
 
     /// A client has said hello, and the driver has checked its credential.
@@ -496,12 +497,9 @@ impl Gateway {
         services.feeds.upkeep(cx, self.clients.round_age(now).max(self.clients.last_round()));
         services.router.upkeep(cx);
         services.router.search(cx);
-        for (client, presence) in self.presences.take_due(cx) {
-            let connection = self.clients.get(client);
-            if !presence.online || connection.is_some() {
-                let claims = connection.and_then(|connection| connection.all_claims());
-                services.router.start_with_claims(cx, client, presence.row, Ask::Presence(presence), claims);
-            }
+        for (client, presence) in self.presences.take_due(cx, |client| self.clients.get(client).is_some()) {
+            let claims = self.clients.get(client).and_then(|connection| connection.all_claims());
+            services.router.start_with_claims(cx, client, presence.row, Ask::Presence(presence), claims);
         }
         self.presences.renew(cx);
         self.presences.report(

@@ -1,7 +1,8 @@
 //! The news of players' comings and goings that this gateway still owes their shards.
 //!
 //! None is ever dropped: a lease that nobody closes would keep its player online for as long as this gateway
-//! runs. So the bound is kept at the door. While `is_full`, the gateway takes no new connections.
+//! runs. So the bound is kept at the door. While `is_full`, the gateway takes no new connections. Nothing is owed for
+//! a connection whose every arrival was refused, so the players who come while their zone is stopped add nothing.
 //!
 //! The gateway also tells every node which players' shards have not yet confirmed a connection. It cannot tell
 //! just the node that has the player's row, since not finding that node may be the very cause of the delay.
@@ -13,8 +14,8 @@ use crate::effects::ConnectionId;
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use zonedb_model::map::{EDGE_HOLD, GATEWAY_HOLD, LEASE, Map, PARTITION_HOLD, Placement};
-use zonedb_model::request::{Presence, PresenceAck, PresenceReport, Relay, Relayed};
+use zonedb_model::map::{EDGE_HOLD, GATEWAY_HOLD, LEASE, Map, PARTITION_HOLD, Placement, WELCOME_WAIT_MAX};
+use zonedb_model::request::{NodeClock, Presence, PresenceAck, PresenceReport, Relay, Relayed};
 use zonedb_model::{FastMap, Message, Moment, NodeId, RowId, SessionId, Timestamp};
 
 /// Each of these may be tried for seconds, so a shard that is down must not get all its players' at once.
@@ -35,40 +36,83 @@ pub struct Departure {
     pub is_confirmed: bool,
 }
 
-/// How many connections need each lease, counting those that have closed less than a `LEASE` ago.
+/// The connections that need each lease, counting those that have closed less than a `LEASE` ago.
 #[derive(Default)]
 pub struct LeaseHolders(
     /// `None` stands for all the row's sessions.
-    FastMap<(RowId, Option<SessionId>), u32>,
+    FastMap<(RowId, Option<SessionId>), Holders>,
 );
 
+struct Holders {
+    since: Moment,
+    connections: u32,
+    /// How many requests have opened the lease, or may have. With none there is nothing to close.
+    openings: u64,
+}
+
 impl LeaseHolders {
-    pub fn add(&mut self, row: RowId, session: SessionId) {
+    pub fn add(&mut self, now: Moment, row: RowId, session: SessionId) {
         for key in [(row, Some(session)), (row, None)] {
-            *self.0.entry(key).or_default() += 1;
+            self.0.entry(key).or_insert(Holders { since: now, connections: 0, openings: 0 }).connections += 1;
         }
     }
 
-    /// Returns whether that was the last.
-    fn remove(&mut self, key: (RowId, Option<SessionId>)) -> bool {
-        let count = self.0.get_mut(&key).expect("a connection is counted when it asks for a lease");
-        *count -= 1;
-        *count == 0 && self.0.remove(&key).is_some()
+    /// A request that began at `began` carries this arrival. Count 1 at its start, and -1 if it ends without effect.
+    pub fn count_opening(&mut self, arrival: &Presence, began: Moment, count: i64) {
+        for key in [(arrival.row, Some(arrival.session)), (arrival.row, None)] {
+            if let Some(holders) = self.0.get_mut(&key).filter(|holders| holders.since <= began) {
+                holders.openings = holders.openings.saturating_add_signed(count);
+            }
+        }
     }
 
-    /// A connection has been closed for a `LEASE`. Returns the news of that, unless another needs the lease.
+    /// Returns whether that was the last, and the lease may be open.
+    fn remove(&mut self, key: (RowId, Option<SessionId>)) -> bool {
+        let holders = self.0.get_mut(&key).expect("a connection is counted when it asks for a lease");
+        holders.connections -= 1;
+        holders.connections == 0 && self.0.remove(&key).is_some_and(|holders| holders.openings > 0)
+    }
+
+    /// A connection has been closed for a `LEASE`. Returns the news of that, if it can close a lease that no other needs.
     fn release(&mut self, now: Moment, news: Presence) -> Option<Presence> {
         let is_last = self.remove((news.row, None));
         // Every connection that had this lease had asked for it by then, and any that will have it asks later.
         let connection = now.0.saturating_sub(LEASE.as_micros() as u64);
-        self.remove((news.row, Some(news.session))).then_some(Presence { connection, is_last, ..news })
+        let closes_own = self.remove((news.row, Some(news.session)));
+        (closes_own || is_last).then_some(Presence { connection, is_last, ..news })
+    }
+}
+
+/// The players that each node has said it is about to see off, with that answer's clock and when it came.
+#[derive(Default)]
+pub struct Warnings(FastMap<NodeId, (NodeClock, Moment, Vec<RowId>)>);
+
+impl Warnings {
+    /// An answer that has been overtaken is ignored. A node that has restarted may have an earlier clock, though.
+    fn take(&mut self, now: Moment, node: NodeId, clock: NodeClock, leaving: Vec<RowId>) {
+        if self.0.get(&node).is_none_or(|(last, came, _)| *last < clock || now - *came >= WELCOME_WAIT_MAX) {
+            self.0.insert(node, (clock, now, leaving));
+        }
+    }
+
+    /// Whether some node may see this player off now, on the strength of a report that lacked it.
+    pub fn concern(&self, now: Moment, row: RowId) -> bool {
+        self.0
+            .values()
+            .any(|(_, came, rows)| now - *came < WELCOME_WAIT_MAX && rows.binary_search(&row).is_ok())
+    }
+
+    fn taken_at(&self, node: NodeId) -> NodeClock {
+        self.0.get(&node).map(|(clock, ..)| *clock).unwrap_or_default()
     }
 }
 
 /// How a node answers reports.
 #[derive(Clone, Copy, Default)]
 struct Answers {
-    last: PresenceAck,
+    /// When the last report was sent that it has answered, and its wall clock then.
+    sent_at: Moment,
+    node_time: Timestamp,
     /// When the last report was sent that it has answered by its own link.
     direct: Option<Moment>,
     /// The last node that passed on an answer.
@@ -134,8 +178,9 @@ impl Presences {
     /// Takes a node's answer to a report, which another node may have passed on.
     pub fn on_ack(&mut self, cx: &mut Context, node: NodeId, ack: PresenceAck, relay: Option<NodeId>) {
         cx.node_clocks.insert(node, (ack.node_clock, cx.now));
+        cx.warnings.take(cx.now, node, ack.node_clock, ack.leaving);
         let answers = self.acks.entry(node).or_default();
-        answers.last = ack;
+        (answers.sent_at, answers.node_time) = (ack.sent_at, ack.node_time);
         match relay {
             Some(_) => answers.relay = relay,
             None => answers.direct = Some(ack.sent_at),
@@ -159,7 +204,7 @@ impl Presences {
         {
             // The directory does not wait longer for a gateway that is cut off with an emptied node.
             let in_use = self.acks.iter().filter(|(node, _)| !cx.map().is_emptied(**node));
-            let answered_by_any = in_use.map(|(_, it)| it.last.sent_at).fold(answered_by_all, Moment::max);
+            let answered_by_any = in_use.map(|(_, it)| it.sent_at).fold(answered_by_all, Moment::max);
             let mut by_directory = (answered_by_any + GATEWAY_HOLD).min(self.renewed_at + PARTITION_HOLD);
             // A zone that cannot be heard may be running all the same, and kicking its players.
             if cx.schema.access().has_admit_hook && by_directory > answered_by_all + PARTITION_HOLD {
@@ -172,7 +217,7 @@ impl Presences {
     /// When the last report was sent that every node with a replica of a zone has answered.
     fn answered_by_all(&self, map: &Map) -> Option<Moment> {
         let nodes = map.placements.iter().flat_map(Placement::nodes);
-        nodes.map(|node| self.acks.get(&node).map(|it| it.last.sent_at)).min().flatten()
+        nodes.map(|node| self.acks.get(&node).map(|it| it.sent_at)).min().flatten()
     }
 
     /// When the last report was sent after which any zone's writer could have sent a kick here: that every replica of
@@ -183,7 +228,7 @@ impl Presences {
                 || zone.replicas.iter().map(|(_, node)| self.acks.get(node).copied().unwrap_or_default());
             let mut direct: SmallVec<[_; 8]> = answers().map(|it| it.direct).collect();
             direct.sort_unstable_by(|one, other| other.cmp(one));
-            answers().map(|it| it.last.sent_at).min().max(direct.get(direct.len() / 2).copied().flatten())
+            answers().map(|it| it.sent_at).min().max(direct.get(direct.len() / 2).copied().flatten())
         };
         map.placements
             .iter()
@@ -214,6 +259,7 @@ impl Presences {
         let report = PresenceReport {
             gateway: cx.config.id,
             made_after: Timestamp(0),
+            warned_at: Timestamp(0),
             sent_at: cx.now,
             unconfirmed: rows,
             is_stopping,
@@ -231,9 +277,10 @@ impl Presences {
         self.reports += 1;
         for node in nodes {
             let answers = self.acks.get(&node).copied().unwrap_or_default();
-            let report = PresenceReport { made_after: answers.last.node_time, ..report.clone() };
+            let (made_after, warned_at) = (answers.node_time, cx.warnings.taken_at(node));
+            let report = PresenceReport { made_after, warned_at, ..report.clone() };
             if relays.binary_search(&node).is_err() && !relays.is_empty() {
-                let proven = answers.relay.filter(|_| cx.now - answers.last.sent_at < MISSED_AFTER);
+                let proven = answers.relay.filter(|_| cx.now - answers.sent_at < MISSED_AFTER);
                 let via = proven.unwrap_or(relays[self.reports % relays.len()]);
                 let content = Relayed::Report(report.clone(), closings.clone());
                 cx.effects.send(via, Message::Relay(Relay { node, gateway: report.gateway, content }));
@@ -251,12 +298,14 @@ impl Presences {
         all.into_iter().map(|(_, news)| news.clone()).collect()
     }
 
-    /// What to send at this upkeep.
-    pub fn take_due(&mut self, cx: &mut Context) -> Vec<News> {
+    /// What to send at this upkeep. No arrival is sent again for a connection that has closed.
+    pub fn take_due(&mut self, cx: &mut Context, mut is_open: impl FnMut(ClientId) -> bool) -> Vec<News> {
         let left = self.leaving.drain(..self.leaving.partition_point(|(until, _)| *until <= cx.now));
         let closings = left.filter_map(|(_, Departure { news: (client, news), .. })| {
             Some((client, cx.lease_holders.release(cx.now, news)?))
         });
-        closings.chain(self.failed.drain(..self.failed.len().min(RETRIES_AN_UPKEEP))).collect()
+        let failed = std::iter::from_fn(|| self.failed.pop_front());
+        let retries = failed.filter(|(client, news)| !news.online || is_open(*client));
+        closings.chain(retries.take(RETRIES_AN_UPKEEP)).collect()
     }
 }

@@ -30,8 +30,9 @@ use zonedb_model::access::Claims;
 use zonedb_model::leg::CallSite;
 use zonedb_model::log::Receipt;
 use zonedb_model::map::LEASE;
-use zonedb_model::request::{Answer, ArchiveSearch, Ask, Decline, Limit, Outcome, Reply, Request};
+use zonedb_model::request::{Answer, ArchiveSearch, Ask, Call, Decline, Limit, Outcome, Reply, Request};
 use zonedb_model::{FastMap, FastSet, Grid, Message, Moment, NodeId, Position, RowId, ShardId, rare};
+use zonedb_protocol::Error;
 
 /// Longer than a failover, and short enough for C8's two seconds.
 const REFUSE_AFTER: Duration = Duration::from_millis(1500);
@@ -102,6 +103,8 @@ pub enum Refusal {
     Overloaded,
     Unavailable,
     Limit(Limit),
+    /// The game does not take the call, and an inquiry has found no first answer.
+    Invalid(Box<Error>),
 }
 
 /// How a line is held back after a node has refused one of its calls for overload.
@@ -151,6 +154,10 @@ struct Dispatch {
     is_paused: bool,
     /// Its client is about to be given up, so it is refused as soon as it has no open attempt.
     is_called_off: bool,
+    /// A writer has declined its call as early, which it also does when it has taken the call's arrival instead.
+    was_early: bool,
+    /// For an inquiry: why the game does not take the call.
+    objection: Option<Box<Error>>,
     /// The last attempt, until it is declined or thought lost.
     flying: Option<(ShardId, NodeId, Moment)>,
     /// The archives that are still to be searched for its call. The last is next.
@@ -233,6 +240,7 @@ impl Router {
             let result = Err(Refusal::Overloaded);
             return self.finished.push_back(Finished { client, ask, began: cx.now, result });
         }
+        ask.arrival().inspect(|arrival| cx.lease_holders.count_opening(arrival, cx.now, 1));
         self.serial += 1;
         self.bytes += weight(&ask);
         let serial = self.serial;
@@ -255,11 +263,31 @@ impl Router {
             pauses: 0,
             is_paused: false,
             is_called_off: false,
+            was_early: false,
+            objection: None,
             flying: None,
             archives_to_search: Vec::new(),
         };
         self.dispatches.insert(serial, dispatch);
         self.resume(cx, serial, 1);
+    }
+
+    /// Starts a call, or an inquiry if there is an `objection`.
+    pub fn start_call(
+        &mut self,
+        cx: &mut Context,
+        client: ClientId,
+        call: Call,
+        claims: Option<Arc<Claims>>,
+        objection: Option<Box<Error>>,
+    ) {
+        let serial = self.serial + 1;
+        self.start_with_claims(cx, client, call.row, Ask::Call(call), claims);
+        if objection.is_some()
+            && let Some(dispatch) = self.dispatches.get_mut(&serial)
+        {
+            dispatch.objection = objection;
+        }
     }
 
     fn is_held_back(&self, now: Moment, line: (ClientId, RowId)) -> bool {
@@ -351,6 +379,7 @@ impl Router {
             Err(decline) => decline,
         };
         dispatch.open.retain(|open| *open != attempt);
+        dispatch.was_early |= decline == Decline::Early && matches!(dispatch.ask, Ask::Call(_));
         let is_last = attempt == dispatch.attempts;
         dispatch.late_declines += usize::from(!is_last && decline == Decline::Early);
         let Some((shard, node, _)) = dispatch.flying.take_if(|_| is_last) else { return };
@@ -378,6 +407,11 @@ impl Router {
                     searched.highest = searched.highest.max(highest);
                 }
                 is_news = true;
+            }
+            Decline::NotRun => {
+                route.into_iter().for_each(|route| route.unanswered_since = None);
+                let refusal = dispatch.objection.take().map_or(Refusal::Unavailable, Refusal::Invalid);
+                return self.finish(cx, serial, Err(refusal));
             }
             Decline::Late(clock) => _ = cx.node_clocks.insert(node, (clock, cx.now)),
             Decline::Early | Decline::NotConcluded => is_news = false,
@@ -480,8 +514,11 @@ impl Router {
     }
 
     fn finish(&mut self, cx: &mut Context, serial: u64, result: Result<Answer, Refusal>) {
-        let Dispatch { client, row, ask, began, previous, next, .. } =
+        let Dispatch { client, row, ask, began, previous, next, was_early, .. } =
             self.dispatches.remove(&serial).expect("it is under way");
+        if let Some(arrival) = ask.arrival().filter(|_| result.is_err() && !was_early) {
+            cx.lease_holders.count_opening(arrival, began, -1);
+        }
         previous.into_iter().for_each(|previous| self.dispatch(previous).next = next);
         match (previous, next) {
             (_, Some(next)) => self.dispatch(next).previous = previous,

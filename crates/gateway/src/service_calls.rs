@@ -3,11 +3,11 @@
 //! Each is the only call of a session of its own, which the driver derives from the service's idempotency key.
 //! So the record of calls that makes a client's resent call run once does the same for a repeated request.
 
-use crate::connection::{ClientId, answer_to, check_call};
+use crate::connection::{ClientId, answer_to, check_call, inquire};
 use crate::context::{Context, Services};
 use crate::router::Finished;
 use zonedb_model::access::Claims;
-use zonedb_model::request::{self, Ask};
+use zonedb_model::request;
 use zonedb_model::{CallId, Cells, Key, SessionId, Timestamp};
 use zonedb_protocol::{Answer, Call, Error};
 
@@ -51,8 +51,12 @@ impl ServiceCalls {
         call: ServiceCall,
     ) -> Result<(), Error> {
         let ServiceCall { caller, claims, session, born, name, args } = call;
-        let call = Call { number: 1, name, args, settled_below: 1, born };
-        let row = check_call(cx, services, (caller, &claims, &cx.config.limits), cx.wall, &call)?;
+        let mut call = Call { number: 1, name, args, settled_below: 1, born };
+        let (row, objection) =
+            match check_call(cx, services, (caller, &claims, &cx.config.limits), cx.wall, &call) {
+                Ok(row) => (row, None),
+                Err(error) => inquire(cx, caller, &mut call, error)?,
+            };
         let Call { number, name, args, settled_below, born } = call;
         let call = request::Call {
             id: CallId { caller, session, number },
@@ -69,7 +73,7 @@ impl ServiceCalls {
         };
         self.unanswered += 1;
         let client = ClientId { slot: SLOT, serial: ticket };
-        services.router.start_with_claims(cx, client, row, Ask::Call(call), Some(claims.into()));
+        services.router.start_call(cx, client, call, Some(claims.into()), objection);
         Ok(())
     }
 

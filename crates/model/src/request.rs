@@ -115,6 +115,10 @@ pub struct Call {
     pub game_version: u64,
 }
 
+/// A call whose name has this in front is an *inquiry*. It gets the first answer of the call that has its id, and never
+/// runs. No game can export such a name.
+pub const INQUIRY: &str = "?:";
+
 /// Looks for a call in the records that a shard archived when the call's row left it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ArchiveSearch {
@@ -173,6 +177,8 @@ pub struct PresenceReport {
     /// The last time that the receiving node told this gateway, or zero. It proves that the report is no older,
     /// by that node's own clock and however long the report was on its way.
     pub made_after: Timestamp,
+    /// The `node_clock` of the latest answer whose [`PresenceAck::leaving`] the gateway has taken.
+    pub warned_at: NodeClock,
     /// When the gateway sent it, by its own clock. The answer quotes this.
     pub sent_at: Moment,
     /// The rows for which an opening `Presence` is unanswered, in ascending order.
@@ -182,7 +188,7 @@ pub struct PresenceReport {
 }
 
 /// A node's answer to a [`PresenceReport`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PresenceAck {
     /// The thread that reported.
     pub gateway: GatewayId,
@@ -194,6 +200,9 @@ pub struct PresenceAck {
     pub node_clock: NodeClock,
     /// The node writes the directory, and keeps the gateway on the map for a `LEASE` from now.
     pub is_renewed: bool,
+    /// The players that the node may see off within a [`WELCOME_WAIT_MAX`](crate::map::WELCOME_WAIT_MAX), in ascending
+    /// order. Until then, or until a later answer lacks it, such a player is welcomed only if its shard confirms that.
+    pub leaving: Vec<RowId>,
 }
 
 /// What a gateway and a node say to each other through another node, while their own link is down.
@@ -314,6 +323,8 @@ pub enum Decline {
     NotConcluded,
     /// It has an arrival that has expired by the node's clock, which reads this.
     Late(NodeClock),
+    /// Answers an [inquiry](INQUIRY) about a call that has not run.
+    NotRun,
 }
 
 /// The limits that a shard puts on each caller.

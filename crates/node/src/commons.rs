@@ -76,6 +76,7 @@ pub struct Commons {
     pub now: Moment,
     pub wall: Timestamp,
     pub random: SmallRng,
+    pub jumps: zonedb_model::JumpWatch,
     pub atlas: Atlas,
     /// The map's nodes, placements or game have changed since the node last looked.
     pub map_reshaped: bool,
@@ -123,6 +124,7 @@ impl Commons {
             wall,
             atlas,
             map_reshaped: false,
+            jumps: zonedb_model::JumpWatch::new(now, wall),
             gateways: GatewayReports::new(now, wall),
             search: Search::default(),
             game: None,

@@ -1,10 +1,11 @@
 //! What a node knows of the gateways, by which its writers decide that a player has gone offline,
 //! and that a kick has been delivered.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_model::access::{Kick, KickId};
-use zonedb_model::map::{GATEWAY_TIMEOUT, LEASE, Map};
+use zonedb_model::map::{GATEWAY_TIMEOUT, LEASE, Map, WELCOME_WAIT_MAX};
 use zonedb_model::planted::Bug;
 use zonedb_model::request::{NodeClock, PresenceReport};
 use zonedb_model::{GatewayId, Moment, NodeId, RowId, Timestamp};
@@ -28,6 +29,15 @@ pub struct GatewayReports {
     /// Whether the directory has confirmed the map since the start. A saved map may lack gateways that rely on this node.
     has_confirmed_map: bool,
     known: BTreeMap<GatewayId, Known>,
+    /// The players that this node's writers are about to see off. Every answer to a report lists them.
+    leaving: RefCell<BTreeMap<RowId, Warning>>,
+}
+
+struct Warning {
+    /// Every answer after this time has had it.
+    since: NodeClock,
+    /// When a writer last asked for it. It outlasts the row's stay, since a row that keeps moving may come back.
+    renewed: Moment,
 }
 
 #[derive(Default)]
@@ -55,6 +65,7 @@ impl GatewayReports {
             has_confirmed_map: false,
             kicks: BTreeMap::new(),
             known: BTreeMap::new(),
+            leaving: RefCell::default(),
         }
     }
 
@@ -67,8 +78,14 @@ impl GatewayReports {
         self.started.1 + (now - self.started.0)
     }
 
+    /// The players of whose seeing off the gateways are being warned.
+    pub fn leaving(&self) -> Vec<RowId> {
+        self.leaving.borrow().keys().copied().collect()
+    }
+
     /// A report that overtakes another does no harm, since each says how old it is.
     pub fn record(&mut self, now: Moment, report: PresenceReport, relay: Option<NodeId>) {
+        self.leaving.get_mut().retain(|row, _| report.unconfirmed.binary_search(row).is_err());
         let known = self.known.entry(report.gateway).or_default();
         (known.awaited_until, known.report) = (now + GATEWAY_TIMEOUT, Some((now, report)));
         known.relay = relay.map(|node| (now, node)).or(known.relay);
@@ -118,6 +135,7 @@ impl GatewayReports {
         }
         // A shard keeps a kick for one lease. Acknowledgements that are forgotten too early only cause a repeat.
         self.kicks.retain(|_, (sent, _)| now - *sent < 2 * LEASE);
+        self.leaving.get_mut().retain(|_, warning| now - warning.renewed < LEASE);
         if now >= self.map_doubted_until {
             self.known.retain(|_, known| now < known.awaited_until);
         }
@@ -185,6 +203,22 @@ impl Gateways for View<'_> {
         };
         let has_reported = |gateway| self.reports.of(gateway).is_some_and(is_recent);
         !self.has_hooks() || self.reports.has_confirmed_map && self.awaited().all(has_reported)
+    }
+
+    fn warn_of_leaving(&self, row: RowId) -> bool {
+        let (clock, mut leaving) = (self.reports.clock(self.now), self.reports.leaving.borrow_mut());
+        let warning = leaving.entry(row).or_insert(Warning { since: clock, renewed: self.now });
+        warning.renewed = self.now;
+        let heeds = |(_, report): &(Moment, PresenceReport)| {
+            let is_in_force = clock - report.warned_at < WELCOME_WAIT_MAX;
+            warning.since < report.warned_at && report.warned_at <= clock && is_in_force
+        };
+        let is_excused = !self.has_hooks() || Bug::TrustOldReports.is_planted();
+        is_excused || self.awaited().all(|gateway| self.reports.of(gateway).is_some_and(heeds))
+    }
+
+    fn withdraw_warning(&self, row: RowId) {
+        self.reports.leaving.borrow_mut().remove(&row);
     }
 
     fn have_all_acknowledged(&self, kick: KickId) -> bool {

@@ -95,3 +95,25 @@ fn a_json_frame_with_a_large_token_is_written_in_slices_and_keeps_no_floor_outsi
     let (_, hello) = take_up(frame["token"].as_str().unwrap());
     assert!(hello.token == token && hello.floors.len() == 5);
 }
+
+#[test]
+fn a_json_call_that_does_not_fit_the_game_is_an_inquiry_if_it_may_have_been_sent_before() {
+    let call = schema::CallDef { name: "tip".into(), table: TableId(0), key: None, params: Vec::new() };
+    let game = schema::Schema { calls: vec![call], ..Default::default() };
+    for connection in [1, 2] {
+        let mut translator = json::Translator::new(SessionId(1));
+        let mut decode = |text: &str| translator.decode(text.as_bytes(), Some(&game), Timestamp(0));
+        decode(&format!(r#"{{"type": "hello", "session": 5, "connection": {connection}}}"#)).unwrap();
+        let reply = match decode(r#"{"type": "call", "number": 1, "name": "tip", "args": {"gold": 1}}"#) {
+            Ok(ClientMessage::Call(call)) if connection == 2 && call.name.starts_with(request::INQUIRY) => {
+                let answer = Answer::Refused(Error::new(ErrorCode::UnknownName, "it has not run"));
+                ServerMessage::Answer { number: 1, answer }
+            }
+            Err(refusal) if connection == 1 => *refusal,
+            other => panic!("{other:?}"),
+        };
+        let mut text = Vec::new();
+        translator.encode(&reply, &game, &mut text);
+        assert!(String::from_utf8(text).unwrap().contains("there is no argument `gold`"));
+    }
+}

@@ -80,6 +80,7 @@ pub fn compile(sources: &Sources, previous: Option<&Game>) -> Result<Game, Strin
     may_follow(&previous.schema, &declared.schema)?;
     soundness::check(&declared, &previous.schema)?;
     introduce_handlers(&mut declared, previous);
+    declared.schema.keep_removed_calls(&previous.schema);
     let lineage = Lineage { signatures: declared.signatures, ..lineage };
     let mut packed = postcard::to_extend(&lineage, packed).expect("a lineage is plain data");
     if !sources.links.is_empty() {
@@ -152,6 +153,7 @@ fn start(game: &Game) -> Result<(Engine, declare::Declared), String> {
         Some(true) => rounding::keep_column_defaults(&mut declared, &game.schema),
         Some(false) => {}
     }
+    declared.schema.keep_removed_calls(&game.schema);
     if declared.schema != game.schema {
         return Err("the game's program does not declare the schema that came with it".into());
     }

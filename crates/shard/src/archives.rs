@@ -5,15 +5,24 @@
 //! archived in the shard that the row leaves, until it is old enough to forget. The row carries only a reference,
 //! which says by when the archived calls were born. A call that was born later cannot be one of them, and runs at once.
 //! For any other, the gateway first searches the archive.
+//!
+//! A session that a wrong clock has dated far ahead would make that true of every call until its time came. So it travels.
 
 use crate::calls::Calls;
+use crate::sessions::Session;
 use crate::shard::Held;
 use crate::state::{Books, Note};
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::time::Duration;
 use zonedb_model::request::{Answer, ArchiveSearch, Call, Decline};
 use zonedb_model::{CallId, Position, RowId, ShardId, Timestamp, rare};
+
+/// No gateway with a right clock lets a call through that was born this far ahead of a writer's.
+const MISDATED_BEYOND: Duration = Duration::from_secs(60);
+/// One transaction sends this much of such sessions, beyond `Limits::carried_call_bytes`. It archives the rest.
+const MISDATED_BYTES: usize = 1 << 20;
 
 /// A call's first answer or, if that was not found, the highest number that its session is known to have run.
 pub type Found = Result<Answer, u64>;
@@ -91,16 +100,32 @@ impl Transaction<'_> {
     /// Takes a leaving row's record of calls out of the books, and returns the part that travels.
     pub fn take_calls(&mut self, row: RowId) -> Option<Arc<Calls>> {
         let mut calls = self.state.books.calls.get(&row)?.clone();
-        let room = self.writer.limits.carried_call_bytes - self.carried_call_bytes;
+        let room = self.writer.limits.carried_call_bytes.saturating_sub(self.carried_call_bytes);
         if calls.bytes_within(room).is_some() {
             self.note(Note::Calls(row, None));
         } else {
             rare!("shard: call record archived");
+            let misdated = self.take_misdated(row);
             self.bill_archive(row);
+            let mut rest =
+                self.state.books.calls[&row].after_archiving(self.state.id, self.position(), row.key(), room);
             self.note(Note::CallsArchived(row));
-            calls = calls.after_archiving(self.state.id, self.position(), row.key(), room).into();
+            rest.extend(misdated);
+            calls = rest.into();
         }
-        self.carried_call_bytes += calls.bytes_within(room).expect("what travels fits");
+        self.carried_call_bytes += calls.bytes_within(usize::MAX).expect("there is no limit");
         Some(calls)
+    }
+
+    /// Takes the sessions that were born far ahead out of a row's record, if there is room to send them along.
+    fn take_misdated(&mut self, row: RowId) -> Vec<Session> {
+        let limit = self.writer.age.without_jump(self.wall) + MISDATED_BEYOND;
+        let room = self.writer.limits.carried_call_bytes.saturating_add(MISDATED_BYTES);
+        let misdated =
+            self.state.books.calls[&row].born_after(limit, room.saturating_sub(self.carried_call_bytes));
+        if !misdated.is_empty() {
+            self.note(Note::CallsCarried(row, limit));
+        }
+        misdated
     }
 }

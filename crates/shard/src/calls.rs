@@ -168,6 +168,23 @@ impl Calls {
         }
     }
 
+    /// The sessions with a call that was born after `time`, or none if they take more than `limit` bytes.
+    pub fn born_after(&self, time: Timestamp, limit: usize) -> Vec<Session> {
+        let later = self.sessions.iter().filter(|session| session.born > time);
+        if fit(later.clone(), limit) { later.cloned().collect() } else { Vec::new() }
+    }
+
+    /// This record without those sessions.
+    pub fn without_born_after(&self, time: Timestamp) -> Self {
+        let sessions = self.sessions.iter().filter(|session| session.born <= time).cloned().collect();
+        Self { forgotten: self.forgotten, sessions, archives: self.archives.clone() }
+    }
+
+    /// Adds sessions that it does not have.
+    pub fn extend(&mut self, sessions: Vec<Session>) {
+        sessions.into_iter().for_each(|session| self.sessions.insert(session));
+    }
+
     /// What its sessions take, if that is no more than `limit` bytes.
     pub fn bytes_within(&self, limit: usize) -> Option<usize> {
         bytes_within(self.sessions.iter(), limit)

@@ -8,6 +8,9 @@
 //! gateway has just said, after the lease lapsed, that it has no connection of that player which the shard has not
 //! confirmed. So it does not matter where that news is delayed, or why. All the times that the rule needs are in
 //! the lease, which moves with its row, so a new writer and a new zone carry on where the last one stopped.
+//!
+//! A player may still come back just after such a report. So the gateways are first warned of the player, and the hook
+//! runs only while each of them is known to hold back that player's `Welcome`.
 
 use crate::admission::{OldKick, PendingKick};
 use crate::draft::Scene;
@@ -47,6 +50,13 @@ pub trait Gateways {
 
     /// Whether any gateway's last report has a connection of this player that no shard had confirmed.
     fn is_unconfirmed(&self, row: RowId) -> bool;
+
+    /// Warns the gateways that this player is about to be seen off. Returns whether every running gateway has been
+    /// warned, so that none can welcome the player now unless its last report has the connection.
+    fn warn_of_leaving(&self, row: RowId) -> bool;
+
+    /// The player has come back, or has been seen off.
+    fn withdraw_warning(&self, row: RowId);
 
     /// Whether every running gateway has told this node that it has taken this kick.
     fn have_all_acknowledged(&self, kick: KickId) -> bool;
@@ -162,13 +172,25 @@ impl Leases {
             || self.reviewed(row, review).is_some()
     }
 
+    /// Keeps the gateways warned for as long as the player seems to have gone. Returns whether some have yet to be.
+    fn tend_warning(&self, row: RowId, review: Review) -> bool {
+        let has_gone = self.online && self.held.iter().all(|lease| lease.at(review).has_lapsed());
+        if has_gone && !review.gateways.is_unconfirmed(row) {
+            return !review.gateways.warn_of_leaving(row);
+        }
+        review.gateways.withdraw_warning(row);
+        false
+    }
+
     /// The leases that are left now, if they are not the same as these.
     fn reviewed(&self, row: RowId, review: Review) -> Option<Vec<Lease>> {
-        if self.held.iter().all(|lease| *lease == lease.at(review) && !lease.is_over(review)) {
+        let awaits_warning = self.tend_warning(row, review);
+        let is_over = |lease: &Lease| !awaits_warning && lease.is_over(review);
+        if self.held.iter().all(|lease| *lease == lease.at(review) && !is_over(lease)) {
             return None;
         }
         let current = self.held.iter().map(|lease| lease.at(review));
-        let (mut over, mut left): (Vec<_>, Vec<_>) = current.partition(|lease| lease.is_over(review));
+        let (mut over, mut left): (Vec<_>, Vec<_>) = current.partition(is_over);
         if left.iter().all(Lease::has_lapsed) && review.gateways.is_unconfirmed(row) {
             rare!("shard: lease renewed for an unconfirmed connection");
             left.extend(over.pop().map(|lease| lease.renewed(review.wall)));
@@ -238,7 +260,7 @@ impl LeaseWatch {
         Reading { now: steady.now + (wall - then).min(CHECK_EVERY), ..steady }
     }
 
-    /// For a row that has just arrived, and may be gone again before the next scan.
+    /// For a row that has just lost a lease, or has just arrived and may be gone again before the next scan.
     pub fn check_soon(&mut self, row: RowId) {
         self.due.push_back(row);
     }
@@ -287,6 +309,7 @@ impl Transaction<'_> {
         self.note(Note::Leases(row, is_kept.then_some(Leases { online, held, kick })));
         if let Some(plan) = hook {
             rare!("shard: last lease expired");
+            review.gateways.withdraw_warning(row);
             self.carry_out(plan, context.schema);
         }
         self.finish(if disconnects { Cause::Disconnect(row) } else { Cause::Upkeep });

@@ -114,8 +114,6 @@ pub const LARGE_SEARCH_BYTES: usize = 512 << 10;
 pub const TEXT_BYTES: usize = 2048;
 /// Further lines of the game's log are dropped until these have been taken, unless more failures than this may be logged.
 pub const LINES_WAITING: usize = 256;
-/// Like `outcomes_per_session`, for large outcomes.
-pub const OUTCOME_BYTES_PER_SESSION: usize = 256 << 10;
 /// So many open, and so many closed. A further open one waits for a place,
 /// and a closed one takes the oldest's.
 pub const LEASES_PER_ROW: usize = 16;

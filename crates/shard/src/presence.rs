@@ -142,6 +142,7 @@ impl Transaction<'_> {
         closed.extend((!is_known).then_some(Lease { session, connection, gateway, status }));
         leases.held.extend(closed.into_iter().map(|lease| Lease { connection, status, ..lease }));
         leases.forget_oldest_closed();
+        self.writer.lease_watch.check_soon(row);
         self.note(Note::Leases(row, Some(leases)));
         self.answer(Cause::Upkeep, done)
     }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use zonedb_model::access::Claims;
 use zonedb_model::log::{Cause, Receipt};
 use zonedb_model::logic::{Entry, Host};
-use zonedb_model::request::{Answer, AroundLoad, Ask, Call, Decline, Limit, Load, Outcome, Request};
+use zonedb_model::request::{Answer, AroundLoad, Ask, Call, Decline, INQUIRY, Limit, Load, Outcome, Request};
 use zonedb_model::schema::{self, Schema};
 use zonedb_model::{Key, Position, RowId, Value, codec, rare};
 
@@ -91,6 +91,9 @@ impl Transaction<'_> {
         let search_here = || books.search_archives(call.row, call.id, call.born);
         if let Some(result) = calls.screen(call, limits, self.state.id, search_here) {
             return self.reply(result);
+        }
+        if call.name.starts_with(INQUIRY) {
+            return self.reply(Err(Decline::NotRun));
         }
         if self.state.is_withheld(call.row) {
             return self.reply(Err(Decline::Early));

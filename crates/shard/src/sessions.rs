@@ -1,7 +1,6 @@
 //! What a row remembers of each session that has called it, and the sorted collection that holds those sessions.
 
 use crate::Limits;
-use crate::limits::OUTCOME_BYTES_PER_SESSION;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -77,18 +76,9 @@ impl Session {
 
     /// The lowest number whose outcome is to be kept once one more call has run.
     pub fn keep_from(&self, settled_below: u64, limits: &Limits) -> u64 {
-        // In a flood every session has many calls under way, and counting them for each would slow the writer further.
-        if self.recent.len() < limits.outcomes_per_session && self.outcome_bytes <= OUTCOME_BYTES_PER_SESSION
-        {
-            return settled_below;
-        }
-        let mut bytes = 0;
-        let unsettled = self.recent.iter().rev().take_while(|ran| ran.number >= settled_below);
-        let mut too_many = unsettled.enumerate().filter(|(newer, ran)| {
-            bytes += outcome_bytes(&ran.outcome);
-            newer + 1 >= limits.outcomes_per_session || bytes > OUTCOME_BYTES_PER_SESSION
-        });
-        too_many.next().map_or(settled_below, |(_, ran)| {
+        let too_old =
+            self.recent.len().checked_sub(limits.outcomes_per_session).and_then(|at| self.recent.get(at));
+        too_old.filter(|ran| ran.number >= settled_below).map_or(settled_below, |ran| {
             rare!("shard: unsettled outcome dropped");
             ran.number + 1
         })

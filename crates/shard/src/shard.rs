@@ -144,6 +144,12 @@ impl Shard {
         (books.minted, books.key_limit) = (books.minted.max(counts.start), Some(counts.end));
     }
 
+    /// Tells a writer how far its wall clock has [jumped ahead](zonedb_model::JumpWatch::lead). Call it before each input.
+    #[inline]
+    pub fn doubt_clock(&mut self, lead: std::time::Duration) {
+        self.writer.iter_mut().for_each(|writer| writer.age.lead = lead);
+    }
+
     pub fn dead_letter_count(&self) -> usize {
         self.state.books.dead_letters.len()
     }

@@ -182,6 +182,8 @@ pub enum Note {
     Delayed(Arc<Letter>),
     /// The oldest of this payer's delayed messages.
     Resumed(Payer),
+    /// The sessions with a call that was born after this time leave the row's record, to travel with the row.
+    CallsCarried(RowId, Timestamp),
 }
 
 /// How to take back one step. They are applied last first.
@@ -489,6 +491,10 @@ impl Books {
             Note::DeadCleared => Undo::DeadCleared(self.dead_letters.pop_front().ok_or(Malformed)?),
             Note::CallsExpired(row, through) => {
                 let rest = self.calls.get(&row).ok_or(Malformed)?.forgetting(through);
+                Undo::Note(Note::Calls(row, self.calls.insert(row, rest.into())))
+            }
+            Note::CallsCarried(row, after) => {
+                let rest = self.calls.get(&row).ok_or(Malformed)?.without_born_after(after);
                 Undo::Note(Note::Calls(row, self.calls.insert(row, rest.into())))
             }
             Note::CallsArchived(row) => {

@@ -16,8 +16,6 @@ use zonedb_protocol::ServerMessage;
 const CLOCK_ERROR_MAX: Duration = millis(300);
 /// A lease may be measured from one wrong clock to another.
 const SHORTEST_ABSENCE: Duration = LEASE.saturating_sub(CLOCK_ERROR_MAX).saturating_sub(CLOCK_ERROR_MAX);
-/// The hook that is owed for an absence may still run this long after the player's return.
-const OWED_FOR: Duration = millis(2_000).saturating_add(CLOCK_ERROR_MAX);
 
 /// When each player had a connection, judged by what edges sent to it.
 #[derive(Default)]
@@ -63,18 +61,16 @@ impl Absences {
 }
 
 impl Sim {
-    /// Each `onDisconnect` needs an absence that was not yet over at that player's previous `onDisconnect`, nor long
-    /// before this one.
+    /// Each `onDisconnect` needs an absence that was not yet over when it ran.
     ///
     /// A publish that changes the hooks' table also ends leases, so only the games with fixed hooks are checked.
     pub fn check_absences(&self) -> Result<(), String> {
         if !matches!(self.scenario.edition, Edition::Extended | Edition::Guarded) {
             return Ok(());
         }
-        let mut previous = FastMap::default();
         for (ran, player) in self.disconnects() {
             let from = match self.scenario.clock_error <= CLOCK_ERROR_MAX {
-                true => previous.insert(player, ran).unwrap_or_default().max(ran.saturating_sub(OWED_FOR)),
+                true => ran,
                 false => Duration::ZERO,
             };
             let from = Moment(0) + from.saturating_sub(CLOCK_ERROR_MAX);

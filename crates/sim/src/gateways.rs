@@ -116,7 +116,7 @@ impl Sim {
         let it = self.thread(host, thread);
         let from_links = std::mem::take(&mut it.from_links);
         let GatewayThread { core, from_hub, .. } = it.gateway();
-        core.set_wall(wall);
+        core.set_wall(now, wall);
         if drops {
             core.on_drops();
         }

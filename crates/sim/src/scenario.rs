@@ -39,6 +39,8 @@ pub enum Focus {
     Backup,
     /// Some sessions have a role, with which they kick and ban players.
     Kicks,
+    /// The same with one outage as the servers' only fault, so that each kick is timed.
+    TimedKicks,
     /// The game has a shared table, which calls and an operator change all the time.
     Shared,
     /// The shared shard stops in a timed run, and streams resume on gateways that have never read it.
@@ -129,7 +131,7 @@ impl Scenario {
             Some(Focus::Growth) => Edition::Evolving(GROWING),
             Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Owners) => Edition::Hoarding,
-            Some(Focus::Kicks) => Edition::Guarded,
+            Some(Focus::Kicks | Focus::TimedKicks) => Edition::Guarded,
             Some(Focus::Shared | Focus::SharedOutage) => Edition::Sharing,
             Some(Focus::PowerCuts) => Edition::Driftmere,
             Some(Focus::Moves) if dice.chance(0.3) => Edition::Driftmere,
@@ -247,6 +249,11 @@ impl Scenario {
             Focus::Leases => return self.into_episode(Episode::draw(dice)),
             Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),
             Focus::Kicks => self.deeds.push((Deed::Expel, 1)),
+            Focus::TimedKicks => {
+                self.deeds.push((Deed::Expel, 1));
+                self.replicas = 3;
+                return self.into_timed();
+            }
             Focus::Shared if self.replicas == 3 && dice.chance(0.25) => return self.into_timed(),
             // These make streams resume and reset on gateways that have no current mirror of the shared shard.
             Focus::Shared => {

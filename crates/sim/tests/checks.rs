@@ -210,13 +210,27 @@ fn a3_is_broken_by_a_kicked_session_that_is_welcomed_again_within_ten_seconds() 
     }
 }
 
-/// The bug checks-15 is open in part: the check of A3 has no clock.
 #[test]
-#[should_panic(expected = "the delay was not judged")]
 fn a3_is_broken_by_a_kick_that_takes_twenty_seconds_while_nothing_has_failed() {
     let mut scene = Scene::new(GAME);
     scene.connect(ms(10), None);
     scene.kick();
     scene.be_sent_away(ms(21_000));
     assert!(scene.breaks(Promise::A3), "the delay was not judged");
+}
+
+#[test]
+fn a3_allows_a_kick_a_second_and_more_only_during_an_outage() {
+    for (ends, has_outage, is_broken) in
+        [(ms(2000), false, false), (ms(2100), false, true), (ms(8000), true, false)]
+    {
+        let mut scene = Scene::new(GAME);
+        scene.connect(ms(10), None);
+        scene.kick();
+        if has_outage {
+            scene.stop(ZONES[1]);
+        }
+        scene.be_sent_away(ends);
+        assert_eq!(scene.breaks(Promise::A3), is_broken);
+    }
 }

@@ -161,7 +161,7 @@ impl Cluster {
     /// Returns when the next turn is due.
     fn run_gateway(&mut self) -> Moment {
         use zonedb_gateway::Effect;
-        self.gateway.set_wall(self.wall());
+        self.gateway.set_wall(self.now, self.wall());
         let mut due = self.gateway.poll(self.now);
         for effect in self.gateway.effects() {
             match effect {

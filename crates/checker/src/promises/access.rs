@@ -17,6 +17,9 @@ const CLOCK_ERROR_MAX: Duration = Duration::from_secs(3);
 
 const KEPT_OUT_FOR: Duration = Duration::from_secs(10);
 
+/// How soon a kick takes effect while nothing has failed.
+const KICK_WITHIN: Duration = Duration::from_secs(1);
+
 /// A1. A call or query that requires a role does nothing for a client that lacks it.
 pub fn a1_roles(history: &History, client: &Transcript, calls: &[CallStory], verdict: &mut Verdict) {
     let rules = history.setting.schema.access();
@@ -73,6 +76,8 @@ struct Visit {
     forbidden: Option<Moment>,
     /// The client was still using it when its transcript ended.
     is_open: bool,
+    /// When it last brought a message that no slow link can have delayed.
+    last_prompt_message: Option<Moment>,
 }
 
 /// A2 and A3, for all the clients of a run.
@@ -88,7 +93,9 @@ pub fn check_kicks(history: &History, clients: &[Transcript], verdict: &mut Verd
             let broken =
                 a2_admission(history, &kicks, visit).map(|what| Promise::A2.broken(what)).or_else(|| {
                     let what = a3_kicks(history, &kicks, visits[0].hello, visit);
-                    what.or_else(|| a3_no_return(&kicks, &visits, visit)).map(|what| Promise::A3.broken(what))
+                    what.or_else(|| a3_no_return(&kicks, &visits, visit))
+                        .or_else(|| a3_in_time(history, &kicks, visit))
+                        .map(|what| Promise::A3.broken(what))
                 });
             broken
                 .into_iter()
@@ -140,6 +147,19 @@ fn a3_no_return(kicks: &[&Kick], visits: &[Visit], visit: &Visit) -> Option<&'st
     kicks.iter().any(keeps_out).then_some("a kicked session was welcomed again")
 }
 
+/// A3. In a run whose outages are all known, a kick that meets none ends a connection within a second.
+fn a3_in_time(history: &History, kicks: &[&Kick], visit: &Visit) -> Option<&'static str> {
+    let setting = &history.setting;
+    let (recovery, welcome, served) = (setting.patience?, visit.welcome?, visit.last_prompt_message?);
+    let is_late = |kick: &&Kick| {
+        let Some(due) = kick.committed.map(|at| at + KICK_WITHIN) else { return false };
+        let is_excused =
+            setting.outages.iter().any(|it| it.from <= served && kick.sent <= it.until + recovery);
+        welcome < kick.sent && served > due && !is_excused
+    };
+    kicks.iter().any(is_late).then_some("a kick took over a second while nothing had failed")
+}
+
 fn kicks_by(client: &Transcript) -> Vec<Kick> {
     let mut kicks = BTreeMap::new();
     for (now, event) in client.events() {
@@ -158,8 +178,16 @@ fn kicks_by(client: &Transcript) -> Vec<Kick> {
 
 fn visits_of(client: &Transcript) -> Vec<Visit> {
     let mut visits: Vec<Visit> = Vec::new();
+    let (mut is_slow, mut has_backlog) = (false, false);
     for (now, event) in client.events() {
         let is_hello = matches!(&event, Event::Sent(message) if matches!(**message, ClientMessage::Hello(_)));
+        is_slow = if let Event::Slow(is_slow) = event { is_slow } else { is_slow };
+        has_backlog = has_backlog && !is_hello || is_slow || matches!(event, Event::LinkFull(..));
+        if let (Event::Received(_) | Event::Skimmed(..), Some(visit), false) =
+            (&event, visits.last_mut(), has_backlog)
+        {
+            visit.last_prompt_message = Some(now);
+        }
         match (event, visits.last_mut()) {
             (Event::Received(message), Some(visit)) => match &*message {
                 ServerMessage::Welcome(_) => visit.welcome = Some(now),
@@ -177,6 +205,7 @@ fn visits_of(client: &Transcript) -> Vec<Visit> {
             welcome: None,
             forbidden: None,
             is_open: true,
+            last_prompt_message: None,
         }));
     }
     visits

@@ -8,9 +8,9 @@ use crate::router::{Finished, Refusal};
 use crate::work::Step;
 use std::time::Duration;
 use zonedb_model::access::Claims;
-use zonedb_model::request::{self, Ask, Limit, Outcome};
+use zonedb_model::request::{self, Ask, INQUIRY, Limit, Outcome};
 use zonedb_model::usage::Cost;
-use zonedb_model::{CallId, Key, Moment, RowId, Timestamp, Value, schema};
+use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, schema};
 use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
 
 /// A call from further in the future could make its row answer "unknown" to other clients for that long.
@@ -48,7 +48,7 @@ impl Connection {
         &mut self,
         cx: &mut Context,
         services: &mut Services,
-        call: Call,
+        mut call: Call,
     ) -> Result<(), Error> {
         if call.number <= self.calls.last_number || call.settled_below > call.number {
             return Err(Error::new(
@@ -59,8 +59,14 @@ impl Connection {
         self.calls.last_number = call.number;
         cx.metrics.calls += 1;
         services.feeds.work.add_bytes(call.args.view().bytes().len());
-        let row = match self.admit(cx, services, &call) {
-            Ok(row) => row,
+        let admitted = match self.admit(cx, services, &call) {
+            Ok(row) => Ok((row, None)),
+            // No call of a session's first connection has been sent before.
+            Err(error) if self.number == 1 => Err(error),
+            Err(error) => inquire(cx, self.caller, &mut call, error),
+        };
+        let (row, objection) = match admitted {
+            Ok(admitted) => admitted,
             Err(error) => {
                 self.answer(cx, call.number, Answer::Refused(error));
                 return Ok(());
@@ -70,7 +76,7 @@ impl Connection {
         self.calls.unanswered_bytes += call.args.view().bytes().len();
         let Call { number, name, args, settled_below, born } = call;
         let id = CallId { caller: self.caller, session: self.session, number };
-        let arrival = self.arrival.as_ref().filter(|news| news.row == row).cloned();
+        let arrival = self.arrival.as_ref().filter(|news| news.row == row && objection.is_none()).cloned();
         let claims = self.access.readable.clone();
         let call = request::Call {
             id,
@@ -85,7 +91,7 @@ impl Connection {
             game_version: cx.map().game_version,
             claims,
         };
-        services.router.start_with_claims(cx, self.client, row, Ask::Call(call), self.all_claims());
+        services.router.start_call(cx, self.client, call, self.all_claims(), objection);
         Ok(())
     }
 
@@ -107,7 +113,7 @@ impl Connection {
             return Err(Error::new(ErrorCode::Limit, "this connection is sending too many calls"));
         }
         // The client goes by the time that it was welcomed with, or by a better one.
-        let wall = cx.wall.max(self.connected.1 + (cx.now - self.connected.0));
+        let wall = cx.wall.max(self.client_time(cx.now));
         check_call(cx, services, (self.caller, self.access.claims(), limits), wall, call)
     }
 
@@ -116,7 +122,12 @@ impl Connection {
         match (finished.ask, finished.result) {
             (Ask::Call(call), result) => {
                 self.calls.unanswered_bytes -= call.args.view().bytes().len();
+                let is_unknown = matches!(result, Ok(request::Answer::Unknown));
                 self.end_call(cx, call.id, finished.began, result);
+                // A clock that has been put forward may be wrong itself. But this client may need it to be served at all.
+                if is_unknown && cx.wall > self.client_time(cx.now) {
+                    self.check_clock(cx.now, cx.wall)?;
+                }
             }
             (Ask::Await { call, .. }, result) => self.end_call(cx, call, finished.began, result),
             (Ask::Locate(row), result) => {
@@ -223,6 +234,26 @@ pub fn check_call(
     row.ok_or_else(|| Error::new(ErrorCode::BadArguments, "a key is a whole number below 2^53"))
 }
 
+/// Turns a call that this game does not take into an inquiry, if it may have run under an earlier game (C5).
+/// Returns its row, and the refusal to give if it has not.
+pub fn inquire(
+    cx: &Context,
+    caller: Key,
+    call: &mut Call,
+    error: Error,
+) -> Result<(RowId, Option<Box<Error>>), Error> {
+    let depends_on_game =
+        matches!(error.code, ErrorCode::UnknownName | ErrorCode::Unauthorized | ErrorCode::BadArguments);
+    if !depends_on_game || cx.map().game_version == 1 {
+        return Err(error);
+    }
+    let name = call.name.strip_prefix(INQUIRY).unwrap_or(&call.name);
+    let declared = cx.schema.calls_ever().find(|declared| declared.name == name);
+    let Some(row) = declared.and_then(|declared| declared.row(caller, &call.args)) else { return Err(error) };
+    (call.name, call.args) = (format!("{INQUIRY}{name}"), Cells::default());
+    Ok((row, Some(error.into())))
+}
+
 /// `None` if the call has asked, and the router has gone on to wait for the outcome of its exchange.
 pub fn answer_to(result: Result<request::Answer, Refusal>) -> Option<Answer> {
     Some(match result {
@@ -233,6 +264,7 @@ pub fn answer_to(result: Result<request::Answer, Refusal>) -> Option<Answer> {
             Outcome::Pending => return None,
         },
         Ok(request::Answer::Unknown) => Answer::Unknown,
+        Err(Refusal::Invalid(error)) => Answer::Refused(*error),
         Err(Refusal::Overloaded) => {
             Answer::Refused(Error::new(ErrorCode::Overloaded, "the shard has too much to do"))
         }

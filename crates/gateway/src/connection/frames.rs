@@ -360,6 +360,9 @@ impl Connection {
         let (now, feeds) = (cx.now, &mut services.feeds);
         self.pace.next_upkeep = now + UPKEEP_EVERY;
         self.check_idle(now)?;
+        cx.jumps
+            .and_then(|jumps| jumps.undisputed_time(now))
+            .map_or(Ok(()), |time| self.check_clock(now, time))?;
         let grid = feeds.world().grid;
         feeds.work.add(
             Step::Lookup,

@@ -4,14 +4,15 @@
 //! node may not know has no such protection. So it welcomes a player only once the player's shard has confirmed the
 //! connection, and sends the client elsewhere if that takes too long. It also has the shard confirm the connection again
 //! and again, because a node that cannot hear this gateway will take it for dead once the directory does.
-//! Every gateway holds the `Welcome` back in a game whose `onAdmit` hook can refuse the connection.
+//! Every gateway holds the `Welcome` back in a game whose `onAdmit` hook can refuse the connection, and for a moment if
+//! a node has warned that it is about to see this very player off.
 
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
 use crate::work::Step;
 use std::time::Duration;
 use zonedb_model::map::{GATEWAY_HOLD, WELCOME_WAIT_MAX};
-use zonedb_model::{Moment, rare};
+use zonedb_model::{Moment, RowId, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, ServerMessage, Token, Welcome};
 
 /// How often a connection is confirmed, while the gateway depends on that.
@@ -42,12 +43,15 @@ impl Greeting {
     }
 }
 
-/// Whether a `Welcome` must wait for the player's shard. A publish may change that while a client waits.
-fn needs_confirmation(cx: &Context) -> bool {
-    !cx.is_known_to_nodes() && cx.map().game.schema.presence.is_some()
-}
-
 impl Connection {
+    /// Whether the `Welcome` must wait for the player's shard. A publish may change that while a client waits.
+    fn needs_confirmation(&self, cx: &Context) -> bool {
+        let Some(table) = cx.map().game.schema.presence else { return false };
+        // After that time no node can use a report that was made before this connection, and the others list it.
+        let is_new = cx.now - self.connected.0 < WELCOME_WAIT_MAX;
+        !cx.is_known_to_nodes() || is_new && cx.warnings.concern(cx.now, RowId::new(table, self.caller))
+    }
+
     /// Answers the client's `Hello`, now or in a later call of `welcome_if_due`.
     pub fn greet(
         &mut self,
@@ -58,7 +62,7 @@ impl Connection {
     ) -> Result<(), Farewell> {
         services.feeds.work.add(Step::Opening, 1);
         let greeting = Greeting { credential, token, early: Vec::new(), early_bytes: 0 };
-        if self.access.is_admitted() && !needs_confirmation(cx) {
+        if self.access.is_admitted() && !self.needs_confirmation(cx) {
             self.welcome(cx, services, greeting)?;
         } else {
             rare!("gateway: a welcome waits for the player's shard");
@@ -75,10 +79,13 @@ impl Connection {
 
     /// Welcomes a waiting client if that has become safe. On `Err` the connection is to be closed.
     pub fn welcome_if_due(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
-        let is_safe = || self.access.is_admitted() && (self.arrival.is_none() || !needs_confirmation(cx));
-        if let Some(greeting) = self.greeting.take_if(|_| is_safe()) {
+        if self.is_welcomed() {
+            return Ok(());
+        }
+        let is_safe = self.access.is_admitted() && (self.arrival.is_none() || !self.needs_confirmation(cx));
+        if let Some(greeting) = self.greeting.take_if(|_| is_safe) {
             self.welcome(cx, services, *greeting)?;
-        } else if self.greeting.is_some() && cx.now - self.connected.0 > WELCOME_WAIT_MAX {
+        } else if cx.now - self.connected.0 > WELCOME_WAIT_MAX {
             let why = match self.access.is_admitted() {
                 true => "this gateway is not yet known to every node, and cannot reach this player's zone",
                 false => "this gateway cannot reach this player's zone, where the game's `onAdmit` must run",
@@ -134,7 +141,7 @@ impl Connection {
         greeting: Greeting,
     ) -> Result<(), Farewell> {
         let map = cx.map();
-        let time = self.connected.1 + (cx.now - self.connected.0);
+        let time = self.client_time(cx.now);
         let welcome = Welcome {
             caller: self.caller,
             credential: greeting.credential,

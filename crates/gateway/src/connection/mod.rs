@@ -8,7 +8,7 @@ mod greeting;
 mod steering;
 mod subscriptions;
 
-pub use calls::{answer_to, check_call};
+pub use calls::{answer_to, check_call, inquire};
 
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId};
@@ -169,7 +169,7 @@ impl Connection {
         if !self.leased.contains(&table) {
             self.leased.push(table);
             self.leased_at = cx.now;
-            cx.lease_holders.add(RowId::new(table, self.caller), self.session);
+            cx.lease_holders.add(cx.now, RowId::new(table, self.caller), self.session);
         }
         self.send_arrival(cx, services, self.presence(cx, table, true));
     }
@@ -236,6 +236,21 @@ impl Connection {
         let patch =
             self.stream.centre().map_or(0, |centre| (centre.y as u64 >> 15) << 16 | centre.x as u64 >> 15);
         self.zone().map_or(u64::MAX, |zone| u64::from(zone.0) << 32 | patch)
+    }
+
+    /// What the client takes the time to be: that of its `Welcome`, and the time since.
+    fn client_time(&self, now: Moment) -> Timestamp {
+        self.connected.1 + (now - self.connected.0)
+    }
+
+    /// A client dates its calls by that time, and learns a better one only by connecting again.
+    fn check_clock(&self, now: Moment, time: Timestamp) -> Result<(), Error> {
+        let theirs = self.client_time(now);
+        if (time - theirs).max(theirs - time) > zonedb_edge::CLOCKS_DIFFER_BY {
+            let why = "this connection's and this gateway's clocks differ: connect again";
+            return Err(Error::new(ErrorCode::Unavailable, why));
+        }
+        Ok(())
     }
 
     fn check_idle(&self, now: Moment) -> Result<(), Error> {

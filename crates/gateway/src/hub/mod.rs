@@ -113,7 +113,7 @@ impl Hub {
             Message::FeedEvent(event) if self.shares_feeds() => {
                 self.feeds.on_event(node, event, &mut self.outputs);
             }
-            Message::PresenceAck(ack) if ack.gateway.thread_index() < self.threads => {
+            Message::PresenceAck(ref ack) if ack.gateway.thread_index() < self.threads => {
                 self.outputs.deliver(ack.gateway.thread_index(), node, News::Message(message));
             }
             // Every thread is given every change, in order, so each has the hub's map once it has caught up.

@@ -10,8 +10,8 @@ use zonedb_model::map::{LEASE, MapUpdate};
 use zonedb_model::request::{Answer, Ask, Decline, Outcome, Presence, PresenceAck, Relay, Relayed};
 use zonedb_model::schema::{CallDef, Extension, Schema};
 use zonedb_model::{
-    Cells, GatewayId, Key, Message, NodeId, Peer, Position, SessionId, ShardId, Stamp, TableId, Timestamp,
-    Value,
+    Cells, GatewayId, Key, Message, NodeId, Peer, Position, RowId, SessionId, ShardId, Stamp, TableId,
+    Timestamp, Value,
 };
 use zonedb_protocol::{Call, ClientMessage, ErrorCode, ServerMessage};
 
@@ -33,11 +33,12 @@ fn answer_report(rig: &mut Rig) {
     rig.pass(Duration::from_millis(600), |_| Err(Decline::Overloaded));
 }
 
-/// A player connects and leaves. The error is why it was turned away.
+/// A player connects, gets a lease and leaves. No closing is taken. The error is why it was turned away.
 fn visit(rig: &mut Rig, player: u64) -> Result<(), ErrorCode> {
     let id = rig.connect(player, None);
     rig.gateway.on_disconnect(rig.now, id);
-    goodbye(&rig.pass(Duration::from_millis(100), |_| Err(Decline::Overloaded))).map_or(Ok(()), Err)
+    let serve = |ask: &Ask| ask.arrival().map(|_| done()).ok_or(Decline::Overloaded);
+    goodbye(&rig.pass(Duration::from_millis(100), serve)).map_or(Ok(()), Err)
 }
 
 #[test]
@@ -458,4 +459,100 @@ fn an_admitted_player_can_be_moved_to_another_gateway_while_its_own_shard_has_no
     other.connect(1, Some(2));
     let told = other.pass(Duration::from_secs(3), |_| Err(Decline::NotWriter(None)));
     assert_eq!(goodbye(&told), None, "the admitted player was sent away");
+}
+
+/// A gateway that every node knows, in a game with hooks.
+fn known_gateway(limit: usize) -> Rig {
+    let schema = Schema { presence: Some(TableId(0)), ..Schema::default() };
+    let mut rig = Rig::new(schema, |config| config.presences_owed = limit);
+    list(&mut rig);
+    answer_report(&mut rig);
+    rig
+}
+
+/// How many players are welcomed in so many milliseconds, while their shard gives this reply.
+fn welcomes(rig: &mut Rig, millis: u64, reply: Result<Answer, Decline>) -> usize {
+    let told = rig.pass(Duration::from_millis(millis), |_| reply.clone());
+    assert_eq!(goodbye(&told), None);
+    told.iter().filter(|message| matches!(message, ServerMessage::Welcome(_))).count()
+}
+
+#[test]
+fn a_player_who_is_about_to_be_seen_off_is_welcomed_only_once_that_cannot_happen() {
+    let stopped = || Err(Decline::NotWriter(None));
+    // The shard confirms the connection, or the warning is withdrawn, or it has run out.
+    for way in 0..3 {
+        let mut rig = known_gateway(LIMIT);
+        rig.leaving = vec![RowId::new(TableId(0), Key(1))];
+        answer_report(&mut rig);
+        rig.connect(2, None);
+        assert_eq!(welcomes(&mut rig, 1, stopped()), 1, "another player does not wait");
+        rig.connect(1, None);
+        assert_eq!(welcomes(&mut rig, 700, stopped()), 0);
+        let welcomed = match way {
+            0 => welcomes(&mut rig, 100, Ok(done())),
+            1 => {
+                rig.leaving.clear();
+                welcomes(&mut rig, 700, stopped())
+            }
+            _ => welcomes(&mut rig, 1000, stopped()),
+        };
+        assert_eq!(welcomed, 1);
+    }
+}
+
+#[test]
+fn an_answer_that_has_been_overtaken_withdraws_no_warning() {
+    let mut rig = known_gateway(LIMIT);
+    rig.leaving = vec![RowId::new(TableId(0), Key(1))];
+    answer_report(&mut rig);
+    rig.hear(Message::PresenceAck(PresenceAck { gateway: GatewayId(1), ..PresenceAck::default() }));
+    rig.connect(1, None);
+    assert_eq!(welcomes(&mut rig, 1, Err(Decline::NotWriter(None))), 0);
+}
+
+/// Player 1's zone takes its first arrival and then stops. Its page keeps connecting, and each time in `session`.
+fn check_that_reconnects_do_not_fill_the_gateway(session: impl Fn(u64) -> u64) {
+    let mut rig = known_gateway(LIMIT);
+    let mut closed = BTreeSet::new();
+    for round in 0..4 * LIMIT as u64 {
+        rig.connection = round + 1;
+        let id = rig.connect_as(ConnectionId(10 + round), 1, session(round), None);
+        let reply = if round == 0 { Ok(done()) } else { Err(Decline::NotWriter(None)) };
+        assert_eq!(welcomes(&mut rig, 100, reply), 1);
+        rig.gateway.on_disconnect(rig.now, id);
+    }
+    rig.pass(Duration::from_secs(15), |_| Err(Decline::NotWriter(None)));
+    rig.pass(Duration::from_secs(3), |ask| {
+        closed.extend(if let Ask::Presence(news) = ask { Some(news.session.0) } else { None });
+        Ok(done())
+    });
+    assert!(closed.contains(&session(0)) && closed.len() <= 2, "{closed:?}");
+}
+
+#[test]
+fn the_reconnects_of_a_stopped_zone_s_player_do_not_fill_the_gateway() {
+    check_that_reconnects_do_not_fill_the_gateway(|_| 1);
+}
+
+#[test]
+fn nor_do_they_if_each_has_a_new_session() {
+    check_that_reconnects_do_not_fill_the_gateway(|round| round + 1);
+}
+
+/// A shard that takes the arrival which a call carries declines that call as early.
+#[test]
+fn a_lease_that_only_a_refused_call_can_have_opened_is_closed() {
+    let own = CallDef { name: "own".into(), table: TableId(0), key: None, params: Vec::new() };
+    let mut rig = known_gateway(LIMIT);
+    rig.publish(Schema { presence: Some(TableId(0)), calls: vec![own], ..Schema::default() });
+    let id = rig.connect(1, None);
+    let call =
+        Call { number: 1, name: "own".into(), args: Cells::default(), settled_below: 1, born: Timestamp(0) };
+    rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
+    rig.gateway.on_disconnect(rig.now, id);
+    rig.pass(Duration::from_secs(3), |ask| {
+        Err(if let Ask::Call(_) = ask { Decline::Early } else { Decline::Overloaded })
+    });
+    assert_eq!(news_within(&mut rig, 10).iter().map(|news| news.online).collect::<Vec<_>>(), [false]);
 }

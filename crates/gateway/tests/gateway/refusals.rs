@@ -3,9 +3,9 @@
 use crate::rig::{Rig, goodbye};
 use std::time::Duration;
 use zonedb_gateway::Effect;
-use zonedb_model::request::Decline;
+use zonedb_model::request::{self, Ask, Decline, INQUIRY, Outcome};
 use zonedb_model::schema::{CallDef, Schema};
-use zonedb_model::{Cells, TableId, Timestamp};
+use zonedb_model::{Cells, Position, ShardId, TableId, Timestamp, Value};
 use zonedb_protocol::{Answer, Call, ClientMessage, ErrorCode, ServerMessage};
 
 /// At some latencies an attempt is under way whenever the gateway's upkeep looks (C8).
@@ -83,6 +83,122 @@ fn a_clock_that_was_behind_refuses_no_more_calls_once_it_is_put_right() {
         })
     };
     assert_eq!(refusal(&mut rig, 1), Some(ErrorCode::Clock));
-    rig.gateway.set_wall(true_time);
+    rig.gateway.set_wall(rig.now, true_time);
     assert_eq!(refusal(&mut rig, 2), Some(ErrorCode::Overloaded), "it reaches the shard");
+}
+
+fn with_join() -> Rig {
+    let join = CallDef { name: "join".into(), table: TableId(0), key: None, params: Vec::new() };
+    Rig::new(Schema { calls: vec![join], ..Schema::default() }, |_| {})
+}
+
+fn join(number: u64, args: Cells) -> ClientMessage {
+    ClientMessage::Call(Call { number, name: "join".into(), args, settled_below: 1, born: Timestamp(0) })
+}
+
+/// What the gateway tells its clients in two seconds, while its wall clock is `error` ahead of its steady one.
+fn pass_with_clock(rig: &mut Rig, error: Duration) -> Vec<ServerMessage> {
+    rig.gateway.set_wall(rig.now, Timestamp(rig.now.0) + error);
+    rig.pass(Duration::from_secs(2), |_| Ok(request::Answer::Unknown))
+}
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// The rig welcomes every client with the time of the steady clock.
+#[test]
+fn a_client_that_was_welcomed_during_a_glitch_of_the_clock_is_asked_to_connect_again_afterwards() {
+    let mut rig = with_join();
+    pass_with_clock(&mut rig, HOUR);
+    pass_with_clock(&mut rig, Duration::ZERO);
+    rig.connect(1, None);
+    assert_eq!(goodbye(&pass_with_clock(&mut rig, Duration::ZERO)), None);
+    assert_eq!(goodbye(&pass_with_clock(&mut rig, HOUR)), Some(ErrorCode::Unavailable));
+}
+
+#[test]
+fn a_clock_that_is_put_forward_sends_away_only_the_clients_whose_calls_end_unknown() {
+    let mut rig = with_join();
+    let id = rig.connect(1, None);
+    rig.gateway.on_client(rig.now, id, join(1, Cells::default()));
+    assert_eq!(goodbye(&pass_with_clock(&mut rig, Duration::ZERO)), None);
+    assert_eq!(goodbye(&pass_with_clock(&mut rig, HOUR)), None);
+    rig.gateway.on_client(rig.now, id, join(2, Cells::default()));
+    let told = pass_with_clock(&mut rig, HOUR);
+    assert!(told.contains(&ServerMessage::Answer { number: 2, answer: Answer::Unknown }));
+    assert_eq!(goodbye(&told), Some(ErrorCode::Unavailable));
+}
+
+#[test]
+fn a_resent_call_that_the_new_game_does_not_take_gets_its_first_answer_or_else_is_refused() {
+    let (shard, position, value) = (ShardId(0), Position(7), Value::Int(1));
+    for is_removed in [false, true] {
+        let mut rig = with_join();
+        let old = rig.gateway.map().unwrap().game.schema.clone();
+        let mut new = if is_removed { Schema::default() } else { old.clone() };
+        new.keep_removed_calls(&old);
+        rig.publish(new);
+        rig.connection = 2;
+        let id = rig.connect(1, None);
+        (1..=2).for_each(|number| {
+            rig.gateway.on_client(rig.now, id, join(number, Cells::numbered([value.clone()])))
+        });
+        let told = rig.pass(Duration::from_millis(200), |ask| match ask {
+            Ask::Call(call) if !call.name.starts_with(INQUIRY) => panic!("it could run"),
+            Ask::Call(call) if call.id.number == 1 => {
+                Ok(request::Answer::Done { shard, position, outcome: Outcome::Committed(value.clone()) })
+            }
+            _ => Err(Decline::NotRun),
+        });
+        let answer = Answer::Committed { shard, position, value: value.clone() };
+        assert!(told.contains(&ServerMessage::Answer { number: 1, answer }), "{told:?}");
+        let code = if is_removed { ErrorCode::UnknownName } else { ErrorCode::BadArguments };
+        let is_refusal = |it: &_| matches!(it, ServerMessage::Answer { number: 2, answer: Answer::Refused(why) } if why.code == code);
+        assert!(told.iter().any(is_refusal), "{told:?}");
+    }
+}
+
+fn first_answer() -> request::Answer {
+    request::Answer::Done {
+        shard: ShardId(0),
+        position: Position(1),
+        outcome: Outcome::Committed(Value::Null),
+    }
+}
+
+fn has_commit(told: &[ServerMessage]) -> bool {
+    told.iter().any(|it| matches!(it, ServerMessage::Answer { answer: Answer::Committed { .. }, .. }))
+}
+
+/// The bug calls-430 is open: this attempt is refused, and an edge or a client then reports the call as unknown.
+#[test]
+#[should_panic(expected = "the first answer was not given")]
+fn a_call_that_has_run_and_is_sent_again_while_its_zone_is_stopped_gets_its_first_answer_afterwards() {
+    let mut rig = with_join();
+    rig.connection = 2;
+    let id = rig.connect(1, None);
+    rig.gateway.on_client(rig.now, id, join(1, Cells::default()));
+    rig.pass(Duration::from_secs(3), |_| Err(Decline::NotWriter(None)));
+    assert!(
+        has_commit(&rig.pass(Duration::from_secs(1), |_| Ok(first_answer()))),
+        "the first answer was not given"
+    );
+}
+
+/// The bug calls-430 is open: a gateway waits only 30 s for the end of an exchange.
+#[test]
+#[should_panic(expected = "the outcome was not given")]
+fn a_call_gets_the_outcome_of_an_exchange_that_takes_forty_seconds() {
+    let mut rig = with_join();
+    let id = rig.connect(1, None);
+    rig.gateway.on_client(rig.now, id, join(1, Cells::default()));
+    rig.pass(Duration::from_secs(40), |ask| match ask {
+        Ask::Call(_) => {
+            Ok(request::Answer::Done { shard: ShardId(0), position: Position(1), outcome: Outcome::Pending })
+        }
+        _ => Err(Decline::NotConcluded),
+    });
+    assert!(
+        has_commit(&rig.pass(Duration::from_secs(3), |_| Ok(first_answer()))),
+        "the outcome was not given"
+    );
 }

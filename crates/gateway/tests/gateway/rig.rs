@@ -45,6 +45,8 @@ pub struct Rig {
     pub is_listed: bool,
     /// How the node answers presence reports, if it does: whether as the directory's writer.
     pub acks_as_directory: Option<bool>,
+    /// The players of whom those answers warn.
+    pub leaving: Vec<RowId>,
     /// What the gateway has asked nodes to pass on.
     pub relays: Vec<(NodeId, request::Relay)>,
 }
@@ -81,6 +83,7 @@ impl Rig {
             connection: 1,
             is_listed: false,
             acks_as_directory: None,
+            leaving: Vec::new(),
             relays: Vec::new(),
         };
         rig.publish(schema);
@@ -178,6 +181,7 @@ impl Rig {
                                 node_time,
                                 node_clock: node_time,
                                 is_renewed,
+                                leaving: self.leaving.clone(),
                             }));
                         }
                     }

@@ -4,6 +4,7 @@
 //! break old clients. A new kind of declaration is therefore a variant of [`Extension`], and a game that uses none is
 //! encoded exactly as before.
 
+use super::{CallDef, Schema};
 use crate::TableId;
 use crate::access;
 use crate::ticks::TickDef;
@@ -24,6 +25,8 @@ pub enum Extension {
     Requests,
     /// The shared tables, in ascending order.
     Shared(Vec<TableId>),
+    /// A call that an earlier game had, with no parameter but its key. A client may still ask for its first answer.
+    RemovedCall(CallDef),
 }
 
 impl Extension {
@@ -31,8 +34,33 @@ impl Extension {
     /// version 2 of the client protocol. `None` keeps the declaration on the servers, so clients of version 1 still work.
     pub fn client_feature(&self) -> Option<&'static str> {
         match self {
-            Self::Access(_) | Self::Shared(_) | Self::Tick(_) | Self::VisibleAcross(..) => None,
+            Self::Access(_)
+            | Self::Shared(_)
+            | Self::Tick(_)
+            | Self::VisibleAcross(..)
+            | Self::RemovedCall(_) => None,
             Self::Requests => Some("requests with replies"),
+        }
+    }
+}
+
+impl Schema {
+    /// This game's calls, and then those that it no longer has.
+    pub fn calls_ever(&self) -> impl Iterator<Item = &CallDef> {
+        let removed = self.extensions.iter().filter_map(|extension| match extension {
+            Extension::RemovedCall(call) => Some(call),
+            _ => None,
+        });
+        self.calls.iter().chain(removed)
+    }
+
+    /// Remembers the addresses of the calls that `previous` knew and this game lacks.
+    pub fn keep_removed_calls(&mut self, previous: &Schema) {
+        for call in previous.calls_ever() {
+            if self.call_named(&call.name).is_none() {
+                let params = call.params.iter().filter(|param| Some(param.id) == call.key).cloned().collect();
+                self.extensions.push(Extension::RemovedCall(CallDef { params, ..call.clone() }));
+            }
         }
     }
 }

@@ -250,6 +250,7 @@ impl Node {
     pub fn poll(&mut self, now: Moment, wall: Timestamp) -> Moment {
         self.commons.set_time(now);
         self.commons.wall = wall;
+        self.commons.jumps.observe(now, wall);
         self.refill_budgets();
         self.commons.game.iter_mut().for_each(|game| game.scheduler.begin_poll(now));
         if now >= self.tick_at {

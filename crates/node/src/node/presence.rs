@@ -20,21 +20,14 @@ impl Node {
         report: PresenceReport,
         relay: Option<NodeId>,
     ) -> PresenceAck {
-        let (node, PresenceReport { gateway, sent_at, .. }) = (&mut self.commons, &report);
+        let (node, &PresenceReport { gateway, sent_at, .. }) = (&mut self.commons, &report);
         let planner = self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner);
         let is_renewed = planner
             .zip(node.atlas.map())
-            .is_some_and(|(planner, map)| planner.renew_gateway(node.now, map, *gateway));
-        let node_clock = node.gateways.clock(node.now);
-        let ack = PresenceAck {
-            gateway: *gateway,
-            sent_at: *sent_at,
-            node_time: node.wall,
-            node_clock,
-            is_renewed,
-        };
+            .is_some_and(|(planner, map)| planner.renew_gateway(node.now, map, gateway));
         node.gateways.record(node.now, report, relay);
-        ack
+        let (node_clock, leaving) = (node.gateways.clock(node.now), node.gateways.leaving());
+        PresenceAck { gateway, sent_at, node_time: node.wall, node_clock, is_renewed, leaving }
     }
 
     /// Declines a request whose arrival may have been overtaken by the closing of its lease.

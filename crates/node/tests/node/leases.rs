@@ -3,9 +3,9 @@
 use crate::rig::{GATEWAY, Rig, Shape, TEST, ZONE, ms};
 use crate::slow_scripts::World;
 use std::time::Duration;
-use zonedb_model::map::GatewayReport;
+use zonedb_model::map::{GatewayReport, WELCOME_WAIT_MAX};
 use zonedb_model::operator::{DirectoryOrder, Order};
-use zonedb_model::request::{Ask, Decline, Presence, PresenceReport, Relay, Relayed, Request};
+use zonedb_model::request::{Ask, Decline, Presence, PresenceAck, PresenceReport, Relay, Relayed, Request};
 use zonedb_model::{GatewayId, Key, Message, NodeId, Peer, RowId, SessionId, ShardId, TableId, Timestamp};
 
 fn row_of(player: u64) -> RowId {
@@ -50,8 +50,13 @@ fn with_hooks(shape: Shape) -> Rig {
 struct Parting {
     rig: Rig,
     writer: usize,
-    /// The last time that each node has told the gateway.
-    times: Vec<Timestamp>,
+    /// The last answer that each node has given the gateway.
+    acks: Vec<PresenceAck>,
+}
+
+/// A report by a gateway that has had this answer.
+fn report_after(ack: &PresenceAck, gateway: GatewayId) -> PresenceReport {
+    PresenceReport { gateway, made_after: ack.node_time, warned_at: ack.node_clock, ..Default::default() }
 }
 
 impl Parting {
@@ -59,7 +64,7 @@ impl Parting {
         let mut rig = with_hooks(Shape { columns: 1, ..Shape::default() });
         rig.players.active = false;
         let [writer, ..] = rig.cast();
-        let mut parting = Self { times: vec![Timestamp(0); rig.hosts.len()], rig, writer };
+        let mut parting = Self { acks: vec![PresenceAck::default(); rig.hosts.len()], rig, writer };
         assert!(parting.stays_for(ms(2000), &[]));
         for online in [true, false] {
             parting.rig.ask(writer, Message::Request(presence(1, online)));
@@ -71,17 +76,12 @@ impl Parting {
     /// Whether player 1 is still online after the gateway has reported these players as unconfirmed for `span`.
     fn stays_for(&mut self, span: Duration, unconfirmed: &[u64]) -> bool {
         for _ in 0..span.as_millis() / 250 {
-            for (node, time) in self.times.iter_mut().enumerate() {
+            for (node, last) in self.acks.iter_mut().enumerate() {
                 let unconfirmed = unconfirmed.iter().copied().map(row_of).collect();
-                let report = PresenceReport {
-                    gateway: GatewayId(2),
-                    made_after: *time,
-                    unconfirmed,
-                    ..Default::default()
-                };
+                let report = PresenceReport { unconfirmed, ..report_after(last, GatewayId(2)) };
                 let report = Message::PresenceReport(report);
                 if let Some(Message::PresenceAck(ack)) = self.rig.ask_as(GATEWAY, node, report).pop() {
-                    *time = ack.node_time;
+                    *last = ack;
                 }
             }
             self.rig.run(ms(250));
@@ -252,9 +252,9 @@ fn an_arrival_that_has_waited_for_a_paused_node_until_it_expired_opens_no_lease(
 
 impl Parting {
     /// Another gateway makes one report to every node.
-    fn report_once(&mut self, report: PresenceReport) {
-        for (node, time) in self.times.iter().enumerate() {
-            let report = PresenceReport { gateway: GatewayId(3), made_after: *time, ..report.clone() };
+    fn report_once(&mut self, is_stopping: bool) {
+        for (node, ack) in self.acks.iter().enumerate() {
+            let report = PresenceReport { is_stopping, ..report_after(ack, GatewayId(3)) };
             self.rig.ask_as(GATEWAY, node, Message::PresenceReport(report));
         }
     }
@@ -264,28 +264,51 @@ impl Parting {
 #[test]
 fn a_report_that_has_grown_old_does_not_prove_that_a_player_is_still_away() {
     let mut parting = Parting::new();
-    parting.report_once(PresenceReport::default());
+    parting.report_once(false);
     assert!(parting.stays_for(ms(10_000), &[]));
     parting.rig.run(ms(10_000));
     parting.check_that_the_player_stays();
 }
 
-/// The bug hooks-231 is open: a gateway welcomes a player at once, and its last report still counts for a moment.
 #[test]
-#[should_panic(expected = "a connected player was seen off")]
 fn a_player_who_has_just_come_back_from_a_long_absence_is_not_seen_off() {
+    for reports in 1..=6 {
+        let mut parting = Parting::new();
+        parting.stays_for(ms(250 * reports), &[]);
+        // The player connects now, 250 ms after the last answer. Its arrival and the next report are delayed.
+        if parting.acks[parting.writer].leaving.contains(&row_of(1)) {
+            parting.rig.run(WELCOME_WAIT_MAX - ms(250));
+        }
+        let was_online_at_its_welcome = parting.stays_for(ms(0), &[]);
+        parting.rig.run(ms(1500));
+        assert_eq!(
+            parting.stays_for(ms(250), &[1]),
+            was_online_at_its_welcome,
+            "a connected player was seen off"
+        );
+    }
+}
+
+#[test]
+fn a_player_is_seen_off_only_once_every_gateway_has_been_warned_of_it() {
     let mut parting = Parting::new();
-    assert!(parting.stays_for(ms(500), &[]));
-    // The player is welcomed now. Its arrival and the next report are delayed.
-    parting.rig.run(ms(1500));
-    assert!(parting.stays_for(ms(250), &[1]), "a connected player was seen off");
+    for _ in 0..20 {
+        assert!(parting.stays_for(ms(250), &[]));
+        assert_eq!(parting.acks[parting.writer].leaving, [row_of(1)]);
+        parting.acks.iter_mut().for_each(|ack| ack.node_clock = Timestamp(0));
+    }
+    // A gateway that has the player need not hold it back any longer.
+    assert!(parting.stays_for(ms(250), &[1]));
+    assert_eq!(parting.acks[parting.writer].leaving, []);
+    assert!(!parting.stays_for(ms(3000), &[]));
+    assert_eq!(parting.acks[parting.writer].leaving, []);
 }
 
 #[test]
 fn a_gateway_that_has_said_that_it_is_stopping_is_given_up_although_it_stays_on_the_map() {
     let mut parting = Parting::new();
     let Message::GatewayReport(report) = gateway_report() else { unreachable!() };
-    parting.report_once(PresenceReport { is_stopping: true, ..PresenceReport::default() });
+    parting.report_once(true);
     for second in 1..=18 {
         let report = GatewayReport { id: GatewayId(3), ..report.clone() };
         parting.rig.ask_as(GATEWAY, 0, Message::GatewayReport(report));
@@ -303,13 +326,13 @@ fn a_gateway_that_cannot_reach_a_node_sees_its_players_off_through_another() {
     opening.gateway = gateway;
     let closing = Presence { online: false, ..opening.clone() };
     rig.ask(writer, Message::Request(request));
-    let mut made_after = Timestamp(0);
+    let mut last = PresenceAck::default();
     for _ in 0..16 {
-        let report = PresenceReport { gateway, made_after, ..PresenceReport::default() };
+        let report = report_after(&last, gateway);
         let content = Relayed::Report(report, vec![closing.clone()]);
         for answer in rig.ask_as(GATEWAY, other, Message::Relay(Relay { node, gateway, content })) {
             if let Message::Relay(Relay { content: Relayed::Ack(ack), .. }) = answer {
-                made_after = ack.node_time;
+                last = ack;
             }
         }
         rig.run(ms(250));

@@ -8,6 +8,7 @@ use crate::{
 use serde::Deserialize;
 use serde_json::Value as Json;
 use std::collections::BTreeMap;
+use zonedb_model::request::INQUIRY;
 use zonedb_model::schema::{Field, Schema};
 use zonedb_model::{Cells, Frontier, HistoryId, Position, SessionId, ShardId, Timestamp};
 
@@ -68,8 +69,10 @@ impl Translator {
         Ok(match incoming {
             Incoming::Hello(hello) => ClientMessage::Hello(Box::new(self.hello(hello)?)),
             Incoming::Call { number, name, args, settled_below, born } => {
-                let args = call_arguments(schema, &name, &args)
-                    .map_err(|error| ServerMessage::Answer { number, answer: Answer::Refused(error) })?;
+                let (name, args) = match call_arguments(schema, &name, &args) {
+                    Ok(args) => (name, args),
+                    Err(error) => self.inquire(schema, (number, &name, &args), error)?,
+                };
                 // The order of calls needs births that do not go back, even if the clock does.
                 self.latest_time = self.latest_time.max(time);
                 let (settled_below, born) = (settled_below.unwrap_or(1), born.unwrap_or(self.latest_time));
@@ -90,6 +93,20 @@ impl Translator {
         })
     }
 
+    /// A call that does not fit the game becomes an inquiry, if it may have run under an earlier one (C5).
+    fn inquire(
+        &mut self,
+        schema: Option<&Schema>,
+        (number, name, args): (u64, &str, &Json),
+        error: Error,
+    ) -> Result<(String, Cells), Box<ServerMessage>> {
+        let Some(inquiry) = inquiry(schema, name, args).filter(|_| self.may_resend) else {
+            return Err(Box::new(ServerMessage::Answer { number, answer: Answer::Refused(error) }));
+        };
+        self.objections.insert(number, error);
+        Ok(inquiry)
+    }
+
     fn hello(&mut self, hello: JsonHello) -> Result<Hello, Box<ServerMessage>> {
         let Bookmark { known, floors, token } = match hello.token {
             Some(text) => {
@@ -102,6 +119,7 @@ impl Translator {
             answered.collect::<Option<_>>().ok_or_else(|| goodbye("`answered` is by shard number"))?;
         let known = known.or(hello.history.map(|history| Known { history, game_version: 0 }));
         self.known = known;
+        self.may_resend = hello.session.is_some() && hello.connection != Some(1);
         self.seen = floors.iter().chain(token.iter().flat_map(|token| token.frontier.iter())).collect();
         let resumed = token.iter().flat_map(|token| &token.subscriptions);
         self.subscriptions
@@ -132,6 +150,25 @@ fn token_bytes(text: &[u8]) -> usize {
 /// Packs the arguments of the call `name`. `schema` is `None` while the gateway has none.
 pub fn call_arguments(schema: Option<&Schema>, name: &str, args: &Json) -> Result<Cells, Error> {
     pack(schema, name, args, |schema| Some(&schema.call_named(name)?.params))
+}
+
+/// The name and the arguments of an [inquiry](INQUIRY) about this call, if any version of the game gives it a row.
+pub fn inquiry(schema: Option<&Schema>, name: &str, args: &Json) -> Option<(String, Cells)> {
+    let declared = schema?.calls_ever().find(|call| call.name == name)?;
+    let key: Vec<_> =
+        declared.params.iter().filter(|param| Some(param.id) == declared.key).cloned().collect();
+    let given = key.iter().filter_map(|param| Some((param.name.clone(), args.get(&param.name)?.clone())));
+    Some((format!("{INQUIRY}{name}"), arguments(schema?, &key, &Json::Object(given.collect())).ok()?))
+}
+
+/// What to answer in place of `answer`, which is that of an inquiry. A gateway refuses one as an unknown name.
+pub fn answer_to_inquiry(answer: Answer, objection: Option<Error>) -> Answer {
+    match (answer, objection) {
+        (Answer::Refused(why), Some(objection)) if why.code == ErrorCode::UnknownName => {
+            Answer::Refused(objection)
+        }
+        (answer, _) => answer,
+    }
 }
 
 fn pack<'a>(

@@ -13,7 +13,7 @@ mod show;
 mod typed;
 
 pub use fields::{arguments, new_row, schema_to_json};
-pub use incoming::call_arguments;
+pub use incoming::{answer_to_inquiry, call_arguments, inquiry};
 pub use long_frame::LongFrame;
 pub use outgoing::{answer_to_json, frontier_to_json};
 pub use shared::shared_contents;
@@ -44,6 +44,10 @@ pub struct Translator {
     seen: Frontier,
     /// The latest time at which a call has come.
     latest_time: Timestamp,
+    /// The client has named its session, and has not said that this is its first connection.
+    may_resend: bool,
+    /// Why each unanswered call that has become an inquiry does not fit the game.
+    objections: BTreeMap<u64, crate::Error>,
 }
 
 type Begun = bool;
@@ -57,6 +61,8 @@ impl Translator {
             subscriptions: BTreeMap::new(),
             seen: Frontier::default(),
             latest_time: Timestamp(0),
+            may_resend: false,
+            objections: BTreeMap::new(),
         }
     }
 

@@ -27,7 +27,10 @@ impl Translator {
                 return write("frame", json, out);
             }
             ServerMessage::Answer { number, answer } => {
-                let mut json = answer_to_json(answer, schema);
+                let mut json = match self.objections.remove(number) {
+                    None => answer_to_json(answer, schema),
+                    objection => answer_to_json(&super::answer_to_inquiry(answer.clone(), objection), schema),
+                };
                 json["number"] = json!(number);
                 ("answer", json)
             }

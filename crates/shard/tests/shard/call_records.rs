@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::log::Cause;
-use zonedb_model::request::{Answer, ArchiveSearch, Ask, Call, Decline, Limit, Request};
+use zonedb_model::request::{Answer, ArchiveSearch, Ask, Call, Decline, INQUIRY, Limit, Request};
 use zonedb_model::{CallId, Key, SessionId, ShardId, Value};
 use zonedb_shard::Limits;
 
@@ -231,17 +231,48 @@ proptest! {
     }
 }
 
-/// The bug hooks-18 is open: the row needs the zone that it has left until the time of that birth comes (L3).
 #[test]
-#[should_panic(expected = "a new call needs the zone that the row has left")]
 fn one_call_from_a_gateway_whose_clock_is_a_day_ahead_does_not_tie_a_row_to_its_old_zone() {
     let mut world = World::new(Limits { carried_call_bytes: 0, ..Limits::default() });
     let key = world.join(A, A);
     let call = mark(&mut world, key, VISITOR, 1);
-    world.send(&Call { born: call.born + Duration::from_secs(86_400), ..call });
+    let misdated = Call { born: call.born + Duration::from_secs(86_400), ..call };
+    let first = world.send(&misdated);
     world.call(key, "move", &[middle(B)]).unwrap();
     world.wait(3600);
     let call = mark(&mut world, key, VISITOR + 1, 1);
     let is_tied = matches!(offer(&mut world, B, call), Err(Decline::SearchFirst(_)));
     assert!(!is_tied, "a new call needs the zone that the row has left");
+    world.commit(B);
+    assert_eq!((world.send(&misdated), marks(&world, key)), (first, 2));
+}
+
+#[test]
+fn an_inquiry_gets_a_call_s_first_answer_wherever_that_is_kept_and_never_runs() {
+    let mut world = World::new(Limits { carried_call_bytes: 0, ..Limits::default() });
+    let key = world.join(A, A);
+    let inquiry = |call: &Call| Call { name: format!("{INQUIRY}mark").into(), ..call.clone() };
+    let call = mark(&mut world, key, VISITOR, 1);
+    assert_eq!(offer(&mut world, A, inquiry(&call)), Err(Decline::NotRun));
+    let first = world.send(&call);
+    world.call(key, "move", &[middle(B)]).unwrap();
+    assert_eq!((world.send(&inquiry(&call)), marks(&world, key)), (first, 1));
+}
+
+#[test]
+fn large_outcomes_are_kept_up_to_their_caller_s_quota_and_further_calls_do_not_run() {
+    let mut world = World::running(
+        "import { call, t, table } from 'zonedb';
+        export const player = table({ id: t.key(), at: t.position() });
+        export const open = call(player, {}, () => 'x'.repeat(16000));",
+    );
+    let key = key_at(A, 0);
+    let calls: Vec<_> =
+        (0..300).map(|_| Call { settled_below: 0, ..world.new_call(key, "open", &[]) }).collect();
+    let replies: Vec<_> = calls.iter().map(|call| offer(&mut world, A, call.clone())).collect();
+    world.commit(A);
+    assert!(replies[255].is_ok() && replies[299] == Err(Decline::Limit(Limit::UnsettledOutcomes)));
+    for (call, first) in calls.into_iter().zip(replies) {
+        assert!(offer(&mut world, A, call) == first, "a call lost its first answer");
+    }
 }

@@ -75,6 +75,12 @@ impl Gateways for Reports {
         true
     }
 
+    fn warn_of_leaving(&self, _: RowId) -> bool {
+        true
+    }
+
+    fn withdraw_warning(&self, _: RowId) {}
+
     fn is_unconfirmed(&self, row: RowId) -> bool {
         self.declined.iter().any(|news| news.row == row && self.may_be_running(news.gateway))
     }

@@ -71,7 +71,7 @@ impl Driver {
     /// Returns when the next turn is due at the latest.
     fn turn(&mut self, events: &mut Vec<Down>) -> Result<Moment> {
         let (start, wall) = (self.clock.now(), self.clock.wall());
-        self.core.set_wall(wall);
+        self.core.set_wall(start, wall);
         events.drain(..).for_each(|event| self.on_event(start, wall, event));
         let reading = self.clock.now();
         self.own_edge.read(start, wall)?;

@@ -117,26 +117,30 @@ fn respond(answer: &Answer, schema: &Schema) -> Response {
 /// The requests that one thread's core is working on.
 #[derive(Default)]
 pub struct Pending {
-    replies: FastMap<u32, oneshot::Sender<Response>>,
+    /// Each with why its call does not fit the game, if it has become an inquiry.
+    replies: FastMap<u32, (oneshot::Sender<Response>, Option<Error>)>,
     last_ticket: u32,
 }
 
 impl Pending {
     pub fn start(&mut self, now: Moment, core: &mut Gateway, Request { call, args, reply }: Request) {
-        match json::call_arguments(schema_of(core), &call.name, &args) {
-            Ok(args) => {
-                self.last_ticket = self.last_ticket.wrapping_add(1);
-                self.replies.insert(self.last_ticket, reply);
-                core.on_service_call(now, self.last_ticket, ServiceCall { args, ..call });
-            }
-            Err(error) => _ = reply.send(respond(&Answer::Refused(error), &Schema::default())),
-        }
+        let (call, objection) = match json::call_arguments(schema_of(core), &call.name, &args) {
+            Ok(args) => (ServiceCall { args, ..call }, None),
+            Err(error) => match json::inquiry(schema_of(core), &call.name, &args) {
+                Some((name, args)) => (ServiceCall { name, args, ..call }, Some(error)),
+                None => return drop(reply.send(respond(&Answer::Refused(error), &Schema::default()))),
+            },
+        };
+        self.last_ticket = self.last_ticket.wrapping_add(1);
+        self.replies.insert(self.last_ticket, (reply, objection));
+        core.on_service_call(now, self.last_ticket, call);
     }
 
     /// Sends the responses for which the core has answers.
     pub fn finish(&mut self, core: &mut Gateway) {
         for (ticket, answer) in core.take_service_answers() {
-            let reply = self.replies.remove(&ticket).expect("a call is answered once");
+            let (reply, objection) = self.replies.remove(&ticket).expect("a call is answered once");
+            let answer = json::answer_to_inquiry(answer, objection);
             let _ = reply.send(respond(&answer, schema_of(core).unwrap_or(&Schema::default())));
         }
     }

@@ -147,3 +147,33 @@ async fn grant(gateways: [SocketAddr; 2], headers: &Headers) -> Json {
     };
     patiently("a grant", attempts).await
 }
+
+#[tokio::test]
+async fn a_repeated_request_gets_its_first_answer_after_a_publish_has_changed_or_removed_its_call() {
+    let game = |call: &str, previous| {
+        let head = "import { call, t, table } from 'zonedb';
+            export const player = table({ id: t.key(), at: t.position() });";
+        zonedb_script::compile(&zonedb_script::Sources::single(&[head, call].concat()), previous).unwrap()
+    };
+    let tip = "export const tip = call(player, { who: t.key() }, () => 5).addressedTo('who');";
+    let first = game(tip, None);
+    let changed = game(&tip.replace("t.key()", "t.key(), gold: t.u32()"), Some(&first));
+    let removed = game("", Some(&changed));
+    let cluster = Cluster::start(Shape { game: Some(first.clone()), edges: 0, ..shape() }).await;
+    let ask = async |headers: &Headers, args| post(cluster.gateways[0].address, "tip", headers, args).await;
+    let (service, args) = (|key: &str| headers(json!(["service"]), key), json!({ "who": 7 }));
+    let is_final = |response: &(u16, Json)| response.0 < 500;
+    let original = service("a");
+    let answer = eventually("an answer", async || ask(&original, args.clone()).await.filter(is_final)).await;
+    assert_eq!(answer.0, 200);
+    for (version, game, status) in [(1, changed.clone(), 400), (2, removed, 404)] {
+        cluster.operator.publish(game, version).await.unwrap();
+        eventually("a new request to be refused", async || {
+            ask(&service(&millis().to_string()), args.clone()).await.filter(|response| response.0 == status)
+        })
+        .await;
+        let again =
+            eventually("an answer", async || ask(&original, args.clone()).await.filter(is_final)).await;
+        assert_eq!(again, answer);
+    }
+}

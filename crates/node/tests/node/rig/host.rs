@@ -18,6 +18,8 @@ pub struct Host {
     pub disk: Recovered,
     pub sync_time: Duration,
     pub disk_full: bool,
+    /// How far its wall clock is ahead, unless it has a `load`.
+    pub clock_error: Duration,
     pub paused: bool,
     pub deaf: bool,
     pub mute: bool,
@@ -108,6 +110,7 @@ impl Host {
             disk: Recovered::default(),
             sync_time: Duration::from_millis(1),
             disk_full: false,
+            clock_error: Duration::ZERO,
             paused: false,
             deaf: false,
             mute: false,
@@ -141,7 +144,8 @@ impl Host {
             let logic = zonedb_script::load(game)?;
             Ok(Box::new(Timed { logic, last: Duration::ZERO, total: total.clone() }) as _)
         });
-        self.node = Some(Node::new(self.config.clone(), self.disk.clone(), load, now, wall(now)));
+        self.node =
+            Some(Node::new(self.config.clone(), self.disk.clone(), load, now, wall(now) + self.clock_error));
         self.wake = now;
     }
 
@@ -181,7 +185,7 @@ impl Host {
         } else {
             self.inbox.drain(..).for_each(|(from, message)| node.on_message(now, from, message));
             if input || now >= self.wake {
-                self.wake = node.poll(now, wall(now));
+                self.wake = node.poll(now, wall(now) + self.clock_error);
             }
         }
         let turn = self.script_time.get() - script_time;

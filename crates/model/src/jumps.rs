@@ -1,0 +1,75 @@
+//! Tells by the steady clock whether the wall clock has jumped.
+//!
+//! A jump may be a fault or a correction, and only time can tell which. What would do lasting harm under a wrong clock
+//! therefore goes by the time as it was before the jump, until the new time has lasted for a day.
+
+use crate::{Moment, Timestamp};
+use std::time::Duration;
+
+/// A smaller difference is no jump. The servers' clocks may differ by this much anyway.
+const TOLERANCE: Duration = Duration::from_secs(10);
+const BELIEVED_AFTER: Duration = Duration::from_secs(86_400);
+
+/// A reading of both clocks.
+type Reading = (Moment, Timestamp);
+
+#[derive(Clone, Copy, Debug)]
+pub struct JumpWatch {
+    believed: Reading,
+    /// The first reading after the last jump, unless the wall clock has come back to the believed time.
+    doubted: Option<Reading>,
+}
+
+fn carry_forward((then, wall): Reading, now: Moment) -> Timestamp {
+    wall + (now - then)
+}
+
+impl JumpWatch {
+    /// The first reading is believed.
+    pub fn new(now: Moment, wall: Timestamp) -> Self {
+        Self { believed: (now, wall), doubted: None }
+    }
+
+    #[inline]
+    pub fn observe(&mut self, now: Moment, wall: Timestamp) {
+        let agrees = |reading| {
+            let expected = carry_forward(reading, now);
+            (wall - expected).max(expected - wall) <= TOLERANCE
+        };
+        match self.doubted.filter(|reading| agrees(*reading)) {
+            _ if agrees(self.believed) => self.doubted = None,
+            Some((since, _)) if now - since >= BELIEVED_AFTER => *self = Self::new(now, wall),
+            Some(_) => {}
+            None => self.doubted = Some((now, wall)),
+        }
+    }
+
+    /// The time, unless the wall clock is in doubt.
+    pub fn undisputed_time(&self, now: Moment) -> Option<Timestamp> {
+        self.doubted.is_none().then(|| carry_forward(self.believed, now))
+    }
+
+    /// How far the wall clock has jumped ahead of the believed time.
+    #[inline]
+    pub fn lead(&self) -> Duration {
+        self.doubted.map_or(Duration::ZERO, |(then, wall)| wall - carry_forward(self.believed, then))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_jump_is_doubted_until_it_is_undone_or_has_lasted_for_a_day() {
+        let hours = |count: u64| Duration::from_secs(3600 * count);
+        let mut watch = JumpWatch::new(Moment(0), Timestamp(0) + hours(100));
+        let mut read = |now, wall| {
+            watch.observe(Moment(0) + hours(now), Timestamp(0) + hours(wall));
+            (watch.lead().as_secs() / 3600, watch.undisputed_time(Moment(0)).is_some())
+        };
+        assert_eq!([read(1, 106), read(2, 102), read(3, 50)], [(5, false), (0, true), (0, false)]);
+        assert_eq!([read(4, 109), read(27, 139), read(50, 162)], [(5, false), (12, false), (12, false)]);
+        assert_eq!([read(51, 163), read(52, 164)], [(0, true), (0, true)]);
+    }
+}

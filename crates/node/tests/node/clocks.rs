@@ -1,0 +1,84 @@
+//! A wall clock that was far ahead does no harm once it is right again.
+
+use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
+use std::time::Duration;
+use zonedb_model::request::{Answer, Ask, Call, Request};
+use zonedb_model::{CallId, Cells, Key, Message, RowId, SessionId, TableId, Timestamp};
+
+const YEAR: Duration = Duration::from_secs(365 * 86_400);
+
+/// A cluster of one zone, which forgets the calls to a key with no row after two seconds.
+struct Forgetful {
+    rig: Rig,
+    players: u64,
+}
+
+impl Forgetful {
+    /// The nodes start with clocks that are this far ahead.
+    fn new(clock_error: Duration) -> Self {
+        let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+        rig.players.active = false;
+        for host in &mut rig.hosts {
+            let limits = &mut host.config.limits.shard;
+            (limits.session_life, limits.pointer_life, host.clock_error) = (ms(2000), ms(2000), clock_error);
+            host.crash();
+        }
+        (0..rig.hosts.len()).for_each(|host| rig.restart(host));
+        rig.until("it is ready", ms(10_000), Rig::is_ready);
+        Self { rig, players: 1000 }
+    }
+
+    /// Sets every clock, and has a new player make a call every 200 ms for ten seconds. Returns the answers.
+    fn live_with(&mut self, clock_error: Duration) -> Vec<Answer> {
+        self.rig.hosts.iter_mut().for_each(|host| host.clock_error = clock_error);
+        (0..50).map(|_| self.call(Timestamp(1_800_000_000_000_000 + self.rig.now.0) + clock_error)).collect()
+    }
+
+    fn call(&mut self, born: Timestamp) -> Answer {
+        self.players += 1;
+        let id = CallId { caller: Key(self.players), session: SessionId(1), number: 1 };
+        let call = Call {
+            id,
+            row: RowId::new(TableId(0), id.caller),
+            name: "move".into(),
+            args: Cells::default(),
+            after: None,
+            arrival: None,
+            settled_below: 1,
+            born,
+            searched: None,
+            game_version: 1,
+            claims: None,
+        };
+        let [writer, ..] = self.rig.cast();
+        let request = Request { ticket: self.players, shard: ZONE, awaiting: None, ask: Ask::Call(call) };
+        self.rig.hosts[writer].inbox.push((GATEWAY, Message::Request(request)));
+        self.rig.run(ms(200));
+        let is_reply = |it: &mut Message| matches!(it, Message::Reply(reply) if reply.ticket == self.players);
+        let Some(Message::Reply(reply)) = self.rig.received.extract_if(.., is_reply).last() else {
+            panic!("no reply")
+        };
+        reply.result.unwrap()
+    }
+
+    fn check_that_new_players_are_served(mut self) {
+        assert!(!self.live_with(Duration::ZERO).contains(&Answer::Unknown), "new players are locked out");
+        assert_eq!(self.call(Timestamp(1)), Answer::Unknown, "nothing is forgotten any more");
+    }
+}
+
+#[test]
+fn a_zone_serves_new_players_after_its_clock_has_jumped_a_year_ahead_and_later_back() {
+    let mut world = Forgetful::new(Duration::ZERO);
+    world.live_with(YEAR);
+    world.check_that_new_players_are_served();
+}
+
+/// The bug hooks-9 is only partly fixed: a node believes the clock that it starts with.
+#[test]
+#[should_panic(expected = "new players are locked out")]
+fn so_does_one_whose_nodes_have_started_with_such_a_clock() {
+    let mut world = Forgetful::new(YEAR);
+    world.live_with(YEAR);
+    world.check_that_new_players_are_served();
+}
