@@ -4,7 +4,7 @@ use crate::harness::{Cluster, Shape, eventually};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use zonedb_client::{Client, Error, json};
-use zonedb_model::log::Cause;
+use zonedb_model::log::{Cause, Fate};
 use zonedb_model::{Key, ShardId};
 use zonedb_script::Sources;
 
@@ -51,8 +51,11 @@ async fn world() -> (Cluster, Vec<(Key, Client)>) {
 /// How many times the zone's timers have fired, and how many of its messages have come to their handler.
 async fn runs(cluster: &Cluster) -> (usize, usize) {
     let causes: Vec<_> = cluster.log(ShardId(0)).await.into_iter().map(|(_, story)| story.cause).collect();
-    let is_message =
-        |cause: &&Cause| matches!(cause, Cause::Message { letter, .. } if !letter.is_returning());
+    // A message that is set aside is logged as forwarded, before the transaction that runs it.
+    let is_message = |cause: &&Cause| match cause {
+        Cause::Message { letter, fate } => !letter.is_returning() && *fate != Fate::Forwarded,
+        _ => false,
+    };
     let timers = causes.iter().filter(|cause| matches!(cause, Cause::Timer { .. })).count();
     (timers, causes.iter().filter(is_message).count())
 }
