@@ -1,7 +1,8 @@
 //! A gateway's end of its channels to edges.
 
 use crate::limits::{
-    BUFFERED_BYTES_MAX, CHECK_EVERY, EDGE_SILENT_CHECKS, Limits, UNITS_A_TURN, UNITS_AN_OPEN,
+    BUFFERED_BYTES_MAX, CHECK_EVERY, CONGESTED_BYTES, EDGE_SILENT_CHECKS, LADEN_BYTES, Limits, UNITS_A_TURN,
+    UNITS_AN_OPEN, UNREAD_BYTES_MAX,
 };
 use crate::link::{Channel, Down, Open, Received, Route, Turns, Up, frame_bytes, units};
 use std::collections::VecDeque;
@@ -38,8 +39,12 @@ pub enum Input {
     },
     /// Says whether the window of this edge's channel is full. While it is, its clients' turns must wait.
     Congested(EdgeId, bool),
+    /// Says whether many long frames are waiting for this edge's channel. While they are, further long ones must wait.
+    Laden(EdgeId, bool),
     /// This edge could move a client to these gateways, which are in the order of their ids.
     Usable(EdgeId, Vec<GatewayId>),
+    /// A client of this edge that no region claims belongs to the one of these that bids highest for its session.
+    Spread(EdgeId, Vec<GatewayId>),
     /// This edge's channel has ended, and so have all its clients.
     EdgeGone(EdgeId),
 }
@@ -70,6 +75,9 @@ struct Link {
     game_version: u64,
     busy_percent: u8,
     is_congested: bool,
+    is_laden: bool,
+    /// So much is waiting for it that it counts as congested, whatever its window says.
+    is_overladen: bool,
 }
 
 struct Client {
@@ -99,7 +107,7 @@ impl Link {
     }
 
     fn note_congestion(&mut self, inputs: &mut VecDeque<Input>) {
-        if self.channel.sender.is_full() != self.is_congested {
+        if (self.channel.sender.is_full() || self.is_overladen) != self.is_congested {
             self.is_congested = !self.is_congested;
             inputs.push_back(Input::Congested(self.channel.id.edge, self.is_congested));
         }
@@ -178,7 +186,8 @@ impl EdgeLinks {
             _ => self.open_link(id),
         }
         let link = self.links.get_mut(&id.edge).expect("it is open");
-        if link.channel.on_packet(packet).is_err() {
+        if link.channel.on_packet(packet).is_err() || link.channel.receiver.unread_bytes() > UNREAD_BYTES_MAX
+        {
             return self.reset_link(id.edge);
         }
         self.turns.offer(id.edge, &link.channel);
@@ -196,6 +205,8 @@ impl EdgeLinks {
             game_version: 0,
             busy_percent: 0,
             is_congested: false,
+            is_laden: false,
+            is_overladen: false,
         };
         link.send_schema(self.game.0, &self.game.1);
         link.channel.sender.send_control(&Down::Gateways(self.list.clone()));
@@ -265,11 +276,12 @@ impl EdgeLinks {
             Up::Open(route, open) => self.open(edge, route, *open),
             Up::Close { route, has_left } => self.release_route(edge, route, has_left),
             Up::Load { window, busy_percent } => {
-                (link.channel.sender.window, link.busy_percent) =
-                    (window.max(self.limits.least_window), busy_percent);
+                let window = window.min(self.limits.edge_window).max(self.limits.least_window);
+                (link.channel.sender.window, link.busy_percent) = (window, busy_percent);
                 link.note_congestion(&mut self.inputs);
             }
             Up::Usable(gateways) => self.inputs.push_back(Input::Usable(edge, gateways)),
+            Up::Spread(gateways) => self.inputs.push_back(Input::Spread(edge, gateways)),
         }
     }
 
@@ -326,6 +338,9 @@ impl EdgeLinks {
                 client.sent_bytes += bytes as u64;
                 link.channel.sender.send_frame(route, frame, bytes);
                 client.note_blocking(id, &link.channel, &mut self.inputs);
+                if link.channel.sender.is_queued(route) {
+                    return self.weigh_links();
+                }
             }
             ServerMessage::Welcome(ref mut welcome) => {
                 welcome.schema.take().inspect(|schema| link.send_schema(welcome.game_version, schema));
@@ -396,9 +411,24 @@ impl EdgeLinks {
                 let client = self.clients.get_mut(&id).expect("a route has a client");
                 client.note_blocking(id, &link.channel, &mut self.inputs);
             }
+        }
+        self.weigh_links();
+        if self.turns.is_empty() && self.inputs.is_empty() { self.next_check } else { now }
+    }
+
+    /// No window counts the frames that wait for a channel, so the memory that they take must hold up further ones.
+    fn weigh_links(&mut self) {
+        let all: usize = self.links.values().map(|link| link.channel.sender.queued_bytes()).sum();
+        let count = self.links.len();
+        for (edge, link) in &mut self.links {
+            let weight = all.min(link.channel.sender.queued_bytes() * count);
+            let is_laden = weight > LADEN_BYTES;
+            if std::mem::replace(&mut link.is_laden, is_laden) != is_laden {
+                self.inputs.push_back(Input::Laden(*edge, is_laden));
+            }
+            link.is_overladen = weight > CONGESTED_BYTES;
             link.note_congestion(&mut self.inputs);
         }
-        if self.turns.is_empty() && self.inputs.is_empty() { self.next_check } else { now }
     }
 
     fn check(&mut self) {
@@ -412,6 +442,13 @@ impl EdgeLinks {
         let silent = self.links.iter().filter(|(_, link)| link.channel.silent_checks >= EDGE_SILENT_CHECKS);
         for edge in silent.map(|(edge, _)| *edge).collect::<Vec<_>>() {
             rare!("gateway: an edge has gone silent");
+            self.reset_link(edge);
+        }
+        // Whoever has the edges' secret can open any number of channels.
+        let unread = |(edge, link): (&EdgeId, &Link)| (link.channel.receiver.unread_bytes(), *edge);
+        while self.links.iter().map(|link| unread(link).0).sum::<usize>() > BUFFERED_BYTES_MAX
+            && let Some((_, edge)) = self.links.iter().map(unread).max()
+        {
             self.reset_link(edge);
         }
         while self.buffered_bytes() > BUFFERED_BYTES_MAX

@@ -1,7 +1,7 @@
 //! The gateways that an edge knows of, and its channel to each.
 
 use crate::edge::Effect;
-use crate::limits::{CHECK_EVERY, Limits, STEADY_AFTER_CHECKS};
+use crate::limits::{CHECK_EVERY, Limits, REST_CHECKS, STEADY_AFTER_CHECKS, WARY_CHECKS, WARY_SILENT_CHECKS};
 use crate::link::{Channel, Up};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -20,6 +20,10 @@ pub struct Gateways {
     last_epoch: u64,
     /// The last schema that the driver was told of.
     schema: Option<Arc<Schema>>,
+    /// The gateway in whose thread this edge runs, if any.
+    home: Option<GatewayId>,
+    /// The checks for which it will still be wary.
+    wary_checks: u32,
 }
 
 pub struct Gateway {
@@ -35,8 +39,12 @@ pub struct Gateway {
     pub schema: Arc<Schema>,
     /// It is on the newest list. One that is not is kept for as long as it answers.
     is_listed: bool,
-    /// The gateways that it was last told are usable.
-    told_usable: Vec<GatewayId>,
+    /// The gateways that it was last told are usable, and those over which clients are to be spread.
+    told_usable: [Vec<GatewayId>; 2],
+    /// It fell silent while it took clients, and has not been usable since.
+    is_missed: bool,
+    /// The checks until it has been usable for long enough since then.
+    checks_until_rested: u32,
     /// The checks until its channel has lasted long enough since it last broke.
     checks_until_steady: u32,
     /// Its channel was not yet steady when it last broke.
@@ -77,11 +85,16 @@ impl Gateway {
     pub fn is_usable(&self) -> bool {
         self.is_ready && !self.is_silent() && !self.is_flapping
     }
+
+    fn is_rested(&self) -> bool {
+        !self.is_missed && self.checks_until_rested == 0
+    }
 }
 
 impl Gateways {
-    pub fn new(edge: EdgeId, limits: Limits) -> Self {
-        Self { edge, limits, all: BTreeMap::new(), map_version: 0, last_epoch: 0, schema: None }
+    pub fn new(edge: EdgeId, home: Option<GatewayId>, limits: Limits) -> Self {
+        let all = BTreeMap::new();
+        Self { edge, limits, all, map_version: 0, last_epoch: 0, schema: None, home, wary_checks: 0 }
     }
 
     pub fn get(&mut self, id: GatewayId) -> Option<&mut Gateway> {
@@ -99,6 +112,13 @@ impl Gateways {
 
     pub fn usable(&self) -> impl Iterator<Item = GatewayId> {
         self.iter().filter(|(_, gateway)| gateway.is_usable()).map(|(id, _)| id)
+    }
+
+    /// The gateways that have been silent for so long that their clients should go elsewhere.
+    pub fn given_up(&self) -> Vec<GatewayId> {
+        let patience = if self.wary_checks > 0 { WARY_SILENT_CHECKS } else { 0 };
+        let is_lost = |it: &Gateway| it.clients > 0 && it.is_silent() && it.channel.silent_checks >= patience;
+        self.iter().filter(|(_, gateway)| is_lost(gateway)).map(|(id, _)| id).collect()
     }
 
     /// A usable gateway for a client whose place in the world is not known: `home` if it is allowed. Otherwise
@@ -144,7 +164,9 @@ impl Gateways {
             game_version: 0,
             schema: Arc::default(),
             is_listed: true,
-            told_usable: Vec::new(),
+            told_usable: Default::default(),
+            is_missed: false,
+            checks_until_rested: 0,
             checks_until_steady: 0,
             is_flapping: false,
             unconfirmed: VecDeque::new(),
@@ -168,7 +190,7 @@ impl Gateways {
         let keeps_channel =
             |gateway: &Gateway| Bug::EdgePassesOnOldFrames.is_planted() && gateway.is_silent();
         if let Some(gateway) = self.get(id).filter(|gateway| !keeps_channel(gateway)) {
-            (gateway.channel, gateway.told_usable) = (channel, Vec::new());
+            (gateway.channel, gateway.told_usable) = (channel, Default::default());
             gateway.unconfirmed.clear();
             gateway.is_ready &= is_alive;
             gateway.is_flapping =
@@ -180,8 +202,15 @@ impl Gateways {
     pub fn check(&mut self, busy_percent: u8) {
         self.all.retain(|_, gateway| gateway.is_listed || gateway.clients > 0 || !gateway.is_silent());
         let all_clients = self.all.values().map(|gateway| gateway.clients).sum::<usize>().max(1);
+        self.wary_checks = self.wary_checks.saturating_sub(1);
         for gateway in self.all.values_mut() {
             gateway.channel.check();
+            gateway.checks_until_rested = gateway.checks_until_rested.saturating_sub(1);
+            gateway.is_missed |= gateway.is_ready && gateway.is_silent();
+            if gateway.is_missed && gateway.is_usable() {
+                (gateway.is_missed, gateway.checks_until_rested) = (false, REST_CHECKS);
+                self.wary_checks = WARY_CHECKS;
+            }
             gateway.checks_until_steady = gateway.checks_until_steady.saturating_sub(1);
             gateway.is_flapping &= gateway.checks_until_steady > 0;
             let window = (self.limits.edge_window as usize * gateway.clients / all_clients) as u32;
@@ -195,12 +224,16 @@ impl Gateways {
 
     /// Tells each gateway where it may send this edge's clients, if that has changed.
     pub fn announce_usable(&mut self) {
-        let usable: Vec<_> = self.usable().collect();
+        let rested = || self.iter().filter(|(_, it)| it.is_usable() && it.is_rested());
+        let prompt = rested().filter(|(id, it)| !it.may_delay && self.home.is_none_or(|home| home == *id));
+        let lists: [Vec<_>; 2] = [rested().map(|(id, _)| id).collect(), prompt.map(|(id, _)| id).collect()];
         for gateway in
-            self.all.values_mut().filter(|gateway| gateway.is_ready && gateway.told_usable != usable)
+            self.all.values_mut().filter(|gateway| gateway.is_ready && gateway.told_usable != lists)
         {
-            gateway.told_usable.clone_from(&usable);
-            gateway.channel.sender.send_control(&Up::Usable(usable.clone()));
+            gateway.told_usable.clone_from(&lists);
+            let [usable, spread] = lists.clone();
+            gateway.channel.sender.send_control(&Up::Usable(usable));
+            gateway.channel.sender.send_control(&Up::Spread(spread));
         }
     }
 
@@ -236,7 +269,7 @@ mod tests {
 
     #[test]
     fn the_newest_game_comes_back_with_its_gateway() {
-        let (mut gateways, mut effects) = (Gateways::new(EdgeId(1), Limits::default()), Vec::new());
+        let (mut gateways, mut effects) = (Gateways::new(EdgeId(1), None, Limits::default()), Vec::new());
         let [stale, fresh] = [1, 2].map(|version| {
             let id = GatewayId(version);
             gateways.add(id, String::new().into(), &mut effects);

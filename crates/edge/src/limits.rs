@@ -49,6 +49,13 @@ impl Default for Limits {
 pub const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// An edge takes its clients off a gateway that has been silent for this many checks, if it has another.
 pub const GATEWAY_SILENT_CHECKS: u32 = 6;
+/// It waits for this many while it is wary. Gateways that fall silent and come back are overloaded, and moving their
+/// clients would overload the others. The rest of a player's `EDGE_HOLD` must be enough for a move.
+pub const WARY_SILENT_CHECKS: u32 = 16;
+/// An edge is wary for this many checks after a silent gateway has come back.
+pub const WARY_CHECKS: u32 = 200;
+/// For this many checks after that, no client is taken from a working gateway for the one that has come back.
+pub const REST_CHECKS: u32 = 40;
 /// A gateway drops the clients of an edge that has been silent for this many checks.
 pub const EDGE_SILENT_CHECKS: u32 = 60;
 /// An edge that has had no usable gateway for this many checks sends its clients away, since it may be cut off.
@@ -113,6 +120,13 @@ pub const CHUNK_WINDOW: u32 = 8;
 /// When one thread holds more than this for records that are queued or partly received, it closes the client that
 /// holds the most.
 pub const BUFFERED_BYTES_MAX: usize = 512 << 20;
+/// While a gateway's thread has more than this waiting for its channels, long frames wait for each channel that has
+/// more than its share of it.
+pub const LADEN_BYTES: usize = 32 << 20;
+/// The same for all frames, since some long ones are made in one go. Twice this must fit in `BUFFERED_BYTES_MAX`.
+pub const CONGESTED_BYTES: usize = 192 << 20;
+/// A gateway ends a channel on which this much has come that it has yet to read. That is four of an edge's windows.
+pub const UNREAD_BYTES_MAX: usize = 4 * GATEWAY_WINDOW as usize * BYTES_A_UNIT;
 
 /// A gateway makes no frame for a client that has this many bytes of frames which its socket has yet to take.
 const CLIENT_CREDIT_BYTES: u64 = 64 << 10;
@@ -143,6 +157,6 @@ pub const SHUTDOWN_SPREAD: Duration = Duration::from_secs(4);
 /// The clients that an edge looks at in one go, for heartbeats and timeouts.
 pub const CLIENTS_A_SCAN: usize = 256;
 
-/// A client that has sent nothing for this long is closed, as by a gateway. The edge looks once in so many checks.
+/// A client that has sent nothing for this long is closed. The edge looks once in so many checks.
 pub const IDLE_AFTER: Duration = zonedb_protocol::PING_EVERY.saturating_mul(6);
 pub const IDLE_CHECKS: u32 = 20;

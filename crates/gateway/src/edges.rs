@@ -2,14 +2,22 @@
 
 use crate::connection::ClientId;
 use std::collections::VecDeque;
-use zonedb_model::{EdgeId, FastMap, GatewayId};
+use zonedb_model::map::Share;
+use zonedb_model::{EdgeId, FastMap, GatewayId, SessionId};
+
+/// A frame that has grown to this size is a long one. A shorter one counts against its edge's window.
+const LONG_FRAME_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub struct Edges {
     /// The gateways to which each edge could move a client, in the order of their ids.
     usable: FastMap<EdgeId, Vec<GatewayId>>,
+    /// The gateways over which each edge spreads the clients that no region claims.
+    spread: FastMap<EdgeId, Vec<GatewayId>>,
     /// The edges whose windows are full, each with the clients whose turns have come meanwhile.
     congested: FastMap<EdgeId, Vec<ClientId>>,
+    /// The same for the edges that can take no more long frames.
+    laden: FastMap<EdgeId, Vec<ClientId>>,
     /// Those clients, once their edge has room again.
     overdue: VecDeque<ClientId>,
 }
@@ -24,6 +32,28 @@ impl Edges {
         self.usable.get(&edge).is_none_or(|usable| usable.binary_search(&gateway).is_ok())
     }
 
+    pub fn set_spread(&mut self, edge: EdgeId, gateways: Vec<GatewayId>) {
+        self.spread.insert(edge, gateways);
+    }
+
+    /// The gateway that an edge would now give this session to, if there is one.
+    pub fn choice(&self, edge: EdgeId, session: SessionId) -> Option<GatewayId> {
+        let bids = self
+            .spread
+            .get(&edge)?
+            .iter()
+            .map(|&gateway| (Share { gateway, weight: 1 }.bid(session), gateway));
+        bids.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, gateway)| gateway)
+    }
+
+    pub fn set_laden(&mut self, edge: EdgeId, is_laden: bool) {
+        if is_laden {
+            self.laden.entry(edge).or_default();
+        } else {
+            self.overdue.extend(self.laden.remove(&edge).unwrap_or_default());
+        }
+    }
+
     pub fn set_congested(&mut self, edge: EdgeId, is_congested: bool) {
         if is_congested {
             self.congested.entry(edge).or_default();
@@ -34,12 +64,15 @@ impl Edges {
 
     pub fn forget(&mut self, edge: EdgeId) {
         self.usable.remove(&edge);
+        self.spread.remove(&edge);
         self.congested.remove(&edge);
+        self.laden.remove(&edge);
     }
 
-    /// If this edge's window is full: the list on which to put a client whose turn has come.
-    pub fn waiting_list(&mut self, edge: EdgeId) -> Option<&mut Vec<ClientId>> {
-        self.congested.get_mut(&edge)
+    /// If this edge has no room for a frame that is this long so far: the list on which to put a client whose turn has come.
+    pub fn waiting_list(&mut self, edge: EdgeId, draft_bytes: usize) -> Option<&mut Vec<ClientId>> {
+        let laden = if draft_bytes >= LONG_FRAME_BYTES { self.laden.get_mut(&edge) } else { None };
+        laden.or_else(|| self.congested.get_mut(&edge))
     }
 
     pub fn next_overdue(&mut self) -> Option<ClientId> {

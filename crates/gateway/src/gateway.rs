@@ -340,6 +340,8 @@ impl Gateway {
             Input::Released { id, has_left } => self.presences.release(now, id, has_left),
             Input::Congested(edge, is_congested) => self.cx.edges.set_congested(edge, is_congested),
             Input::Usable(edge, gateways) => self.cx.edges.set_usable(edge, gateways),
+            Input::Laden(edge, is_laden) => self.cx.edges.set_laden(edge, is_laden),
+            Input::Spread(edge, gateways) => self.cx.edges.set_spread(edge, gateways),
             Input::EdgeGone(edge) => self.cx.edges.forget(edge),
         }
     }
@@ -577,7 +579,8 @@ impl Gateway {
             }
             self.with(finished.client, |connection, cx, services| {
                 connection.on_finished(cx, finished)?;
-                connection.welcome_if_due(cx, services)
+                connection.welcome_if_due(cx, services)?;
+                connection.leave_if_overdue(cx, services)
             });
         }
     }

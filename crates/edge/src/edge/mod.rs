@@ -128,7 +128,8 @@ pub struct Edge {
 impl Edge {
     /// An edge that has no clients, and has yet to reach a gateway.
     pub fn new(config: Config, now: Moment) -> Self {
-        let (mut gateways, mut effects) = (Gateways::new(config.id, config.limits), Vec::new());
+        let home = config.home.as_ref().map(|(id, _)| *id);
+        let (mut gateways, mut effects) = (Gateways::new(config.id, home, config.limits), Vec::new());
         config.home.iter().for_each(|(id, entry)| gateways.add(*id, entry.clone(), &mut effects));
         Self {
             config,
@@ -187,7 +188,18 @@ impl Edge {
     /// The driver has answered a client's message itself. The answer is held back until the client is welcomed.
     pub fn reply(&mut self, id: ConnectionId, message: ServerMessage) {
         if let Some(slot) = self.sessions.slot_of(id) {
-            self.with(slot, |session, out| session.reply(message, out));
+            self.with(slot, |session, out| {
+                session.heard = out.now;
+                session.reply(message, out)
+            });
+        }
+    }
+
+    /// A client is not idle, although no message of it has come: it is sending a long one, or its messages are not
+    /// being read while it takes what it was sent.
+    pub fn on_sign_of_life(&mut self, now: Moment, id: ConnectionId) {
+        if let Some(session) = self.sessions.slot_of(id).and_then(|slot| self.sessions.get(slot)) {
+            session.heard = now;
         }
     }
 
@@ -449,9 +461,7 @@ impl Edge {
         }
         if has_gateway {
             self.checks_without_gateway = 0;
-            let silent =
-                self.gateways.iter().filter(|(_, gateway)| gateway.is_silent() && gateway.clients > 0);
-            self.restart_channels(&silent.map(|(id, _)| id).collect::<Vec<_>>(), false);
+            self.restart_channels(&self.gateways.given_up(), false);
             return self.attach_detached();
         }
         self.checks_without_gateway = self.checks_without_gateway.saturating_add(1);
@@ -468,7 +478,7 @@ impl Edge {
         }
     }
 
-    /// A gateway does this too, but it counts a client's silence only from the last move.
+    /// Only an edge can tell, since a gateway does not hear of all that a client does.
     fn close_idle(&mut self) {
         for slot in self.sessions.slots() {
             if self.sessions.get(slot).is_some_and(|session| self.now - session.heard > IDLE_AFTER) {

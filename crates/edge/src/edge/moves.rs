@@ -15,13 +15,18 @@ use zonedb_protocol::{Error, ServerMessage};
 impl Edge {
     /// Attaches a client to some usable gateway, or leaves it to wait for one.
     pub(super) fn attach_anywhere(&mut self, slot: Slot) {
-        match self.pick_gateway(slot) {
+        // Nothing else would end the wait. A gateway that delays the `Welcome` for too long turns the client away.
+        let any = |edge: &mut Self| {
+            let session = edge.sessions.get(slot)?;
+            edge.gateways.pick(session.affinity(), None, |id, _| !session.declined_by.contains(&id))
+        };
+        match self.pick_gateway(slot).or_else(|| any(self)) {
             Some(gateway) => self.attach(slot, gateway, false),
             None => self.detached.push(slot),
         }
     }
 
-    /// A gateway that may delay the `Welcome` is the last resort, and none at all for a client whose answers are
+    /// A gateway that may delay the `Welcome` is the last resort, and is not picked for a client whose answers are
     /// already waiting for one (C8).
     fn pick_gateway(&mut self, slot: Slot) -> Option<GatewayId> {
         let session = self.sessions.get(slot)?;

@@ -1,5 +1,7 @@
 //! One edge with one client, joined to the gateways' ends of its links.
 
+mod recovery;
+
 use super::*;
 use crate::{EdgeLinks, Input};
 use std::net::Ipv4Addr;
@@ -33,6 +35,10 @@ struct Rig {
     answers: Vec<Answer>,
     /// The last message of its connection.
     closed: Option<ServerMessage>,
+    /// The gateways that do nothing.
+    paused: Vec<usize>,
+    /// The gateways over which the edge last said that it spreads clients.
+    spread: Vec<GatewayId>,
 }
 
 impl Rig {
@@ -60,6 +66,8 @@ impl Rig {
             schema: None,
             answers: Vec::new(),
             closed: None,
+            paused: Vec::new(),
+            spread: Vec::new(),
         };
         rig.links.iter_mut().for_each(|links| links.set_state(None, true));
         rig.run(Duration::from_millis(100));
@@ -114,6 +122,9 @@ impl Rig {
                 }
             }
             for (gateway, links) in self.links.iter_mut().enumerate() {
+                if self.paused.contains(&gateway) {
+                    continue;
+                }
                 links.read();
                 while let Some(input) = links.next_input() {
                     match input {
@@ -122,6 +133,7 @@ impl Rig {
                         Input::Message(_, ClientMessage::Unsubscribe(id)) => self.unsubscribed.push(id),
                         Input::Abandoned(_, ids) => self.abandoned.extend(ids),
                         Input::Drained(id) => self.drained.push(id),
+                        Input::Spread(_, gateways) => self.spread = gateways,
                         Input::Released { id, has_left } => self.released.push((id, has_left)),
                         _ => {}
                     }

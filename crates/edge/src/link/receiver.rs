@@ -16,8 +16,9 @@ pub struct Receiver {
     /// The sequence number of the last packet that has been read to its end.
     pub processed: u64,
     is_acknowledgement_wanted: bool,
-    /// Bounded by the sender's window.
+    /// Bounded by the sender's window, if it keeps to that.
     packets: VecDeque<Packet>,
+    unread_bytes: usize,
     /// How much of the first packet has been read.
     offset: usize,
     /// The chunks so far of each route's long record, or `None` if that record is no longer wanted.
@@ -39,6 +40,7 @@ impl Receiver {
             return Err(Gap);
         }
         self.arrived += 1;
+        self.unread_bytes += size(&packet);
         self.packets.push_back(packet);
         self.drop_finished_packets();
         Ok(())
@@ -63,6 +65,7 @@ impl Receiver {
     fn drop_finished_packets(&mut self) {
         while let Some(packet) = self.packets.pop_front_if(|packet| packet.records.len() == self.offset) {
             (self.offset, self.processed) = (0, packet.sequence);
+            self.unread_bytes -= size(&packet);
             self.is_acknowledgement_wanted |= packet.wants_acknowledgement;
         }
     }
@@ -113,6 +116,11 @@ impl Receiver {
         std::mem::take(&mut self.is_acknowledgement_wanted)
     }
 
+    /// The memory held for packets that have not been read to their ends.
+    pub fn unread_bytes(&self) -> usize {
+        self.unread_bytes
+    }
+
     pub fn partial_bytes(&self) -> usize {
         self.partial_bytes
     }
@@ -121,4 +129,8 @@ impl Receiver {
     pub fn partial(&self) -> impl Iterator<Item = (usize, Route)> {
         self.partial.iter().filter_map(|(route, bytes)| Some((bytes.as_ref()?.len(), *route)))
     }
+}
+
+fn size(packet: &Packet) -> usize {
+    size_of::<Packet>() + packet.records.len()
 }

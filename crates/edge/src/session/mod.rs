@@ -433,10 +433,13 @@ impl Session {
         match &mut message {
             ServerMessage::Frame(frame) => {
                 self.attachment.iter_mut().for_each(|it| it.received_bytes += frame_bytes(frame) as u64);
-                if !self.declined_by.is_empty() && self.stream.is_advanced_by(frame) {
+                let was_declined = !self.declined_by.is_empty();
+                let is_advanced = was_declined && self.stream.is_advanced_by(frame);
+                self.stream.on_frame(frame);
+                // In a quiet zone, a frame that leaves no result owing is the only sign that the client is served.
+                if is_advanced || was_declined && self.stream.open_requests().next().is_none() {
                     self.forget_declines();
                 }
-                self.stream.on_frame(frame);
             }
             ServerMessage::Answer { number, answer } => {
                 let before = self.calls.bytes();

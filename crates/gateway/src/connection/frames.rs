@@ -69,6 +69,14 @@ impl Connection {
         !self.pace.stalled.is_empty()
     }
 
+    /// Whether its stream could be worse off elsewhere. Another gateway may lack a stopped shard that this one has
+    /// mirrored, or history that only this one has kept.
+    pub(super) fn depends_on_these_mirrors(&self, feeds: &Feeds, now: Moment) -> bool {
+        let is_old = |oldest| now - oldest > feeds.world().retention / 2;
+        self.stream.frontier().shards().any(|shard| feeds.is_stalled(now, shard, STALLED_AFTER))
+            || self.pace.pins_history && self.oldest_unsent(feeds).is_some_and(is_old)
+    }
+
     /// A client that is catching up goes at the pace of its link, not of the sweep. One that missed its turn has it now.
     pub fn on_drained(&mut self) {
         self.is_blocked = false;
@@ -123,7 +131,10 @@ impl Connection {
 
     fn keep_house(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         self.tell_answers(cx);
-        if cx.now >= self.pace.next_upkeep { self.upkeep(cx, services) } else { Ok(()) }
+        if cx.now >= self.pace.next_upkeep {
+            self.upkeep(cx, services)?;
+        }
+        self.leave_if_overdue(cx, services)
     }
 
     fn serve(&mut self, cx: &mut Context, services: &mut Services, slice: Duration) -> Result<(), Farewell> {
@@ -131,7 +142,7 @@ impl Connection {
             self.pace.is_owed_turn = true;
             return Ok(());
         }
-        if let Some(waiting) = cx.edges.waiting_list(self.edge) {
+        if let Some(waiting) = cx.edges.waiting_list(self.edge, self.stream.draft_bytes().unwrap_or(0)) {
             rare!("gateway: a turn waits for room on an edge's link");
             waiting.extend((!std::mem::replace(&mut self.is_postponed, true)).then_some(self.client));
             return Ok(());
@@ -359,7 +370,6 @@ impl Connection {
         self.note_whether_astray(cx);
         let (now, feeds) = (cx.now, &mut services.feeds);
         self.pace.next_upkeep = now + UPKEEP_EVERY;
-        self.check_idle(now)?;
         cx.jumps
             .and_then(|jumps| jumps.undisputed_time(now))
             .map_or(Ok(()), |time| self.check_clock(now, time))?;

@@ -15,12 +15,10 @@ use crate::effects::{Admitted, ConnectionId};
 use crate::stream::Stream;
 use crate::work::Step;
 use smallvec::SmallVec;
-use std::time::Duration;
 use zonedb_model::request::{Ask, Presence};
 use zonedb_model::{EdgeId, Frontier, GatewayId, Key, Moment, RowId, SessionId, ShardId, TableId, Timestamp};
-use zonedb_protocol::{ClientMessage, Error, ErrorCode, ForeignIds, Hello, PING_EVERY};
+use zonedb_protocol::{ClientMessage, Error, ErrorCode, ForeignIds, Hello};
 
-const IDLE_AFTER: Duration = PING_EVERY.saturating_mul(6);
 /// A connection has at most this many searches for rows under way, because calls wait behind them at the nodes.
 const SEARCHES_AT_ONCE: usize = 32;
 
@@ -77,7 +75,6 @@ pub struct Connection {
     leased_at: Moment,
     stream: Stream,
     connected: (Moment, Timestamp),
-    heard: Moment,
     calls: calls::Calls,
     pace: frames::Pace,
     steering: steering::Steering,
@@ -122,7 +119,6 @@ impl Connection {
             leased_at: cx.now,
             stream: Stream::new(trusted(&hello.floors), trusted(&hello.answered), limits.anchors),
             connected: (cx.now, wall),
-            heard: cx.now,
             calls: calls::Calls::new(limits),
             pace: frames::Pace::new(cx.now),
             steering: steering::Steering::new(hello.redirected),
@@ -138,10 +134,10 @@ impl Connection {
         services: &mut Services,
         message: ClientMessage,
     ) -> Result<(), Error> {
-        self.heard = cx.now;
         if let Some(greeting) = &mut self.greeting {
             return greeting.keep(message);
         }
+        let Some(message) = self.hold_for_hand_over(cx, services, message)? else { return Ok(()) };
         services.feeds.work.add(Step::Message, 1);
         match message {
             ClientMessage::Call(call) => return self.call(cx, services, call),
@@ -249,13 +245,6 @@ impl Connection {
         if (time - theirs).max(theirs - time) > zonedb_edge::CLOCKS_DIFFER_BY {
             let why = "this connection's and this gateway's clocks differ: connect again";
             return Err(Error::new(ErrorCode::Unavailable, why));
-        }
-        Ok(())
-    }
-
-    fn check_idle(&self, now: Moment) -> Result<(), Error> {
-        if now - self.heard > IDLE_AFTER {
-            return Err(Error::new(ErrorCode::Idle, format!("send something at least every {PING_EVERY:?}")));
         }
         Ok(())
     }

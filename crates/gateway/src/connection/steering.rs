@@ -5,6 +5,9 @@
 //! mirrors. Anyone else is handed over at leisure, straight after a frame, when it has a fresh token. That goes for a
 //! zone that this gateway shares, too, or a crowd would stay with whichever gateway had it first.
 //!
+//! A client that no region claims, as in a small world, belongs where its edge would put it now. So a gateway that has
+//! been away gets its share back. A client that is behind has no quiet moment, and goes once it is overdue.
+//!
 //! A hand-over waits for the client's answers. An edge must assume that a call under way has run, and could then no
 //! longer pass on a refusal (C1, C8).
 
@@ -13,7 +16,7 @@ use crate::context::{Context, Services};
 use crate::router::Router;
 use std::time::Duration;
 use zonedb_model::{GatewayId, Moment, Point, Rect, ShardId, rare};
-use zonedb_protocol::Frame;
+use zonedb_protocol::{ClientMessage, Error, Frame};
 
 /// A player who walks along a region's edge is not handed back and forth. One who has teleported goes at once.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -25,6 +28,10 @@ const PATIENCE_WITH_THE_SENT: Duration = Duration::from_secs(12);
 /// served here, because a stopped shard must not stall its queries (L3). Otherwise the cluster is only slow, which
 /// more mirrors would make worse, so it goes without its answers.
 const PATIENCE_WITH_ANSWERS: Duration = Duration::from_millis(400);
+/// A client that has had no quiet moment for this long after it was due goes without one.
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
+/// The most messages that are set aside while such a client waits for its answers.
+const HELD_MESSAGES_MAX: usize = 64;
 /// The distances at which a stand-in is looked for. The threads of a dead process may have served a large area.
 const STAND_INS_WITHIN_ZONES: [i32; 6] = [1, 2, 3, 5, 8, 13];
 
@@ -39,11 +46,20 @@ pub struct Steering {
     due: Option<Moment>,
     /// Until when it may wait for its answers, as a newcomer that belongs elsewhere.
     answers_due: Option<Moment>,
+    /// It is overdue, and waits for its answers until then. What it sends meanwhile is left for its next gateway.
+    held: Option<Box<(Moment, Vec<ClientMessage>)>>,
 }
 
 impl Steering {
     pub fn new(redirected: bool) -> Self {
-        Self { may_bounce: true, was_sent: redirected, belonged_in: None, due: None, answers_due: None }
+        Self {
+            may_bounce: true,
+            was_sent: redirected,
+            belonged_in: None,
+            due: None,
+            answers_due: None,
+            held: None,
+        }
     }
 
     /// A client that is waiting for its first snapshot gets empty frames, which do not count.
@@ -63,6 +79,22 @@ impl Connection {
         let gateway =
             map.gateway_among(zone, self.session, is_usable).or_else(|| self.stand_in(cx, zone, is_usable));
         gateway.filter(|gateway| *gateway != me).map(|gateway| Farewell::HandOver(Ok(gateway)))
+    }
+
+    /// Where the client should be, if not here: by its region, or else by its edge's choice.
+    fn destination(&self, cx: &Context) -> Option<Farewell> {
+        if let Some(zone) = self.claimed_zone(cx) {
+            return self.better_gateway(cx, zone);
+        }
+        // It may yet turn out to be in a region. And a move would not help a client that waits for a shard.
+        let waits = cx.has_regions() && self.stream.is_starting() || self.is_stalled();
+        let choice = cx.edges.choice(self.edge, self.session).filter(|id| *id != cx.config.id && !waits);
+        choice.map(|gateway| Farewell::HandOver(Ok(gateway)))
+    }
+
+    /// The client's zone, if that is in some gateway's region.
+    fn claimed_zone(&self, cx: &Context) -> Option<ShardId> {
+        self.zone().filter(|zone| cx.has_regions() && cx.map().regions.contains_key(zone))
     }
 
     /// Sends on a newcomer that should not be served here. Returns whether it is only waiting for its answers before
@@ -118,19 +150,19 @@ impl Connection {
     }
 
     pub(super) fn note_whether_astray(&mut self, cx: &Context) {
-        let zone = self.zone();
-        let astray_in = zone.filter(|zone| self.better_gateway(cx, *zone).is_some());
+        let (zone, is_astray) = (self.zone(), self.destination(cx).is_some());
+        let claimed = self.claimed_zone(cx);
         let steering = &mut self.steering;
-        if zone.is_some() && astray_in.is_none() {
+        if zone.is_some() && !is_astray {
             (steering.was_sent, steering.belonged_in) = (false, zone);
         }
-        let patience = |zone| match steering.was_sent {
-            true => PATIENCE_WITH_THE_SENT,
-            false if !cx.is_near(zone) => Duration::ZERO,
-            false if steering.belonged_in == Some(zone) => PATIENCE_WITH_THE_MAP,
-            false => PATIENCE,
+        let patience = || match claimed {
+            _ if steering.was_sent => PATIENCE_WITH_THE_SENT,
+            Some(zone) if !cx.is_near(zone) => Duration::ZERO,
+            Some(zone) if steering.belonged_in == Some(zone) => PATIENCE_WITH_THE_MAP,
+            _ => PATIENCE,
         };
-        let due = astray_in.map(|zone| cx.now + patience(zone));
+        let due = is_astray.then(|| cx.now + patience());
         steering.due = due.map(|due| steering.due.map_or(due, |earlier| earlier.min(due)));
     }
 
@@ -152,9 +184,58 @@ impl Connection {
         {
             return Ok(());
         }
-        let farewell = self.zone().and_then(|zone| self.better_gateway(cx, zone));
-        let Some(farewell) = farewell.filter(|_| services.hand_overs.take(cx.now)) else { return Ok(()) };
+        let farewell = self.destination(cx).filter(|_| services.hand_overs.take(cx.now));
+        let Some(farewell) = farewell else { return Ok(()) };
         rare!("gateway: a client is handed over");
         Err(farewell)
+    }
+
+    /// Hands over a client that has had no quiet moment, whatever the state of its stream. Its edge has all that the next
+    /// gateway needs. Otherwise a gateway would shed nobody just when it has too much to do.
+    #[inline]
+    pub fn leave_if_overdue(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
+        let is_overdue = self.steering.due.is_some_and(|due| due + OVERDUE_AFTER <= cx.now);
+        if !is_overdue && self.steering.held.is_none() {
+            return Ok(());
+        }
+        let is_free = !self.is_blocked
+            && !services.router.is_declining(self.client)
+            && !self.depends_on_these_mirrors(&services.feeds, cx.now);
+        let Some(farewell) = self.destination(cx).filter(|_| is_free) else {
+            return Ok(self.release_held(cx, services)?);
+        };
+        if self.steering.held.is_none() && !services.hand_overs.take(cx.now) {
+            return Ok(());
+        }
+        let held =
+            self.steering.held.get_or_insert_with(|| (cx.now + PATIENCE_WITH_ANSWERS, Vec::new()).into());
+        if cx.now < held.0 && self.has_unanswered_calls() {
+            return Ok(());
+        }
+        rare!("gateway: a client is handed over without a quiet moment");
+        Err(farewell)
+    }
+
+    /// Sets a message aside if the client is about to be handed over, and otherwise gives it back.
+    #[inline]
+    pub(super) fn hold_for_hand_over(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        message: ClientMessage,
+    ) -> Result<Option<ClientMessage>, Error> {
+        let Some((until, messages)) = self.steering.held.as_deref_mut() else { return Ok(Some(message)) };
+        if cx.now < *until + PATIENCE_WITH_ANSWERS && messages.len() < HELD_MESSAGES_MAX {
+            messages.push(message);
+            return Ok(None);
+        }
+        self.release_held(cx, services).map(|()| Some(message))
+    }
+
+    /// The client stays for now, so what was set aside is taken up after all.
+    fn release_held(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Error> {
+        let Some(held) = self.steering.held.take() else { return Ok(()) };
+        self.steering.due = self.steering.due.map(|_| cx.now);
+        held.1.into_iter().try_for_each(|message| self.on_message(cx, services, message))
     }
 }

@@ -9,6 +9,7 @@ mod long_work;
 mod open_bugs;
 mod presence;
 mod publishing;
+mod rebalancing;
 mod refusals;
 mod resuming;
 mod rig;

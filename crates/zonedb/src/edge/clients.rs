@@ -101,6 +101,7 @@ impl Clients {
             }
             Input::Message(id, message) => self.core.on_client(now, id, message),
             Input::Untranslatable(id, reply) => self.core.reply(id, *reply),
+            Input::Alive(id) => self.core.on_sign_of_life(now, id),
             Input::Blocked(id) => self.core.set_blocked(id, true),
             Input::Drained(id) => self.core.set_blocked(id, false),
             Input::Gone(id) => self.core.on_disconnect(id),

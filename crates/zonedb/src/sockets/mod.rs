@@ -66,6 +66,8 @@ pub enum Input {
     Message(ConnectionId, ClientMessage),
     /// The reply to a message in JSON that names nothing in the game. It waits its turn, behind the welcome.
     Untranslatable(ConnectionId, Box<zonedb_protocol::ServerMessage>),
+    /// It has sent part of a long message, or has taken some of its answers while it was not being read.
+    Alive(ConnectionId),
     Blocked(ConnectionId),
     Drained(ConnectionId),
     Gone(ConnectionId),

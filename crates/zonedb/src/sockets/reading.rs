@@ -86,6 +86,8 @@ impl Sockets {
                 match read {
                     Ok(()) => {
                         if let Some(connection) = self.connections.get(id) {
+                            let is_midway = connection.stage == Stage::Open && reader.held_bytes() > 0;
+                            self.inputs.extend(is_midway.then_some(Input::Alive(id)));
                             connection.reader = reader;
                         }
                     }
@@ -143,6 +145,57 @@ mod tests {
     use std::time::Instant;
     use zonedb_protocol::websocket::put_frame;
     use zonedb_protocol::{Subprotocol, Version};
+
+    /// Takes turns until `is_wanted` says yes to an input, and has the client do `step` before each.
+    fn run_until<T>(
+        sockets: &mut Sockets,
+        mut step: impl FnMut(),
+        is_wanted: impl Fn(Input) -> Option<T>,
+    ) -> T {
+        loop {
+            step();
+            sockets.read(Moment(0), Timestamp(0)).unwrap();
+            sockets.flush();
+            while let Some(input) = sockets.next_input() {
+                assert!(
+                    !matches!(input, Input::Drained(_)),
+                    "it gave no sign of life until it had taken all"
+                );
+                if let Some(found) = is_wanted(input) {
+                    return found;
+                }
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_client_that_is_not_being_read_is_alive_while_it_takes_what_it_was_sent() {
+        let (worker, inlet) = inlet::pair(1).unwrap();
+        let (mut sockets, sources) = (Sockets::new(inlet).unwrap(), Sources::new(Limits::default(), 1));
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (socket, address) = listener.accept().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let mut early_bytes = Vec::new();
+        put_frame(Opcode::Text, Some([0; 4]), br#"{"type":"hello"}"#, &mut early_bytes);
+        let arrival = Arrival {
+            transport: Transport::new(mio::net::TcpStream::from_std(socket), None).unwrap(),
+            address: address.ip(),
+            subprotocol: Subprotocol { name: "", version: Version::V2, is_json: true },
+            response: String::new(),
+            early_bytes,
+        };
+        worker.hand_over(arrival, sources.admit(Instant::now(), Network::of(address.ip())).unwrap());
+        let id =
+            run_until(&mut sockets, || {}, |it| if let Input::Hello(id, ..) = it { Some(id) } else { None });
+        sockets.send_raw(id, |out| out.resize(128 << 20, 0));
+        run_until(&mut sockets, || {}, |it| matches!(it, Input::Blocked(_)).then_some(()));
+        sockets.send_raw(id, |out| out.resize(out.len() + 2 * PILED_BYTES_PAUSE, 0));
+        client.write_all(&[0]).unwrap();
+        client.set_nonblocking(true).unwrap();
+        let take = || _ = std::io::Read::read(&mut client, &mut [0; 1 << 16]);
+        run_until(&mut sockets, take, |it| matches!(it, Input::Alive(_)).then_some(()));
+    }
 
     #[tokio::test]
     async fn a_turn_decodes_only_one_of_many_long_messages_whose_last_bytes_come_together() {

@@ -152,6 +152,9 @@ impl Sockets {
             Stage::Closing if !blocked => _ = connection.transport.shutdown(),
             _ => {}
         }
+        if connection.reading == Reading::Paused && count > 0 && connection.stage == Stage::Open {
+            self.inputs.push_back(Input::Alive(id));
+        }
         if connection.reading == Reading::Paused && !blocked {
             connection.reading = Reading::Queued;
             self.to_read.push_back(id);

@@ -1,0 +1,76 @@
+//! How a gateway gives back the clients of another that has returned, and how it deals with a laden edge.
+
+use crate::logs::{World, at, text};
+use crate::resuming::*;
+use crate::rig::EDGE;
+use std::time::Duration;
+use zonedb_edge::Input;
+use zonedb_model::{Cells, GatewayId, Timestamp};
+use zonedb_protocol::{Answer, Call, ClientMessage, ServerMessage};
+
+fn hear(world: &mut World, input: Input) {
+    world.rig.gateway.on_edge_input(world.rig.now, input);
+}
+
+fn has_left(world: &World) -> bool {
+    world.told.iter().any(|message| matches!(message, ServerMessage::Redirect { .. }))
+}
+
+#[test]
+fn in_a_small_world_a_client_goes_to_the_gateway_that_its_edge_would_now_choose() {
+    for (gateway, leaves) in [(1, false), (2, true)] {
+        let mut world = watching(WEST, None, &["around"]);
+        hear(&mut world, Input::Spread(EDGE, vec![GatewayId(gateway)]));
+        world.pass(4);
+        assert_eq!(has_left(&world), leaves);
+    }
+}
+
+#[test]
+fn a_client_that_always_has_a_call_under_way_is_handed_over_with_every_answer() {
+    let mut world = watching(WEST, None, &["around"]);
+    hear(&mut world, Input::Spread(EDGE, vec![GatewayId(2)]));
+    world.rig.latency = Duration::from_millis(100);
+    for number in 1..=250 {
+        let (name, args, born) = ("act".into(), Cells::default(), Timestamp(world.rig.now.0));
+        world.send(ClientMessage::Call(Call { number, name, args, settled_below: 1, born }));
+        world.pass_briefly(2);
+    }
+    assert!(has_left(&world));
+    let is_committed = |it: &&_| matches!(it, ServerMessage::Answer { answer: Answer::Committed { .. }, .. });
+    assert_eq!(world.told.iter().filter(is_committed).count() as u64, world.rig.gateway.metrics().calls);
+}
+
+#[test]
+fn a_client_that_gets_no_frame_for_want_of_room_is_handed_over_all_the_same() {
+    let mut world = watching(WEST, None, &["around"]);
+    hear(&mut world, Input::Spread(EDGE, vec![GatewayId(2)]));
+    hear(&mut world, Input::Congested(EDGE, true));
+    world.pass(5);
+    assert!(has_left(&world));
+}
+
+#[test]
+fn a_gateway_leaves_it_to_the_edge_to_say_that_a_client_is_idle() {
+    let mut world = watching(WEST, None, &[]);
+    world.pass(62);
+    assert_eq!(crate::rig::goodbye(&world.told), None);
+}
+
+#[test]
+fn a_laden_edge_is_sent_short_frames_and_its_long_ones_wait() {
+    let mut world = watching(WEST, None, &["around"]);
+    for key in 0..1000 {
+        world.insert(WEST, world.row("sign", key, &[("at", at(100)), ("text", text(&"x".repeat(5000)))]));
+    }
+    world.pass(1);
+    hear(&mut world, Input::Laden(EDGE, true));
+    shout(&mut world, 256, "short");
+    world.pass(1);
+    world.subscribe("near", [at(100)]);
+    world.pass(2);
+    assert_eq!(world.heard().len(), 1);
+    hear(&mut world, Input::Laden(EDGE, false));
+    world.pass(2);
+    assert_eq!(world.heard().len(), 1001);
+}
