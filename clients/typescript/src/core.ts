@@ -174,7 +174,7 @@ export class Core {
         this.stalled = message.shards;
         return void this.events.push(message);
       case "redirect":
-        return this.redirect(now, message.url);
+        return this.onRedirect(now, message.url);
       case "goodbye":
         return this.onGoodbye(now, message.error);
       case "piece":
@@ -227,6 +227,13 @@ export class Core {
     if (this.link.hasChangedHistory) this.fail(now, "redirected");
     else this.redirect(now, this.link.url);
     this.link.hasChangedHistory = true;
+  }
+
+  private onRedirect(now: number, to: string): void {
+    if (!this.link.continueMove(now)) return this.redirect(now, to);
+    const from = this.link.url;
+    this.close();
+    this.link.redirect(now, from, to);
   }
 
   private redirect(now: number, to: string): void {

@@ -23,6 +23,8 @@ const SLOW_LINK_AFTER = 700;
 const SLOW_LINK_FOR = 10_000;
 /** A move has no backoff, so a server that sends its clients away as soon as they come must not cause many. */
 const MOVES_APART = 1000;
+/** For this long after a move, a redirect is part of it. Gateways are still sharing out the stopped one's region. */
+const MOVE_SETTLES = 15_000;
 
 /** The one socket on which the client has said hello. */
 interface Connection {
@@ -95,6 +97,13 @@ export class Link {
     [this.isMoving, this.movedAt] = [true, now];
     if (!this.isDialling) this.connect(now);
     return true;
+  }
+
+  /** Makes a redirect part of the last move. Returns false if there has been none lately, or if it has failed. */
+  continueMove(now: number): boolean {
+    const isSettling = this.isWelcomed && now - this.movedAt < MOVE_SETTLES;
+    if (this.isMoving || isSettling) [this.isMoving, this.movedAt] = [true, now];
+    return this.isMoving;
   }
 
   /** The rest of the wait counts from now. So a client that was paused first reads what has come meanwhile. */

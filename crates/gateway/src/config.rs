@@ -14,7 +14,7 @@ pub struct Config {
     pub edge_address: String,
     /// How many addresses the driver has for `Peer::Seed`.
     pub seeds: u16,
-    /// Encrypts and authenticates resume tokens. It is the same on every gateway of a cluster.
+    /// Encrypts and authenticates resume tokens, until `Gateway::set_seal_keys`. It is the same on every gateway of a cluster.
     pub seal_key: [u8; 16],
     /// The longest that a change waits for its frame, as long as the gateway keeps up.
     pub longest_tick: Duration,

@@ -27,7 +27,9 @@ pub struct Context {
     /// It is set from that clock's first reading on.
     pub jumps: Option<JumpWatch>,
     pub config: Config,
+    /// They seal tokens. The others only open them, while the signing secret is being changed.
     pub token_keys: TokenKeys,
+    pub other_token_keys: Vec<TokenKeys>,
     pub cluster: Cluster,
     /// Until then this gateway may serve any player without that player's shard, since every node waits for it.
     pub may_serve_until: Moment,
@@ -54,7 +56,8 @@ impl Context {
             now,
             wall: Timestamp::default(),
             jumps: None,
-            token_keys: TokenKeys::new(&config.seal_key),
+            token_keys: TokenKeys::new(&config.seal_key, &config.seal_key),
+            other_token_keys: Vec::new(),
             config,
             cluster,
             may_serve_until: Moment(0),

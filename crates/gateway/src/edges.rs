@@ -5,9 +5,6 @@ use std::collections::VecDeque;
 use zonedb_model::map::Share;
 use zonedb_model::{EdgeId, FastMap, GatewayId, SessionId};
 
-/// A frame that has grown to this size is a long one. A shorter one counts against its edge's window.
-const LONG_FRAME_BYTES: usize = 128 << 10;
-
 #[derive(Default)]
 pub struct Edges {
     /// The gateways to which each edge could move a client, in the order of their ids.
@@ -69,9 +66,9 @@ impl Edges {
         self.laden.remove(&edge);
     }
 
-    /// If this edge has no room for a frame that is this long so far: the list on which to put a client whose turn has come.
-    pub fn waiting_list(&mut self, edge: EdgeId, draft_bytes: usize) -> Option<&mut Vec<ClientId>> {
-        let laden = if draft_bytes >= LONG_FRAME_BYTES { self.laden.get_mut(&edge) } else { None };
+    /// If this edge has no room for the next frame: the list on which to put a client whose turn has come.
+    pub fn waiting_list(&mut self, edge: EdgeId, may_be_long: bool) -> Option<&mut Vec<ClientId>> {
+        let laden = if may_be_long { self.laden.get_mut(&edge) } else { None };
         laden.or_else(|| self.congested.get_mut(&edge))
     }
 

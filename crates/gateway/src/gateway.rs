@@ -12,7 +12,7 @@ use crate::intake::{Intake, Rounds};
 use crate::presences::{Departure, Presences};
 use crate::router::Router;
 use crate::service_calls::{ServiceCall, ServiceCalls};
-use crate::stream::Workbench;
+use crate::stream::{TokenKeys, Workbench};
 use crate::work::{Step, cost_of_feed};
 use crate::{Config, Metrics};
 use std::collections::BTreeMap;
@@ -227,6 +227,17 @@ impl Gateway {
     pub fn set_wall(&mut self, now: Moment, wall: Timestamp) {
         self.cx.wall = wall;
         self.cx.jumps.get_or_insert(zonedb_model::JumpWatch::new(now, wall)).observe(now, wall);
+    }
+
+    /// From now on the first of these seals resume tokens, and any of them opens one.
+    pub fn set_seal_keys(&mut self, secrets: &[[u8; 16]]) {
+        let Context { token_keys, other_token_keys, config, .. } = &mut self.cx;
+        let present = std::iter::once(&*token_keys).chain(&*other_token_keys).map(|keys| &keys.secret);
+        if let Some((first, others)) = secrets.split_first().filter(|_| present.ne(secrets)) {
+            *token_keys = TokenKeys::new(first, &config.seal_key);
+            *other_token_keys =
+                others.iter().map(|secret| TokenKeys::new(secret, &config.seal_key)).collect();
+        }
     }
 
     /// A client has said hello, and the driver has checked its credential.

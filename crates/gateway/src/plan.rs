@@ -22,6 +22,8 @@ pub struct Plan {
     pub selections: Vec<Selection>,
     /// Equal for plans that match the same rows and show the same columns in the same order. Clients cannot compute it.
     pub fingerprint: u64,
+    /// What the fingerprint is a hash of. A token that is sealed with another key needs it hashed with that.
+    pub definition: std::sync::Arc<[u8]>,
     /// It has no aim: what it matches never moves.
     pub is_fixed: bool,
     /// Some selection reads its keys from a column.
@@ -254,7 +256,7 @@ impl Planner<'_> {
                 && selection.limit.is_none()
         });
         let has_references = selections.iter().any(|selection| selection.reference.is_some());
-        Ok(Plan { selections, fingerprint, is_fixed, has_references })
+        Ok(Plan { selections, fingerprint, definition: definition.into(), is_fixed, has_references })
     }
 }
 

@@ -182,7 +182,7 @@ namespace ZoneDb
                     Stalled = message.Shards;
                     Tell(EventKind.Stalled, Stalled);
                     break;
-                case ServerMessageKind.Redirect: Redirect(now, message.Url); break;
+                case ServerMessageKind.Redirect: OnRedirect(now, message.Url); break;
             }
         }
 
@@ -236,6 +236,14 @@ namespace ZoneDb
             if (Link.HasChangedHistory) Fail(now, Disconnect.Redirected);
             else Redirect(now, Link.Url);
             Link.HasChangedHistory = true;
+        }
+
+        void OnRedirect(double now, string to)
+        {
+            string from = Link.Url;
+            if (Link.ContinueMove(now)) Close();
+            else CloseAll(Disconnect.Redirected);
+            Link.Redirect(now, from, to);
         }
 
         void Redirect(double now, string to)

@@ -39,6 +39,8 @@ namespace ZoneDb
         const double SlowLinkAfter = 700, SlowLinkFor = 10000;
         /// <summary>A move has no backoff, so a server that sends its clients away as soon as they come must not cause many.</summary>
         const double MovesApart = 1000;
+        /// <summary>For this long after a move, a redirect is part of it. Gateways are still sharing out the stopped one's region.</summary>
+        const double MoveSettles = 15000;
 
         public readonly Attempts Attempts;
         public Connection Connection;
@@ -78,6 +80,15 @@ namespace ZoneDb
             IsMoving = true;
             movedAt = now;
             if (!IsDialling) Connect(now);
+            return true;
+        }
+
+        /// <summary>Makes a redirect part of the last move. Returns false if there has been none lately, or if it has failed.</summary>
+        public bool ContinueMove(double now)
+        {
+            if (!IsMoving && !(IsWelcomed && now - movedAt < MoveSettles)) return false;
+            IsMoving = true;
+            movedAt = now;
             return true;
         }
 

@@ -107,7 +107,7 @@ impl Core {
                 self.stalled.clone_from(&shards);
                 self.events.push_back(Event::Stalled(shards));
             }
-            ServerMessage::Redirect { url } => self.redirect(now, url),
+            ServerMessage::Redirect { url } => self.on_redirect(now, url),
             ServerMessage::Goodbye(error) => self.on_goodbye(now, error),
             ServerMessage::Piece { bytes, last } => match self.pieces.add(&bytes, last) {
                 Ok(Some(whole)) => self.on_message(now, whole, observer),
@@ -209,6 +209,14 @@ impl Core {
             true => self.fail(now, Disconnect::Redirected),
             false => self.redirect(now, self.link.url().to_owned()),
         }
+    }
+
+    fn on_redirect(&mut self, now: Moment, to: String) {
+        if !self.link.continue_move(now) {
+            return self.redirect(now, to);
+        }
+        let from = self.close().expect("a message has just come");
+        self.link.redirect(now, from, to, &mut self.effects);
     }
 
     fn redirect(&mut self, now: Moment, to: String) {

@@ -23,6 +23,8 @@ const SLOW_LINK_AFTER: Duration = Duration::from_millis(700);
 const SLOW_LINK_FOR: Duration = Duration::from_secs(10);
 /// A move has no backoff, so a server that sends its clients away as soon as they come must not cause many.
 const MOVES_APART: Duration = Duration::from_secs(1);
+/// For this long after a move, a `Redirect` is part of it. Gateways are still sharing out the stopped one's region.
+const MOVE_SETTLES: Duration = Duration::from_secs(15);
 
 pub(super) struct Link {
     pub attempts: Attempts,
@@ -133,6 +135,15 @@ impl Link {
         (self.is_moving, self.last_move) = (true, Some(now));
         self.look_for_another(now, config, effects);
         true
+    }
+
+    /// Makes a redirect part of the last move. Returns false if there has been none lately, or if it has failed.
+    pub fn continue_move(&mut self, now: Moment) -> bool {
+        let is_settling = self.is_welcomed() && self.last_move.is_some_and(|at| now - at < MOVE_SETTLES);
+        if self.is_moving || is_settling {
+            (self.is_moving, self.last_move) = (true, Some(now));
+        }
+        self.is_moving
     }
 
     /// The rest of the wait counts from now. So a client that was paused first reads what has come meanwhile.

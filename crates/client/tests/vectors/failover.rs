@@ -94,6 +94,18 @@ fn moves() -> [Scene; 6] {
     [unseen, closed, held, retried, failed, repeated]
 }
 
+fn redirected_moves() -> [Scene; 1] {
+    let redirect = || ServerMessage::Redirect { url: "ws://region".into() };
+    let mut scene = watching("a redirect is part of a move that is under way, or was within 15 s", true, 2);
+    scene.receive(stopping()).step("open").receive(redirect());
+    assert!(!scene.last_step().to_string().contains("disconnected"));
+    scene.step("open").welcome(7).delayed(14_999).receive(redirect());
+    assert!(!scene.last_step().to_string().contains("disconnected"));
+    scene.step("open").welcome(7).delayed(15_000).receive(redirect());
+    assert_eq!(scene.last_step()["events"], json!([["disconnected", "redirected"]]));
+    [scene]
+}
+
 fn missing_credentials() -> [Scene; 2] {
     let given_up = json!([["disconnected", "silent"]]);
     let mut silent = watching("a silent connection is given up while a credential is awaited", true, 2);
@@ -109,5 +121,10 @@ fn missing_credentials() -> [Scene; 2] {
 }
 
 pub fn scenes() -> impl Iterator<Item = Scene> {
-    silences().into_iter().chain(races()).chain(moves()).chain(missing_credentials())
+    silences()
+        .into_iter()
+        .chain(races())
+        .chain(moves())
+        .chain(redirected_moves())
+        .chain(missing_credentials())
 }

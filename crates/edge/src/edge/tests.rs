@@ -164,7 +164,7 @@ impl Rig {
             credential,
             history: HistoryId(1),
             grid: Grid { columns: 1, rows: 1, zone_mm: 64_000 },
-            time: Timestamp(0),
+            time: Timestamp(self.now.0),
             game_version: 1,
             schema: self.schema.clone(),
         };

@@ -25,6 +25,8 @@ const OPENING_WEIGHT_MAX: usize = 6 * WHOLE_TABLES_WEIGHT;
 const WHOLE_TABLES_WEIGHT: usize = 16;
 /// A mirror that has not come by then is waiting for its node, and no longer holds up others.
 const OPENING_TAKES: Duration = Duration::from_millis(200);
+/// A frame that has grown to this size is a long one. A shorter one counts against its edge's window.
+const LONG_FRAME_BYTES: usize = 128 << 10;
 
 pub struct Pace {
     /// When the client last got a frame or a heartbeat.
@@ -142,7 +144,9 @@ impl Connection {
             self.pace.is_owed_turn = true;
             return Ok(());
         }
-        if let Some(waiting) = cx.edges.waiting_list(self.edge, self.stream.draft_bytes().unwrap_or(0)) {
+        let may_be_long =
+            self.stream.has_snapshots_ready() || self.stream.draft_bytes() >= Some(LONG_FRAME_BYTES);
+        if let Some(waiting) = cx.edges.waiting_list(self.edge, may_be_long) {
             rare!("gateway: a turn waits for room on an edge's link");
             waiting.extend((!std::mem::replace(&mut self.is_postponed, true)).then_some(self.client));
             return Ok(());
@@ -421,11 +425,29 @@ impl Connection {
         }
         stalled.sort_unstable();
         stalled.dedup();
+        if !stalled.is_empty() {
+            self.leave_stopped_zones(cx, services, &stalled);
+        }
         if stalled != self.pace.stalled {
             self.pace.stalled.clone_from(&stalled);
             cx.effects.tell(self.id, ServerMessage::Stalled(stalled));
         }
         Ok(())
+    }
+
+    fn leave_stopped_zones(&mut self, cx: &mut Context, services: &mut Services, stopped: &[ShardId]) {
+        let Services { feeds, workbench, .. } = services;
+        let request = Request {
+            feeds,
+            limits: cx.config.limits_of(self.is_guest),
+            sealer: Sealer { keys: &cx.token_keys, history: feeds.world().history, caller: self.caller },
+            slice: cx.config.slice,
+            with_snapshots: false,
+            even_if_empty: false,
+        };
+        if let Some(frame) = self.stream.leave_stopped_zones(stopped, &request, workbench) {
+            self.deliver(cx, services, Progress { frame: Some(frame), ..Progress::default() }, None);
+        }
     }
 }
 

@@ -8,8 +8,8 @@ use crate::rates::Rates;
 use crate::stream::{Resumed, Sealer};
 use crate::work::Step;
 use std::sync::Arc;
-use zonedb_model::rare;
 use zonedb_model::schema::Schema;
+use zonedb_model::{Frontier, rare};
 use zonedb_protocol::{Error, ErrorCode, Reset, ServerMessage, Subscription, SubscriptionId, Token};
 
 /// A client that takes no frames cannot be told of the subscriptions that it ends. After this many, new ones fail.
@@ -114,7 +114,7 @@ impl Connection {
                 "the token has too many subscriptions, or one of them twice",
             ));
         }
-        if !self.sealer(cx).is_authentic(&frontier, &seal) {
+        if !self.sealer(cx, &frontier, &seal).is_authentic(&frontier, &seal) {
             self.drop_beyond_rate(cx, &mut subscriptions);
         }
         // The seal is for all the token's queries, so one whose role is gone is dropped only once that has been opened.
@@ -129,7 +129,8 @@ impl Connection {
         let forbidden: Vec<_> = failed.iter().map(|(id, _)| *id).collect();
         let mut stream = std::mem::take(&mut self.stream);
         // Anyone can send a bad token, so its snapshots count like those of new subscriptions.
-        let resumed = stream.resume(&self.sealer(cx), frontier, &seal, queries, |subscription, plan| {
+        let sealer = self.sealer(cx, &frontier, &seal);
+        let resumed = stream.resume(&sealer, frontier, &seal, queries, |subscription, plan| {
             !forbidden.contains(&subscription.id)
                 && self.take_rates(cx, plan).map_err(|error| failed.push((subscription.id, error))).is_ok()
         });
@@ -145,8 +146,11 @@ impl Connection {
         Ok(())
     }
 
-    fn sealer<'a>(&self, cx: &'a Context) -> Sealer<'a> {
-        Sealer { keys: &cx.token_keys, history: cx.map().world.history, caller: self.caller }
+    /// The one that can open this seal, if any can.
+    fn sealer<'a>(&self, cx: &'a Context, frontier: &Frontier, seal: &[u8]) -> Sealer<'a> {
+        let sealer = |keys| Sealer { keys, history: cx.map().world.history, caller: self.caller };
+        let other = cx.other_token_keys.iter().map(sealer).find(|it| it.is_authentic(frontier, seal));
+        other.unwrap_or_else(|| sealer(&cx.token_keys))
     }
 
     /// Fails the subscriptions of a made-up token that its identity may not make just now, before any is planned.

@@ -22,6 +22,7 @@ mod draft;
 mod earlier;
 mod follow;
 mod frame;
+mod leaving;
 mod live;
 mod nearest;
 mod owned;
@@ -86,6 +87,8 @@ pub struct Stream {
     untold: Stamp,
     /// It began with a token, which has not yet been held against the mirrors.
     is_unverified: bool,
+    /// As of its last seal: the shards of the frontier that it could not leave without reading them.
+    entangled: SmallVec<[ShardId; 4]>,
     /// The frontier may have shards that no query needs any more.
     may_shrink: bool,
     /// Its last turn left the shared shard out, since that could not be read at the frontier.

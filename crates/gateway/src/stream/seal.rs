@@ -26,18 +26,31 @@ use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 /// The keys that protect tokens. They are the same on every gateway of a cluster.
 pub struct TokenKeys {
+    pub secret: [u8; 16],
+    /// Whether plans' fingerprints are made with that secret.
+    has_fingerprints: bool,
     authentication: [u8; 16],
     encryption: Aes128,
 }
 
 impl TokenKeys {
-    /// Derives both keys from the one that the gateway is configured with.
-    pub fn new(secret: &[u8; 16]) -> Self {
+    /// Derives both keys from one secret. `configured` is the one that the gateway was started with.
+    pub fn new(secret: &[u8; 16], configured: &[u8; 16]) -> Self {
         let derive =
             |purpose: &[u8]| siphasher::sip128::SipHasher24::new_with_key(secret).hash(purpose).as_bytes();
         Self {
+            secret: *secret,
+            has_fingerprints: secret == configured,
             authentication: derive(b"authentication"),
             encryption: Aes128::new(&derive(b"encryption").into()),
+        }
+    }
+
+    #[inline]
+    fn fingerprint(&self, plan: &Plan) -> u64 {
+        match self.has_fingerprints {
+            true => plan.fingerprint,
+            false => SipHasher13::new_with_key(&self.secret).hash(&plan.definition),
         }
     }
 }
@@ -49,6 +62,15 @@ struct Aim {
     anchors: SmallVec<[SealedAnchor; 1]>,
     /// For each nearest K: the squared distance and the id of its K-th row.
     reaches: SmallVec<[Option<[[u8; 8]; 2]>; 2]>,
+}
+
+impl Aim {
+    /// A stream relies on that. Only a seal that was forged with a leaked secret could lack one.
+    fn has_anchors_of(&self, queries: &[(Subscription, Plan)]) -> bool {
+        let has = |row| self.anchors.binary_search_by_key(&row, |anchor| anchor.row).is_ok();
+        self.anchors.is_sorted_by_key(|anchor| anchor.row)
+            && queries.iter().all(|(_, plan)| plan.anchors().all(has))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +87,35 @@ enum AnchorState {
     Held,
     Gone,
     Leaving { to: ShardId, seq: Seq },
+}
+
+/// What release 0.1 put in a seal, in the clear: the digest, the anchors and the reaches. Its key was the secret itself.
+type FirstAim = ([u8; 8], Vec<(RowId, FirstWhereabouts, Option<Point>)>, Vec<Option<Reach>>);
+
+#[derive(Deserialize)]
+enum FirstWhereabouts {
+    Held(ShardId),
+    Moving { from: ShardId, to: ShardId, seq: Seq },
+    Gone(ShardId),
+}
+
+impl From<FirstAim> for Aim {
+    fn from((queries_digest, anchors, reaches): FirstAim) -> Self {
+        let anchor = |(row, whereabouts, point)| {
+            let whereabouts = match whereabouts {
+                FirstWhereabouts::Held(shard) => Whereabouts::Held(shard),
+                FirstWhereabouts::Moving { from, to, seq } => Whereabouts::Moving { from, to, seq },
+                FirstWhereabouts::Gone(shard) => Whereabouts::Gone(shard),
+            };
+            SealedAnchor::from(&Anchor { row, whereabouts, point })
+        };
+        let reaches = reaches.into_iter().map(|reach| reach.map(fixed_width)).collect();
+        Self { queries_digest, anchors: anchors.into_iter().map(anchor).collect(), reaches }
+    }
+}
+
+fn fixed_width((distance, row): Reach) -> [[u8; 8]; 2] {
+    [distance, row.into()].map(u64::to_le_bytes)
 }
 
 /// Stands for a row that has no position. It is outside every world.
@@ -105,9 +156,11 @@ pub struct Sealer<'a> {
 impl Sealer<'_> {
     fn seal<'s>(&self, stream: &Stream, scratch: &'s mut Vec<u8>) -> &'s [u8] {
         let reaches = stream.live.iter().flat_map(|query| query.plan.selections.iter().zip(&query.reaches));
-        let fixed_width = |(distance, row): Reach| [distance, row.into()].map(u64::to_le_bytes);
         let aim = Aim {
-            queries_digest: self.digest(stream.live.iter().map(|query| (query.subscription.id, &query.plan))),
+            queries_digest: self.digest(
+                &self.keys.authentication,
+                stream.live.iter().map(|query| (query.subscription.id, &query.plan)),
+            ),
             anchors: stream.anchors.iter().map(SealedAnchor::from).collect(),
             reaches: reaches
                 .filter(|(selection, _)| selection.nearest().is_some())
@@ -118,28 +171,34 @@ impl Sealer<'_> {
         codec::append(&aim, scratch);
         stream.live.iter().for_each(|query| append_aim_of(&query.plan, scratch));
         scratch.extend_from_slice(&stream.horizon.to_le_bytes());
-        let tag = self.tag(&stream.frontier, scratch);
+        stream.append_entangled(scratch);
+        let tag = self.tag(&self.keys.authentication, &stream.frontier, scratch);
         self.apply_keystream(tag, scratch);
         scratch.extend_from_slice(&tag.to_le_bytes());
         scratch
     }
 
-    /// Whether some gateway made this seal for this caller and this frontier.
+    /// Whether some gateway made this seal with these keys, for this caller and this frontier.
     pub fn is_authentic(&self, frontier: &Frontier, seal: &[u8]) -> bool {
         self.open(frontier, seal).is_some()
     }
 
-    /// Returns the aim, and what `append_aim_of` wrote after it.
-    fn open(&self, frontier: &Frontier, seal: &[u8]) -> Option<(Aim, Vec<u8>)> {
+    /// Returns the aim, what was written after it, and the key of its digest.
+    fn open(&self, frontier: &Frontier, seal: &[u8]) -> Option<(Aim, Vec<u8>, &[u8; 16])> {
+        let TokenKeys { secret, authentication, .. } = self.keys;
         let (ciphertext, tag) = seal.split_last_chunk()?;
         let (mut aim, tag) = (ciphertext.to_vec(), u64::from_le_bytes(*tag));
         self.apply_keystream(tag, &mut aim);
-        let mut rest = Some(&aim[..]).filter(|aim| tag == self.tag(frontier, aim))?;
-        Some((codec::take(&mut rest).ok()?, rest.to_vec()))
+        if tag == self.tag(authentication, frontier, &aim) {
+            let mut rest = &aim[..];
+            return Some((codec::take(&mut rest).ok()?, rest.to_vec(), authentication));
+        }
+        let first = Some(ciphertext).filter(|aim| tag == self.tag(secret, frontier, aim))?;
+        Some((codec::decode::<FirstAim>(first).ok()?.into(), Vec::new(), secret))
     }
 
-    fn tag(&self, frontier: &Frontier, aim: &[u8]) -> u64 {
-        let mut hasher = SipHasher24::new_with_key(&self.keys.authentication);
+    fn tag(&self, key: &[u8; 16], frontier: &Frontier, aim: &[u8]) -> u64 {
+        let mut hasher = SipHasher24::new_with_key(key);
         let entries = frontier.iter().flat_map(|(shard, position)| [shard.0.into(), position.0]);
         [self.history.0, self.caller.0, frontier.len() as u64]
             .into_iter()
@@ -158,9 +217,13 @@ impl Sealer<'_> {
     }
 
     /// Clients choose the ids, so the digest is keyed. Otherwise they could find other queries with the same one.
-    fn digest<'a>(&self, queries: impl Iterator<Item = (SubscriptionId, &'a Plan)>) -> [u8; 8] {
-        let mut hasher = SipHasher13::new_with_key(&self.keys.authentication);
-        let words = queries.flat_map(|(id, plan)| [id.0.into(), plan.fingerprint]);
+    fn digest<'a>(
+        &self,
+        key: &[u8; 16],
+        queries: impl Iterator<Item = (SubscriptionId, &'a Plan)>,
+    ) -> [u8; 8] {
+        let mut hasher = SipHasher13::new_with_key(key);
+        let words = queries.flat_map(|(id, plan)| [id.0.into(), self.keys.fingerprint(plan)]);
         words.for_each(|word: u64| hasher.write_u64(word.to_le()));
         hasher.finish().to_le_bytes()
     }
@@ -193,7 +256,10 @@ fn take_aim_of(plan: &mut Plan, bytes: &mut &[u8]) -> Result<(), codec::Malforme
 impl Stream {
     /// The seal of a frame that ends where the stream now is.
     pub(super) fn seal(&mut self, request: &Request, workbench: &mut Workbench) -> Bytes {
-        self.raise_horizon(request.feeds);
+        if !self.is_unverified {
+            self.raise_horizon(request.feeds);
+            self.find_entangled(request.feeds);
+        }
         self.untold = Stamp(0);
         workbench.shelf.put(request.sealer.seal(self, &mut workbench.bytes))
     }
@@ -214,17 +280,19 @@ impl Stream {
         if is_authentic {
             self.frontier = frontier;
         }
-        let expected = sealer.digest(queries.iter().map(|(subscription, plan)| (subscription.id, plan)));
         let mut horizon = 0;
-        let aim = aim.filter(|(aim, rest)| {
+        let aim = aim.filter(|(aim, rest, key)| {
+            let expected =
+                sealer.digest(key, queries.iter().map(|(subscription, plan)| (subscription.id, plan)));
             let mut rest = &rest[..];
             let is_for_these = aim.queries_digest == expected
                 && queries.iter_mut().all(|(_, plan)| take_aim_of(plan, &mut rest).is_ok());
             // The seals of earlier releases have no horizon.
             horizon = rest.first_chunk().map_or(u32::MAX, |bytes| u32::from_le_bytes(*bytes));
-            is_for_these
+            self.read_entangled(rest.get(size_of::<u32>()..).unwrap_or_default());
+            is_for_these && aim.has_anchors_of(&queries)
         });
-        let Some((Aim { anchors, reaches, .. }, _)) = aim else {
+        let Some((Aim { anchors, reaches, .. }, ..)) = aim else {
             rare!("gateway: a bad token");
             self.cut.extend(queries.iter().map(|(subscription, _)| subscription.id));
             queries.retain(|(subscription, plan)| admits(subscription, plan));
@@ -270,10 +338,20 @@ mod tests {
 
     #[test]
     fn the_digest_of_queries_takes_the_key_to_compute() {
-        let plan = Plan { selections: Vec::new(), fingerprint: 7, is_fixed: true, has_references: false };
+        let plan = Plan {
+            selections: Vec::new(),
+            fingerprint: 7,
+            definition: [].into(),
+            is_fixed: true,
+            has_references: false,
+        };
         let digest = |key, id| {
-            let sealer = Sealer { keys: &TokenKeys::new(&[key; 16]), history: HistoryId(1), caller: Key(1) };
-            sealer.digest([(SubscriptionId(id), &plan)].into_iter())
+            let sealer = Sealer {
+                keys: &TokenKeys::new(&[key; 16], &[key; 16]),
+                history: HistoryId(1),
+                caller: Key(1),
+            };
+            sealer.digest(&sealer.keys.authentication, [(SubscriptionId(id), &plan)].into_iter())
         };
         assert_eq!(digest(1, 1), digest(1, 1));
         assert_ne!(digest(1, 1), digest(2, 1));

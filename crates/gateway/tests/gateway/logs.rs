@@ -46,6 +46,8 @@ pub struct World {
     pub told: Vec<ServerMessage>,
     /// Those of the client, when it next resumes.
     pub roles: Vec<String>,
+    /// Those of the gateway on which it next resumes, if there are any.
+    pub seal_keys: Vec<[u8; 16]>,
     pub schema: Schema,
     configure: fn(&mut Config),
     /// Each with the last position that it has had, or what picture it is waiting for.
@@ -78,6 +80,7 @@ impl World {
             stopped,
             answer,
             roles,
+            seal_keys: Vec::new(),
             told,
             schema,
             configure,
@@ -217,6 +220,7 @@ impl World {
         (self.rig.token, self.rig.floors, self.feeds, self.told) =
             (Some(token), floors, Vec::new(), Vec::new());
         self.rig.claims = access::Claims { roles: self.roles.clone(), values: Vec::new() }.into();
+        self.rig.gateway.set_seal_keys(&self.seal_keys);
         self.client = self.rig.connect(1, Some(1));
     }
 

@@ -13,5 +13,6 @@ mod rebalancing;
 mod refusals;
 mod resuming;
 mod rig;
+mod seals;
 mod steering;
 mod waiting;

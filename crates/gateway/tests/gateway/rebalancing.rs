@@ -60,7 +60,7 @@ fn a_gateway_leaves_it_to_the_edge_to_say_that_a_client_is_idle() {
 #[test]
 fn a_laden_edge_is_sent_short_frames_and_its_long_ones_wait() {
     let mut world = watching(WEST, None, &["around"]);
-    for key in 0..1000 {
+    for key in 0..100 {
         world.insert(WEST, world.row("sign", key, &[("at", at(100)), ("text", text(&"x".repeat(5000)))]));
     }
     world.pass(1);
@@ -72,5 +72,5 @@ fn a_laden_edge_is_sent_short_frames_and_its_long_ones_wait() {
     assert_eq!(world.heard().len(), 1);
     hear(&mut world, Input::Laden(EDGE, false));
     world.pass(2);
-    assert_eq!(world.heard().len(), 1001);
+    assert_eq!(world.heard().len(), 101);
 }

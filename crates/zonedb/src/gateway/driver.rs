@@ -185,6 +185,7 @@ impl Driver {
             self.dismiss(id, Error::new(ErrorCode::Expired, "the JWT has expired: resume with a new one"));
         }
         let outdated = self.sign_in.take_outdated();
+        self.core.set_seal_keys(self.sign_in.seal_keys());
         outdated.stale.into_iter().for_each(|id| self.edges.renew_credential(id));
         for id in outdated.revoked {
             let why = "the credential's key has been removed: resume with a new credential";

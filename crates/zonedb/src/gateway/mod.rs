@@ -13,7 +13,7 @@ mod sign_in;
 
 pub use sign_in::admit_unsigned;
 
-use crate::access::{Access, derive_key, ticket_secret};
+use crate::access::{Access, ticket_secret};
 use crate::clock::Clock;
 use crate::edge::clients::Clients;
 use crate::edge::network::{EdgeSecret, Network, derived};
@@ -98,7 +98,7 @@ pub async fn run(args: Args) -> Result<()> {
         (GatewayId::from_random(zonedb_net::random()), Clock::start(), Monitor::default());
     let (access, edge_secret) = (args.access.clone(), args.edge_secret.clone());
     let file = access.secrets_file.current();
-    // Resume tokens and TLS tickets keep their keys until the process ends.
+    // TLS tickets keep their keys until the process ends.
     let secret = &args.sign_in.signing_secrets(&file, access.secrets(&file))?[0];
     let sign_in = SignIn::new(args.sign_in, &file, access.secrets(&file))?;
     let edge_links = zonedb_net::EdgeLinks {
@@ -113,7 +113,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let (listener, inlets) = Listener::start(args.sockets, threads, &ticket_secret(secret), routes)?;
     let (address, url) = (listener.address(), listener.url().to_owned());
-    let seal_key = derive_key(secret, "resume tokens").as_ref()[..16].try_into()?;
+    let seal_key = sign_in.seal_keys()[0];
     let mut config = Config::new(id, url.clone(), args.access.join.len().try_into()?, seal_key);
     config.edge_address = args
         .edge_advertise

@@ -18,6 +18,8 @@ impl KeyId {
 pub struct Keys {
     /// Never empty. The first signs guests' credentials.
     pub guests: Vec<(KeyId, hmac::Key)>,
+    /// The keys of resume tokens, in the same order.
+    pub seals: Vec<[u8; 16]>,
     pub jwt_secrets: Vec<(KeyId, DecodingKey)>,
     pub jwt_public_keys: Vec<(KeyId, DecodingKey)>,
 }
@@ -31,12 +33,16 @@ impl Keys {
                 hmac::Key::new(hmac::HMAC_SHA256, derive_key(secret, "guests").as_ref()),
             )
         };
+        let seal = |secret: &String| {
+            *derive_key(secret, "resume tokens").as_ref().first_chunk().expect("a tag has 32 bytes")
+        };
         let shared =
             |secret: &String| (KeyId::of(secret, "JWT key id"), DecodingKey::from_secret(secret.as_bytes()));
         let public =
             |pem: &String| Ok((KeyId::of(pem.trim(), "JWT key id"), read_public_key(pem.as_bytes())?));
         Ok(Self {
             guests: signing_secrets.iter().map(guest).collect(),
+            seals: signing_secrets.iter().map(seal).collect(),
             jwt_secrets: jwt_secrets.iter().filter(|secret| !secret.is_empty()).map(shared).collect(),
             jwt_public_keys: public_keys.iter().map(public).collect::<Result<_>>()?,
         })

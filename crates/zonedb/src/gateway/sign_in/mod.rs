@@ -319,6 +319,11 @@ impl SignIn {
         outdated
     }
 
+    /// The keys of resume tokens, as of the last `take_outdated`. There is at least one.
+    pub fn seal_keys(&self) -> &[[u8; 16]] {
+        &self.checked_keys.seals
+    }
+
     /// Whether anybody could forge a credential or a resume token, by guessing a secret.
     pub fn has_weak_keys(&self, file: &Secrets, cluster_secrets: Vec<String>) -> Result<bool> {
         let args = &self.shared.args;

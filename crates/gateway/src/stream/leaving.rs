@@ -1,0 +1,93 @@
+//! How a stream that has come with a token leaves a stopped zone that this gateway cannot read.
+//!
+//! A zone usually leaves the frontier in a frame that reads it. But one that no query touches any more must not hold the
+//! stream up (L3), so it leaves at the position that the client has. That is wrong if the results hold a row that only
+//! this zone knows of: one that is in transit from it, or is apart from its owner. So every seal says which zones are
+//! *entangled* in that way, a bit each.
+
+use super::area::Lens;
+use super::{Request, Stream, Workbench};
+use crate::feeds::Feeds;
+use zonedb_model::log::Transit;
+use zonedb_model::{Grid, Place, ShardId, rare};
+use zonedb_protocol::Frame;
+
+/// A zone with more rows in transit than this counts as entangled, so that sealing takes little time.
+const TRANSITS_MAX: usize = 16;
+
+impl Stream {
+    /// Works out which shards are entangled at the frontier.
+    pub(super) fn find_entangled(&mut self, feeds: &Feeds) {
+        let mut selections = self.live.iter().flat_map(|query| &query.plan.selections);
+        let may_have_strays = self.may_shrink && selections.any(|selection| selection.owner().is_some());
+        let is_entangled = |shard, position| {
+            let Some(mirror) = feeds.mirror(shard).filter(|_| !may_have_strays) else { return true };
+            let mut transits = mirror.transits_at(position);
+            transits.by_ref().take(TRANSITS_MAX).any(|transit| self.may_show(feeds, shard, transit))
+                || transits.next().is_some()
+        };
+        let entangled = self.frontier.iter().filter(|(shard, position)| is_entangled(*shard, *position));
+        self.entangled = entangled.map(|(shard, _)| shard).collect();
+    }
+
+    /// Whether some result may have this row although it has not arrived.
+    fn may_show(&self, feeds: &Feeds, from: ShardId, Transit { row, to, seq }: &Transit) -> bool {
+        let Some(position) = self.frontier.get(*to) else { return false };
+        let mut selections = self.live.iter().flat_map(|query| &query.plan.selections);
+        let has_arrived = feeds.mirror(*to).is_some_and(|it| it.has_received_at(position, from, *seq));
+        !has_arrived
+            && (self.areas(&feeds.world().grid).any(|lens| lens.sees(row.id, &row.cells))
+                || selections
+                    .any(|it| it.owner().is_some_and(|owner| row.cells.place() == Place::With(owner))))
+    }
+
+    fn areas<'s>(&'s self, grid: &'s Grid) -> impl Iterator<Item = Lens<'s>> {
+        let selections = self.live.iter().flat_map(|query| &query.plan.selections);
+        selections.filter_map(|selection| Lens::new(selection, &self.anchors, None, grid))
+    }
+
+    /// Appends a bit for each shard of the frontier.
+    pub(super) fn append_entangled(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.resize(start + self.frontier.len().div_ceil(8), 0);
+        for (index, _) in self.entangled.iter().filter_map(|shard| self.frontier.index_of(*shard)) {
+            out[start + index / 8] |= 1 << (index % 8);
+        }
+    }
+
+    /// The seals of earlier releases have no such bits, so any of their shards may be entangled.
+    pub(super) fn read_entangled(&mut self, bits: &[u8]) {
+        let is_set = |index: usize| bits.get(index / 8).is_none_or(|byte| byte >> (index % 8) & 1 == 1);
+        let shards = self.frontier.shards().enumerate().filter(|(index, _)| is_set(*index));
+        self.entangled = shards.map(|(_, shard)| shard).collect();
+    }
+
+    /// Returns a frame that changes no result and drops the stopped zones that nothing needs, if there are any.
+    pub fn leave_stopped_zones(
+        &mut self,
+        stopped: &[ShardId],
+        request: &Request,
+        workbench: &mut Workbench,
+    ) -> Option<Frame> {
+        let grid = &request.feeds.world().grid;
+        let is_needed = |shard| {
+            shard == grid.shared_shard()
+                || self.entangled.binary_search(&shard).is_ok()
+                || self.areas(grid).any(|lens| lens.overlaps(shard, grid))
+                || self
+                    .anchors
+                    .iter()
+                    .any(|it| it.whereabouts.shards(it.row, grid).any(|other| other == shard))
+        };
+        let mut left = self.is_unverified.then(|| self.frontier.clone())?;
+        left.retain(|shard| stopped.contains(&shard) && !is_needed(shard));
+        if left.is_empty() {
+            return None;
+        }
+        rare!("gateway: a stream leaves a stopped zone without reading it");
+        self.frontier.retain(|shard| !left.contains(shard));
+        left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));
+        let (seal, ended) = (self.seal(request, workbench), std::mem::take(&mut self.ended));
+        Some(Frame { frontier: self.frontier.clone(), left, seal, ended, ..Frame::default() })
+    }
+}
