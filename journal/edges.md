@@ -51,6 +51,7 @@ starts a new epoch and resumes that channel's clients. Retransmission would have
 
 A channel counts as alive while the other end confirms packets, and not merely while it sends them. Otherwise a gateway that can talk and cannot hear would keep its clients for seconds.
 Silence is counted in the edge's own checks, six of 50 ms, so an edge that was itself paused blames nobody. An edge leaves a silent gateway only if it has another.
+It waits 16 checks once it has seen a silent gateway come back, since that is a sign of overload, and moving clients would spread it (edges-8).
 
 ## Flow control
 

@@ -1,18 +1,23 @@
 # clients-24: Players of a gateway that is stopped on purpose see a reconnect
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
-
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+## How it showed
 
 With three gateways at their default settings and no edges, 12 to 15 of 30 players saw `connecting`, `resuming` and `live`. Through edges none did. `docs/game-api.md` promises a move "with no change of `db.state`".
-From reading, the gateway that a moving client dials answers `Redirect`, and `closeAll` (`core.ts`, and the other cores alike) then ends the move and reports a disconnection. Let a move go on through a redirect.
+
+## Cause
+
+The gateway that a moving client dials may answer `Redirect`, before or after its `Welcome`, and that ended the move and reported a disconnection.
 
 ## Fix
 
-No fix has been tried yet.
+In all three clients a `Redirect` is part of a move that is under way, or that began or was last redirected within 15 s. The gateways take some seconds to share out the stopped one's region.
 
 ## Test
 
-[`clients/stopping_gateway_is_seen.mjs`](../../known-bugs/clients/stopping_gateway_is_seen.mjs), which is expected to fail.
+The scene "a redirect is part of a move that is under way, or was within 15 s" in `clients/vectors.json`, which all three clients run.
+
+## Cost
+
+None.

@@ -1,20 +1,24 @@
 # edges-17: Messages that the edge answers itself do not count as signs of life
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
-
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+## How it showed
 
 A JSON client that sent a call with a wrong argument every 2 s was closed as `idle` after 60 s, in every run.
 The protocol closes only a client that has sent nothing for 60 s.
-Only the gateway judges idleness (`Connection::check_idle`), and it never hears of a message that the translator or the edge's session refuses or ignores.
-The fix of edges-10 mends this too.
+
+## Cause
+
+The gateway judged idleness too, and never hears of a message that the edge refuses or ignores. The edge did not count the messages that its JSON translator answers.
 
 ## Fix
 
-No fix has been tried yet.
+Only the edge judges idleness, and it counts every message.
 
 ## Test
 
-[`edges/refused_calls_count_as_silence.py`](../../known-bugs/edges/refused_calls_count_as_silence.py), which is expected to fail.
+`a_client_is_not_idle_while_its_driver_answers_it_or_sees_it_at_work` in `crates/edge/src/edge/tests/recovery.rs`, and `a_gateway_leaves_it_to_the_edge_to_say_that_a_client_is_idle` in `crates/gateway/tests/gateway/rebalancing.rs`.
+
+## Cost
+
+None.

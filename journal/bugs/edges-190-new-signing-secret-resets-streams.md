@@ -1,6 +1,6 @@
 # edges-190: Streams are reset when they move between gateways that were started with different signing secrets first
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,17 +8,17 @@ A new signing secret was listed first, and one gateway was restarted. Streams th
 
 ## Cause
 
-A gateway seals and opens resume tokens only with the secret that was first when it started.
+A gateway sealed and opened resume tokens only with the secret that was first when it started.
 
 ## Fix
 
-None has been tried. A gateway could open tokens with every listed secret, and would then also need the fingerprints of their queries under that secret.
-That has a price. A leaked secret stays listed for months for the guests' sake, and could forge tokens for as long, where a restart now ends that.
+A gateway seals with the secret that is first in its file now, and opens a token with any that is listed. A plan keeps its definition, so that its fingerprint can be made with any of them.
 
 ## Test
 
-`known-bugs/extra/signing_secret_resets_streams.py`, which is expected to fail.
+`a_token_is_good_while_its_secret_is_listed_and_the_first_secret_seals` in `crates/gateway/tests/gateway/seals.rs`.
 
 ## Cost
 
-None.
+A leaked signing secret can forge tokens for as long as it is listed, as it can forge guests. A restart used to end that sooner. A gateway holds a token's followed rows and aiming columns against the logs, so a forged one cannot aim a view elsewhere, but gateways have not been tested against every malformed one.
+Each subscription takes about 100 bytes more, and more if it names many keys. After a change of the first secret, sealing hashes those bytes for each frame until the gateway is restarted.

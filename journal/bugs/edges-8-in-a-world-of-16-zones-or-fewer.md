@@ -1,20 +1,25 @@
 # edges-8: In a world of 16 zones or fewer, a gateway never gets its clients back, so a pause of 0.6 s overloads another for good
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
-
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+## How it showed
 
 Three gateways have 47, 47 and 58 clients and are 59% busy. Two are paused for 0.6 s. From then on they have 152, 0 and 0 clients, and the crowd is 8, 18, 29, 39, 49 and 59 s behind at ten-second intervals. After about 15 s the cascade of `journal/gateway-regression.md` begins, and the edge made 10,559 failovers in a minute. A rolling restart does the like: it turned 55, 52 and 43 clients into 101, 49 and 0. So should any failure with `--steer off` (reasoned).
 It breaks L1: the fault is over, and the cluster carried this load before it.
-`Context::has_regions` (`gateway/src/context.rs`) turns steering off in a small world, and steering is the only thing that ever moves a client off a gateway that answers. `Gateways::pick` is asked only for a new client and at a failure.
-Have the edge move clients back, at a bounded pace, to the gateway that `pick` would now choose. Damp the failovers too: do not move clients onto a gateway that has itself just been silent.
+
+## Cause
+
+Only steering by regions ever moved a client off a gateway that answered, and that is off in a small world. And an edge took every silence of 300 ms for a death, so it moved the clients of one overloaded gateway after another.
 
 ## Fix
 
-No fix has been tried yet.
+An edge tells each gateway over which gateways it spreads its clients. A client that no region claims is handed over to the one that the edge would now choose for it, at the usual pace of hand-overs. That also holds with `--steer off`, and for a gateway that is new.
+A gateway that has been silent is named as a destination only 2 s after it has come back. For 10 s after any has come back, an edge waits 800 ms for a silent gateway, and not 300 ms.
 
 ## Test
 
-[`edges/paused_gateways_never_get_clients_back.py`](../../known-bugs/edges/paused_gateways_never_get_clients_back.py), which is expected to fail.
+`in_a_small_world_a_client_goes_to_the_gateway_that_its_edge_would_now_choose` in `crates/gateway/tests/gateway/rebalancing.rs`. `a_gateway_that_has_come_back_is_offered_others_clients_once_it_has_rested` and `an_edge_that_has_seen_a_silent_gateway_come_back_waits_longer_for_the_next` in `crates/edge/src/edge/tests/recovery.rs`.
+
+## Cost
+
+The clients of a gateway that freezes within 10 s of another's return wait 500 ms longer. Small worlds have hand-overs when a gateway starts or returns, and one for most new guests. Each runs `onAdmit` again. Edges send gateways a new record.

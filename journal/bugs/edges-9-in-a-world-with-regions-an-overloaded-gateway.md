@@ -1,20 +1,25 @@
 # edges-9: In a world with regions, an overloaded gateway cannot hand clients back, because they are behind
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
-
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+## How it showed
 
 Three gateways are 47% busy. Two are paused for 8 s, and come back with their regions. Ten seconds later they still have no client, while the third has all 184. The crowd is 17, 27, 37 and 47 s behind at ten-second intervals, and the edge made 10,362 failovers.
 It breaks L1.
-`Connection::hand_over` (`connection/steering.rs`) does nothing while the connection `is_urgent` or has an unanswered call, and `serve` calls it only straight after a frame. A client that is behind has every frame cut short, which makes it urgent again, so the gateway sheds nobody just when it must.
-A hand-over needs only the edge's last token, so do it from the upkeep once it is overdue, whatever the state of the stream.
+
+## Cause
+
+A hand-over waited for a moment at which the client had just had a frame, was owed nothing and had no call under way. A client that is behind has no such moment.
 
 ## Fix
 
-No fix has been tried yet.
+A client whose hand-over is a second overdue goes whatever the state of its stream. If it has calls under way, its further messages are set aside for up to 400 ms, so that it gets those answers first. Its edge sends the rest to the next gateway.
+It stays while its calls are being declined, while its socket is full, or while it depends on a mirror that the next gateway may lack.
 
 ## Test
 
-[`edges/overloaded_gateway_hands_nobody_back.py`](../../known-bugs/edges/overloaded_gateway_hands_nobody_back.py), which is expected to fail.
+`a_client_that_always_has_a_call_under_way_is_handed_over_with_every_answer` and `a_client_that_gets_no_frame_for_want_of_room_is_handed_over_all_the_same` in `crates/gateway/tests/gateway/rebalancing.rs`.
+
+## Cost
+
+Such a client's calls can wait 400 ms, once. A frame that was being written for it is begun again.

@@ -442,6 +442,7 @@ impl Connection {
             limits: cx.config.limits_of(self.is_guest),
             sealer: Sealer { keys: &cx.token_keys, history: feeds.world().history, caller: self.caller },
             slice: cx.config.slice,
+            longest_slice: cx.config.slice,
             with_snapshots: false,
             even_if_empty: false,
         };
