@@ -56,7 +56,7 @@ pub struct Setting {
     /// For a run that is checked in parts: the shards whose logs this part audits. Each shard must be
     /// audited by exactly one part. `None` is all that are here.
     pub audited: Option<Vec<ShardId>>,
-    /// For C4, in a run whose owners are too large for one transaction: an owner of more rows than this goes alone.
+    /// For C4, in a run whose owners are too large for one transaction: an owner of more rows than this moves alone.
     pub carried_rows: Option<usize>,
 }
 

@@ -87,7 +87,9 @@ pub fn cost_of_feed(event: &FeedEvent) -> Option<(ShardId, Cost)> {
     let of_batch = |batch: &Batch| (batch.count as usize, batch.txns.len());
     let (feed, (rows, bytes)) = match event {
         FeedEvent::Batch { feed, batch, .. } => (feed, of_batch(batch)),
-        FeedEvent::Part { feed, part: Part::Rows(rows), .. } => (feed, (rows.len(), 0)),
+        FeedEvent::Part { feed, part: Part::Rows(rows) | Part::Condemned(rows), .. } => {
+            (feed, (rows.len(), 0))
+        }
         FeedEvent::Part { feed, part: Part::Past(batches), .. } => {
             (feed, batches.iter().map(of_batch).fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1)))
         }

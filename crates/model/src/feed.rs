@@ -3,7 +3,7 @@
 //! Any of these messages may be lost, repeated or late. Batches carry their positions, so the reader
 //! skips what it has and opens the feed again at a gap. `Renew` and `Sent` find a gap at the very end.
 
-use crate::log::{Batch, Transit};
+use crate::log::{Batch, Expected, Transit};
 use crate::{Frontier, NodeId, Position, Row, Seq, ShardId, Sieve, Stamp};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -81,6 +81,8 @@ pub enum Part {
     /// Consecutive batches, oldest first. The last of all ends at the picture's position.
     Past(Vec<Batch>),
     End(Outline),
+    /// Rows that have been condemned and not yet purged. They are only for a reader that undoes the past.
+    Condemned(Vec<Row>),
 }
 
 /// All of a shard's visible state but its own rows, at a committed position.
@@ -89,6 +91,7 @@ pub struct Outline {
     pub position: Position,
     pub stamp: Stamp,
     pub transits: Vec<Transit>,
+    pub expected: Vec<Expected>,
     pub needs: Frontier,
     /// The last envelope taken from each source.
     pub received: Vec<(ShardId, Seq)>,

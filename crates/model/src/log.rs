@@ -125,16 +125,38 @@ pub enum Change {
     /// An event, which changes no state. Its table is the event's declaration, and its key is its index among the
     /// events of this transaction.
     Emit(Row),
+    /// The row is deleted, along with an owner that has too many rows for one transaction to log their values. No
+    /// query sees it from here on, but the shard stores it until its `Purge`.
+    Condemn(RowId),
+    /// The shard drops a condemned row, which had this value.
+    Purge(Row),
+    /// A large owner is about to arrive, and its rows will follow in later transactions. Until they have, whoever reads
+    /// them must read its source too.
+    Expect(Expected),
+    /// They have all arrived.
+    Complete(Expected),
 }
 
 impl Change {
     pub fn row(&self) -> RowId {
         match self {
-            Self::Insert(row) | Self::Delete(row) | Self::Arrive(row) | Self::Emit(row) => row.id,
-            Self::Update { id, .. } => *id,
+            Self::Insert(row)
+            | Self::Delete(row)
+            | Self::Arrive(row)
+            | Self::Emit(row)
+            | Self::Purge(row) => row.id,
+            Self::Expect(expected) | Self::Complete(expected) => expected.owner,
+            Self::Update { id, .. } | Self::Condemn(id) => *id,
             Self::Depart { transit, .. } | Self::Release(transit) => transit.row.id,
         }
     }
+}
+
+/// A large owner whose rows are on their way to a shard, or have yet to leave the shard `from`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Expected {
+    pub owner: RowId,
+    pub from: ShardId,
 }
 
 /// A row on its way. All the rows of a bundle share one envelope.

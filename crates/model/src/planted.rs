@@ -72,6 +72,8 @@ pub enum Bug {
     LimitCompletingSteps,
     /// Logic runs on a large owner before its rows have followed it.
     ShowOwnerBeforeItsRows,
+    /// A stream does not read the shard that a large owner's rows have yet to leave.
+    ForgetSourceOfLargeOwner,
     /// The rows that a late pass has run in a period are run in it again by the next pass.
     TickAgainAfterLatePass,
     /// A tick remembers only the last period in which it has taken effect.

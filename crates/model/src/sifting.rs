@@ -112,7 +112,11 @@ impl Sifted {
                 Change::Depart { transit, .. } if !passes => {
                     kept.changes.push(Change::Depart { transit: transit.clone(), old: None })
                 }
-                _ if passes || matches!(change, Change::Release(_)) => kept.changes.push(change.clone()),
+                _ if passes
+                    || matches!(change, Change::Release(_) | Change::Expect(_) | Change::Complete(_)) =>
+                {
+                    kept.changes.push(change.clone())
+                }
                 _ => {}
             }
         }

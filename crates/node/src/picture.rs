@@ -6,7 +6,7 @@ use crate::parcel::{Detail, Digests, OVERHEAD_BYTES, Parcel};
 use std::ops::Range;
 use std::time::Duration;
 use zonedb_model::feed::{Outline, Part, RETENTION_SLACK, Since};
-use zonedb_model::prefetch;
+use zonedb_model::{Row, prefetch};
 use zonedb_shard::{Rows, Shard};
 
 /// The least past that is sent beyond what was asked for, so that the next resumer finds it at the gateway.
@@ -15,6 +15,7 @@ const EXTRA_PAST: Duration = Duration::from_secs(2);
 pub struct Picture {
     detail: Detail,
     rows: Rows,
+    condemned: Rows,
     /// The entries yet to be sent. It ends just after the picture's own.
     past: Range<u64>,
     outline: Outline,
@@ -25,14 +26,14 @@ impl Picture {
     /// `applied` is the last entry in the shard's committed state, and `start` the first of the past to be sent.
     pub fn take(shard: &Shard, log: &Log, applied: u64, start: u64, detail: Detail) -> Self {
         let past = start.min(applied + 1)..applied + 1;
-        let (mut outline, rows) = shard.picture(detail.sieve);
+        let (mut outline, rows, condemned) = shard.picture(detail.sieve);
         outline.stamp_before_past = log.base_at(past.start - 1).expect("the past is within the log").stamp;
-        Self { detail, rows, past, outline, parts: 0 }
+        Self { detail, rows, condemned, past, outline, parts: 0 }
     }
 
     /// In bytes, like all work on feeds.
     pub fn work_to_take(&self) -> usize {
-        (self.rows.len() + 100) * OVERHEAD_BYTES
+        (self.rows.len() + self.condemned.len() + 100) * OVERHEAD_BYTES
     }
 
     pub fn next_entry(&self) -> u64 {
@@ -43,13 +44,9 @@ impl Picture {
     pub fn next_part(&mut self, log: &Log, limit: usize) -> (u32, Part, usize) {
         let mut work = 0;
         let part = if self.rows.len() > 0 {
-            let rows = std::iter::from_fn(|| {
-                let row = if work < limit { self.rows.next()? } else { return None };
-                prefetch(row.cells.view().bytes());
-                work += row.cells.view().bytes().len() + OVERHEAD_BYTES;
-                Some(row)
-            });
-            Part::Rows(rows.collect())
+            Part::Rows(next_rows(&mut self.rows, limit, &mut work))
+        } else if self.condemned.len() > 0 && !self.past.is_empty() {
+            Part::Condemned(next_rows(&mut self.condemned, limit, &mut work))
         } else {
             self.next_past(log, limit, &mut work)
                 .unwrap_or_else(|| Part::End(std::mem::take(&mut self.outline)))
@@ -73,6 +70,16 @@ impl Picture {
         batches.extend(parcel.take());
         (!batches.is_empty()).then_some(Part::Past(batches))
     }
+}
+
+fn next_rows(rows: &mut Rows, limit: usize, work: &mut usize) -> Vec<Row> {
+    let next = || {
+        let row = if *work < limit { rows.next()? } else { return None };
+        prefetch(row.cells.view().bytes());
+        *work += row.cells.view().bytes().len() + OVERHEAD_BYTES;
+        Some(row)
+    };
+    std::iter::from_fn(next).collect()
 }
 
 /// What was asked for and about as much again, but only within the retention. An entry from `retained` on is within it

@@ -108,11 +108,12 @@ impl Transaction<'_> {
             }
             Errand::Followed { owner, to } => {
                 self.stop_withholding(*owner);
-                to.iter().for_each(|to| self.post(*to, Content::Came(*owner)));
+                to.iter().for_each(|to| self.post(*to, Content::RowsFollowed(*owner)));
                 Cause::Upkeep
             }
             Errand::ApplyUpload { index } => self.apply_upload(context.schema, *index),
             Errand::Delete { owner, rows } => self.delete_owned(context, *owner, rows),
+            Errand::Purge { owner, rows } => self.purge(context, *owner, rows),
         };
         self.finish(cause);
     }

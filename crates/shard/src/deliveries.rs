@@ -14,7 +14,7 @@ use crate::transaction::Transaction;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use zonedb_model::leg::Leg;
-use zonedb_model::log::{Cause, Change, DeadLetter, Fate, Letter};
+use zonedb_model::log::{Cause, Change, DeadLetter, Expected, Fate, Letter};
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::{CallId, Cells, Row, RowId, ShardId, Timestamp, rare};
@@ -50,6 +50,10 @@ impl Transaction<'_> {
             Content::Coming(owner) => {
                 self.withhold(*owner);
                 Cause::Upkeep
+            }
+            Content::RowsFollow(owner) => self.expect_rows(Expected { owner: *owner, from: envelope.from }),
+            Content::RowsFollowed(owner) => {
+                self.complete_rows(Expected { owner: *owner, from: envelope.from })
             }
             Content::Came(owner) => {
                 self.stop_withholding(*owner);

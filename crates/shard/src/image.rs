@@ -7,7 +7,7 @@ use std::collections::hash_map::IntoIter;
 use zonedb_model::feed::Outline;
 use zonedb_model::log::DeadLetter;
 use zonedb_model::shared::Version;
-use zonedb_model::{Cells, Position, Row, RowId, Seq, Stamp, codec};
+use zonedb_model::{Cells, FastMap, Position, Row, RowId, Seq, Stamp, codec};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Image(pub(crate) State);
@@ -50,7 +50,10 @@ impl Image {
         transits.sort_by_key(|transit| (transit.to, transit.seq));
         let mut received: Vec<_> = state.inbox.values().map(|ack| (ack.to, ack.seq)).collect();
         received.sort_unstable();
+        let mut expected: Vec<_> = state.books.expected.keys().copied().collect();
+        expected.sort_unstable();
         Outline {
+            expected,
             position: state.position,
             stamp: state.stamp,
             transits,
@@ -60,14 +63,21 @@ impl Image {
         }
     }
 
-    /// In no particular order.
+    /// All that it stores, in no particular order. Those that are condemned are among them.
     pub fn rows(&self) -> impl Iterator<Item = Row> {
         self.0.rows.iter().map(|(&id, cells)| Row { id, cells: cells.clone() })
     }
 
-    /// The same rows, for a picture that is sent a part at a time.
+    /// The same rows, for a reader that takes a few at a time.
     pub fn into_rows(self) -> Rows {
         Rows(self.0.rows.into_iter())
+    }
+
+    /// The rows that queries see, and those that are condemned.
+    pub(crate) fn into_pictured_rows(mut self) -> [Rows; 2] {
+        let ids: Vec<_> = self.0.condemned().collect();
+        let condemned: FastMap<_, _> = ids.iter().filter_map(|id| self.0.rows.remove_entry(id)).collect();
+        [self.into_rows(), Rows(condemned.into_iter())]
     }
 
     pub fn dead_letters(&self) -> impl Iterator<Item = &DeadLetter> {

@@ -8,6 +8,10 @@
 //! them there, as if they were still in transit or deleted already, and whatever is addressed to them waits. So logic
 //! never sees the move or the deletion half done, and the rest of the zone runs on.
 //!
+//! Nor do subscribers. The transaction that deletes the owner *condemns* its rows, which takes only their ids, and to a
+//! reader of the log they are gone from there on. A moving owner's destination logs that it *expects* rows from the
+//! source, and a stream that reads those rows has both shards in its frontier meanwhile.
+//!
 //! A row is also withheld if another row's run, or its zone's, has moved it beyond its rate of large moves. To hold that run
 //! back would punish everybody whom it serves. So the row moves, and is *detained* on arrival until its move is paid for.
 
@@ -21,15 +25,31 @@ use crate::state::{Note, State};
 use crate::transaction::Transaction;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use zonedb_model::log::Cause;
+use zonedb_model::log::{Cause, Change, Expected};
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
-use zonedb_model::{CallId, RowId, ShardId, TableId, Timestamp, rare};
+use zonedb_model::{CallId, RowId, Seq, ShardId, TableId, Timestamp, rare};
 
 impl State {
     /// The deleted owner whose rows are being deleted now, if there is one.
     pub fn deleted_owner(&self) -> Option<RowId> {
-        if let Errand::Delete { owner, .. } = **self.books.errands.front()? { Some(owner) } else { None }
+        match **self.books.errands.front()? {
+            Errand::Delete { owner, .. } | Errand::Purge { owner, .. } => Some(owner),
+            _ => None,
+        }
+    }
+
+    /// The rows that are deleted, but still stored.
+    pub fn condemned(&self) -> impl Iterator<Item = RowId> {
+        let errands = self.books.errands.after(Seq(0));
+        errands
+            .flat_map(|errand| if let Errand::Purge { rows, .. } = &**errand { &rows[..] } else { &[] })
+            .copied()
+    }
+
+    /// Whether this row is stored, and may be among those.
+    pub fn may_be_condemned(&self, row: RowId) -> bool {
+        self.deleted_owner().is_some() && self.rows.contains_key(&row) && self.is_withheld(row)
     }
 
     /// Whether a deletion is under way that an earlier release began, without withholding its rows.
@@ -110,7 +130,7 @@ impl Transaction<'_> {
             } else {
                 // Each of these is put before the last.
                 errands.push(Errand::Followed { owner, to });
-                errands.extend(groups.into_iter().map(|rows| Errand::Delete { owner, rows }));
+                errands.extend(groups.into_iter().map(|rows| Errand::Purge { owner, rows }));
             }
         }
         errands
@@ -148,9 +168,12 @@ impl Transaction<'_> {
     pub fn queue_following(&mut self, errand: Errand) {
         if let Errand::Followed { owner, to } = errand {
             self.withhold(owner);
-            to.into_iter().for_each(|to| self.post(to, Content::Coming(owner)));
+            to.into_iter().for_each(|to| self.post(to, Content::RowsFollow(owner)));
         }
-        if matches!(errand, Errand::Delete { .. } | Errand::Followed { to: None, .. }) {
+        if let Errand::Purge { rows, .. } = &errand {
+            self.txn.changes.extend(rows.iter().copied().map(Change::Condemn));
+        }
+        if matches!(errand, Errand::Purge { .. } | Errand::Followed { to: None, .. }) {
             rare!("shard: a large owner's rows are deleted after it");
             self.note(Note::ErrandAddedFirst(Arc::new(errand)));
         } else {
@@ -172,6 +195,24 @@ impl Transaction<'_> {
         self.writer.detours.review_soon();
     }
 
+    /// Takes the news that a large owner is about to come.
+    pub fn expect_rows(&mut self, expected: Expected) -> Cause {
+        self.withhold(expected.owner);
+        self.note(Note::Expected(expected, Some(())));
+        self.txn.changes.push(Change::Expect(expected));
+        Cause::Upkeep
+    }
+
+    /// Takes the news that all its rows have come.
+    pub fn complete_rows(&mut self, expected: Expected) -> Cause {
+        self.stop_withholding(expected.owner);
+        if self.state.books.expected.contains_key(&expected) {
+            self.note(Note::Expected(expected, None));
+            self.txn.changes.push(Change::Complete(expected));
+        }
+        Cause::Upkeep
+    }
+
     /// Has the shard `to` withhold a row that is about to be sent there, until `release_detained`.
     pub fn detain(&mut self, row: RowId, to: ShardId) {
         if !self.state.books.detained.contains_key(&(row, to)) {
@@ -189,6 +230,14 @@ impl Transaction<'_> {
         };
         self.carry_out(effects.into(), context.schema);
         Cause::Cascade { owner }
+    }
+
+    /// Runs an [`Errand::Purge`].
+    pub fn purge(&mut self, context: &Context, owner: RowId, rows: &[RowId]) -> Cause {
+        let cause = self.delete_owned(context, owner, rows);
+        let purged = |change| if let Change::Delete(row) = change { Change::Purge(row) } else { change };
+        self.txn.changes = std::mem::take(&mut self.txn.changes).into_iter().map(purged).collect();
+        cause
     }
 }
 

@@ -36,12 +36,16 @@ pub enum Content {
     Notices(Vec<(RowId, u64)>),
     /// To their home: these rows were deleted at the sender.
     Obituaries(Vec<Papers>),
-    /// This large owner is about to come, and its rows will follow it. Or this row is about to come, and is detained.
+    /// This row is about to come, and is detained.
     Coming(RowId),
-    /// All the rows of this large owner have come, or its move is paid for.
+    /// Its move is paid for.
     Came(RowId),
     /// To their home: the sender is forgetting that these rows went on to these shards, after so many hops.
     Forwardings(Vec<(RowId, ShardId, u64)>),
+    /// This large owner is about to come, and its rows will follow it.
+    RowsFollow(RowId),
+    /// They have all come.
+    RowsFollowed(RowId),
 }
 
 impl Envelope {
@@ -122,7 +126,7 @@ pub enum Errand {
         rows: Vec<RowId>,
         origin: Option<CallId>,
     },
-    /// These rows were too many to be deleted along with their owner.
+    /// These rows were too many to be deleted along with their owner. Only earlier releases leave this.
     Delete {
         owner: RowId,
         rows: Vec<RowId>,
@@ -141,6 +145,11 @@ pub enum Errand {
     Followed {
         owner: RowId,
         to: Option<ShardId>,
+    },
+    /// These rows were condemned when their owner was deleted.
+    Purge {
+        owner: RowId,
+        rows: Vec<RowId>,
     },
 }
 
@@ -161,9 +170,10 @@ impl Weighed for Arc<Errand> {
         OVERHEAD_BYTES
             + match &**self {
                 Errand::Letter(letter) => letter.variable_bytes(),
-                Errand::Chase { rows, .. } | Errand::Delete { rows, .. } | Errand::Follow { rows, .. } => {
-                    size_of_val(&rows[..])
-                }
+                Errand::Chase { rows, .. }
+                | Errand::Delete { rows, .. }
+                | Errand::Follow { rows, .. }
+                | Errand::Purge { rows, .. } => size_of_val(&rows[..]),
                 Errand::ApplyUpload { .. } | Errand::Followed { .. } => 0,
             }
     }

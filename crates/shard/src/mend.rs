@@ -278,14 +278,17 @@ fn recount_withheld(shards: &mut [Shard]) {
     }
     for envelope in under_way(shards) {
         match *envelope.content {
-            Content::Coming(owner) => add(envelope.to, owner, -1),
-            Content::Came(owner) => add(envelope.to, owner, 1),
+            Content::Coming(owner) | Content::RowsFollow(owner) => add(envelope.to, owner, -1),
+            Content::Came(owner) | Content::RowsFollowed(owner) => add(envelope.to, owner, 1),
             _ => {}
         }
     }
     shards.iter_mut().for_each(|shard| shard.state_to_restore().books.withheld.clear());
     for (&(shard, owner), count) in counts.iter().filter(|(_, count)| **count > 0) {
         shards[usize::from(shard.0)].state_to_restore().books.withheld.insert(owner, count.unsigned_abs());
+    }
+    for books in shards.iter_mut().map(|shard| &mut shard.state_to_restore().books) {
+        books.expected.retain(|expected, ()| books.withheld.contains_key(&expected.owner));
     }
 }
 

@@ -44,6 +44,8 @@ impl Transaction<'_> {
             Ask::Call(call) => self.call(context, call),
             Ask::Presence(_) if self.state.is_withheld(row) => self.reply(Err(Decline::Early)),
             Ask::Presence(presence) => self.presence(context, presence),
+            // It does not exist, but only its home may say so, and that has yet to hear of it.
+            Ask::Locate(_) if self.state.may_be_condemned(row) => self.reply(Err(Decline::Early)),
             Ask::Locate(_)
             | Ask::SearchArchives(_)
             | Ask::Await { .. }

@@ -231,14 +231,16 @@ impl Shard {
         Image(self.state)
     }
 
-    /// What a reader with this sieve sees at `committed()`. It copies far less than an image.
-    pub fn picture(&self, sieve: Sieve) -> (Outline, Rows) {
+    /// What a reader with this sieve sees at `committed()`. It copies far less than an image. The last part is the rows
+    /// that are condemned, which it would see only in the past.
+    pub fn picture(&self, sieve: Sieve) -> (Outline, Rows, Rows) {
         let mut state = self.state.visible(sieve);
         if let Some(writer) = &self.writer {
             writer.tail.rewind_visible(&mut state, sieve);
         }
         let image = Image(state);
-        (image.outline(), image.into_rows())
+        let (outline, [rows, condemned]) = (image.outline(), image.into_pictured_rows());
+        (outline, rows, condemned)
     }
 
     /// Fetches from memory what a call on `row` will read. It has no effect but on speed.

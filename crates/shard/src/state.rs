@@ -25,7 +25,7 @@ use std::hash::Hash;
 use std::mem::replace;
 use std::sync::Arc;
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::log::{Batch, Change, DeadLetter, Letter, LetterId, LoneUpdate, Receipt, Txn};
+use zonedb_model::log::{Batch, Change, DeadLetter, Expected, Letter, LetterId, LoneUpdate, Receipt, Txn};
 use zonedb_model::request::Outcome;
 use zonedb_model::shared::{RowEdit, Version};
 use zonedb_model::ticks::Interval;
@@ -113,6 +113,9 @@ pub struct Books {
     /// The messages that have been set aside.
     #[serde(skip)]
     pub delayed: Delayed,
+    /// The large owners whose rows are on their way here.
+    #[serde(skip)]
+    pub expected: FastMap<Expected, ()>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -184,6 +187,7 @@ pub enum Note {
     Resumed(Payer),
     /// The sessions with a call that was born after this time leave the row's record, to travel with the row.
     CallsCarried(RowId, Timestamp),
+    Expected(Expected, Option<()>),
 }
 
 /// How to take back one step. They are applied last first.
@@ -234,7 +238,8 @@ impl State {
         }
     }
 
-    /// A copy of just what a reader with this sieve sees. Of the books, that is the rows in transit.
+    /// A copy of just what a reader with this sieve sees. Of the books, that is the rows in transit, the expected
+    /// owners, and the errands, which say which rows are condemned.
     pub fn visible(&self, sieve: Sieve) -> Self {
         let passing = self
             .rows
@@ -245,7 +250,12 @@ impl State {
             rows: if sieve == Sieve::ALL { self.rows.clone() } else { passing() },
             needs: self.needs.clone(),
             inbox: self.inbox.clone(),
-            books: Books { outbox: self.books.outbox.clone(), ..Books::default() },
+            books: Books {
+                outbox: self.books.outbox.clone(),
+                errands: self.books.errands.clone(),
+                expected: self.books.expected.clone(),
+                ..Books::default()
+            },
             ..*self
         }
     }
@@ -320,8 +330,10 @@ impl State {
                     true
                 }
                 Change::Insert(row) | Change::Arrive(row) => self.rows.insert(row.id, row.cells).is_none(),
-                Change::Delete(row) => self.rows.remove(&row.id).is_some(),
+                Change::Delete(row) | Change::Purge(row) => self.rows.remove(&row.id).is_some(),
                 Change::Depart { transit, old } => self.rows.remove(&transit.row.id) == old,
+                Change::Condemn(id) => self.rows.contains_key(&id),
+                Change::Expect(_) | Change::Complete(_) => true,
                 Change::Release(_) | Change::Emit(_) => true,
             };
             if !fitted {
@@ -402,6 +414,7 @@ impl Books {
         notes.extend(self.withheld.iter().map(|(owner, count)| Note::Withheld(*owner, Some(*count))));
         notes.extend(self.tick_pasts.iter().map(|(index, past)| Note::TickPast(*index, Some(past.clone()))));
         notes.extend(self.detained.keys().map(|row| Note::Detained(*row, Some(()))));
+        notes.extend(self.expected.keys().map(|it| Note::Expected(*it, Some(()))));
         notes.extend(self.held_jobs.keys().map(|job| Note::HeldJob(*job, Some(()))));
         notes.extend(self.visited_by_deleted.keys().map(|shard| Note::VisitedByDeleted(*shard, Some(()))));
         notes.extend(self.delayed.letters().cloned().map(Note::Delayed));
@@ -429,6 +442,7 @@ impl Books {
             Note::Staged(index, part) => Undo::Note(Note::Staged(index, put(&mut self.staged, index, part))),
             Note::Withheld(row, new) => Undo::Note(Note::Withheld(row, put(&mut self.withheld, row, new))),
             Note::Detained(row, new) => Undo::Note(Note::Detained(row, put(&mut self.detained, row, new))),
+            Note::Expected(it, new) => Undo::Note(Note::Expected(it, put(&mut self.expected, it, new))),
             Note::EarlyReleased(row, slot) => self.release_early(row, slot)?,
             Note::TickPast(at, new) => Undo::Note(Note::TickPast(at, put(&mut self.tick_pasts, at, new))),
             Note::TickPeriodOver(index, interval) => self.end_tick_period(index, interval)?,

@@ -161,6 +161,10 @@ impl Tail {
     pub fn rewind_visible(&self, state: &mut State, sieve: Sieve) {
         let is_visible = |undo: &&Undo| match undo {
             Undo::Row(id, _) => sieve.carries(*id),
+            Undo::ErrandAdded | Undo::ErrandAddedFirst | Undo::ErrandDone(_) | Undo::EarlyReleased(..) => {
+                true
+            }
+            Undo::Note(note) => matches!(note, Note::Expected(..)),
             other => matches!(other, Undo::Need(..) | Undo::Inbox(..) | Undo::Posted(_) | Undo::Delivered(_)),
         };
         self.undos.iter().rev().filter(is_visible).for_each(|undo| state.undo(undo.clone()));

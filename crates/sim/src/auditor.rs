@@ -156,6 +156,7 @@ impl Auditor {
             FeedEvent::Part { part: Part::Rows(rows), .. } => {
                 feed.picture.get_or_insert_default().rows.extend(rows)
             }
+            FeedEvent::Part { part: Part::Condemned(_), .. } => {}
             FeedEvent::Part { part: Part::End(outline), .. } => {
                 feed.pictured_up_to = Some(outline.position);
                 let picture = Picture { outline, ..feed.picture.take().unwrap_or_default() };

@@ -107,7 +107,8 @@ fn judge(sim: &mut Sim) -> Report {
     let schema = scenario.edition.game(1).schema.clone();
     let setting = Setting {
         clock_error: scenario.clock_error,
-        carried_rows: (scenario.edition == Edition::Hoarding).then_some(crate::hoarding::CARRIED_ROWS),
+        carried_rows: (scenario.edition == Edition::Hoarding)
+            .then_some(scenario.limits.shard.carried_bytes / 512),
         outages: std::mem::take(&mut sim.outages.record),
         patience: scenario.is_timed.then_some(PATIENCE),
         due: sim.failure.is_none().then_some(sim.now),

@@ -245,6 +245,10 @@ impl Scenario {
             Focus::Owners => {
                 let (limits, rows) = (&mut self.limits.shard, crate::hoarding::CARRIED_ROWS);
                 (limits.owned_bytes, limits.carried_bytes) = ((rows - 4) * 512, rows * 512);
+                // In these runs the players' items follow them too, and the bots subscribe to those.
+                if self.seed.is_multiple_of(3) {
+                    limits.carried_bytes = 0;
+                }
             }
             Focus::Leases => return self.into_episode(Episode::draw(dice)),
             Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),

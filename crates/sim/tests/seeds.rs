@@ -90,8 +90,9 @@ fn ticks_and_searches_over_borders_pass() {
 
 #[test]
 fn owners_that_move_and_are_deleted_in_steps_pass() {
-    let summary = all_pass_with(Some(Focus::Owners), &Vec::from_iter(1..=40));
+    let summary = all_pass_with(Some(Focus::Owners), &Vec::from_iter(1..=60));
     for path in [
+        "gateway: a shard is kept for the rows of a large owner",
         "shard: a large owner's rows move after it",
         "shard: a large owner's rows are deleted after it",
         "shard: message held in its row's shard",
@@ -445,6 +446,11 @@ fn it_finds_a_limit_that_fails_a_reply() {
 #[test]
 fn it_finds_a_reply_that_overtakes_its_owners_rows() {
     is_found_with(Some(Focus::Owners), Bug::ShowOwnerBeforeItsRows, &["it has not all its coins"]);
+}
+
+#[test]
+fn it_finds_a_stream_that_has_a_large_owner_without_its_rows() {
+    is_found_with(Some(Focus::Owners), Bug::ForgetSourceOfLargeOwner, &["its owner's move without it"]);
 }
 
 #[test]

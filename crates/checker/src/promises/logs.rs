@@ -115,7 +115,8 @@ pub fn c3_durable_in_pictures(timeline: &Timeline, verdict: &mut Verdict) {
 }
 
 /// C4. A transaction has all the effects that the rules give it and no others, a rejected one has none,
-/// and a row that leaves or is deleted takes its possessions with it.
+/// and a row that leaves or is deleted takes its possessions with it. Those of a large owner that moves follow it,
+/// and `c4_whole_owners` checks that no subscriber can tell.
 pub fn c4_whole(transaction: &Transaction, verdict: &mut Verdict) {
     for change in &transaction.txn.changes {
         let (Change::Delete(row) | Change::Depart { transit: Transit { row, .. }, .. }) = change else {
@@ -123,7 +124,9 @@ pub fn c4_whole(transaction: &Transaction, verdict: &mut Verdict) {
         };
         let possessions = transaction.timeline.owned_by(row.id);
         let mut left = possessions.filter(|version| version.is_resident_at(transaction.position));
-        let (first, carried) = (left.next(), transaction.history.setting.carried_rows);
+        let carried =
+            transaction.history.setting.carried_rows.filter(|_| matches!(change, Change::Depart { .. }));
+        let first = left.next();
         if let Some(left) = first.filter(|_| carried.is_none_or(|most| left.count() < most)) {
             verdict.add(transaction.breaks(Promise::C4, "its owner went without it").row(left.id));
         }
@@ -248,6 +251,13 @@ fn fits(transaction: &Transaction, change: &Change) -> Result<(), (RowId, &'stat
             (*id, transaction.before(*id).is_none(), here)
         }
         Change::Delete(Row { id, cells }) => (*id, transaction.before(*id) == Some(cells), here),
+        Change::Condemn(id) => (*id, transaction.before(*id).is_some(), here),
+        Change::Purge(Row { id, cells }) => {
+            let last = transaction.timeline.versions_of(*id).take_while(|it| it.from < transaction.position);
+            let is_gone = transaction.before(*id).is_none();
+            (*id, is_gone && last.last().is_none_or(|version| version.cells == *cells), here)
+        }
+        Change::Expect(_) | Change::Complete(_) => return Ok(()),
         Change::Update { id, old, new } => {
             let named = old.view().columns() | new.view().columns();
             (*id, transaction.before(*id).is_some_and(|cells| cells.view().only(named) == *old), here)

@@ -151,6 +151,7 @@ fn check_step(step: &Step, caches: &mut Caches, verdict: &mut Verdict) {
     let flaws = caches.apply(step, &mut verdict.counts);
     streams::c2_one_history_in_frames(step, &flaws, verdict);
     streams::c4_whole_in_frames(step, &flaws, verdict);
+    results::c4_whole_owners(step, verdict);
     streams::s1_ordered(step, &flaws, verdict);
     streams::s2_no_gaps(step, &flaws, verdict);
     pivots::s2_as_aimed_then(step, verdict);

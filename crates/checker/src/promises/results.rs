@@ -2,7 +2,7 @@
 
 use super::flaws::{Caches, Fault, Flaw};
 use crate::stream::{Part, Step};
-use crate::truth::{Cut, Held, Kind, Reason};
+use crate::truth::{Cut, Held, Kind, Reason, Shape};
 use crate::{Promise, Verdict, Violation};
 use zonedb_model::{Row, RowId, ShardId};
 use zonedb_protocol::{At, SubscriptionId};
@@ -60,6 +60,30 @@ pub fn r2_one_frontier(step: &Step, verdict: &mut Verdict) {
             );
         }
     }
+}
+
+/// C4. A query of the rows of an owner that has moved ahead of them reads every shard in which they still are.
+pub fn c4_whole_owners(step: &Step, verdict: &mut Verdict) {
+    let Some(cut) = step.to.filter(|cut| cut.history.setting.carried_rows.is_some()) else { return };
+    let aims = step.parts.iter().flat_map(|part| part.watch.lenses().iter().zip(&part.aims));
+    for (lens, aim) in aims.filter(|(lens, _)| !lens.is_blind()) {
+        let Shape::OwnedBy(owner) = lens.shape(aim) else { continue };
+        if let Some(row) = cut.row(*owner).and_then(|owner| left_behind(cut, &owner)) {
+            verdict.add(step.breaks(Promise::C4, "the frontier has its owner's move without it").row(row));
+        }
+    }
+}
+
+/// A row that this owner, which has just arrived, left in a shard that the cut lacks, and that has yet to follow it.
+fn left_behind(cut: &Cut, Held { timeline, version }: &Held) -> Option<RowId> {
+    let Kind::Arrive(from) = timeline.edit(version.made_by()?).kind else { return None };
+    let source = cut.history.timeline(from).filter(|_| !cut.frontier.contains(from))?;
+    let envelope = Some((timeline.shard, timeline.reached(from, version.from)));
+    let departure = source.versions_of(version.id).find(|it| it.bound() == envelope)?.from;
+    let reached = cut.frontier.get(timeline.shard)?;
+    let has_followed = |id| timeline.versions_of(id).any(|it| (version.from..=reached).contains(&it.from));
+    let left = source.owned_by(version.id).filter(|it| it.is_resident_at(departure));
+    left.map(|it| it.id).find(|id| !has_followed(*id))
 }
 
 /// The zones of its areas, and the shards of the rows that it followed into this frame.

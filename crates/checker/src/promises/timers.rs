@@ -103,8 +103,8 @@ pub fn collect(transaction: &Transaction, events: &mut Vec<TimerEvent>) {
         push(*row, kind);
     }
     for change in &txn.changes {
-        if let Change::Delete(row) = change {
-            push(row.id, EventKind::Deleted);
+        if let Change::Delete(_) | Change::Condemn(_) = change {
+            push(change.row(), EventKind::Deleted);
         }
     }
 }

@@ -30,6 +30,7 @@ const HEARD_EVERY: Duration = Duration::from_millis(150);
 
 /// What the hub tells a thread about a node. Pass it to [`Gateway::on_news`](crate::Gateway::on_news).
 #[derive(Clone, Debug, PartialEq)]
+#[allow(clippy::large_enum_variant, reason = "nearly all news is a message")]
 pub enum News {
     /// The node has sent this.
     Message(Message),

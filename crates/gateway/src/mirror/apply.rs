@@ -1,6 +1,6 @@
 //! Takes a shard's transactions into its mirror.
 
-use super::{Buckets, Event, Kind, Mirror, Packed, Version, key_of};
+use super::{Buckets, Event, Kind, Mirror, NEVER, Packed, Version, key_of};
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::log::{Batch, Change, LoneUpdate, Receipt, Transit, Txn};
 use zonedb_model::sifting::take_blanks;
@@ -53,6 +53,17 @@ impl Mirror {
                 Change::Insert(row) => (row.id, Kind::Local, Some(row.cells)),
                 Change::Emit(event) => (event.id, Kind::Emit, Some(event.cells)),
                 Change::Delete(row) => (row.id, Kind::Local, None),
+                Change::Condemn(id) => (id, Kind::Local, None),
+                Change::Purge(_) => continue,
+                Change::Expect(expected) => {
+                    self.expected.push((expected, at.position..NEVER));
+                    continue;
+                }
+                Change::Complete(expected) => {
+                    let open = self.expected.iter_mut().filter(|it| it.0 == expected && it.1.end == NEVER);
+                    open.for_each(|(_, span)| span.end = at.position);
+                    continue;
+                }
                 Change::Arrive(row) => {
                     let from = txn.received.expect("an arrival comes in an envelope").from;
                     (row.id, Kind::Arrive { from }, Some(row.cells))

@@ -22,10 +22,14 @@ pub use sorted::{Extent, SortedBy};
 
 use buckets::Buckets;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use timeline::Timeline;
-use zonedb_model::log::Transit;
+use zonedb_model::log::{Expected, Transit};
 use zonedb_model::{Cells, FastMap, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp, TableId};
 use zonedb_protocol::At;
+
+/// Stands for any position that is yet to come.
+const NEVER: Position = Position(u64::MAX);
 
 pub struct Mirror {
     pub shard: ShardId,
@@ -45,6 +49,8 @@ pub struct Mirror {
     departed: BTreeMap<TransitKey, (Transit, Position)>,
     /// The same for those since released, each with the position of its release, in that order.
     released: VecDeque<(Transit, Position, Position)>,
+    /// The large owners whose rows follow them here, each with the positions at which some have yet to arrive.
+    expected: Vec<(Expected, Range<Position>)>,
     needs: Timeline,
     received: Timeline,
     scratch: Vec<u8>,
@@ -91,6 +97,7 @@ impl Mirror {
             sorted: Default::default(),
             departed: BTreeMap::new(),
             released: VecDeque::new(),
+            expected: Vec::new(),
             needs: Timeline::default(),
             received: Timeline::default(),
             scratch: Vec::new(),
@@ -109,6 +116,7 @@ impl Mirror {
     /// Forgets the transactions up to and including `position`.
     pub fn trim(&mut self, position: Position, litter: &mut Litter) {
         self.history.trim(position, litter);
+        self.expected.retain(|(_, span)| span.end > position);
         self.needs.trim(position);
         self.received.trim(position);
         while self.released.pop_front_if(|(_, _, release)| *release <= position).is_some() {}
@@ -233,6 +241,11 @@ impl Mirror {
         let mut all =
             self.departed.values().map(|(_, since)| since).chain(released.map(|(_, since, _)| since));
         all.any(|since| *since <= departed)
+    }
+
+    /// The large owners of which some rows had yet to arrive at `position`.
+    pub fn expected_at(&self, position: Position) -> impl Iterator<Item = Expected> {
+        self.expected.iter().filter(move |(_, span)| span.contains(&position)).map(|(expected, _)| *expected)
     }
 
     pub fn has_received_at(&self, position: Position, from: ShardId, seq: Seq) -> bool {

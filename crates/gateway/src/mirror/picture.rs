@@ -4,7 +4,7 @@
 //! then applied again, so that a cold mirror's history is made by the same code as a live one's.
 //! A busy zone's past has millions of them, so this is done a batch at a time.
 
-use super::{History, Mirror, Version, key_of};
+use super::{History, Mirror, NEVER, Version, key_of};
 use crate::work::time_to_apply;
 use std::collections::VecDeque;
 use std::mem::take;
@@ -25,11 +25,17 @@ pub struct Picture {
     /// It has the rows, each put in its place while it was still in the cache, and nothing else yet.
     mirror: Mirror,
     past: Vec<Batch>,
+    condemned: FastMap<RowId, Cells>,
 }
 
 impl Picture {
     pub fn new(shard: ShardId, sieve: Sieve, area: Rect) -> Self {
-        Self { parts: 0, mirror: Mirror::empty(shard, sieve, area, BEFORE, Stamp(0)), past: Vec::new() }
+        Self {
+            parts: 0,
+            mirror: Mirror::empty(shard, sieve, area, BEFORE, Stamp(0)),
+            past: Vec::new(),
+            condemned: FastMap::default(),
+        }
     }
 
     /// For the shared shard, whose tables are read whole.
@@ -46,6 +52,7 @@ impl Picture {
                 self.mirror.rows.reserve(rows.len());
                 rows.into_iter().for_each(|row| self.mirror.put(row.id, Some(row.cells)));
             }
+            Part::Condemned(rows) => self.condemned.extend(rows.into_iter().map(|row| (row.id, row.cells))),
             Part::Past(batches) => self.past.extend(batches),
             Part::End(outline) => return Some(outline),
         }
@@ -53,16 +60,18 @@ impl Picture {
     }
 
     pub fn finish(self, outline: Outline) -> Result<Development, Malformed> {
-        let Self { mut mirror, past, .. } = self;
+        let Self { mut mirror, past, condemned, .. } = self;
         let count = past.iter().map(|batch| u64::from(batch.count)).sum();
         let oldest = Position(outline.position.0.checked_sub(count).ok_or(Malformed)?);
         mirror.history = History::new(mirror.area, oldest, outline.stamp_before_past);
+        mirror.expected.extend(outline.expected.iter().map(|expected| (*expected, BEFORE..NEVER)));
         outline.transits.into_iter().for_each(|transit| mirror.depart(transit, BEFORE));
         Ok(Development {
             mirror,
             head: outline.position,
             needs: outline.needs,
             received: outline.received.into_iter().collect(),
+            condemned,
             to_undo: past,
             to_redo: Vec::new(),
             later: VecDeque::new(),
@@ -79,6 +88,8 @@ pub struct Development {
     /// These two are as of the last transaction undone. The mirror gets them once all have been.
     needs: Frontier,
     received: FastMap<ShardId, Seq>,
+    /// The rows that were condemned and not yet purged then.
+    condemned: FastMap<RowId, Cells>,
     /// The past. The next batch is the last of each list.
     to_undo: Vec<Batch>,
     to_redo: Vec<Batch>,
@@ -123,7 +134,7 @@ impl Development {
             let Step::Txn(txn) = step else { continue };
             txn.needs.iter().for_each(|need| self.needs.set(need.shard, need.was));
             self.received.extend(txn.received.map(|receipt| (receipt.from, Seq(receipt.seq.0 - 1))));
-            txn.changes.into_iter().rev().for_each(|change| self.mirror.undo(change));
+            txn.changes.into_iter().rev().for_each(|change| self.mirror.undo(change, &mut self.condemned));
         }
         Ok(())
     }
@@ -145,7 +156,7 @@ impl Development {
 }
 
 impl Mirror {
-    fn undo(&mut self, change: Change) {
+    fn undo(&mut self, change: Change, condemned: &mut FastMap<RowId, Cells>) {
         match change {
             Change::Insert(row) | Change::Arrive(row) => self.put(row.id, None),
             Change::Delete(row) => self.put(row.id, Some(row.cells)),
@@ -157,6 +168,10 @@ impl Mirror {
                 self.departed.remove(&key_of(&transit)).expect("a departed row is in transit");
                 self.put(transit.row.id, old);
             }
+            Change::Purge(row) => _ = condemned.insert(row.id, row.cells),
+            Change::Condemn(id) => self.put(id, condemned.remove(&id)),
+            Change::Expect(expected) => self.expected.retain(|(other, _)| *other != expected),
+            Change::Complete(expected) => self.expected.push((expected, BEFORE..NEVER)),
             Change::Release(transit) => self.depart(transit, BEFORE),
             Change::Emit(_) => {}
         }

@@ -15,6 +15,7 @@ use crate::work::Step;
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
+use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, Grid, Place, Position, RowId, ShardId, Sieve, Stamp, rare};
 
 /// An anchor's changes within a frame.
@@ -536,6 +537,14 @@ impl<'a> Survey<'a> {
 
         let lasting = needed.len();
         owners.shards.iter().for_each(|shard| need(&mut needed, *shard));
+        for expected in self.end.iter().flat_map(|(mirror, position)| mirror.expected_at(position)) {
+            if plans.clone().flat_map(|plan| &plan.selections).any(|it| it.owner() == Some(expected.owner))
+                && !Bug::ForgetSourceOfLargeOwner.is_planted()
+            {
+                rare!("gateway: a shard is kept for the rows of a large owner");
+                need(&mut needed, expected.from);
+            }
+        }
         for source in self.end.frontier.shards() {
             let is_seen = |row: &zonedb_model::Row| {
                 let owns = |it: &Selection| {

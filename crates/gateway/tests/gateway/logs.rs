@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_gateway::{Config, ConnectionId};
 use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest, Outline, Part, Since, Start};
-use zonedb_model::log::{Batch, Change, Need, Receipt, Transit, Txn};
+use zonedb_model::log::{Batch, Change, Expected, Need, Receipt, Transit, Txn};
 use zonedb_model::request::{Answer, Ask, Decline, Outcome};
 use zonedb_model::schema::Schema;
 use zonedb_model::sifting::{Digest, Sifted};
@@ -29,6 +29,7 @@ pub struct Log {
     /// Whether feeds get blanks for the transactions that their sieves do not ask for.
     pub is_sifted: bool,
     rows: BTreeMap<RowId, Cells>,
+    condemned: Vec<Row>,
     outline: Outline,
     sent: BTreeMap<ShardId, u64>,
 }
@@ -161,6 +162,28 @@ impl World {
         let cells = self.log(shard).rows.remove(&id).unwrap();
         self.commit(shard, Some(Change::Delete(Row { id, cells })), None);
         shard
+    }
+
+    /// Deletes an owner, and condemns its rows in the same transaction.
+    pub fn delete_large(&mut self, owner: RowId) {
+        let shard = self.delete_unheard(owner);
+        let Log { rows, condemned, txns, .. } = self.log(shard);
+        for (id, cells) in rows.extract_if(.., |_, cells| cells.place() == Place::With(owner)) {
+            txns.last_mut().unwrap().changes.push(Change::Condemn(id));
+            condemned.push(Row { id, cells });
+        }
+    }
+
+    pub fn purge_one(&mut self, shard: ShardId) {
+        let row = self.log(shard).condemned.pop().unwrap();
+        self.commit(shard, Some(Change::Purge(row)), None);
+    }
+
+    /// The shard begins to expect the rows of a large owner, or has them all.
+    pub fn set_expected(&mut self, shard: ShardId, expected: Expected, is_expected: bool) {
+        self.log(shard).outline.expected = Vec::from_iter(is_expected.then_some(expected));
+        let change = if is_expected { Change::Expect(expected) } else { Change::Complete(expected) };
+        self.commit(shard, Some(change), None);
     }
 
     /// A transaction that takes a message from another shard.
@@ -335,6 +358,7 @@ impl Log {
         let rows = self.rows.iter().map(|(id, cells)| Row { id: *id, cells: cells.clone() });
         let parts = [
             Part::Rows(rows.collect()),
+            Part::Condemned(self.condemned.clone()),
             Part::Past(Vec::from_iter(self.after(skipped, sieve))),
             Part::End(Outline { stamp_before_past, ..self.outline.clone() }),
         ];

@@ -2,6 +2,7 @@
 
 mod histories;
 mod isolation;
+mod large_owners;
 mod large_results;
 mod limits;
 mod logs;

@@ -425,7 +425,8 @@ impl Node {
 
     /// What a reader with this sieve sees of a shard, as far as this node's replica has committed and applied it.
     pub fn picture(&self, shard: ShardId, sieve: Sieve) -> Option<(Outline, Rows)> {
-        Some(self.replicas.get(shard.into())?.shard()?.picture(sieve))
+        let (outline, rows, _) = self.replicas.get(shard.into())?.shard()?.picture(sieve);
+        Some((outline, rows))
     }
 
     /// Whether any of its shards has sent a message or a row that has not been acknowledged.

@@ -38,6 +38,7 @@ fn a_picture_has_its_rows_and_past_and_runs_on_into_batches() {
                 assert_eq!(Some(index), parts.next());
                 match part {
                     Part::Rows(more) => rows += more.len(),
+                    Part::Condemned(_) => {}
                     Part::Past(more) => batches.extend(more),
                     Part::End(outline) => end = Some((outline, batches.last().unwrap().last())),
                 }

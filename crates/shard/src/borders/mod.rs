@@ -99,6 +99,10 @@ impl Borders {
                     self.show_transit(state, transit, Some(state.books.pointers[&id].hops));
                 }
                 Change::Release(transit) => self.show_transit(state, transit, None),
+                // It is still stored. An owned row is within nobody's reach, so any reach will do.
+                Change::Condemn(id) if self.reach(id.table()).is_some() => {
+                    self.show(state.position, Slot { id: *id, transit: None }, None, 1)
+                }
                 _ => self.show_resident(state, change.row()),
             }
         }

@@ -4,9 +4,10 @@
 use crate::game::{int, player};
 use crate::world::{SHARDS, World, key_at, middle};
 use std::time::Duration;
+use zonedb_model::log::{Change, Expected};
 use zonedb_model::logic::{Entry, Host, Logic};
 use zonedb_model::request::{Answer, Ask, Decline, Outcome, Request};
-use zonedb_model::{Cells, ColumnId, Position, ShardId, TableId, Value};
+use zonedb_model::{Cells, ColumnId, Position, ShardId, Sieve, TableId, Value};
 use zonedb_shard::Limits;
 
 const A: ShardId = SHARDS[0];
@@ -346,32 +347,54 @@ fn a_row_that_owns_megabytes_cannot_fill_the_log_whatever_moves_it_to_and_fro() 
 
 /// The rows of a zone, as a gateway is given them for a new subscription.
 fn shown(world: &mut World, zone: ShardId, table: TableId) -> usize {
-    let (_, rows) = world.zone(zone).writer.picture(zonedb_model::Sieve::ALL);
+    let (_, rows, _) = world.zone(zone).writer.picture(Sieve::ALL);
     rows.filter(|row| row.id.table() == table).count()
 }
 
-/// Bug logic-131 is open.
 #[test]
-#[should_panic(expected = "subscribers see items whose owner is deleted")]
 fn subscribers_see_the_deletion_of_a_large_owner_whole() {
     let mut world = world(limits(), "", "");
     let (key, giver) = (world.join(A, A), world.join(B, B));
     burden(&mut world, giver, key);
+    burden(&mut world, giver, key);
     begin(&mut world, A, key, "quit", &[]).unwrap();
-    let seen = [TableId(0), ITEM].map(|table| shown(&mut world, A, table));
-    assert!([[1, 100], [0, 0]].contains(&seen), "subscribers see items whose owner is deleted");
+    let changes = world.last_txn(A).changes;
+    assert_eq!(changes.iter().filter(|it| matches!(it, Change::Condemn(_))).count(), 200);
+    while let Some((_, item, _)) = world.rows().into_iter().find(|(_, id, _)| id.table() == ITEM) {
+        assert_eq!(world.ask(A, Ask::Locate(item)), Err(Decline::Early));
+        world.fail_over(A);
+        world.tick(A);
+        let seen = [TableId(0), ITEM].map(|table| shown(&mut world, A, table));
+        assert_eq!(seen, [0, 0], "subscribers see items whose owner is deleted");
+        world.commit(A);
+    }
+    let changes = world.history(A).into_iter().flat_map(|(txn, _)| txn.changes);
+    assert_eq!(changes.filter(|it| matches!(it, Change::Purge(_))).count(), 200);
 }
 
-/// Bug logic-131 is open.
 #[test]
-#[should_panic(expected = "subscribers see an owner without its items")]
-fn subscribers_see_the_move_of_a_large_owner_whole() {
+fn the_destination_of_a_large_owner_names_its_source_until_all_its_rows_have_come() {
     let mut world = world(limits(), "", "");
     let (key, giver) = (world.join(A, A), world.join(C, C));
     burden(&mut world, giver, key);
+    burden(&mut world, giver, key);
     begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
-    world.carry(A, B);
-    world.commit(B);
-    let seen = [TableId(0), ITEM].map(|table| shown(&mut world, B, table));
-    assert!([[1, 100], [0, 0]].contains(&seen), "subscribers see an owner without its items");
+    let expected = Expected { owner: player(key), from: A };
+    while shown(&mut world, B, ITEM) < 200 {
+        world.carry(A, B);
+        world.commit(B);
+        (0..2).for_each(|_| world.fail_over(B));
+        let is_whole = shown(&mut world, B, ITEM) == 200;
+        assert_eq!(
+            world.zone(B).writer.picture(Sieve::ALL).0.expected,
+            Vec::from_iter((!is_whole).then_some(expected))
+        );
+        world.tick(A);
+        world.commit(A);
+    }
+    let changes = world.history(B).into_iter().flat_map(|(txn, _)| txn.changes);
+    let of_owner: Vec<_> = changes.filter(|it| it.row() == expected.owner).collect();
+    assert!(
+        matches!(of_owner[..], [Change::Expect(first), Change::Arrive(_), Change::Complete(last)] if [first, last] == [expected; 2])
+    );
 }

@@ -77,7 +77,11 @@ fn no_transaction_grows_with_what_gifts_have_made_a_row_own() {
     world.call(key, "quit", &[]).unwrap();
     assert_eq!(items_in(&world, B), 0);
     for (txn, story) in [A, B].into_iter().flat_map(|zone| world.history(zone)) {
-        assert!(txn.changes.len() <= 10, "{:?} made {} changes", story.cause, txn.changes.len());
+        // A deletion names all the rows at once, as its errands do, but has none of their values.
+        let count =
+            txn.changes.iter().filter(|it| !matches!(it, zonedb_model::log::Change::Condemn(_))).count();
+        assert!(count <= 10, "{:?} made {count} changes", story.cause);
+        assert!(zonedb_model::codec::encode(&txn).len() <= 2 * 16_000, "{:?} is too large", story.cause);
     }
 }
 

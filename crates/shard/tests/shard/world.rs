@@ -40,6 +40,9 @@ impl Zone {
     fn check_window(&self, shard: ShardId) {
         let sieve = Sieve::of_window([player(0).table()], GRID.area(shard));
         let all: Vec<_> = self.writer.image().into_rows().collect();
+        let ((outline, _, condemned), committed) =
+            (self.writer.picture(Sieve::ALL), self.follower.picture(Sieve::ALL));
+        assert_eq!((outline.expected, condemned.len()), (committed.0.expected, committed.2.len()));
         let shown: Vec<_> = self.writer.picture(sieve).1.collect();
         assert!(shown.iter().all(|row| all.contains(row) && sieve.carries(row.id)));
         assert!(all.iter().all(|row| shown.contains(row) || !sieve.has_in_window(row.id, row.cells.view())));
@@ -278,12 +281,14 @@ impl World {
             zone.log.push(batch);
         }
         assert_eq!(zone.writer.image(), zone.follower.image());
-        let (outline, rows) = zone.writer.picture(Sieve::ALL);
+        let (outline, rows, condemned) = zone.writer.picture(Sieve::ALL);
         let by_id = |rows: zonedb_shard::Rows| {
             rows.map(|row| (row.id, row.cells)).collect::<zonedb_model::FastMap<_, _>>()
         };
+        let mut stored = by_id(rows);
+        stored.extend(by_id(condemned));
         assert_eq!(
-            (outline, by_id(rows)),
+            (outline, stored),
             (zone.follower.image().outline(), by_id(zone.follower.image().into_rows()))
         );
     }

@@ -66,9 +66,12 @@ pub fn can_name(schema: &Schema, signatures: &Signatures, batch: &Batch) -> bool
     batch.stories().flatten().all(names_arguments)
         && batch.txns().flatten().flat_map(|txn| txn.changes).all(|change| {
             let cells = match &change {
-                Change::Insert(row) | Change::Delete(row) | Change::Arrive(row) | Change::Emit(row) => {
-                    &row.cells
-                }
+                Change::Insert(row)
+                | Change::Delete(row)
+                | Change::Purge(row)
+                | Change::Arrive(row)
+                | Change::Emit(row) => &row.cells,
+                Change::Condemn(_) | Change::Expect(_) | Change::Complete(_) => &Cells::default(),
                 Change::Update { new, .. } => new,
                 Change::Depart { transit, .. } | Change::Release(transit) => &transit.row.cells,
             };
@@ -92,7 +95,10 @@ fn change(schema: &Schema, change: &Change) -> Json {
     let (op, body) = match change {
         Change::Insert(it) => ("insert", row(schema, it.id, &it.cells)),
         Change::Emit(it) => ("event", row(schema, it.id, &it.cells)),
-        Change::Delete(it) => ("delete", row(schema, it.id, &it.cells)),
+        Change::Delete(it) | Change::Purge(it) => ("delete", row(schema, it.id, &it.cells)),
+        Change::Condemn(id) => ("condemn", row_id(schema, *id)),
+        Change::Expect(it) => ("expect", with(row_id(schema, it.owner), "from", json!(it.from))),
+        Change::Complete(it) => ("complete", with(row_id(schema, it.owner), "from", json!(it.from))),
         Change::Arrive(it) => ("arrive", row(schema, it.id, &it.cells)),
         Change::Release(it) => ("release", transit(schema, it)),
         Change::Update { id, old, new } => {

@@ -154,6 +154,7 @@ async fn changes(cluster: &Cluster, shard: ShardId) -> Vec<&'static str> {
         Change::Depart { .. } => "depart",
         Change::Arrive(_) => "arrive",
         Change::Release(_) => "release",
+        Change::Condemn(_) | Change::Purge(_) | Change::Expect(_) | Change::Complete(_) => "large owner",
     };
     changes.map(name).collect()
 }

@@ -103,6 +103,8 @@ impl Replay {
         match change {
             Change::Insert(row) => self.step(position, row.id, Kind::Local, Some(row.cells), None),
             Change::Delete(row) => self.step(position, row.id, Kind::Local, None, None),
+            Change::Condemn(id) => self.step(position, id, Kind::Local, None, None),
+            Change::Purge(_) | Change::Expect(_) | Change::Complete(_) => {}
             Change::Update { id, old, new } => {
                 let before =
                     self.resident.get(&id).map_or(&old, |index| &self.timeline.version(*index).cells);
