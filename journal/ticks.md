@@ -76,6 +76,6 @@ Seeds draw this game only under that focus, so that the stored seeds keep their 
 
 - A row that is in transit as a pass begins misses that period. One that comes from a zone whose clock is ahead waits out the periods that it has had there.
 - A tick that a failover has skipped is not counted as late, because the new writer cannot tell it from one that was idle.
-- Nothing limits what ticks add to the log. At about 75 bytes a step, 10,000 NPCs add 7.5 MB a second, and a zone whose retained log reaches 2 GiB declines calls.
+- At about 75 bytes a step, 10,000 NPCs add 7.5 MB a second to the log. Once a zone's retained log is over 1 GiB, its ticks are slowed to fit the room that is left.
 - A search in a run looks at every row that the run has written, so an `everyZone` that searches and writes for each of thousands of rows takes quadratic time.
 - The checker wants a repeating timer to have been set within its record.

@@ -12,7 +12,12 @@ With a retention of a day and a small limit on the log, six ordinary players had
 
 ## Fix
 
-None has been tried. Trim by size as well and reset the streams that are further behind, or refuse such a retention.
+None has been tried, because each of the two that were considered gives up something that is promised:
+
+- Trimming by size would reset streams that are within the retention, against S4 and S6.
+- Refusing a long retention would not help the clusters that have one, and any retention is too long for some load.
+
+The log is kept in memory, so a zone cannot keep both every change of a day and a bound on its size. Keeping both promises takes a log that is served from the disk, which is a new feature.
 
 ## Test
 

@@ -1,33 +1,31 @@
 # logic-131: Subscribers see the move or deletion of an owner of over 40 MiB in steps
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-The owner goes first. Until the last step, a subscriber sees rows whose owner is deleted, and a new subscription finds only the rows that have arrived. That is an exception to C4 and R4.
+These were the exceptions W10 and W11 to C4 and R4. Until the last step, a subscriber saw rows whose owner was deleted, and a new subscription found only the rows that had arrived.
 
 ## Cause
 
-Nothing bounds what a row can be given, and a transaction has a bound. Gateways know nothing of which rows are withheld.
+Nothing bounds what a row owns, and a transaction has a bound, so the rows follow their owner in later transactions. [logic-6](logic-6-reply-overtakes-a-large-owners-rows.md) hid the steps from the game's logic, but the feed said nothing of them.
 
 ## Fix
 
-None has been kept. [logic-6](logic-6-reply-overtakes-a-large-owners-rows.md) hides the steps from the game's logic only. For a move, the feed could name the source of a withheld owner, and a query of that owner could keep the source in its frontier.
-For a deletion, mirrors could drop an owner's rows at the owner's deletion. Both change what a frame holds, and the checker with it.
+- **A deletion** *condemns* all the rows in the owner's own transaction, which logs only their ids. To mirrors, pictures and the checker they are deleted there. The later steps *purge* them, and log the values that a reader needs to go back in time. A picture with a past therefore also has the rows that are condemned and not yet purged. A search for such a row waits for its purge.
+- **A move** is announced to its destination, which logs that it *expects* the owner's rows from the source until they have all come. Meanwhile a stream that reads those rows keeps the source in its frontier, so each row is in the true state wherever it is.
 
-One attempt changed only the gateway. A mirror noted the positions from an owner's deletion or departure until it had no rows left there, and no frame could end between them. That broke no other promise in 116 seeds of `--focus owners`. It was dropped for three reasons, found by reading:
+No stream waits for the steps. An earlier attempt changed only the gateway, and let no frame end between them. It could not help a mirror that began in the middle, and stopped every subscriber of the zone.
 
-- It cannot help a move's destination, or a mirror that begins in the middle or lacks the owner's table. Nothing in their feed says that rows are missing.
-- A gift that arrives during a deletion stays, so the mirror would never see the end.
-- It stops every subscriber of the zone for all the steps, which any two players can cause: see [access-16](access-16-deleting-a-large-owner-stops-its-zone.md).
-
-So the feed and its pictures must name the withheld owners, and only the streams that read such an owner's rows may wait. That changes the log's format, and is left to try.
+The checker no longer excuses a deletion. It allows a large owner's rows to depart after it, and checks that every query of them has them all.
 
 ## Test
 
-In `crates/shard/tests/shard/completing.rs`: `subscribers_see_the_deletion_of_a_large_owner_whole` and `subscribers_see_the_move_of_a_large_owner_whole`, which are expected to fail.
-`--focus owners` of the simulator makes such owners, and its check of C4 excuses them (`Setting::carried_rows`).
+In `crates/shard/tests/shard/completing.rs`: `subscribers_see_the_deletion_of_a_large_owner_whole` and `the_destination_of_a_large_owner_names_its_source_until_all_its_rows_have_come`.
+In `crates/gateway/tests/gateway/large_owners.rs`: both tests.
+In some seeds of the simulator's `--focus owners`, every player's items follow in steps while bots subscribe to them. `it_finds_a_stream_that_has_a_large_owner_without_its_rows` plants the bug.
 
 ## Cost
 
-None.
+The log has four new kinds of change, the books a new note and a new errand, and the feed a new part and a new field. A deletion logs about 10 more bytes for each row, and a gateway that mirrors those rows drops them all in one step.
+A new query of a moving owner's rows touches the zone that the owner has left, and waits if that has stopped.

@@ -1,20 +1,23 @@
 # logic-15: A tick that is within every limit makes its zone refuse all calls for as long as it runs
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+500 NPCs each had a struct of 5 KB, of which an `everyRow` changed one field ten times a second. From 42 s on, every call in the zone was refused as `Overloaded`.
 
-500 NPCs each have a struct of 5 KB, of which an `everyRow` changes one field ten times a second. From 42 s on, every call in the zone is refused as `Overloaded`. Nothing slows the tick, so nothing bounds the log in memory either. journal/ticks.md admits this, and the reference does not.
-game-api.md says that callers who ask for no more than their share are not refused.
-`check_log_size` in `crates/node/src/replica/writer.rs` stops requests at 2 GiB, and nothing stops background work at any size.
-Count the bytes of ticks and repeating timers as a debt, as their time is, so that they skip periods and are reported well before calls are refused.
+## Cause
+
+Requests stop once a zone retains 2 GiB of log, and nothing slowed a tick at any size.
 
 ## Fix
 
-No fix has been tried yet.
+Once the log is half full, each tick may add a sixty-fourth of the remaining room a second. Beyond that it waits, so it skips periods and is reported as late. Other ticks of the zone go on. Repeating timers are held to their payers' shares, as all timers are.
 
 ## Test
 
-[`logic/tick_fills_log.py`](../../known-bugs/logic/tick_fills_log.py), which is expected to fail.
+`a_tick_that_would_fill_the_log_is_slowed_and_the_calls_go_on`, in `crates/node/tests/node/stalls.rs`.
+
+## Cost
+
+With the default retention, a tick that logs between 16 and 33 MiB a second used to fit, and is now slowed.

@@ -126,7 +126,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 59] = [
+    pub const ALL: [Self; 60] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -164,6 +164,7 @@ impl Bug {
         Self::EndTickAtException,
         Self::LimitCompletingSteps,
         Self::ShowOwnerBeforeItsRows,
+        Self::ForgetSourceOfLargeOwner,
         Self::TickAgainAfterLatePass,
         Self::ForgetEarlierPeriods,
         Self::SeeRowInTransitAfterArrival,

@@ -22,6 +22,14 @@ const FREE_PART_DIVISOR: usize = 8;
 pub const LITTLE_BYTES: usize = 256 << 10;
 const PRUNE_EVERY: Duration = Duration::from_secs(1);
 
+/// How many bytes a second each tick may add to a log of `log_bytes`, if that is over half full. With the default retention,
+/// one tick then fills about half of the log, and N ticks fill N / (N + 1) of it. However full it is, a tick may add a little.
+pub fn tick_rate(log_bytes: usize, limits: &Limits) -> Option<usize> {
+    const ROOM_DIVISOR: usize = 64;
+    let room = limits.log_bytes.saturating_sub(log_bytes);
+    (room < log_bytes).then(|| (room / ROOM_DIVISOR).max(LITTLE_BYTES))
+}
+
 #[derive(Default)]
 pub struct Accounts {
     identities: Ledger<Key>,

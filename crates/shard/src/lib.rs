@@ -50,6 +50,7 @@ mod state;
 mod stopwatch;
 mod tail;
 mod tick_health;
+mod tick_pace;
 mod tick_past;
 mod tick_turns;
 mod ticks;

@@ -396,6 +396,11 @@ impl Shard {
         true
     }
 
+    /// Writer: limits what each tick adds to the log, or lifts the limit.
+    pub fn set_tick_rate(&mut self, bytes_a_second: Option<usize>) {
+        self.writing().1.ticks.set_rate(bytes_a_second);
+    }
+
     /// From now on, a message whose next hop is one of these shards is parked until its row has been found
     /// or that shard is back. They are in ascending order.
     pub fn set_stopped(&mut self, stopped: Arc<[ShardId]>) {

@@ -15,6 +15,7 @@ use crate::limits::{CHORES_PER_TICK, START_RETRY};
 use crate::shard::{Context, Writer};
 use crate::shared::SharedTables;
 use crate::state::{Books, Note, State, Undo};
+use crate::tick_pace::Pace;
 use crate::tick_past::Past;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,7 @@ struct Tick {
     /// The start of the last period in which this writer began or continued a pass.
     period: Option<Timestamp>,
     pass: Pass,
+    pace: Pace,
 }
 
 /// One round of a tick over its rows.
@@ -111,8 +113,14 @@ impl Ticks {
                 table,
                 period: None,
                 pass: Pass::default(),
+                pace: Pace::default(),
             }));
         }
+    }
+
+    /// Limits what each tick adds to the log, or lifts the limit.
+    pub fn set_rate(&mut self, bytes_a_second: Option<usize>) {
+        self.ticks.iter_mut().for_each(|tick| tick.pace.set_rate(bytes_a_second));
     }
 
     /// Whether a start hook is due, and must therefore run before any other logic.
@@ -144,6 +152,9 @@ fn covers(ran: Timestamp, current: Timestamp, interval: Interval) -> bool {
 
 impl Tick {
     fn due(&self, wall: Timestamp) -> Timestamp {
+        if let Some(until) = self.pace.resting_until(wall) {
+            return until;
+        }
         let next = |ran| ran + self.interval.duration();
         match self.period {
             _ if !self.pass.rows.is_empty() => self.pass.advanced.min(wall),
@@ -251,7 +262,9 @@ impl Tick {
                 // The clock may have been set back since the pass began, and no run comes before its period.
                 let wall = self.period.map_or(context.wall, |period| period.max(context.wall));
                 if !state.had_turn_elsewhere(row, &self.name, self.interval.period_at(wall)) {
+                    let before = writer.tail.bytes();
                     Transaction::new(state, writer, wall).run_tick(context, self, row);
+                    self.pace.charge(writer.tail.bytes() - before, context.wall);
                 }
             }
         }

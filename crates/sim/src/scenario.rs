@@ -246,7 +246,7 @@ impl Scenario {
                 let (limits, rows) = (&mut self.limits.shard, crate::hoarding::CARRIED_ROWS);
                 (limits.owned_bytes, limits.carried_bytes) = ((rows - 4) * 512, rows * 512);
                 // In these runs the players' items follow them too, and the bots subscribe to those.
-                if self.seed.is_multiple_of(3) {
+                if dice.chance(0.4) {
                     limits.carried_bytes = 0;
                 }
             }

@@ -8,7 +8,7 @@ use super::awaiting::Awaiting;
 use super::borders::Neighbours;
 use super::couriers::Couriers;
 use super::inbound::Deferred;
-use crate::accounts::LITTLE_BYTES;
+use crate::accounts::{LITTLE_BYTES, tick_rate};
 use crate::api::Effect;
 use crate::commons::Commons;
 use crate::machine::Machine;
@@ -300,6 +300,8 @@ impl Replica {
     pub(super) fn set_terms(&mut self, node: &Commons) {
         let share = node.accounts.log_share(self.log().bytes(), &node.config.limits);
         self.machine.shard().set_log_share(share.max(LITTLE_BYTES));
+        let rate = tick_rate(self.log().bytes(), &node.config.limits);
+        self.machine.shard().set_tick_rate(rate);
         self.machine.shard().set_burdens(&node.burdens.all);
     }
 

@@ -108,3 +108,36 @@ fn ordinary_load_does_not_fill_a_log_with_a_short_retention() {
 fn ordinary_load_does_not_fill_a_log_with_a_retention_of_a_day() {
     assert_that_calls_go_on(ms(86_400_000));
 }
+
+#[test]
+fn a_tick_that_would_fill_the_log_is_slowed_and_the_calls_go_on() {
+    let source = format!(
+        r#"{}
+        import {{ everyRow, onZoneStart }} from "zonedb";
+        export const sage = table({{ id: t.key(), at: t.position(), mind: t.struct({{ turn: t.int(0), map: t.bytes() }}) }});
+        export const gather = onZoneStart((ctx) => {{
+          const mind = {{ turn: 0, map: new Uint8Array(10000) }};
+          for (let count = 0; count < 20; count++) ctx.insert(sage, {{ at: ctx.zone.centre, mind }});
+        }});
+        export const ponder = everyRow(sage, 100, (ctx, {{ id, mind }}) => {{
+          ctx.update(sage, id, {{ mind: {{ ...mind, turn: mind.turn + 1 }} }});
+        }});"#,
+        zonedb_script::DRIFTMERE
+    );
+    let game = zonedb_script::compile(&zonedb_script::Sources::single(&source), None).unwrap();
+    let mut rig = Rig::with_game(Shape { columns: 1, ..Shape::default() }, game.into());
+    let limit = 40_000_000;
+    for node in 0..3 {
+        rig.hosts[node].config.limits.log_bytes = limit;
+        rig.restart(node);
+    }
+    // The tick would add 4 MB a second. The rig fails if a call is refused for its caller's share of the log.
+    rig.run(ms(20_000));
+    let (calls, bytes) = (rig.players.acknowledged.len(), rig.metrics(0).log_bytes);
+    rig.run(ms(3000));
+    assert!(rig.players.acknowledged.len() > calls + 100, "the zone takes no more calls");
+    assert!(
+        (bytes + 200_000..limit as u64).contains(&rig.metrics(0).log_bytes),
+        "the tick has stopped, or goes on"
+    );
+}

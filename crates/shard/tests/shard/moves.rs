@@ -351,3 +351,20 @@ fn a_message_goes_round_a_stopped_home_although_the_queue_to_that_zone_is_full()
     run_healthy_zones(&mut world);
     assert_eq!(int(&world.find(player(taker)).unwrap().1, GOLD), STARTING_GOLD + 1);
 }
+
+/// This is what remains of the bug logic-22.
+#[test]
+#[should_panic(expected = "the gift waits for the stopped home")]
+fn a_caller_whose_messages_wait_for_a_stopped_zone_can_still_send_round_it() {
+    let mut world = World::new(Limits { queue_bytes: 10_000, ..Limits::default() });
+    let (giver, stranded, taker) = (world.join(A, A), world.join(D, D), world.join(D, B));
+    world.zone(A).writer.set_stopped([D].into());
+    for (to, amount) in std::iter::repeat_n((stranded, 0), 100).chain([(taker, 1)]) {
+        let call = world.new_call(giver, "give", &[Value::Int(to as i64), Value::Int(amount)]);
+        world.ask(A, Ask::Call(call)).unwrap();
+    }
+    world.zone(A).writer.on_rows_found(&[(player(taker), B)]);
+    run_healthy_zones(&mut world);
+    let gold = int(&world.find(player(taker)).unwrap().1, GOLD);
+    assert_eq!(gold, STARTING_GOLD + 1, "the gift waits for the stopped home");
+}
