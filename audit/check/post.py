@@ -177,7 +177,7 @@ class Post:
         failure = ("dead", {}, []) if returning else ("returned", {}, [(to, handler, args, True)])
         if fate == "dead":
             self.dead.append((message, self.place))
-        if run.row not in held:
+        if run.row not in held or fate == "forwarded":  # A zone that holds the row may set the message aside.
             return failure if fate == failure[0] else ("forwarded", {}, [(to, handler, args, returning)])
         if (wish == "die" or handler == "unregistered") if returning else wish in ("bounce", "die"):
             return failure
