@@ -108,7 +108,7 @@ impl Limits {
             subscriptions: 32,
             keys_a_query: 128,
             zones: 64,
-            anchors: 128,
+            anchors: 256,
             snapshot_bytes: 16 << 20,
             calls_a_second: 1000,
             subscriptions_a_second: 10,

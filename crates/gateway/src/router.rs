@@ -169,6 +169,11 @@ impl Dispatch {
     fn awaited_at(&self) -> Option<ShardId> {
         if let Ask::Await { site, .. } = self.ask { Some(site.shard) } else { None }
     }
+
+    /// The shard that it must ask, if that does not depend on where its row is.
+    fn fixed_shard(&self) -> Option<ShardId> {
+        if let Ask::Head(shard) = self.ask { Some(shard) } else { self.awaited_at() }
+    }
 }
 
 impl Router {
@@ -337,7 +342,7 @@ impl Router {
         let route = self.routes.entry(dispatch.row).or_insert(home);
         route.used = cx.now;
         let archive = dispatch.archives_to_search.last().copied();
-        let fixed = archive.map(|(shard, _)| shard).or(dispatch.awaited_at());
+        let fixed = archive.map(|(shard, _)| shard).or(dispatch.fixed_shard());
         if fixed.is_none() {
             route.unanswered_since.get_or_insert(cx.now);
         }
@@ -528,7 +533,7 @@ impl Router {
         }
         self.bytes -= weight(&ask);
         if let (Some(route), Ok(Answer::Done { .. })) = (self.routes.get_mut(&row), &result)
-            && !matches!(ask, Ask::Await { .. })
+            && !matches!(ask, Ask::Await { .. } | Ask::Head(_))
         {
             (route.unanswered_since, route.answered) = (None, cx.now);
         }

@@ -34,9 +34,12 @@ impl Request {
             Ask::SearchArchives(search) => Some(search.id.caller),
             Ask::Await { call, .. } => Some(call.caller),
             Ask::Presence(presence) => Some(presence.row.key()),
-            Ask::Locate(_) | Ask::Load(_) | Ask::Upload(_) | Ask::AroundLoad(_) | Ask::DeadLetters { .. } => {
-                None
-            }
+            Ask::Locate(_)
+            | Ask::Head(_)
+            | Ask::Load(_)
+            | Ask::Upload(_)
+            | Ask::AroundLoad(_)
+            | Ask::DeadLetters { .. } => None,
         }
     }
 }
@@ -65,6 +68,8 @@ pub enum Ask {
     /// To the shared shard.
     Upload(Upload),
     AroundLoad(AroundLoad),
+    /// Answered by a transaction of this shard that changes nothing, and so follows all that it had committed before.
+    Head(ShardId),
 }
 
 impl Ask {

@@ -33,6 +33,7 @@ impl Transaction<'_> {
             Ask::DeadLetters { after, clear } => return self.dead_letters(*after, *clear),
             Ask::SearchArchives(search) => return self.serve_search(search),
             Ask::Await { site, .. } => return self.serve_await(site.position),
+            Ask::Head(_) => return self.answer(Cause::Upkeep, Outcome::Committed(Value::Null)),
             Ask::Call(call) => call.row,
             Ask::Locate(row) => *row,
             Ask::Presence(presence) => presence.row,
@@ -47,6 +48,7 @@ impl Transaction<'_> {
             // It does not exist, but only its home may say so, and that has yet to hear of it.
             Ask::Locate(_) if self.state.may_be_condemned(row) => self.reply(Err(Decline::Early)),
             Ask::Locate(_)
+            | Ask::Head(_)
             | Ask::SearchArchives(_)
             | Ask::Await { .. }
             | Ask::Load(_)

@@ -56,5 +56,8 @@ impl Context<'_> {
 /// Whether serving it may run the game's logic, or change rows by the game's schema.
 #[inline]
 pub fn needs_game(ask: &Ask) -> bool {
-    !matches!(ask, Ask::Locate(_) | Ask::SearchArchives(_) | Ask::Await { .. } | Ask::DeadLetters { .. })
+    !matches!(
+        ask,
+        Ask::Locate(_) | Ask::Head(_) | Ask::SearchArchives(_) | Ask::Await { .. } | Ask::DeadLetters { .. }
+    )
 }

@@ -143,6 +143,10 @@ impl Connection {
                     found.is_some() && self.searches_under_way.is_multiple_of(SEARCHES_AT_ONCE / 2);
                 self.stream.end_search(row, found);
             }
+            (Ask::Head(shard), Ok(request::Answer::Done { position, .. })) => {
+                self.is_urgent |= self.stream.end_doubt(shard, position);
+            }
+            (Ask::Head(shard), _) => self.stream.forget_doubt(shard),
             (Ask::Presence(news), Ok(request::Answer::Done { outcome, .. })) => {
                 // A publish can change the hooks while earlier news is under way.
                 let is_latest = |arrival: &mut Box<request::Presence>| {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::planted::Bug;
 use zonedb_model::request::Ask;
-use zonedb_model::{Moment, Position, ShardId, Sieve, rare};
+use zonedb_model::{Moment, Position, RowId, ShardId, Sieve, rare};
 use zonedb_protocol::{Error, ErrorCode, Frame, HEARTBEAT_EVERY, Reset, ServerMessage};
 
 /// Turns come at least this often, so a heartbeat goes out this much early.
@@ -411,6 +411,12 @@ impl Connection {
         if let Some((shard, since, head)) = self.pace.waiting {
             let mirrored = feeds.mirror(shard).map(|mirror| mirror.head());
             let is_healthy = mirrored.is_some() && !feeds.is_stalled(now, shard, Duration::ZERO);
+            if let Some(mirrored) = mirrored.filter(|_| is_healthy && now - self.connected.0 > STALLED_AFTER)
+                && self.stream.begin_doubt(shard, mirrored)
+            {
+                feeds.work.add(Step::Search, 1);
+                services.router.start(cx, self.client, RowId::default(), Ask::Head(shard));
+            }
             if now - since > BEHIND_AFTER
                 && is_healthy
                 && self.stream.has_seen_beyond(shard, mirrored.unwrap_or_default())

@@ -36,7 +36,7 @@ impl Router {
             ))
         };
         let waiting = self.dispatches.values().filter(|it| it.previous.is_none() && is_old(it.began));
-        let waiting = waiting.filter(|it| it.awaited_at().is_none() && !cx.schema.is_shared(it.row.table()));
+        let waiting = waiting.filter(|it| it.fixed_shard().is_none() && !cx.schema.is_shared(it.row.table()));
         // Rows take turns. One that was answered lately is most likely in the stopped shard itself, so it waits.
         let mut lost: Vec<_> = waiting.filter_map(lost).collect();
         lost.sort_unstable();

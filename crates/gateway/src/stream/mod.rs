@@ -89,6 +89,8 @@ pub struct Stream {
     is_unverified: bool,
     /// As of its last seal: the shards of the frontier that it could not leave without reading them.
     entangled: SmallVec<[ShardId; 4]>,
+    /// The shards whose writers have been asked whether their logs reach to where the client says that it has been.
+    doubts: BTreeMap<ShardId, verify::Doubt>,
     /// The frontier may have shards that no query needs any more.
     may_shrink: bool,
     /// Its last turn left the shared shard out, since that could not be read at the frontier.
@@ -229,6 +231,7 @@ impl Stream {
 
     pub fn note_answer(&mut self, shard: ShardId, position: Position) {
         self.answered.raise(shard, position);
+        self.doubts.get_mut(&shard).into_iter().for_each(|doubt| doubt.note_answer(position));
         self.note_source(shard);
     }
 

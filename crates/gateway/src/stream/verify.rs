@@ -2,6 +2,7 @@
 //!
 //! An authentic seal shows that some gateway saw what the token says. But a world that has been put back to an earlier
 //! copy of its folders keeps its history's id and its secret, and then fills the same positions with other transactions.
+//! Until it has, only a shard's writer can tell a position that is ahead of its log from one that is ahead of a mirror.
 
 use super::cut::Cut;
 use super::follow::{Anchor, Whereabouts, point_of};
@@ -10,7 +11,7 @@ use super::{Lack, Stream};
 use crate::feeds::{Feeds, Want};
 use crate::work::Step;
 use zonedb_model::feed::Since;
-use zonedb_model::{Cells, Frontier, Stamp, rare};
+use zonedb_model::{Cells, Frontier, Position, ShardId, Stamp, rare};
 use zonedb_protocol::Reset;
 
 /// A stamp in the units of a horizon, which are about a second.
@@ -18,7 +19,52 @@ fn coarse(stamp: Stamp) -> u32 {
     (stamp.0 >> 20).try_into().unwrap_or(u32::MAX)
 }
 
+/// A question to a shard's writer about where its log ends.
+pub struct Doubt {
+    /// The furthest that the client claimed to have seen when it was asked.
+    seen: Position,
+    /// The latest answer that the client has had from that shard since.
+    answered: Position,
+}
+
+impl Doubt {
+    pub fn note_answer(&mut self, position: Position) {
+        self.answered = self.answered.max(position);
+    }
+}
+
 impl Stream {
+    /// Whether to ask a shard's writer for its head, because the client has seen beyond the mirror's. Once is enough,
+    /// since only what a client comes with can be false.
+    pub fn begin_doubt(&mut self, shard: ShardId, mirrored: Position) -> bool {
+        let seen = [&self.frontier, &self.floors, &self.answered].map(|it| it.get(shard));
+        let seen = seen.into_iter().flatten().max().filter(|seen| *seen > mirrored);
+        let Some(seen) = seen.filter(|_| !self.doubts.contains_key(&shard)) else { return false };
+        self.doubts.insert(shard, Doubt { seen, answered: Position(0) });
+        true
+    }
+
+    /// The question got no answer, and may be asked again.
+    pub fn forget_doubt(&mut self, shard: ShardId) {
+        self.doubts.remove(&shard);
+    }
+
+    /// Takes the writer's answer. If the log is shorter than the client claimed, it drops the claim and returns true.
+    pub fn end_doubt(&mut self, shard: ShardId, head: Position) -> bool {
+        let Some(doubt) = self.doubts.get(&shard).filter(|doubt| doubt.seen > head) else { return false };
+        let (is_false, last) = (|it: Position| it > head && it <= doubt.seen, head.max(doubt.answered));
+        for claims in [&mut self.floors, &mut self.claimed, &mut self.answered] {
+            if claims.get(shard).is_some_and(is_false) {
+                claims.set(shard, last);
+            }
+        }
+        if self.frontier.get(shard).is_some_and(is_false) {
+            self.disown_token();
+        }
+        self.surveying = None;
+        true
+    }
+
     /// It goes by the mirrors' heads, since the frontier may be at a blank, whose stamp is not known.
     pub(super) fn raise_horizon(&mut self, feeds: &Feeds) {
         let mirrors = self.frontier.shards().filter_map(|shard| feeds.mirror(shard));

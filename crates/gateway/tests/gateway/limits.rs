@@ -153,3 +153,22 @@ fn a_test_for_equality_narrows_the_index_and_another_filter_is_scanned_in_slices
         assert!(sold.longest_poll <= POLL_WORK_MAX, "{sold:?}");
     }
 }
+
+#[test]
+fn a_guests_list_may_name_as_many_rows_as_a_query_may_follow() {
+    let game = r#"
+import { query, t, table } from "zonedb";
+export const player = table({ id: t.key(), guild: t.key().optional() });
+export const guild = table({ id: t.key(), members: t.list(t.key()) });
+export const me = query({}, (q) => q.from(player).keys(q.caller));
+export const roster = query({}, (q) => q.from(player).keys(q.row(guild, q.row(player, q.caller).guild).members));
+"#;
+    use zonedb_model::{Key, Value};
+    let mut world = crate::logs::World::new(game, |config| config.limits = config.guest_limits);
+    let (home, members) = (|key| crate::logs::World::grid().home(Key(key)), (1000..1128).map(Value::Int));
+    world.insert(home(7), world.row("guild", 7, &[("members", Value::List(members.collect()))]));
+    world.insert(home(1), world.row("player", 1, &[("guild", Value::Int(7))]));
+    ["me", "roster"].into_iter().for_each(|query| world.subscribe(query, []));
+    world.pass(2);
+    assert_eq!(world.frames().flat_map(|frame| &frame.sections).filter(|section| section.fresh).count(), 2);
+}

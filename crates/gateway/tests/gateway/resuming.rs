@@ -573,3 +573,40 @@ fn a_floor_at_a_blank_shows_a_former_member_nothing_that_was_said_later() {
     shout(&mut world, 1300, "far away");
     assert_hears_nothing_whenever_a_mirror_is_widened(world, floor);
 }
+
+/// The world is put back to a copy, and nobody else plays in it.
+#[test]
+fn a_token_or_a_floor_that_is_ahead_of_the_log_gets_a_snapshot() {
+    for has_token in [true, false] {
+        let mut world = watching(WEST, None, &["around"]);
+        let copy = world.logs.clone();
+        (250..260).for_each(|metres| step(&mut world, metres));
+        world.pass(1);
+        let token = world.token();
+        world.logs = copy;
+        world.answer = world.head(WEST);
+        let seal = if has_token { token.seal.clone() } else { Default::default() };
+        world.resume(zonedb_protocol::Token { seal, ..token.clone() }, token.frontier);
+        world.pass(3);
+        let frame = world.frames().next().expect("a frame has come");
+        assert_eq!(
+            (frame.reset, frame.frontier.get(WEST)),
+            (Some(Reset::BadToken), Some(world.head(WEST).1))
+        );
+    }
+}
+
+#[test]
+fn a_token_that_is_only_ahead_of_the_gateways_feed_is_not_reset() {
+    let mut world = watching(WEST, None, &["around"]);
+    let copy = world.logs.clone();
+    (250..260).for_each(|metres| step(&mut world, metres));
+    world.pass(1);
+    world.answer = world.head(WEST);
+    let (token, logs) = (world.token(), std::mem::replace(&mut world.logs, copy));
+    world.resume(token, Frontier::default());
+    world.pass(3);
+    world.logs = logs;
+    world.pass(1);
+    assert!(world.frames().count() > 0 && world.frames().all(|frame| frame.reset.is_none()));
+}

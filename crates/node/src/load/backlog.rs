@@ -85,6 +85,7 @@ impl Caller {
     fn of(from: Peer, request: &Request) -> Self {
         match request.ask {
             Ask::Locate(row) => Self::Lookup(row),
+            Ask::Head(_) => Self::Lookup(RowId::default()),
             _ => request.identity().map_or(Self::Operator(from), Self::Identity),
         }
     }
@@ -266,6 +267,7 @@ fn size(request: &Request) -> usize {
                 load.rows.iter().map(|row| size_of_val(row) + row.cells.view().bytes().len()).sum()
             }
             Ask::Locate(_)
+            | Ask::Head(_)
             | Ask::AroundLoad(_)
             | Ask::SearchArchives(_)
             | Ask::Await { .. }
