@@ -80,6 +80,11 @@ A turn also asks for at most 32 new mirrors, and a connection's upkeep of thousa
 **JSON.** An edge transcoded a whole frame at once, so one large snapshot held up all the clients of its thread. It now keeps a frame of over 8 KiB packed, and transcodes 8 KiB of it at a time,
 as the socket takes the text. Each slice is a WebSocket fragment. Collecting the text and sending it whole would need no fragments, but would hold several times the snapshot's size in memory, and copy that in one go.
 
+## Work that was still done in one go
+
+A picture's past is now undone and applied a batch at a time, between polls (edges-1). A frame stops between queries, while it looks for its end, surveys owners and writes
+sections, and inside the count of a nearest K (edges-3, queries-5). Those stops cost a repeat of part of the survey, so they come only after a whole slice, and not after a sweep's smaller entitlement.
+
 ## The tick
 
 The tick was a fixed price for each frame, up to 50 ms. It is now the work of a round divided by 0.8, or the same for the busiest edge, up to 80 ms (`tick.rs`). Work that is
@@ -94,9 +99,9 @@ players. Both gateways were short of CPU, and long rounds make the shortcut appl
 
 ## Not covered
 
-- Some work is still done in one go: counting a nearest K, one row of a mirror's index, the keys that columns name, and the driver's copy of one binary snapshot of up to 64 MiB.
+- Some work is still done in one go: one batch of a feed, one query's changes in a frame, one query's pass over an owner's moving rows, the search for pivots, one row of a mirror's index, the keys that columns name, and the driver's copy of one binary snapshot of up to 64 MiB.
   Heavy identities pause after such a turn, but the others have waited for it.
-- Following an owner that moves with very many rows takes time quadratic in those rows.
+- Moving or deleting a row costs a mirror time in proportion to the rows that stand on nearly the same spot.
 - Followed keys can still make a gateway mirror every zone, though at a bounded pace and with only those rows.
 - Several hundred signed-in abusers raise the mean, and may then each take 0.5% of a core. Many guests are held back only in favour of signed-in players.
 - Accounts of time are kept by each thread, so an identity has a share of each thread that it connects to. Its rate limits are in one table for the process (`rates.rs`), whose lock only subscriptions take.

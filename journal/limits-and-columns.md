@@ -56,5 +56,5 @@ although rows had been inserted between its old rank and its new one. It now com
 - While a gateway cannot hear the aiming row's shard, its clients keep their access. Closing that gap would make one zone's readers wait for another zone.
 - A filter other than `==`, on a column other than the ordering one, is tested row by row whenever the result changes. That is sliced and charged, but can be the whole table.
 - A query with a limit is evaluated for each client. Only the index is shared.
-- Keeping an index up to date is not charged to anyone, and an index that a publish has made useless stays until its mirror is dropped.
+- Keeping an index up to date is not charged to anyone. The same rows have at most 16 with groups (queries-7), and one that a publish has made useless stays until its place is wanted.
 - A column can aim `.keys()` and `.ownedBy()`, and not a filter or the centre of an area.

@@ -1,23 +1,23 @@
 # access-320: After a world is put back to a copy, a token that is ahead of the log gets no answer at an edge
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-A world was put back to an earlier copy of its folder, and a player resumed through an edge before the zone had reached its token's position again. It got no frame, no `Stalled` and no error in 30 s (S7). It got its reset only once other players had taken the zone past that position, which in a quiet zone may never happen.
+A world was put back to an earlier copy of its folder, and a player resumed through an edge before the zone had reached its token's position again. It got no frame and no error in 30 s (S7).
 
 ## Cause
 
-The gateway cannot tell such a token from one that is ahead of a lagging mirror, so it waits. After 10 s it ends the connection as `unavailable`, which a direct client sees. An edge hides that from its client, presumably by attaching it again with the same token.
+The gateway could not tell such a token from one that is ahead of a lagging mirror, so it waited, and then had the edge attach the client again.
 
 ## Fix
 
-None has been tried. A gateway could ask the shard's writer where its log ends, and reset a token that is beyond that.
+If a connection waits for a healthy mirror to reach what its client has seen, and is over a second old, the gateway asks the shard's writer for its head, once (`Ask::Head`). The answer is a new transaction, so it follows every position that the client can truly have seen. A token beyond it is reset with `BadToken`, and floors and answers beyond it are dropped.
 
 ## Test
 
-`known-bugs/extra/token_ahead_of_log_waits.py`, which is expected to fail.
+`a_token_or_a_floor_that_is_ahead_of_the_log_gets_a_snapshot` and `a_token_that_is_only_ahead_of_the_gateways_feed_is_not_reset` in `crates/gateway/tests/gateway/resuming.rs`.
 
 ## Cost
 
-None.
+A new request between servers, and one empty transaction for each connection and shard that waits in this way.

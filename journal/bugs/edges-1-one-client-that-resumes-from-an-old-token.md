@@ -1,20 +1,27 @@
 # edges-1: One client that resumes from an old token in a zone of NPCs stalls every gateway in turn, and on a busy machine the edge closes everybody
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+A player watched 3 m of a zone in which 8,000 rows move at 10 Hz, was away for 68 s, and resumed. Its gateway fell silent, and so did each one that the edge moved it to. All 8 honest players, in another zone, were closed, after 40 failovers. A gateway grew to 2.9 GB (L2, L4).
 
-A player watches 3 m of a zone in which 8,000 rows move at 10 Hz, is away for 68 s, and resumes. Its gateway then falls silent, so the edge moves the player to the other gateway, which does the same. Each run had 30 to 60 failovers, and a gateway grew to 3.3 GB. On a busy machine the stalls lasted about 2 s, and all 8 honest players, who stood in another zone, were closed with "this edge can reach no gateway" (three runs). On a quieter one they kept their connections and waited up to 0.6 s (two runs). A token of 50 s, which is within the retention, closed them in two runs of three. No malice is needed, and whoever keeps a token can repeat it each time that the mirror has lapsed (reasoned).
-It breaks L2 and L4.
-`Picture::develop` (`gateway/src/mirror/picture.rs`) undoes and applies a picture's whole past in one call, here about five million transactions, and no account is charged for it. For an expired token `Supply::want_past` has that done once for each replica before the reset. The edge calls a gateway silent after 300 ms, and takes the client that caused the stall along to the next (`Edge::restart_channels`).
-Develop a picture in slices, as frames are made, and let a node say that a position is too old without sending its past. Confirm an edge's packets from somewhere that a long turn cannot hold up.
+## Cause
+
+A gateway undid and applied a picture's whole past, five million transactions, in one call. For an expired token it did that once for each replica. Freeing such a history was also done in one go.
 
 ## Fix
 
-No fix has been tried yet.
+A picture keeps its past encoded, and is developed a batch at a time (`mirror/picture.rs`). Each poll gives that one slice, and as much again as the feeds have brought, with the shortest picture first (`Feeds::do_chores`). Batches that come meanwhile wait their turn. Old changes are freed in the same way.
+A picture that reaches no further back than the mirror is dropped undeveloped, so an expired token has one past developed and not three. Each replica still sends its past, within its budget for pictures.
+In the same scene nobody lost a connection, the slowest answer took 0.1 s, there was no failover, and a gateway peaked at 1.7 GB.
+
+The edge does not try to tell which client made a gateway fall silent, since all of that gateway's clients look alike to it.
 
 ## Test
 
-[`edges/old_token_stalls_gateways.py`](../../known-bugs/edges/old_token_stalls_gateways.py), which is expected to fail.
+`the_long_past_of_an_old_token_is_mirrored_in_slices` in `crates/gateway/tests/gateway/long_work.rs`.
+
+## Cost
+
+On a busy gateway a new mirror is ready somewhat later, because frames are made in between. `zonedb_gateway_work_microseconds_total` now includes the building of mirrors.

@@ -1,20 +1,24 @@
 # edges-2: One signed-in player stops every gateway for seconds with 500 made-up tokens of 9 KB
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+One player said hello 500 times with a made-up token of 64 subscriptions that follow 64 keys each. All 8 honest players on the edge were closed, after 267 failovers (L2, L4).
 
-Each token has 64 subscriptions that follow 64 keys, as Driftmere's `follow` allows, and an empty seal. One address may open 1,000 connections at once. All 8 honest players on the edge were closed with "this edge can reach no gateway", their slowest answer took 5 to 8 s, and the edge made over 250 failovers. With one key in each subscription nothing happens.
-It breaks L2 and L4.
-`Connection::resume` (`gateway/src/connection/subscriptions.rs`) subscribes to everything first, and then calls `Stream::remove` for each subscription that the identity's rates refuse. Each removal runs `drop_unused_anchors` over all 4,096 keys and all 64 queries, and a profile has 95% of the gateways' time in such a pass. So a hello that is refused costs tens of milliseconds, a turn takes 120 hellos, and the edge carries them on to the next gateway when this one falls silent.
-Check the rates before anything is planned or subscribed, and let a turn take hellos by their counted work and not by a fixed 17 units.
+## Cause
+
+A gateway planned and began all of a token's subscriptions, and then removed those that the identity's rates refused. Each removal compared all 4,096 keys with all 64 queries.
 
 ## Fix
 
-No fix has been tried yet.
+The seal is checked first. If it is not authentic, each subscription counts against the identity's rate of new ones before it is planned. The other rates are checked before a subscription is begun, so none has to be removed. Dropping unused anchors takes linear time, and one pass serves any number of removals.
+In the same scene the slowest honest answer took 0.1 s, and there was no failover. A turn still takes hellos by a fixed weight and their bytes, which is enough now that their work is linear in those.
 
 ## Test
 
-[`edges/forged_tokens_stall_gateways.py`](../../known-bugs/edges/forged_tokens_stall_gateways.py), which is expected to fail.
+`made_up_tokens_beyond_an_identitys_rates_are_refused_before_they_are_planned` in `crates/gateway/tests/gateway/long_work.rs`.
+
+## Cost
+
+The subscriptions of a token from another world count as new ones, against a burst of twice as many as a connection may have.

@@ -1,20 +1,26 @@
 # edges-3: One slow reader with nearest-K queries stops every gateway in turn, even where the mirrors are warm
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+A player with 64 subscriptions to `.nearest(5)` among 4,000 moving rows stopped reading for 45 s, and then read again. All 12 honest players on the edge lost their connections (L2, L4).
 
-A player with 64 subscriptions to `.nearest(5)` stops reading for 45 s among 4,000 moving rows, and then reads again. All 12 honest players on the edge lost their connections, with 71 and 99 failovers in two runs. With 2,000 rows they kept them, but 180 of their answers took over 0.5 s and the edge made 370 failovers in 20 s.
-It breaks L2 in its plainest sense, and L4.
-`Stream::begin_frame` (`stream/frame.rs`) calls `write_live` for all of a connection's queries in one turn, and `Lens::reach_of` (`stream/area.rs`) searches at the frame's end without a look at the slice. At a position that is far behind, each search reads all the history since (see edges-7), so one turn takes seconds. A profile has 77% of the gateways' time in `reach_of`. The edge then passes the client from gateway to gateway.
-Let a draft stop between queries and inside `reach_of`. Make an edge move only once, or close, a client that has twice been on a gateway when it fell silent.
+## Cause
+
+One turn wrote the sections of all a connection's queries, counted each nearest K, and searched for the frame's end once for each query, however long that took.
 
 ## Fix
 
-No fix has been tried yet.
+A draft stops between live queries, and works out again what the next one needs (`Stream::survey_again`). A nearest K is counted a strip at a time (`stream/nearest.rs`). The search for a frame's end stops between queries and between anchors, and looks only so far ahead (`stream/cap.rs`, and edges-7).
+In the same scene the slowest honest answer took 0.1 s, and there was no failover. In the test the longest poll fell from 70 ms of counted work to under 5 ms.
+
+The first version lost the empty frame that tells a client its new frontier, if that frame took several turns. The simulator found that, as clients that stayed behind.
 
 ## Test
 
-[`edges/slow_reader_stalls_gateways.py`](../../known-bugs/edges/slow_reader_stalls_gateways.py), which is expected to fail.
+`a_slow_readers_nearest_rows_are_found_in_slices` in `crates/gateway/tests/gateway/long_work.rs`.
+
+## Cost
+
+A frame of over 250 µs of work may wait for further turns.

@@ -1,6 +1,6 @@
 # edges-7: A crowd never catches up after 20 s away
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -8,19 +8,18 @@
 
 ## Cause
 
-A read at an old position looked at every change from there to the head, so each frame of a catch-up cost in proportion to the lag.
+Each frame of a catch-up cost in proportion to the lag, for two reasons. A read at an old position looked at every change from there to the head. And the search for the frame's end went on to the head, if it met no pivot or too few matching changes.
 
 ## Fix
 
-A history now knows the oldest value that each block of its changes overwrote (`mirror/losses.rs`), and such a read passes over the other blocks.
-The same crowd was then 20, 18, 9, 4 and 0 s behind, at intervals of 5 s.
+A history knows the oldest value that each block of its changes overwrote (`mirror/losses.rs`), and such a read passes over the other blocks. That alone left the crowd 7 to 13 s behind after a minute, on a busy machine.
+A frame now also spans at most 65,536 of a shard's changes, or four times its rows if that is more (`stream/cap.rs`).
+On a machine with a load average of 150 the crowd was then 20, 12, 5 and 0 s behind, at intervals of 5 s. Keeping up took 0.23 s of processor time for each second of play, and catching up 0.21 s.
 
 ## Test
 
-`a_read_at_an_old_position_looks_at_about_one_change_of_each_row` in `crates/gateway/src/mirror/history.rs`.
-
-[`edges/crowd_never_catches_up.py`](../../known-bugs/edges/crowd_never_catches_up.py) passed when the fix was made, but failed twice on a busy machine once the other fixes were in, and is expected to fail. The crowd no longer falls further behind and no stream is reset, but a minute after its return it was still 8 and 13 s behind.
+`a_read_at_an_old_position_looks_at_about_one_change_of_each_row` in `crates/gateway/src/mirror/history.rs`, and `catching_up_costs_the_same_for_each_change_however_far_behind` in `crates/gateway/tests/gateway/long_work.rs`.
 
 ## Cost
 
-Two comparisons for each change that is mirrored.
+Two comparisons for each change that is mirrored. A client that is far behind in a busy zone gets more, shorter frames.

@@ -1,19 +1,23 @@
 # queries-18: A guest's roster fails at 127 members, and the guide allows 128
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+`docs/guides/guild.md` says that a list may name 128 rows for a guest. With the guide's own query, 127 members ended the subscription with `Limit`.
 
-`docs/guides/guild.md` says that a list may name 128 rows for a guest. With the guide's own query, and no other, 127 members end the subscription with `Limit`. Any other subscription that follows a row lowers the number further.
-`resolve_references` (`stream/references.rs`) counts the two rows that the query reads on the way against the same 128.
-Give a guest's connection more anchors than one query may name, or correct the guide.
+## Cause
+
+A guest's whole connection could follow only as many rows as one query may name, and the two rows that the query reads on the way counted too.
 
 ## Fix
 
-No fix has been tried yet.
+A guest's connection may follow 256 rows.
 
 ## Test
 
-[`queries/full_roster_fails.py`](../../known-bugs/queries/full_roster_fails.py), which is expected to fail.
+`a_guests_list_may_name_as_many_rows_as_a_query_may_follow` in `crates/gateway/tests/gateway/limits.rs`.
+
+## Cost
+
+A guest can make a gateway follow twice as many rows.

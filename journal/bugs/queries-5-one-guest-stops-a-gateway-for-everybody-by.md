@@ -1,19 +1,24 @@
 # queries-5: One guest stops a gateway for everybody by carrying many small rows over a border
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+A guest owned 60,000 rows, had 32 subscriptions to the first 20 of them, and stepped into the next zone. A bystander in a third zone waited 13 s to see its own write (L2).
 
-A guest owns 60,000 rows, has 32 subscriptions to the first 20 of them, and takes one step into the next zone. A bystander in a third zone then waits 14 to 17 s to see its own write, against a few milliseconds in the control. The guest is within every limit, and may cross again. With one subscription, a crossing cost the bystander up to 1.4 s, and with a subscription to only the player's row up to 0.8 s. This breaks L2. `journal/gateway-isolation.md` lists the quadratic time.
-`Owner::follow` (`stream/owned.rs`) searches the frame's history once for each moving row and each subscription, all in one turn. `Mirror::release` (`mirror/apply.rs`) searches the list of rows in transit once for each row, in every gateway that mirrors the zone.
-Follow all of an owner's rows in one pass over the changes, slice that work like the rest of a survey, and index the rows in transit.
+## Cause
+
+A stream searched the frame's history once for each moving row and each subscription, all in one turn. A mirror searched its list of rows in transit once for each row that it released, and so did a stream for each such row that it followed by key.
 
 ## Fix
 
-No fix has been tried yet.
+An owner's changes are read once and sorted by row (`ChangesByRow` in `stream/owned.rs`). A survey stops between queries, and so does a draft. A mirror indexes its rows in transit, and those that it has released.
+The bystander then waited 0.2 s. One query's pass over one owner's moving rows is still done in one turn. It is linear, and an owner's rows are limited.
 
 ## Test
 
-[`queries/hoarder_stops_gateway.py`](../../known-bugs/queries/hoarder_stops_gateway.py), which is expected to fail.
+`the_rows_that_an_owner_carries_over_a_border_are_followed_in_linear_time_and_a_query_at_a_time` and `a_followed_row_that_is_in_transit_is_found_without_a_look_at_the_others` in `crates/gateway/tests/gateway/long_work.rs`.
+
+## Cost
+
+An entry in a sorted map for each row that has left a zone within the retention. A frame whose survey takes several turns follows its owners' rows twice.

@@ -1,19 +1,24 @@
 # queries-7: One guest leaves hundreds of sorted indexes in a gateway, which then falls behind for everybody
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+A guest subscribed once with each combination of a market's eight optional filters, and left. The gateway kept 690 MiB more, and a bystander's writes took over 13 s to show (L2).
 
-A market of 40,000 listings has a search with eight optional `==` filters and a limit. In 25 s a guest subscribes once with each combination, and leaves. The gateway keeps 690 MiB more, and at 4,000 new prices a second a bystander's write took 13 s to show in one run and over 20 s in another. The control keeps 4 MiB more and is not late. Each further filter doubles the cost. This breaks L2.
-`IndexRange::new` (`plan/limit.rs`) makes an index for each set of filters that are given. `Mirror::sort` (`mirror/sorted.rs`) keeps it for the life of the mirror, and `SortedIndexes::update` maintains them all at nobody's expense.
-Drop an index that no live query has read lately, bound their number or size for each mirror with a fall back to a coarser one, and charge their upkeep.
+## Cause
+
+Each set of `==` filters got a sorted index, which was kept up for the life of the mirror.
 
 ## Fix
 
-No fix has been tried yet.
+The same rows have at most 16 indexes with groups, beside one for each of the game's orders. An index that has not been read for 15 s gives way to a new one. Otherwise a query reads the finest index that has all its rows, and pays for the rows that its filters reject (`Mirror::substitute`).
+The gateway then kept 39 MiB more, and the bystander was not held up. The upkeep is still charged to nobody, but it is bounded.
 
 ## Test
 
-[`queries/guest_leaves_indexes_behind.py`](../../known-bugs/queries/guest_leaves_indexes_behind.py), which is expected to fail.
+`only_a_few_combinations_of_filters_get_an_index_and_the_others_get_the_same_rows` in `crates/gateway/tests/gateway/long_work.rs`.
+
+## Cost
+
+While more than 16 combinations of filters are in use on the same rows, the latest ones are slower.

@@ -139,6 +139,7 @@ impl Mirror {
     fn release(&mut self, transit: &Transit, position: Position) {
         let (transit, since) =
             self.departed.remove(&key_of(transit)).expect("only a row in transit is released");
+        self.release_numbers.insert(key_of(&transit), self.trimmed_releases + self.released.len());
         self.released.push_back((transit, since, position));
     }
 

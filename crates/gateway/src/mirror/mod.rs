@@ -51,15 +51,18 @@ pub struct Mirror {
     released: VecDeque<(Transit, Position, Position)>,
     /// The large owners whose rows follow them here, each with the positions at which some have yet to arrive.
     expected: Vec<(Expected, Range<Position>)>,
+    /// For each of those, how many had been released before it. `trimmed_releases` of them are gone.
+    release_numbers: BTreeMap<TransitKey, usize>,
+    trimmed_releases: usize,
     needs: Timeline,
     received: Timeline,
     scratch: Vec<u8>,
 }
 
-type TransitKey = (ShardId, Seq, RowId);
+type TransitKey = (RowId, ShardId, Seq);
 
 fn key_of(transit: &Transit) -> TransitKey {
-    (transit.to, transit.seq, transit.row.id)
+    (transit.row.id, transit.to, transit.seq)
 }
 
 /// Changes that no mirror has any more. Freeing millions takes long, so that is done a list at a time.
@@ -98,6 +101,8 @@ impl Mirror {
             departed: BTreeMap::new(),
             released: VecDeque::new(),
             expected: Vec::new(),
+            release_numbers: BTreeMap::new(),
+            trimmed_releases: 0,
             needs: Timeline::default(),
             received: Timeline::default(),
             scratch: Vec::new(),
@@ -119,7 +124,10 @@ impl Mirror {
         self.expected.retain(|(_, span)| span.end > position);
         self.needs.trim(position);
         self.received.trim(position);
-        while self.released.pop_front_if(|(_, _, release)| *release <= position).is_some() {}
+        while let Some((transit, ..)) = self.released.pop_front_if(|(_, _, release)| *release <= position) {
+            self.release_numbers.remove(&key_of(&transit));
+            self.trimmed_releases += 1;
+        }
     }
 
     /// The values that rows had at `position` and have since lost.
@@ -231,6 +239,17 @@ impl Mirror {
     pub fn transits_at(&self, position: Position) -> impl Iterator<Item = &Transit> {
         let released = self.released.iter().rev().take_while(move |(_, _, release)| *release > position);
         let all = self.departed.values().map(|(transit, since)| (transit, since));
+        let all = all.chain(released.map(|(transit, since, _)| (transit, since)));
+        all.filter(move |(_, since)| **since <= position).map(|(transit, _)| transit)
+    }
+
+    /// Those of them that are of one row.
+    pub fn transits_of(&self, position: Position, row: RowId) -> impl Iterator<Item = &Transit> {
+        let keys = (row, ShardId(0), Seq(0))..=(row, ShardId(u16::MAX), Seq(u64::MAX));
+        let numbers = self.release_numbers.range(keys.clone());
+        let released = numbers.map(|(_, number)| &self.released[number - self.trimmed_releases]);
+        let released = released.filter(move |(_, _, release)| *release > position);
+        let all = self.departed.range(keys).map(|(_, (transit, since))| (transit, since));
         let all = all.chain(released.map(|(transit, since, _)| (transit, since)));
         all.filter(move |(_, since)| **since <= position).map(|(transit, _)| transit)
     }

@@ -5,7 +5,8 @@ use crate::feeds::Feeds;
 use crate::mirror::{Clue, Event, History, Mark, Mirror};
 use crate::work::{Step, Work};
 use smallvec::SmallVec;
-use zonedb_model::{Frontier, Position, ShardId, Sieve, Stamp};
+use zonedb_model::log::Transit;
+use zonedb_model::{Frontier, Position, RowId, ShardId, Sieve, Stamp};
 
 /// Among this many shards, checking every pair is quicker than finding out which pairs need it.
 const FEW_SHARDS: usize = 4;
@@ -140,13 +141,20 @@ impl<'a> Cut<'a> {
     }
 
     /// The rows on their way from `source` to a shard of the cut, and not there yet.
-    pub fn transits_from(&self, source: ShardId) -> impl Iterator<Item = &'a zonedb_model::log::Transit> {
+    pub fn transits_from(&self, source: ShardId) -> impl Iterator<Item = &'a Transit> {
         let (mirror, position) = self.at(source);
-        mirror.transits_at(position).filter(move |transit| {
-            self.work.add(Step::Change, 1);
-            self.get(transit.to)
-                .is_some_and(|(to, position)| !to.has_received_at(position, source, transit.seq))
-        })
+        mirror.transits_at(position).filter(move |transit| self.awaits(source, transit))
+    }
+
+    /// The one of those that is this row, if there is one.
+    pub fn transit_of(&self, source: ShardId, row: RowId) -> Option<&'a Transit> {
+        let (mirror, position) = self.at(source);
+        mirror.transits_of(position, row).find(|transit| self.awaits(source, transit))
+    }
+
+    fn awaits(&self, source: ShardId, transit: &Transit) -> bool {
+        self.work.add(Step::Change, 1);
+        self.get(transit.to).is_some_and(|(to, position)| !to.has_received_at(position, source, transit.seq))
     }
 }
 

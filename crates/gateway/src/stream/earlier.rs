@@ -34,7 +34,7 @@ pub fn anchor_before(
         if let Some(cells) = mirror.row_at(reached, row) {
             return Ok(Some(anchor(Whereabouts::Held(shard), Some(cells))));
         }
-        if let Some(transit) = end.transits_from(shard).find(|transit| transit.row.id == row) {
+        if let Some(transit) = end.transit_of(shard, row) {
             let moving = Whereabouts::Moving { from: shard, to: transit.to, seq: transit.seq };
             return Ok(Some(anchor(moving, Some(&transit.row.cells))));
         }
@@ -47,7 +47,7 @@ pub fn anchor_before(
             }
         };
         // A row that left before the cut is on its way, or in the shard that it left for.
-        mirror.transits_at(reached).filter(|it| it.row.id == row).for_each(|it| lead(it.to, reached));
+        mirror.transits_of(reached, row).for_each(|it| lead(it.to, reached));
         let first = mirror.history.events(reached, mirror.head(), Clue::Row(row), |it| it.id == row).next();
         match first.map(|event| (event.kind, event.at.position)) {
             Some((Kind::Arrive { from }, arrival)) => lead(from, arrival),

@@ -77,10 +77,8 @@ impl Whereabouts {
             Self::Gone(_) => None,
             Self::Held(shard) => cut.get(shard).and_then(|(mirror, position)| mirror.row_at(position, row)),
             Self::Moving { from, to, seq } => {
-                let mut transits = cut.transits_from(from);
-                transits
-                    .find(|transit| (transit.row.id, transit.to, transit.seq) == (row, to, seq))
-                    .map(|found| &found.row.cells)
+                let transit = cut.transit_of(from, row).filter(|it| (it.to, it.seq) == (to, seq));
+                transit.map(|found| &found.row.cells)
             }
         }
     }

@@ -324,3 +324,22 @@ fn only_a_few_combinations_of_filters_get_an_index_and_the_others_get_the_same_r
     }
     assert!(builds(&mut scene, 63));
 }
+
+#[test]
+fn a_followed_row_that_is_in_transit_is_found_without_a_look_at_the_others() {
+    let mut scene = Scene::new(|_| Vec::new());
+    scene.subscribe(1, "pen");
+    let grid = scene.world.rig.gateway.map().unwrap().world.grid;
+    let keys: Vec<_> = (1000..).filter(|key| grid.home(Key(*key)) == ZONE).take(10_000).collect();
+    let traveller = |key: &u64| row(scene.id("player", *key), Value::Point(Point { x: 1_280_000, y: 0 }));
+    let transits = keys.iter().map(|key| Transit { row: traveller(key), to: ShardId(2), seq: Seq(1) });
+    let departures: Vec<_> = transits.map(|transit| Change::Depart { transit, old: None }).collect();
+    scene.commit(ZONE, [txn(departures)]);
+    scene.catch_up(ZONE);
+
+    let before = scene.world.work();
+    scene.world.subscribe(scene.client, crate::isolation::follow(2, keys[9000..].iter().copied()));
+    assert_eq!(scene.world.play_until_snapshot(2).1, 1000);
+    let work = scene.world.work() - before;
+    assert!(work < Duration::from_millis(100), "{work:?}");
+}
