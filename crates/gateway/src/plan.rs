@@ -24,6 +24,8 @@ pub struct Plan {
     pub fingerprint: u64,
     /// What the fingerprint is a hash of. A token that is sealed with another key needs it hashed with that.
     pub definition: std::sync::Arc<[u8]>,
+    /// The same as earlier releases made it, if that differs. Their tokens are still good.
+    pub earlier_definition: Option<std::sync::Arc<[u8]>>,
     /// It has no aim: what it matches never moves.
     pub is_fixed: bool,
     /// Some selection reads its keys from a column.
@@ -105,6 +107,17 @@ struct Rule {
 }
 
 impl Selection {
+    /// Keeps only the ids and the defaults of the columns that it reads. A publish that widens one changes neither.
+    fn forget_types(&mut self) {
+        let filtered = self.rules.iter_mut().flat_map(|rule| &mut rule.filters).map(|(field, ..)| field);
+        let indexes = self.limit.iter_mut().flat_map(|limit| &mut limit.ranges).map(|range| &mut range.by);
+        let sorted = indexes.flat_map(|by| by.grouped_by.iter_mut().chain(&mut by.key.column));
+        let aiming = self.reference.iter_mut().flat_map(|it| &mut it.columns).map(|(_, field)| field);
+        for field in filtered.chain(sorted).chain(aiming) {
+            (field.name, field.kind, field.optional) = (String::new(), schema::Type::Bool, false);
+        }
+    }
+
     /// The rows whose whereabouts decide what this selection reads.
     pub fn anchors(&self) -> &[RowId] {
         if let Some(reference) = &self.reference {
@@ -238,8 +251,12 @@ impl Planner<'_> {
         // Earlier releases could publish a select of no tables, or one that makes no sense.
         let selects = query.selects.iter().filter(|select| !select.sources.is_empty());
         selects.clone().try_for_each(|select| select.check(self.schema)).map_err(bad)?;
-        let selections = selects.map(|select| binding.selection(select)).collect::<Result<Vec<_>, _>>()?;
+        let mut selections =
+            selects.map(|select| binding.selection(select)).collect::<Result<Vec<_>, _>>()?;
+        let earlier = codec::encode(&selections);
+        selections.iter_mut().for_each(Selection::forget_types);
         let mut definition = codec::encode(&selections);
+        let (has_changed, length) = (definition != earlier, definition.len());
         // A client decodes structs and enums by their types, so it needs its rows again when those change.
         self.schema.compound_types_shown(query).for_each(|kind| codec::append(kind, &mut definition));
         // So it does when their order changes. A limit has its order in it already.
@@ -248,6 +265,7 @@ impl Planner<'_> {
                 codec::append(&(index, &order.column, order.descending), &mut definition);
             }
         }
+        let earlier_definition = has_changed.then(|| [&earlier, &definition[length..]].concat().into());
         let fingerprint = SipHasher13::new_with_key(self.seal_key).hash(&definition);
         let is_fixed = selections.iter().all(|selection| {
             !matches!(selection.scope, Scope::Shared(_))
@@ -256,7 +274,14 @@ impl Planner<'_> {
                 && selection.limit.is_none()
         });
         let has_references = selections.iter().any(|selection| selection.reference.is_some());
-        Ok(Plan { selections, fingerprint, definition: definition.into(), is_fixed, has_references })
+        Ok(Plan {
+            selections,
+            fingerprint,
+            definition: definition.into(),
+            earlier_definition,
+            is_fixed,
+            has_references,
+        })
     }
 }
 

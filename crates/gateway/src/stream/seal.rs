@@ -53,6 +53,12 @@ impl TokenKeys {
             false => SipHasher13::new_with_key(&self.secret).hash(&plan.definition),
         }
     }
+
+    /// As earlier releases made it.
+    fn earlier_fingerprint(&self, plan: &Plan) -> u64 {
+        SipHasher13::new_with_key(&self.secret)
+            .hash(plan.earlier_definition.as_ref().unwrap_or(&plan.definition))
+    }
 }
 
 /// The plaintext of a seal. Whatever a query can hide has a fixed width, so that the length reveals nothing either.
@@ -159,7 +165,7 @@ impl Sealer<'_> {
         let aim = Aim {
             queries_digest: self.digest(
                 &self.keys.authentication,
-                stream.live.iter().map(|query| (query.subscription.id, &query.plan)),
+                stream.live.iter().map(|query| (query.subscription.id, self.keys.fingerprint(&query.plan))),
             ),
             anchors: stream.anchors.iter().map(SealedAnchor::from).collect(),
             reaches: reaches
@@ -217,13 +223,9 @@ impl Sealer<'_> {
     }
 
     /// Clients choose the ids, so the digest is keyed. Otherwise they could find other queries with the same one.
-    fn digest<'a>(
-        &self,
-        key: &[u8; 16],
-        queries: impl Iterator<Item = (SubscriptionId, &'a Plan)>,
-    ) -> [u8; 8] {
+    fn digest(&self, key: &[u8; 16], queries: impl Iterator<Item = (SubscriptionId, u64)>) -> [u8; 8] {
         let mut hasher = SipHasher13::new_with_key(key);
-        let words = queries.flat_map(|(id, plan)| [id.0.into(), self.keys.fingerprint(plan)]);
+        let words = queries.flat_map(|(id, fingerprint)| [id.0.into(), fingerprint]);
         words.for_each(|word: u64| hasher.write_u64(word.to_le()));
         hasher.finish().to_le_bytes()
     }
@@ -282,10 +284,13 @@ impl Stream {
         }
         let mut horizon = 0;
         let aim = aim.filter(|(aim, rest, key)| {
-            let expected =
-                sealer.digest(key, queries.iter().map(|(subscription, plan)| (subscription.id, plan)));
+            let is_digest_by = |fingerprint: fn(&TokenKeys, &Plan) -> u64| {
+                let words = queries.iter().map(|(it, plan)| (it.id, fingerprint(sealer.keys, plan)));
+                aim.queries_digest == sealer.digest(key, words)
+            };
             let mut rest = &rest[..];
-            let is_for_these = aim.queries_digest == expected
+            let is_for_these = (is_digest_by(TokenKeys::fingerprint)
+                || is_digest_by(TokenKeys::earlier_fingerprint))
                 && queries.iter_mut().all(|(_, plan)| take_aim_of(plan, &mut rest).is_ok());
             // The seals of earlier releases have no horizon.
             horizon = rest.first_chunk().map_or(u32::MAX, |bytes| u32::from_le_bytes(*bytes));
@@ -338,20 +343,13 @@ mod tests {
 
     #[test]
     fn the_digest_of_queries_takes_the_key_to_compute() {
-        let plan = Plan {
-            selections: Vec::new(),
-            fingerprint: 7,
-            definition: [].into(),
-            is_fixed: true,
-            has_references: false,
-        };
         let digest = |key, id| {
             let sealer = Sealer {
                 keys: &TokenKeys::new(&[key; 16], &[key; 16]),
                 history: HistoryId(1),
                 caller: Key(1),
             };
-            sealer.digest(&sealer.keys.authentication, [(SubscriptionId(id), &plan)].into_iter())
+            sealer.digest(&sealer.keys.authentication, [(SubscriptionId(id), 7)].into_iter())
         };
         assert_eq!(digest(1, 1), digest(1, 1));
         assert_ne!(digest(1, 1), digest(2, 1));

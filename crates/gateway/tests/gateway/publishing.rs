@@ -1,13 +1,14 @@
 //! Requests that are under way during a publish, and games that an earlier release should not have published.
 
+use crate::logs::{World, at, text};
 use crate::rig::Rig;
 use std::time::Duration;
 use zonedb_model::access::{Claims, Rules};
 use zonedb_model::query::{Operand, Scope, Select};
 use zonedb_model::request::{Ask, Decline};
 use zonedb_model::schema::{CallDef, Extension, Schema, Type};
-use zonedb_model::{Cells, TableId, Timestamp, Value};
-use zonedb_protocol::{Call, ClientMessage, ServerMessage, Subscription, SubscriptionId};
+use zonedb_model::{Cells, Frontier, ShardId, TableId, Timestamp, Value};
+use zonedb_protocol::{Call, ClientMessage, ServerMessage, Subscription, SubscriptionId, Token};
 
 #[test]
 fn calls_and_arrivals_are_sent_again_with_the_claims_that_the_new_game_reads() {
@@ -69,4 +70,51 @@ fn a_filter_that_would_show_what_it_should_hide_is_refused() {
         export const view = query({}, (q) => q.from(door, trap).where('state', '!=', 'hidden').keys(1));";
     let told = subscribe(source, |schema| schema.tables[1].columns[0].kind = Type::Bytes);
     assert!(format!("{told:?}").contains("no filter can compare `state`"), "{told:?}");
+}
+
+/// A client watches the first signs by a hidden column, whose values go up to `most`.
+fn ranked_game(most: u32) -> String {
+    format!(
+        r#"import {{ query, t, table }} from "zonedb";
+        export const sign = table({{ id: t.key(), at: t.position(), rank: t.int(0, {most}), text: t.string() }});
+        export const best = query({{ at: t.point() }}, (q, {{ at }}) =>
+          q.from(sign).where("rank", "==", 3).within(30).of(at).orderBy("rank").limit(2));"#
+    )
+}
+
+fn watching_ranks() -> World {
+    let mut world = World::new(&ranked_game(50), |_| {});
+    world.subscribe("best", [at(10)]);
+    world.pass(1);
+    world
+}
+
+fn misses_nothing(mut world: World, token: Token) -> bool {
+    let sign = world.row("sign", 7, &[("at", at(10)), ("rank", Value::Int(3)), ("text", text("new"))]);
+    world.insert(ShardId(0), sign);
+    world.resume(token, Frontier::default());
+    world.pass(1);
+    world.heard() == ["new"] && world.frames().all(|frame| frame.reset.is_none())
+}
+
+#[test]
+fn widening_a_column_that_a_query_filters_and_sorts_by_cuts_nobody() {
+    let mut world = watching_ranks();
+    let token = world.token();
+    world.schema = World::new(&ranked_game(60), |_| {}).schema;
+    world.rig.publish(world.schema.clone());
+    world.pass(1);
+    assert!(world.frames().all(|frame| frame.reset.is_none()));
+    assert!(misses_nothing(world, token));
+}
+
+#[test]
+fn a_token_whose_digest_covers_the_types_of_columns_is_still_good() {
+    let world = watching_ranks();
+    // This was sealed while fingerprints still covered them.
+    let token = Token {
+        seal: b"rV\xf7{\xf6wO\xd0\xf5\xb9\xf8h\xe6\xed;U\xa4 \x18\xe7.\xe6es"[..].into(),
+        ..world.token()
+    };
+    assert!(misses_nothing(world, token));
 }
