@@ -12,7 +12,7 @@ Nothing bounds what a row owns, and a transaction has a bound, so the rows follo
 
 ## Fix
 
-- **A deletion** *condemns* all the rows in the owner's own transaction, which logs only their ids. To mirrors, pictures and the checker they are deleted there. The later steps *purge* them, and log the values that a reader needs to go back in time. A picture with a past therefore also has the rows that are condemned and not yet purged. A search for such a row waits for its purge.
+- **A deletion** *condemns* all the rows in the owner's own transaction, which logs only their ids. To mirrors, pictures and the checker they are deleted there. The later steps *purge* them, and log the values that a reader needs to go back in time. A picture with a past therefore also has the rows that are condemned and not yet purged. A search for such a row waits for its purge. A first version missed that between the deletions of two owners, where a gateway would have been told of a row that its mirror lacked.
 - **A move** is announced to its destination, which logs that it *expects* the owner's rows from the source until they have all come. Meanwhile a stream that reads those rows keeps the source in its frontier, so each row is in the true state wherever it is.
 
 No stream waits for the steps. An earlier attempt changed only the gateway, and let no frame end between them. It could not help a mirror that began in the middle, and stopped every subscriber of the zone.
@@ -21,7 +21,7 @@ The checker no longer excuses a deletion. It allows a large owner's rows to depa
 
 ## Test
 
-In `crates/shard/tests/shard/completing.rs`: `subscribers_see_the_deletion_of_a_large_owner_whole` and `the_destination_of_a_large_owner_names_its_source_until_all_its_rows_have_come`.
+In `crates/shard/tests/shard/completing.rs`: `subscribers_see_the_deletion_of_a_large_owner_whole`, `no_search_finds_a_row_of_a_large_owner_whose_deletion_waits_for_that_of_another` and `the_destination_of_a_large_owner_names_its_source_until_all_its_rows_have_come`.
 In `crates/gateway/tests/gateway/large_owners.rs`: both tests.
 In some seeds of the simulator's `--focus owners`, every player's items follow in steps while bots subscribe to them. `it_finds_a_stream_that_has_a_large_owner_without_its_rows` plants the bug.
 

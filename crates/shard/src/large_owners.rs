@@ -49,7 +49,9 @@ impl State {
 
     /// Whether this row is stored, and may be among those.
     pub fn may_be_condemned(&self, row: RowId) -> bool {
-        self.deleted_owner().is_some() && self.rows.contains_key(&row) && self.is_withheld(row)
+        let owner = self.rows.get(&row).and_then(owner_of).filter(|it| self.books.withheld.contains_key(it));
+        let purges = |errand: &Errand, it| matches!(errand, Errand::Purge { owner, .. } if *owner == it);
+        owner.is_some_and(|owner| self.books.errands.after(Seq(0)).any(|errand| purges(errand, owner)))
     }
 
     /// Whether a deletion is under way that an earlier release began, without withholding its rows.

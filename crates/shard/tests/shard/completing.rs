@@ -398,3 +398,23 @@ fn the_destination_of_a_large_owner_names_its_source_until_all_its_rows_have_com
         matches!(of_owner[..], [Change::Expect(first), Change::Arrive(_), Change::Complete(last)] if [first, last] == [expected; 2])
     );
 }
+
+/// A gateway's mirror has no condemned row, so no search may find one.
+#[test]
+fn no_search_finds_a_row_of_a_large_owner_whose_deletion_waits_for_that_of_another() {
+    let raze = "export const raze = call(player, {}, (ctx) => { for (const { id } of ctx.all(player)) ctx.delete(player, id); });";
+    // A run of errands ends after 128, so with one of these counts it ends between the two deletions.
+    for count in 126..=129 {
+        let mut world = world(limits(), "", raze);
+        let (keys, giver) = ([world.join(A, A), world.join(A, A)], world.join(B, B));
+        for key in keys.repeat(count) {
+            begin(&mut world, B, giver, "give", &[number(key), Value::Int(1)]).unwrap();
+        }
+        world.settle();
+        begin(&mut world, A, keys[0], "raze", &[]).unwrap();
+        world.tick(A);
+        world.commit(A);
+        let (_, item, _) = world.rows().into_iter().find(|(_, id, _)| id.table() == ITEM).unwrap();
+        assert_eq!(world.ask(A, Ask::Locate(item)), Err(Decline::Early));
+    }
+}
