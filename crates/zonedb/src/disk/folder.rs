@@ -3,7 +3,7 @@
 //! ```text
 //! lock           held by the process that is using the folder
 //! identity.toml  the format, the node, the disk, the cluster and the secrets' fingerprints, under a checksum
-//! log/           the shared log, and the manifest that lists its files
+//! log/           the shared log, the manifest that lists its files, and perhaps a mark of how far it is synced
 //! checkpoints/   one file a group
 //! rewritten/     a new log, while it is being made to replace a damaged one
 //! corrupt/       what failed its checks, kept for an operator to look at and delete

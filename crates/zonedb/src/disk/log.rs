@@ -35,7 +35,7 @@ const TRIM_POINT: &[u8] = b"floor";
 /// The trim point of a group that has no records. Copies of records that were replaced may lie beyond its last, and only
 /// a later record would hide them.
 const ALL_TRIMMED: u64 = u64::MAX;
-/// See [`tail::seal`].
+/// See [`tail::Seal`].
 const SEAL: &[u8] = b"seal";
 
 pub type Engine = raft_engine::Engine<LogFiles>;
@@ -56,6 +56,8 @@ pub struct Log {
     files: LogFiles,
     medium: Medium,
     batch: LogBatch,
+    /// Set once the manifest names it.
+    seal: Option<tail::Seal>,
     trim_points: HashMap<GroupId, u64>,
     /// The index after each group's last record.
     ends: HashMap<GroupId, u64>,
@@ -108,6 +110,7 @@ impl Log {
             files,
             medium: medium.clone(),
             batch: LogBatch::default(),
+            seal: None,
             trim_points: HashMap::new(),
             ends: HashMap::new(),
         };
@@ -149,9 +152,13 @@ impl Log {
     /// Makes all that was staged durable.
     pub fn sync(&mut self) -> Result<()> {
         if !self.batch.is_empty() {
-            self.batch.put(NODE, SEAL.to_vec(), tail::seal(self.medium.owner()))?;
+            let seal = self.seal.map_or_else(|| self.files.seal(), Ok)?;
+            self.batch.put(NODE, SEAL.to_vec(), self.seal.insert(seal).to_vec())?;
+            self.engine.write(&mut self.batch, true)?;
+            if self.medium.has_only_copies() {
+                self.files.mark_synced()?;
+            }
         }
-        self.engine.write(&mut self.batch, true)?;
         Ok(self.medium.check()?)
     }
 

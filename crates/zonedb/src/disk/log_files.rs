@@ -5,9 +5,10 @@
 
 use super::label::{LABEL_BYTES, Owner};
 use super::log::FILE_BYTES;
-use super::manifest::{self, APPENDED, COPIED, Lengths, MANIFEST};
+use super::manifest::{self, APPENDED, COPIED, Lengths, MANIFEST, Manifest};
 use super::medium::{self, if_found, sync_folder};
-use super::{Medium, tail};
+use super::tail::{self, Seal};
+use super::{Medium, mark};
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use std::collections::BTreeMap;
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -15,7 +16,6 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
-use zonedb_model::codec;
 
 /// The room on the disk is measured each time that this much has been written to the log.
 pub const MEASURE_EVERY_BYTES: usize = 1 << 20;
@@ -29,6 +29,9 @@ struct Shared {
     folder: PathBuf,
     /// The lock is held while the manifest is written.
     listing: Mutex<Listing>,
+    seal: Seal,
+    /// The name of the appended file that was last synced, and its length then.
+    synced_end: Mutex<(String, u64)>,
     file_count: AtomicU64,
     unmeasured_bytes: AtomicUsize,
     /// The room that a purge must leave, if that is less than the reserve.
@@ -37,7 +40,7 @@ struct Shared {
 
 struct Listing {
     /// What the manifest says.
-    stored: Lengths,
+    stored: Manifest,
     /// How much of each file is known to be durable, which may be more.
     durable: BTreeMap<String, Arc<AtomicU64>>,
 }
@@ -53,28 +56,33 @@ impl LogFiles {
     /// process knows that it has synced there. What a crash has torn is cut off, and all the rest is made durable.
     pub fn open(folder: &Path, medium: &Medium, synced: &Lengths) -> io::Result<Self> {
         let stored = manifest::verify(folder, medium.owner())?.unwrap_or_default();
-        let mut lengths = stored.clone();
+        let mut lengths = stored.lengths.clone();
+        if let Some((name, marked)) = mark::read(folder, medium.owner(), stored.seal)? {
+            lengths.entry(name).and_modify(|length| *length = marked.max(*length));
+        }
         for (name, &synced) in synced.iter().filter(|(_, synced)| **synced > 0) {
             let length =
                 lengths.get_mut(name).ok_or_else(|| manifest::damage(format!("{name} is missing")))?;
             *length = synced.max(*length);
         }
-        manifest::clear_unlisted(folder, medium, &stored)?;
+        manifest::clear_unlisted(folder, medium, &stored.lengths)?;
         for kind in [APPENDED, COPIED] {
             if let Some((name, length)) = lengths.iter_mut().rfind(|(name, _)| name.ends_with(kind)) {
-                *length = tail::settle(&folder.join(name), medium, *length)?;
+                *length = tail::settle(&folder.join(name), medium, *length, stored.seal)?;
             }
         }
         let durable = lengths.into_iter().map(|(name, length)| (name, Arc::new(length.into()))).collect();
         let files = Self(Arc::new(Shared {
             medium: medium.clone(),
             folder: folder.to_owned(),
-            file_count: (stored.len() as u64).into(),
+            seal: tail::new_seal(),
+            synced_end: Mutex::default(),
+            file_count: (stored.lengths.len() as u64).into(),
             listing: Mutex::new(Listing { stored, durable }),
             unmeasured_bytes: 0.into(),
             copy_floor: u64::MAX.into(),
         }));
-        if files.listing().stored.is_empty() {
+        if files.listing().stored.lengths.is_empty() {
             files.record_lengths()?;
         }
         Ok(files)
@@ -88,6 +96,21 @@ impl LogFiles {
     /// Puts that in the manifest, so that no start takes damage to any of it for a torn write.
     pub fn record_lengths(&self) -> io::Result<()> {
         self.store_manifest(&mut self.listing())
+    }
+
+    /// What new batches end with. The manifest is first made to name it.
+    pub fn seal(&self) -> io::Result<Seal> {
+        let listing = &mut *self.listing();
+        if listing.stored.seal != Some(self.0.seal) {
+            self.store_manifest(listing)?;
+        }
+        Ok(self.0.seal)
+    }
+
+    /// Like [`LogFiles::record_lengths`], but it takes only one sync, and covers only the appended batches.
+    pub fn mark_synced(&self) -> io::Result<()> {
+        let end = self.synced_end().clone();
+        mark::write(&self.0.folder, &self.0.medium, self.0.seal, end)
     }
 
     /// Writes the manifest again if it is missing or damaged.
@@ -111,7 +134,7 @@ impl LogFiles {
         let path = folder.join(MANIFEST);
         let file = std::fs::read(&path).unwrap_or_default();
         match Owner::read(&path, &file) {
-            Some((owner, body)) if !medium.owner().is(owner) || body != codec::encode(&listing.stored) => {
+            Some((owner, body)) if !medium.owner().is(owner) || body != listing.stored.body() => {
                 Err(self.note_damage("its manifest has been replaced by another".into()))
             }
             _ => Ok(()),
@@ -164,12 +187,12 @@ impl LogFiles {
     }
 
     fn store_manifest(&self, listing: &mut Listing) -> io::Result<()> {
-        let Shared { medium, folder, file_count, .. } = &*self.0;
+        let Shared { medium, folder, file_count, seal, .. } = &*self.0;
         self.check_manifest(listing)?;
-        let lengths = listing.synced();
-        medium.replace(&folder.join(MANIFEST), &[&manifest::encode(folder, medium.owner(), &lengths)])?;
-        file_count.store(lengths.len() as u64, Relaxed);
-        listing.stored = lengths;
+        let next = Manifest { lengths: listing.synced(), seal: Some(*seal) };
+        medium.replace(&folder.join(MANIFEST), &[&manifest::encode(folder, medium.owner(), &next)])?;
+        file_count.store(next.lengths.len() as u64, Relaxed);
+        listing.stored = next;
         Ok(())
     }
 
@@ -177,6 +200,10 @@ impl LogFiles {
         let name = name_of(path);
         let durable = listing.durable.entry(name.clone()).or_default().clone();
         File { files: self.clone(), is_copy: !name.ends_with(APPENDED), name, inner, durable }
+    }
+
+    fn synced_end(&self) -> MutexGuard<'_, (String, u64)> {
+        self.0.synced_end.lock().expect("no holder of this lock panics")
     }
 
     fn listing(&self) -> MutexGuard<'_, Listing> {
@@ -263,6 +290,9 @@ impl Handle for File {
         self.inner.sync()?;
         if self.files.0.medium.check().is_ok() {
             self.durable.store(written, Relaxed);
+            if !self.is_copy {
+                *self.files.synced_end() = (self.name.clone(), written);
+            }
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use super::folder::place_aside;
 use super::label::{LABEL_BYTES, Owner};
 use super::log::HEADER_BYTES;
 use super::medium::{if_found, sync_folder};
+use super::tail::Seal;
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind, Read};
@@ -28,14 +29,36 @@ pub const COPIED: &str = "rewrite";
 /// The least length of each file in bytes, by its name. A length does not count the label.
 pub type Lengths = BTreeMap<String, u64>;
 
+/// What a manifest says.
+#[derive(Clone, Default)]
+pub struct Manifest {
+    pub lengths: Lengths,
+    /// Each batch that has been appended beyond those lengths ends with this. Release 0.2 and those before it had none.
+    pub seal: Option<Seal>,
+}
+
+impl Manifest {
+    /// It follows the label.
+    pub fn body(&self) -> Vec<u8> {
+        let mut body = codec::encode(&self.lengths);
+        self.seal.iter().for_each(|seal| codec::append(seal, &mut body));
+        body
+    }
+
+    fn decode(mut body: &[u8]) -> Result<Self, codec::Malformed> {
+        let lengths = codec::take(&mut body)?;
+        Ok(Self { lengths, seal: (!body.is_empty()).then(|| codec::decode(body)).transpose()? })
+    }
+}
+
 /// An error which says that the log is damaged, as opposed to one which says that the disk does not work.
 pub fn damage(why: String) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, why)
 }
 
 /// The manifest of the log in `folder`, with its label.
-pub fn encode(folder: &Path, owner: Owner, lengths: &Lengths) -> Vec<u8> {
-    let body = codec::encode(lengths);
+pub fn encode(folder: &Path, owner: Owner, manifest: &Manifest) -> Vec<u8> {
+    let body = manifest.body();
     [&owner.label(&folder.join(MANIFEST), &body)[..], &body].concat()
 }
 
@@ -46,7 +69,7 @@ pub fn owner(folder: &Path) -> io::Result<Option<Owner>> {
 }
 
 /// Reads the manifest, and checks each listed file's label and length. Returns `None` if there is no log at all.
-pub fn verify(folder: &Path, owner: Owner) -> io::Result<Option<Lengths>> {
+pub fn verify(folder: &Path, owner: Owner) -> io::Result<Option<Manifest>> {
     let path = folder.join(MANIFEST);
     let file = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
@@ -56,8 +79,8 @@ pub fn verify(folder: &Path, owner: Owner) -> io::Result<Option<Lengths>> {
         other => other?,
     };
     let body = owner.accept(&path, &file).map_err(|why| damage(format!("its manifest {why}")))?;
-    let lengths: Lengths = codec::decode(body).map_err(|_| damage("its manifest cannot be read".into()))?;
-    for (name, least) in &lengths {
+    let manifest = Manifest::decode(body).map_err(|_| damage("its manifest cannot be read".into()))?;
+    for (name, least) in &manifest.lengths {
         let path = folder.join(name);
         let mut file = match fs::File::open(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
@@ -72,7 +95,7 @@ pub fn verify(folder: &Path, owner: Owner) -> io::Result<Option<Lengths>> {
         file.read_exact(&mut label)?;
         owner.accept(&path, &label).map_err(|why| damage(format!("{name} {why}")))?;
     }
-    Ok(Some(lengths))
+    Ok(Some(manifest))
 }
 
 /// Takes the log files that the manifest does not list out of `folder`.

@@ -43,6 +43,7 @@ struct State {
     unsynced: HashMap<Arc<Path>, (Arc<fs::File>, u64)>,
     /// Of the log's files, for as long as each is open.
     sums: HashMap<Arc<Path>, Weak<Mutex<Sum>>>,
+    has_only_copies: bool,
     full: bool,
     cramped: bool,
     /// A folder, and the bytes that may be stored under it.
@@ -74,6 +75,16 @@ impl Medium {
 
     pub(super) fn set_lock(&self, lock: FileId) {
         self.state().lock = Some(lock);
+    }
+
+    /// Says that no other node could make up for what this one loses. Each sync of the log is then followed by a second,
+    /// which records it.
+    pub fn set_only_copies(&self, has_only_copies: bool) {
+        self.state().has_only_copies = has_only_copies;
+    }
+
+    pub(super) fn has_only_copies(&self) -> bool {
+        self.state().has_only_copies
     }
 
     /// Lets a test go through many files and purges with little data.
@@ -219,6 +230,15 @@ impl Medium {
             file.write_all_at(bytes, offset)?;
             file.sync_data()
         })
+    }
+
+    /// Writes over the start of a small file, which it makes if need be. A crash may tear it.
+    pub(super) fn write_in_place(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let written = self.change(|| {
+            let file = if_found(OpenOptions::new().write(true).open(path))?;
+            file.map(|file| file.write_all_at(bytes, 0).and_then(|()| file.sync_data())).transpose()
+        })?;
+        written.map_or_else(|| self.replace(path, &[bytes]), Ok)
     }
 
     /// After a crash the file is as it was, or has all the parts.

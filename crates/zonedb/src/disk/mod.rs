@@ -20,6 +20,7 @@ mod log_files;
 #[cfg(test)]
 mod loss_tests;
 mod manifest;
+mod mark;
 mod medium;
 mod originals;
 mod purger;

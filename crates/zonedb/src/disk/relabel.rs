@@ -6,7 +6,7 @@
 
 use super::checkpoints::Checkpoints;
 use super::label::{LABEL_BYTES, Owner};
-use super::manifest::{self, APPENDED, COPIED, Lengths, MANIFEST};
+use super::manifest::{self, APPENDED, COPIED, Lengths, MANIFEST, Manifest};
 use super::medium::if_found;
 use super::{Medium, log, rewrite, tail};
 use std::path::Path;
@@ -47,7 +47,8 @@ fn relabel_log(folder: &Path, from: Option<Owner>, medium: &Medium) -> io::Resul
     let path = folder.join(MANIFEST);
     match (from, if_found(fs::read(&path))?) {
         (None, None) if !names.is_empty() => {
-            medium.replace(&path, &[&manifest::encode(folder, to, &infer_lengths(folder, &names)?)])
+            let inferred = Manifest { lengths: infer_lengths(folder, &names)?, seal: None };
+            medium.replace(&path, &[&manifest::encode(folder, to, &inferred)])
         }
         (Some(from), Some(ref file)) if let Ok(body) = from.accept(&path, file) => {
             medium.replace(&path, &[&to.label(&path, body), body])

@@ -145,6 +145,6 @@ impl Repair {
 pub fn has_whole_log(folder: &Path, medium: &Medium) -> io::Result<bool> {
     match manifest::verify(&folder.join(log::FOLDER), medium.owner()) {
         Err(error) if error.kind() == ErrorKind::InvalidData => Ok(false),
-        other => other.map(|lengths| lengths.is_some()),
+        other => other.map(|manifest| manifest.is_some()),
     }
 }

@@ -17,7 +17,7 @@
 //! ```
 
 use super::Medium;
-use super::label::{LABEL_BYTES, Owner};
+use super::label::LABEL_BYTES;
 use super::log::HEADER_BYTES;
 use super::manifest::{APPENDED, damage, number_of};
 use std::path::Path;
@@ -29,15 +29,17 @@ const CHECKSUM_BYTES: usize = 4;
 /// Bounds the search for a later batch in a file that has no seals.
 const CANDIDATES_MAX: usize = 1000;
 
-/// The last value in each appended batch. No player knows it. So unlike anything else that looks like a batch, it cannot
-/// be part of the records of a torn one.
-pub fn seal(owner: Owner) -> Vec<u8> {
-    [&b"end:"[..], &owner.disk.to_le_bytes()].concat()
+/// The last value in each appended batch. It is drawn anew whenever a log is opened, and no player knows it. So a batch that
+/// has it is neither part of the records of a torn one, nor left over from another file in a block that was never written.
+pub type Seal = [u8; 12];
+
+pub fn new_seal() -> Seal {
+    [&b"end:"[..], &zonedb_net::random().to_le_bytes()].concat().try_into().expect("the parts fill a seal")
 }
 
 /// Cuts what is torn off the file, of which `synced` bytes are known to be durable. Makes the rest durable, and returns
 /// its length.
-pub fn settle(path: &Path, medium: &Medium, synced: u64) -> io::Result<u64> {
+pub fn settle(path: &Path, medium: &Medium, synced: u64, seal: Option<Seal>) -> io::Result<u64> {
     let (name, whole) = (path.file_name().unwrap_or_default().to_string_lossy(), fs::read(path)?);
     let (file, synced) = (File::new(&name, whole.get(LABEL_BYTES..).unwrap_or_default()), synced as usize);
     if synced > file.bytes.len() || synced > 0 && file.first == 0 {
@@ -49,7 +51,7 @@ pub fn settle(path: &Path, medium: &Medium, synced: u64) -> io::Result<u64> {
             file.batches(synced).take_while(Batch::is_intact).last().map_or(file.start(synced), |it| it.end)
         }
     };
-    if name.ends_with(APPENDED) && file.goes_on_after(end, &seal(medium.owner())) {
+    if name.ends_with(APPENDED) && file.goes_on_after(end, seal) {
         return Err(damage(format!("{name} cannot be read past byte {end}, though later batches follow")));
     }
     if file.bytes[end..].iter().any(|byte| *byte != 0) {
@@ -131,21 +133,15 @@ impl<'a> File<'a> {
     }
 
     /// Whether another batch was written after the one that should begin at `start`.
-    fn goes_on_after(&self, start: usize, seal: &[u8]) -> bool {
-        let seals_from = |from: usize| {
-            let found =
-                self.bytes[from..].windows(seal.len()).zip(from..).filter(|(bytes, _)| *bytes == seal);
-            found.map(|(_, at)| at + seal.len() + CHECKSUM_BYTES)
+    fn goes_on_after(&self, start: usize, seal: Option<Seal>) -> bool {
+        let Some(seal) = seal else {
+            let frames = (start + 1..self.bytes.len()).filter(|at| self.frame_at(*at).is_some());
+            return frames.take(CANDIDATES_MAX).any(|at| self.batch_at(at).is_some());
         };
-        // Seals alone prove nothing: a block that was never written may show those of a deleted file.
-        let by_frame = self.frame_at(start).map(|(_, end)| end);
-        if seals_from(start).chain(by_frame).any(|at| self.batch_at(at).is_some()) {
-            return true;
-        }
-        // Release 0.2 and those before it wrote no seals.
-        let is_unsealed = (start > self.first || start == 0) && seals_from(0).next().is_none();
-        let frames = (start + 1..self.bytes.len()).filter(|at| self.frame_at(*at).is_some());
-        is_unsealed && frames.take(CANDIDATES_MAX).any(|at| self.batch_at(at).is_some())
+        let seals = self.bytes[start..].windows(seal.len()).zip(start..).filter(|(bytes, _)| *bytes == seal);
+        let ends = seals.map(|(_, at)| at + seal.len() + CHECKSUM_BYTES);
+        let mut later = ends.chain(self.frame_at(start).map(|(_, end)| end)).filter_map(|at| self.batch_at(at));
+        later.any(|batch| batch.index[..batch.index.len() - CHECKSUM_BYTES].ends_with(&seal))
     }
 
     /// Where the index begins and the batch ends, if the bytes at `start` could be a frame.

@@ -5,7 +5,7 @@ use super::stand_in::{BUSY, SLOW, StandIn, holds};
 use super::sweeps::recover;
 use super::watch::{Call, Fault, Step};
 use crate::disk::tests::{edit, files_of_kind, log_files};
-use crate::disk::{Disk, Scrubber, has_lost_files, manifest, medium, rewrite, tail};
+use crate::disk::{Disk, Medium, Scrubber, has_lost_files, manifest, medium, rewrite, tail};
 use nix::errno::Errno;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -62,11 +62,11 @@ fn so_does_one_that_an_earlier_release_has_since_listed_as_synced() {
         let mut node = StandIn::new(torn, Recovered::default());
         let log = node.data().join("log");
         let Some(owner) = manifest::owner(&log).unwrap() else { return };
-        let mut lengths = manifest::verify(&log, owner).unwrap().unwrap();
-        for (name, length) in lengths.iter_mut().filter(|(name, _)| name.ends_with(manifest::COPIED)) {
+        let mut listed = manifest::verify(&log, owner).unwrap().unwrap();
+        for (name, length) in listed.lengths.iter_mut().filter(|(name, _)| name.ends_with(manifest::COPIED)) {
             *length = tail::end_of_intact_batches(name, &fs::read(log.join(name)).unwrap());
         }
-        fs::write(log.join(manifest::MANIFEST), manifest::encode(&log, owner, &lengths)).unwrap();
+        fs::write(log.join(manifest::MANIFEST), manifest::encode(&log, owner, &listed)).unwrap();
         let found = node.open();
         assert!(states.iter().any(|state| holds(&found, state)), "a torn copy was preferred to its original");
     });
@@ -392,7 +392,10 @@ fn a_start_deletes_no_log_file_that_an_older_manifest_lacks() {
 
 /// A node with four small batches in its newest file, that file, and where each batch begins.
 fn with_small_batches() -> (StandIn, PathBuf, Vec<usize>) {
-    let mut node = new_node();
+    add_small_batches(new_node())
+}
+
+fn add_small_batches(mut node: StandIn) -> (StandIn, PathBuf, Vec<usize>) {
     for _ in 0..4 {
         let op = node.draw_append(BUSY, 20);
         node.write(vec![op]);
@@ -429,13 +432,25 @@ fn damage_before_the_last_batch_is_not_taken_for_a_torn_write() {
     assert_is_noticed(&node, &file, |bytes| bytes[starts[1]..starts[2]].fill(0), "a batch of zeros");
 }
 
-/// At a new address the folder has another number, so its batches are like those of a release that wrote no seals.
 #[test]
 fn nor_is_it_in_a_file_without_seals() {
     let (mut node, file, starts) = with_small_batches();
     node.stop();
+    let log = node.data().join("log");
+    let owner = manifest::owner(&log).unwrap().unwrap();
+    let unsealed = manifest::Manifest { seal: None, ..manifest::verify(&log, owner).unwrap().unwrap() };
+    Medium::default().replace(&log.join(manifest::MANIFEST), &[&manifest::encode(&log, owner, &unsealed)]).unwrap();
+    for at in starts[0]..starts[3] {
+        assert_is_noticed(&node, &file, |bytes| bytes[at] ^= 1, &format!("a bit of byte {at}"));
+    }
+}
+
+#[test]
+fn nor_is_it_at_a_new_address() {
+    let (mut node, file, starts) = with_small_batches();
+    node.stop();
     node.address = "there";
-    for at in starts[1]..starts[3] {
+    for at in starts[0]..starts[3] {
         assert_is_noticed(&node, &file, |bytes| bytes[at] ^= 1, &format!("a bit of byte {at}"));
     }
 }
@@ -450,20 +465,24 @@ fn nor_is_damage_to_the_last_batch_after_a_clean_stop() {
     }
 }
 
-/// What is left of storage-4, which is open. Nothing on the disk says that the last batch was synced.
+/// The node is still running, so the copies have only what was durable when the batch was acknowledged.
 #[test]
-#[should_panic(expected = "made an older disk")]
-fn nor_is_damage_to_the_last_batch_after_a_crash() {
-    let (mut node, file, starts) = with_small_batches();
-    node.stop();
+fn nor_is_damage_to_the_last_batch_of_the_only_copy_after_a_crash() {
+    let node = new_node();
+    node.medium().set_only_copies(true);
+    let (node, file, starts) = add_small_batches(node);
     assert_is_noticed(&node, &file, |bytes| bytes[starts[3] + 20] ^= 1, "a bit of the last batch");
+    for start in starts {
+        assert_is_noticed(&node, &file, |bytes| bytes[start..].fill(0), "a lost page");
+        assert_is_noticed(&node, &file, |bytes| bytes.truncate(start), "a lost end");
+    }
 }
 
 #[test]
 fn a_torn_batch_whose_records_look_like_batches_is_only_torn() {
     let (mut node, file, starts) = with_small_batches();
     let mut forged = fs::read(file).unwrap()[starts[2]..starts[3]].to_vec();
-    // A player can make the checksums right, but cannot know the disk's number.
+    // A player can make the checksums right, but cannot know the seal.
     let (index, end) = (u64::from_be_bytes(forged[8..16].try_into().unwrap()) as usize, forged.len() - 4);
     forged[end - 8..end].fill(0);
     let checksum = crc32fast::hash(&forged[index..end]) ^ 1;
@@ -492,6 +511,26 @@ fn a_torn_batch_that_shows_a_page_of_an_earlier_file_is_only_torn() {
         bytes[at..at + 4096].copy_from_slice(&page);
     });
     assert!(holds(&node.open(), &acknowledged) && !node.data().join("corrupt").exists());
+}
+
+/// A log that is written again numbers its files from 1, and a change of address copies each file.
+#[test]
+fn so_is_one_that_shows_a_page_of_an_earlier_file_of_the_same_name() {
+    for is_moved in [false, true] {
+        let (mut node, file, _) = with_small_batches();
+        let page = fs::read(&file).unwrap()[..4096].to_vec();
+        if is_moved {
+            node.address = "there";
+            node.start();
+        } else {
+            node.repair();
+        }
+        let (acknowledged, op) = (node.state().clone(), node.draw_append(BUSY, 20_000));
+        node.write(vec![op]);
+        node.stop();
+        edit(&file, |bytes| bytes[8192..][..4096].copy_from_slice(&page));
+        assert!(holds(&node.open(), &acknowledged), "the log was set aside");
+    }
 }
 
 /// raft-engine's own purge would copy the slow groups before it deleted anything.
