@@ -24,6 +24,10 @@ pub fn of_games(point: &Point) -> Objects {
     point.games.map(|game| (game.name(), Culprit::Game(game.version))).into()
 }
 
+pub fn folders(objects: &Objects) -> BTreeSet<&str> {
+    objects.iter().filter_map(|(name, _)| Some(name.rsplit_once('/')?.0)).collect()
+}
+
 /// Whether an attempt succeeded, unless the store failed.
 pub fn succeeded<T>(attempt: Attempt<T>) -> Result<bool> {
     match attempt {
@@ -39,14 +43,13 @@ impl Backup<'_> {
         self.segment(landmark.segment)?.point.ok_or_else(missing)
     }
 
-    /// Fails unless the store lists all these objects.
+    /// Fails unless the store lists all these objects, and none is known to be damaged.
     pub(crate) fn find_all(&self, objects: Objects) -> Attempt<()> {
-        let folders: BTreeSet<_> =
-            objects.iter().filter_map(|(name, _)| Some(name.rsplit_once('/')?.0)).collect();
         let mut present = BTreeSet::new();
-        for folder in folders {
+        for folder in folders(&objects) {
             present.extend(self.store.list(folder)?);
         }
+        present.retain(|name| !self.damaged.contains(name));
         let missing = objects.into_iter().find(|(name, _)| !present.contains(name));
         missing.map_or(Ok(()), |(name, culprit)| Err(flaw(&name, Defect::Missing, culprit)))
     }
@@ -69,15 +72,17 @@ impl Backup<'_> {
     pub(crate) fn read_needs(&self, landmark: &Landmark) -> Attempt<()> {
         let point = self.point(landmark)?;
         let objects = [of_games(&point), of_log(&point.bases[0], landmark.segment)].concat();
-        let read = |(name, culprit): &(String, Culprit)| {
-            let object = self.store.get(name)?.ok_or(Defect::Missing);
-            match object.and_then(|object| format::unframe(name, &object)) {
-                Ok((cluster, _)) if cluster == self.cluster() => Ok(()),
-                Ok((cluster, _)) => Err(flaw(name, Defect::Foreign(cluster), *culprit)),
-                Err(defect) => Err(flaw(name, defect, *culprit)),
-            }
-        };
-        let threads = self.store.parallelism();
+        let (threads, read) = (self.store.parallelism(), |object: &_| self.read_object(object));
         objects.chunks(threads).try_for_each(|some| in_parallel(threads, some, read).into_iter().collect())
+    }
+
+    /// Fails unless the object can be read, and passes its checksum.
+    pub(crate) fn read_object(&self, (name, culprit): &(String, Culprit)) -> Attempt<()> {
+        let object = self.store.get(name)?.ok_or(Defect::Missing);
+        match object.and_then(|object| format::unframe(name, &object)) {
+            Ok((cluster, _)) if cluster == self.cluster() => Ok(()),
+            Ok((cluster, _)) => Err(flaw(name, Defect::Foreign(cluster), *culprit)),
+            Err(defect) => Err(flaw(name, defect, *culprit)),
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Telling a world from a copy of its folders, such as a staging world, which has the same cluster's id.
 //!
-//! A copy runs at other addresses with another admin token. The original, too, may change either, but it keeps one of the
-//! two meanwhile, and its agent keeps the record up to date.
+//! A copy runs at other addresses or with another admin token. The original, too, may change either, but a step at a time,
+//! and its agent keeps the record up to date. A change that no agent has followed is for an operator to judge.
 
 use crate::{Backup, Error, Result, format};
 use serde::{Deserialize, Serialize};
@@ -12,33 +12,37 @@ use std::collections::BTreeSet;
 pub struct Origin {
     /// The fingerprints of its admin tokens. They must be too short to give a token away.
     pub tokens: BTreeSet<u32>,
-    /// The addresses that it was given. They may be the same in both worlds, as a loopback address is.
-    pub seeds: BTreeSet<String>,
-    /// The addresses on the map. For its first seconds, a copy has the original's there.
+    /// The addresses on the map. A copy gives its map to no agent until it has put its own addresses there.
     pub nodes: BTreeSet<String>,
 }
 
 impl Origin {
-    fn continues(&self, earlier: &Self) -> bool {
-        let is_known = |seed| earlier.seeds.contains(seed) || earlier.nodes.contains(seed);
-        !self.tokens.is_disjoint(&earlier.tokens)
-            || self.seeds.iter().any(is_known) && !self.nodes.is_disjoint(&earlier.nodes)
+    /// What this has nothing of in common with an earlier origin, if anything.
+    fn break_with(&self, earlier: &Self) -> Option<String> {
+        if self.nodes.is_disjoint(&earlier.nodes) {
+            return Some(format!("other addresses ({})", Vec::from_iter(earlier.nodes.clone()).join(", ")));
+        }
+        self.tokens.is_disjoint(&earlier.tokens).then(|| "another admin token".to_owned())
     }
 }
 
 impl Backup<'_> {
-    /// Records where the backup is taken from. It fails if that is a copy of the world that it was taken from so far.
-    pub fn claim(&self, origin: &Origin) -> Result<()> {
-        match self.read::<Origin>(format::ORIGIN)? {
-            Ok(earlier) if earlier == *origin => Ok(()),
-            Ok(earlier) if !origin.continues(&earlier) => Err(Error::Unusable(format!(
-                "that place holds a backup of a world with another admin token and other addresses ({}), and this one \
-                 seems to be a copy of it: give it an empty folder or prefix. If it is the same world, delete the \
-                 backup's `{}`",
-                Vec::from_iter(earlier.nodes).join(", "),
+    /// Records where the backup is taken from. It fails if that may be a copy of the world that it was taken from so far.
+    /// `own` is what this process last recorded, which it may replace with anything.
+    pub fn claim(&self, origin: &Origin, own: &mut Option<Origin>) -> Result<()> {
+        let earlier = self.read::<Origin>(format::ORIGIN)?.ok();
+        if let Some(what) = earlier.as_ref().filter(|_| earlier != *own).and_then(|it| origin.break_with(it))
+        {
+            return Err(Error::Unusable(format!(
+                "that place holds a backup of a world with {what}, and this one seems to be a copy of it: give it an \
+                 empty folder or prefix. If it is the same world, delete the backup's `{}`",
                 format::ORIGIN
-            ))),
-            _ => self.store.put(format::ORIGIN, format::encode(format::ORIGIN, self.cluster(), origin)),
+            )));
         }
+        if earlier.as_ref() != Some(origin) {
+            self.store.put(format::ORIGIN, format::encode(format::ORIGIN, self.cluster(), origin))?;
+        }
+        *own = Some(origin.clone());
+        Ok(())
     }
 }

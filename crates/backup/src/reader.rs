@@ -3,8 +3,9 @@
 use crate::format::{self, Catalog, Defect, Landmark, Segment, number_in, segment_name};
 use crate::needs::{self, succeeded};
 use crate::replay::{Culprit, Failure};
-use crate::{Error, Result, Store};
+use crate::{Error, Inspection, Result, Store};
 use serde::de::DeserializeOwned;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 use zonedb_model::command::Command;
@@ -19,6 +20,8 @@ pub struct Backup<'a> {
     pub(crate) first: u64,
     /// The last segment that is known to have been stored. It may since have been lost.
     pub(crate) last: Option<u64>,
+    /// The objects that an inspection has found damaged.
+    pub(crate) damaged: BTreeSet<String>,
 }
 
 /// Where an [`Agent`](crate::Agent) takes up a backup.
@@ -69,7 +72,8 @@ impl<'a> Backup<'a> {
         }
         let Some(cluster) = cluster else { return Ok(None) };
         let newest = newest.filter(|(its, _)| *its == cluster).map(|(_, number)| number);
-        let mut backup = Self { store, cluster, first: 0, last: listed.max(newest) };
+        let mut backup =
+            Self { store, cluster, first: 0, last: listed.max(newest), damaged: BTreeSet::new() };
         backup.first = backup.first_unexpired()?;
         Ok(Some(backup))
     }
@@ -90,11 +94,16 @@ impl<'a> Backup<'a> {
 
     /// Begins a backup of `world` in an empty store, or finds where to continue the one that is there.
     pub fn resume(store: &dyn Store, world: &World) -> Result<Resumption> {
+        Self::resume_after(store, world, &mut Inspection::default())
+    }
+
+    /// The same, but it builds on nothing that `inspection` has found damaged.
+    pub fn resume_after(store: &dyn Store, world: &World, inspection: &mut Inspection) -> Result<Resumption> {
         let cluster = world.history;
         if Backup::find(store)?.is_none() {
             store.create(format::CLUSTER, format::encode(format::CLUSTER, cluster, &()))?;
         }
-        let backup = Backup::open(store)?;
+        let backup = Backup { damaged: inspection.damaged.clone(), ..Backup::open(store)? };
         if backup.cluster != cluster {
             return Err(Error::Unusable(format!(
                 "that place holds a backup of another cluster ({}), and this one is {cluster}. A restored world is \
@@ -111,10 +120,11 @@ impl<'a> Backup<'a> {
             Err(Failure::Flaw(_, Culprit::Game(_))) => Ok(it.time),
             found => found.map(|()| it.time),
         })?;
+        inspection.damaged.clear();
         Ok(Resumption { next_segment: backup.last.map_or(0, |last| last + 1), catalog, restorable })
     }
 
-    /// Whether the store still has all that new restore points rest on. If not, a new agent puts that right.
+    /// Whether the store still lists all that new restore points rest on. If not, a new agent puts that right.
     pub fn can_be_continued(&self) -> Result<bool> {
         let find_games = |it| self.find_all(needs::of_games(&self.point(&it)?));
         let newest = self.catalog()?.filter(|it| !it.bases.is_empty()).and_then(|catalog| catalog.newest);

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use zonedb_model::log::Batch;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Game;
-use zonedb_model::{Frontier, Grid, Position, ShardId, codec, rare};
+use zonedb_model::{Frontier, Grid, ShardId, codec, rare};
 use zonedb_shard::{Dependency, Shard};
 
 /// Why a point cannot be restored.
@@ -95,6 +95,13 @@ impl Backup<'_> {
     }
 }
 
+/// A dependency, after the shard that has it and the shard that must meet it.
+type Wanted = (ShardId, ShardId, Dependency);
+
+fn wanted_by(dependent: &Shard) -> impl Iterator<Item = Wanted> {
+    dependent.dependencies().into_iter().map(|(shard, dependency)| (dependent.id(), shard, dependency))
+}
+
 /// Every shard of a world, each with the batches that have been read and not yet applied.
 pub struct Replay {
     grid: Grid,
@@ -160,34 +167,43 @@ impl Replay {
         Ok(())
     }
 
-    /// Applies the queued batches that are not beyond `positions`.
-    pub fn advance(&mut self, positions: &[Position]) -> Attempt<()> {
-        for (index, position) in positions.iter().enumerate().take(self.shards.len()) {
-            while self.queues[index].front().is_some_and(|(_, batch)| batch.last() <= *position) {
+    /// Applies the queued batches that were copied before the point's survey began.
+    pub fn advance(&mut self, point: &Point) -> Attempt<()> {
+        for (index, position) in point.positions.iter().enumerate().take(self.shards.len()) {
+            let is_early =
+                |(segment, batch): &(u64, Batch)| *segment < point.surveyed_in && batch.last() <= *position;
+            while self.queues[index].front().is_some_and(is_early) {
                 self.step(index)?;
             }
         }
         Ok(())
     }
 
-    /// Brings the shards to the earliest consistent cut that is at `positions` or beyond.
-    ///
-    /// The queued logs reach past a state that the world really had. So a dependency which they do not meet was not met
-    /// in the world either, because a shard had lost transactions. It is passed over, and false is returned.
-    pub fn settle(&mut self, positions: &[Position]) -> Attempt<bool> {
-        let mut is_consistent = true;
-        for (shard, position) in (0..).map(ShardId).zip(positions) {
+    /// Brings the shards to the point's positions. What they depended on before its survey began had been committed by then,
+    /// so the positions have it. It returns the dependencies for which they do not: those are on lost transactions.
+    fn reach(&mut self, point: &Point) -> Attempt<Vec<Wanted>> {
+        self.advance(point)?;
+        let mut lost = Vec::from_iter(self.shards.iter().flat_map(wanted_by));
+        for (shard, position) in (0..).map(ShardId).zip(&point.positions) {
             self.roll_forward(shard, shard, Dependency::Reached(*position))?;
         }
+        let shards = &self.shards;
+        lost.retain(|&(of, on, what)| shards.get(usize::from(on.0)).is_some_and(|it| !it.meets(of, what)));
+        Ok(lost)
+    }
+
+    /// Brings the shards to the earliest consistent cut that is at the point's positions or beyond.
+    ///
+    /// The queued logs reach past a state that the world really had. So a dependency which they do not meet was not met
+    /// in the world either, because a shard had lost transactions. It is passed over, and false is returned. So is one on
+    /// a lost transaction whose position or number a later one has taken.
+    pub fn settle(&mut self, point: &Point) -> Attempt<bool> {
+        let (lost, mut is_consistent) = (self.reach(point)?, true);
         // Each pass looks again at the shards that the one before has moved.
         let mut moved = vec![true; self.shards.len()];
         while moved.contains(&true) {
             let dependents = self.shards.iter().zip(&moved).filter(|(_, moved)| **moved).map(|(it, _)| it);
-            let mut wanted = Vec::new();
-            for dependent in dependents {
-                let dependencies = dependent.dependencies().into_iter();
-                wanted.extend(dependencies.map(|(shard, dependency)| (dependent.id(), shard, dependency)));
-            }
+            let mut wanted = Vec::from_iter(dependents.flat_map(wanted_by));
             let reads = std::mem::take(&mut self.reads);
             wanted
                 .extend(reads.iter().map(|(shard, position)| (shard, shard, Dependency::Reached(position))));
@@ -195,7 +211,9 @@ impl Replay {
             for (dependent, shard, dependency) in wanted {
                 let is_skipped =
                     matches!(dependency, Dependency::Received(_)) && Bug::CutIgnoresAcks.is_planted();
-                if !self.can_meet(dependent, shard, dependency) {
+                if lost.contains(&(dependent, shard, dependency))
+                    || !self.can_meet(dependent, shard, dependency)
+                {
                     is_consistent = false;
                 } else if !is_skipped && self.roll_forward(dependent, shard, dependency)? {
                     rare!("backup: a shard was rolled forward to make a cut consistent");

@@ -134,11 +134,11 @@ impl Backup<'_> {
         for base in point.bases.iter().filter(|base| base.first_segment >= self.first) {
             let replayed = self.replay(world.grid, base, landmark.segment, |replay, _| {
                 replay.recent_from = point.surveyed_in;
-                replay.advance(&point.positions)
+                replay.advance(&point)
             });
             match replayed {
                 Ok(mut replay) => {
-                    replay.settle(&point.positions)?;
+                    replay.settle(&point)?;
                     let (game_version, game) = self.game_for(&point, &replay.shards)?;
                     let mut warnings = match failure {
                         Some(Failure::Flaw(why, _)) => vec![format!("{why}, so an older snapshot was used")],

@@ -21,6 +21,12 @@ pub trait Store: Send + Sync {
     /// The full names of the objects and folders that are directly in `folder`, in order. The root is `""`.
     fn list(&self, folder: &str) -> Result<Vec<String>>;
 
+    /// For the objects directly in `folder`, something that changes whenever their contents do. Only a store that checks
+    /// its own objects can say that, so by default no object has a version.
+    fn versions(&self, _folder: &str) -> Result<BTreeMap<String, String>> {
+        Ok(BTreeMap::new())
+    }
+
     /// Deletes those of the objects that exist.
     fn delete(&self, names: Vec<String>) -> Result<()>;
 

@@ -87,7 +87,7 @@ impl Backup<'_> {
         let mut replay = self.replay(segment.catalog.world.grid, base, last.segment, |replay, found| {
             let found = found.filter(|(point, _)| point.bases.first() == Some(base));
             let Some((point, landmark)) = found else { return Ok(()) };
-            if !replay.settle(&point.positions)? {
+            if !replay.settle(&point)? {
                 broken_at.get_or_insert(point.time);
             }
             let needed = (point.games, replay.shards.iter().map(Shard::game_version).max());

@@ -4,7 +4,7 @@ mod open_bugs;
 mod rig;
 
 use rig::{GRID, Rig, SECOND, key_at, keys};
-use zonedb_backup::{Error, Origin, Restored, Target};
+use zonedb_backup::{Error, Inspection, Origin, Restored, Target};
 use zonedb_model::{Key, ShardId, Timestamp};
 use zonedb_shard::Shard;
 
@@ -227,19 +227,25 @@ fn a_gap_is_listed_although_the_interval_has_changed() {
 }
 
 #[test]
-fn a_copy_of_the_world_cannot_claim_its_backup_and_the_world_itself_can_through_any_single_change() {
-    let origin = |token, seed: &str, node: &str| Origin {
-        tokens: [token].into(),
-        seeds: [seed.into()].into(),
-        nodes: [node.into()].into(),
+fn a_copy_of_the_world_cannot_claim_its_backup_and_the_world_itself_can_through_changes_that_an_agent_follows()
+ {
+    let origin = |tokens: &[u32], nodes: &[&str]| Origin {
+        tokens: tokens.iter().copied().collect(),
+        nodes: nodes.iter().map(|node| node.to_string()).collect(),
     };
-    let rig = Rig::new();
-    let claim = |origin| rig.backup().claim(&origin).is_ok();
-    assert!(claim(origin(1, "localhost", "live")));
-    assert!(!claim(origin(2, "staging", "staging")));
-    assert!(!claim(origin(2, "staging", "live")), "the copy has not yet changed its map");
-    assert!(!claim(origin(2, "localhost", "staging")));
-    assert!(claim(origin(3, "live", "live")) && claim(origin(3, "moved", "moved")));
+    let (rig, mut running) = (Rig::new(), None);
+    let claim = |tokens, nodes| rig.backup().claim(&origin(tokens, nodes), &mut None).is_ok();
+    assert!(claim(&[1], &["live"]));
+    assert!(!claim(&[2], &["staging"]));
+    assert!(!claim(&[2], &["live"]), "the copy has the same addresses in a network of its own");
+    assert!(!claim(&[1], &["staging"]), "the copy has kept the admin token");
+    assert!(claim(&[3, 1], &["live"]) && claim(&[3], &["live", "added"]) && claim(&[3], &["added"]));
+    for changed in [origin(&[3], &["added"]), origin(&[4], &["added"]), origin(&[4], &["moved"])] {
+        rig.backup().claim(&changed, &mut running).unwrap();
+    }
+    rig.lose("origin");
+    assert!(claim(&[5], &["elsewhere"]));
+    assert!(rig.backup().claim(&origin(&[4], &["moved"]), &mut running).is_err());
 }
 
 /// What `zonedb restore` does.
@@ -295,4 +301,46 @@ fn a_restore_warns_exactly_if_it_is_given_few_keys() {
         warned += warnings.len();
     }
     assert_eq!(warned, 29);
+}
+
+#[test]
+fn no_moment_has_later_transactions_of_a_zone_that_has_gone_back() {
+    let mut rig = Rig::new();
+    rig.plant(key_at(0, 0), 1);
+    rig.carry(0, 1);
+    rig.run(2);
+    rig.go_back(0, 0);
+    rig.run(8);
+    let earlier = rig.wall;
+    rig.plant(key_at(0, 1), 0);
+    rig.run(4);
+    let restored = rig.restore(Target::At(earlier)).unwrap();
+    assert!(!keys(&restored).contains(&key_at(0, 1)), "a row from after the moment");
+}
+
+#[test]
+fn a_damaged_object_is_noticed_by_the_agent() {
+    for folder in ["log/000000000", "bases", "games"] {
+        let (mut rig, mut inspection) = (Rig::new(), Inspection::default());
+        rig.settings.snapshot_every = 3600 * SECOND;
+        rig.restart(0);
+        rig.run(8);
+        assert!(rig.backup().inspect(&mut inspection).unwrap());
+        let names = Vec::from_iter(rig.store.objects().keys().filter(|it| it.starts_with(folder)).cloned());
+        rig.store.objects().get_mut(&names[names.len().saturating_sub(4)]).unwrap().truncate(30);
+        for is_damaged in [true, false] {
+            rig.run(60);
+            assert_eq!(rig.backup().inspect(&mut inspection).unwrap(), !is_damaged, "{folder}");
+            rig.resume(&mut inspection);
+            for _ in 0..4 {
+                rig.run(1);
+                let newest = rig.agent.status().newest.map(|time| rig.restore(Target::At(time)));
+                assert!(
+                    newest.is_none_or(|it| it.is_ok()),
+                    "the status names a moment that cannot be restored"
+                );
+            }
+        }
+        assert!(rig.agent.status().is_current() && rig.restore(Target::Latest).is_ok(), "{folder}");
+    }
 }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_backup::{Agent, Backup, Effect, Error, MemoryStore, Restored, Settings, Store, Target};
+use zonedb_backup::{
+    Agent, Backup, Effect, Error, Inspection, MemoryStore, Restored, Settings, Store, Target,
+};
 use zonedb_model::backup::{
     BackupOrder, BackupResponse, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, Tip,
 };
@@ -100,7 +102,11 @@ impl Rig {
     /// The agent is away for so many seconds.
     pub fn restart(&mut self, seconds: u32) {
         (self.now, self.wall) = (self.now + seconds * SECOND, self.wall + seconds * SECOND);
-        let resumption = Backup::resume(&self.store, &self.map.world).unwrap();
+        self.resume(&mut Inspection::default());
+    }
+
+    pub fn resume(&mut self, inspection: &mut Inspection) {
+        let resumption = Backup::resume_after(&self.store, &self.map.world, inspection).unwrap();
         self.agent =
             Agent::new(self.settings.clone(), self.map.clone(), resumption, self.now, self.now.0 as u32);
     }

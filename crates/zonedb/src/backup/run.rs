@@ -8,11 +8,11 @@ use crate::secrets::Uses;
 use crate::signals::Stop;
 use anyhow::{Context, Result, ensure};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, interval, sleep};
-use zonedb_backup::{Backup, Error, Origin, Settings, Store};
+use zonedb_backup::{Backup, Error, Inspection, Origin, Settings, Store};
 use zonedb_model::backup::BackupStatus;
 use zonedb_model::map::Map;
 
@@ -23,6 +23,9 @@ const METRICS_EVERY: Duration = Duration::from_millis(250);
 const UPKEEP_EVERY: Duration = Duration::from_secs(60);
 /// An agent that has lost a race takes over once the other has stored nothing for this many intervals.
 const STANDBY_INTERVALS: u32 = 4;
+
+/// What outlasts each agent of this process: the origin that it last recorded, and what it has found in the store.
+type Memory = Arc<Mutex<(Option<Origin>, Inspection)>>;
 
 #[derive(clap::Args)]
 #[command(after_help = LOCATIONS)]
@@ -79,6 +82,7 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
         buffer_bytes: (args.buffer as usize) << 20,
         ..Settings::default()
     };
+    let memory = Memory::default();
     loop {
         let map = match while_waiting(monitor, "looking for the cluster", operator.map()).await {
             Ok(map) => Arc::unwrap_or_clone(map),
@@ -95,22 +99,26 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
             retention / 2
         );
         let (opened, world, origin) = (store.clone(), map.world.clone(), origin(&args.access, &map));
+        let remembered = memory.clone();
         let resume = move || {
+            let (claimed, inspection) = &mut *remembered.lock().expect("no holder of this lock panics");
             Backup::check_location(&*opened)?;
-            let from = Backup::resume(&*opened, &world)?;
-            Backup::open(&*opened)?.claim(&origin).map(|()| from)
+            let from = Backup::resume_after(&*opened, &world, inspection)?;
+            Backup::open(&*opened)?.claim(&origin, claimed).map(|()| from)
         };
         let resumed = while_waiting(monitor, "opening the store", blocking(resume));
         let ended = match resumed.await {
             Ok(from) => {
                 tracing::info!(cluster = %map.world.history, "backing up to {}", args.to);
                 let driver = Driver::new(&args.access, store.clone(), settings.clone(), map, from);
-                drive(driver, store.clone(), args, monitor).await
+                drive(driver, store.clone(), memory.clone(), args, monitor).await
             }
             Err(error) => Err(error),
         };
         match ended {
-            Ok(()) => tracing::error!("part of the backup has gone from the store: starting over"),
+            Ok(()) => {
+                tracing::error!("part of the backup is damaged or has gone from the store: starting over")
+            }
             Err(error @ Error::Superseded) => {
                 tracing::warn!("{error}: standing by until it stops");
                 let span = STANDBY_INTERVALS * args.interval.max(RETRY_AFTER);
@@ -130,7 +138,6 @@ fn origin(access: &Access, map: &Map) -> Origin {
     let purpose = format!("zonedb backup of {}", map.world.history);
     Origin {
         tokens: tokens.iter().map(|token| fingerprint(token, &purpose)).collect(),
-        seeds: access.join.iter().cloned().collect(),
         nodes: map.nodes.values().map(|member| member.address.clone()).collect(),
     }
 }
@@ -166,12 +173,13 @@ async fn stand_by(store: &Arc<dyn Store>, span: Duration) {
 async fn drive(
     mut driver: Driver,
     store: Arc<dyn Store>,
+    memory: Memory,
     args: &Args,
     monitor: &Monitor,
 ) -> Result<(), Error> {
     let (origins, latest) = watch::channel(origin(&args.access, driver.agent.map()));
     let (mut upkeep, mut ticks) =
-        (std::pin::pin!(keep_tidy(store, args.keep, latest)), interval(METRICS_EVERY));
+        (std::pin::pin!(keep_tidy(store, memory, args.keep, latest)), interval(METRICS_EVERY));
     loop {
         tokio::select! {
             result = driver.turn() => result?,
@@ -184,16 +192,17 @@ async fn drive(
     }
 }
 
-/// Deletes what expires, and keeps the backup's origin up to date, for as long as the newest base is in the store.
-async fn keep_tidy(store: Arc<dyn Store>, keep: Duration, origins: watch::Receiver<Origin>) {
+/// Deletes what expires, and keeps the backup's origin up to date, for as long as the newest base and its log are intact.
+async fn keep_tidy(store: Arc<dyn Store>, memory: Memory, keep: Duration, origins: watch::Receiver<Origin>) {
     loop {
         sleep((keep / 4).clamp(RETRY_AFTER, UPKEEP_EVERY)).await;
-        let (store, origin) = (store.clone(), origins.borrow().clone());
+        let (store, memory, origin) = (store.clone(), memory.clone(), origins.borrow().clone());
         let tidy = move || {
+            let (claimed, inspection) = &mut *memory.lock().expect("no holder of this lock panics");
             let mut backup = Backup::open(&*store)?;
-            backup.claim(&origin)?;
+            backup.claim(&origin, claimed)?;
             backup.prune(keep)?;
-            backup.can_be_continued()
+            backup.inspect(inspection)
         };
         match blocking(tidy).await {
             Ok(true) => {}

@@ -8,6 +8,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use tokio::runtime::{Builder, Runtime};
 use zonedb_backup::{Error, Result, Store};
@@ -22,7 +23,11 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     Builder::new_multi_thread().worker_threads(2).enable_all().build().expect("a runtime can be started")
 });
 
-struct Objects(Box<dyn ObjectStore>);
+struct Objects {
+    store: Box<dyn ObjectStore>,
+    /// A file may rot and keep its size and time, so its tag says nothing.
+    is_folder: bool,
+}
 
 /// Opens the store at a folder or an `s3://` URL. It makes no request yet. A folder must exist unless `may_create`.
 pub fn open(location: &str, may_create: bool) -> anyhow::Result<Arc<dyn Store>> {
@@ -46,7 +51,7 @@ pub fn open(location: &str, may_create: bool) -> anyhow::Result<Arc<dyn Store>> 
             )
         }
     };
-    Ok(Arc::new(Objects(objects)))
+    Ok(Arc::new(Objects { store: objects, is_folder: !location.contains("://") }))
 }
 
 fn wait<T>(request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
@@ -56,7 +61,7 @@ fn wait<T>(request: impl Future<Output = object_store::Result<T>>) -> Result<T> 
 impl Store for Objects {
     fn get(&self, name: &str) -> Result<Option<Bytes>> {
         wait(async {
-            match self.0.get(&name.into()).await {
+            match self.store.get(&name.into()).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 found => found?.bytes().await.map(Some),
             }
@@ -64,12 +69,12 @@ impl Store for Objects {
     }
 
     fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        wait(self.0.put(&name.into(), bytes.into())).map(drop)
+        wait(self.store.put(&name.into(), bytes.into())).map(drop)
     }
 
     fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
         wait(async {
-            match self.0.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+            match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
                 other => other.map(|_| true),
             }
@@ -77,17 +82,25 @@ impl Store for Objects {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let listing = wait(self.0.list_with_delimiter(Some(&folder.into())))?;
+        let listing = wait(self.store.list_with_delimiter(Some(&folder.into())))?;
         let paths = listing.objects.into_iter().map(|object| object.location).chain(listing.common_prefixes);
         let mut names: Vec<String> = paths.map(Into::into).collect();
         names.sort_unstable();
         Ok(names)
     }
 
+    fn versions(&self, folder: &str) -> Result<BTreeMap<String, String>> {
+        if self.is_folder {
+            return Ok(BTreeMap::new());
+        }
+        let objects = wait(self.store.list_with_delimiter(Some(&folder.into())))?.objects;
+        Ok(objects.into_iter().filter_map(|it| Some((it.location.into(), it.e_tag?))).collect())
+    }
+
     fn delete(&self, names: Vec<String>) -> Result<()> {
         wait(async {
             let mut deleted =
-                self.0.delete_stream(stream::iter(names).map(|name| Ok(Path::from(name))).boxed());
+                self.store.delete_stream(stream::iter(names).map(|name| Ok(Path::from(name))).boxed());
             while let Some(result) = deleted.next().await {
                 match result {
                     Ok(_) | Err(object_store::Error::NotFound { .. }) => {}

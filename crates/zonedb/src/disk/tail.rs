@@ -140,7 +140,8 @@ impl<'a> File<'a> {
         };
         let seals = self.bytes[start..].windows(seal.len()).zip(start..).filter(|(bytes, _)| *bytes == seal);
         let ends = seals.map(|(_, at)| at + seal.len() + CHECKSUM_BYTES);
-        let mut later = ends.chain(self.frame_at(start).map(|(_, end)| end)).filter_map(|at| self.batch_at(at));
+        let mut later =
+            ends.chain(self.frame_at(start).map(|(_, end)| end)).filter_map(|at| self.batch_at(at));
         later.any(|batch| batch.index[..batch.index.len() - CHECKSUM_BYTES].ends_with(&seal))
     }
 

@@ -316,7 +316,8 @@ impl Driver {
         self.followed = (map.version, holds_id, is_stored);
         self.moved_nodes = moved.map(|(node, address)| (node, address.to_owned())).collect();
         self.net.lock().set_map(map);
-        self.medium.set_only_copies(map.groups().any(|(_, placement)| placement.nodes().eq([self.config.id])));
+        let is_alone = map.groups().any(|(_, placement)| placement.nodes().eq([self.config.id]));
+        self.medium.set_only_copies(is_alone || map.world.replicas == 1);
         self.moved_nodes.iter().for_each(|(node, address)| self.net.lock().set_address(*node, address));
         // A folder that names a cluster and has no map is taken to have lost its log, and cannot be founded again.
         if holds_id

@@ -439,7 +439,9 @@ fn nor_is_it_in_a_file_without_seals() {
     let log = node.data().join("log");
     let owner = manifest::owner(&log).unwrap().unwrap();
     let unsealed = manifest::Manifest { seal: None, ..manifest::verify(&log, owner).unwrap().unwrap() };
-    Medium::default().replace(&log.join(manifest::MANIFEST), &[&manifest::encode(&log, owner, &unsealed)]).unwrap();
+    Medium::default()
+        .replace(&log.join(manifest::MANIFEST), &[&manifest::encode(&log, owner, &unsealed)])
+        .unwrap();
     for at in starts[0]..starts[3] {
         assert_is_noticed(&node, &file, |bytes| bytes[at] ^= 1, &format!("a bit of byte {at}"));
     }
