@@ -47,7 +47,7 @@ Our first rule for purging also counted a purge that had done nothing, and let a
 
 | Where | What happens |
 |---|---|
-| The newest file's last batch, after a crash | It cannot be told from a torn write, so it is cut off, with a warning. That makes an older disk, which every start suspects anyway |
+| The newest file's last batch, after a crash | It cannot be told from a torn write, so it is cut off, with a warning. That makes an older disk, which every start suspects anyway. A node with a shard's only replica marks each sync in a second file, and so does tell them apart |
 | A purge's copy that the manifest does not cover yet | The copies end there, and the originals count |
 | A copy's records, whose originals are still in an earlier file | They are written again from those, if that gives the stored checksum |
 | Any other batch's records | The groups that have records in it are cleared and copied from other replicas |

@@ -1,6 +1,6 @@
 # backup-11: The agent of a staging world took over the live world's backup
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -12,23 +12,22 @@ A copy keeps the cluster's id, which was all that the agent compared.
 
 ## Fix
 
-The backup has an object `origin`, with short fingerprints of the agent's admin tokens, its `--join` and the nodes' addresses. An agent that shares neither a token nor addresses with it is refused.
-That is the rule by which a data folder knows that it is in a copy. The running agent keeps the record up to date, so tokens can be rotated and nodes replaced.
+The backup has an object `origin`, with short fingerprints of the agent's admin tokens, and the nodes' addresses. An agent that starts is refused unless it shares both a token and an address with it.
+A running agent keeps the record up to date through any change, so tokens can be rotated and nodes replaced or moved.
 
-A new cluster id for the copy was rejected: the id is in every stored file, and a node that is emptied in the copy cannot know that it is in one.
-A copy at the very same addresses, in a network of its own, cannot be told from the original with new secrets.
+The first fix asked for a token or an address, and so accepted a copy in a network of its own, and one that had kept the token. A new cluster id for the copy was rejected: the id is in every stored file, and a node that is emptied in the copy cannot know that it is in one.
+
+No rule can refuse a copy with the same token at the same addresses. It gives the agent just the answers of the world itself, started again from an old copy of its folders, and that world must be backed up.
+Nor does a backup of an earlier release say where it came from, so it belongs to the first agent of this release that reaches it.
 
 ## Test
 
-`the_agent_of_a_copy_of_the_world_is_refused_the_backup_of_the_original`, `a_copy_of_the_world_cannot_claim_its_backup_and_the_world_itself_can_through_any_single_change`
+`the_agent_of_a_copy_of_the_world_is_refused_the_backup_of_the_original`, `a_copy_of_the_world_cannot_claim_its_backup_and_the_world_itself_can_through_changes_that_an_agent_follows`
 
 ## Cost
 
-The backup has one more object, which earlier releases ignore. If the token and all addresses change at once, the operator must delete it, as the error says.
+The backup has one more object, which earlier releases ignore. If the admin token is replaced, or every address changes, while no agent runs, the next agent stops with an error until the operator deletes that object.
 
 ## Review
 
-An independent review read the rule against rotations and two agents, and found no way to lock the live agent out once it has written `origin`.
-
-**Still open:** a copy at the same addresses is accepted. So is a copy that keeps the admin token, against the runbook, and one that reaches a backup without `origin` before the upgraded agent does.
-`a_copy_at_the_same_addresses_cannot_claim_the_backup` is expected to fail.
+An independent review of the first fix found the copies that it accepted.

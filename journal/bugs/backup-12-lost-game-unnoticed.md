@@ -1,6 +1,6 @@
 # backup-12: The store lost the game, and the status went on naming restorable moments
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -14,18 +14,17 @@ The agent stored a game once for each of its starts, and its look at the store l
 
 The agent looks for the games of the newest moment, and starts again if one is missing, which stores it. It also stores the game with every set of snapshots, so a rule that expires old objects does not take it first.
 
+Once a minute it also reads back the newest snapshots, the segments since and the games (`inspection.rs`). It treats a damaged object as a missing one: it takes new snapshots, and reports the moments that are lost as a gap.
+S3 checks its own objects, so there it reads only those whose tags are new. Damage that is done after one look cannot be known before the next.
+
 ## Test
 
-`a_game_that_the_store_has_lost_is_noticed_and_comes_back_with_the_next_snapshots`, in `crates/backup/tests/moments`
+`a_game_that_the_store_has_lost_is_noticed_and_comes_back_with_the_next_snapshots` and `a_damaged_object_is_noticed_by_the_agent`, in `crates/backup/tests/moments`
 
 ## Cost
 
-One more write with each set of snapshots.
+One more write with each set of snapshots. Each object in S3 is read back once. In a folder, the newest snapshots and the log since are read every minute.
 
 ## Review
 
-An independent review damaged an object instead of deleting it.
-
-**Still open:** the agent only looks whether objects are listed. After a segment has been damaged, the status names moments that cannot be restored until the next snapshots, by default for up to an hour.
-`verify` and a restore say so, and the retention keeps the earlier moments. To notice it, the agent would have to read the whole backup again and again.
-`a_damaged_segment_is_noticed_by_the_agent` is expected to fail.
+An independent review damaged an object instead of deleting it, which the first fix did not notice for up to an hour.

@@ -1,6 +1,6 @@
 # backup-240: One shard without a writer makes a gap in the backup of the whole world
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -13,13 +13,17 @@ A moment needs a confirmed position of every shard, and the agent cannot tell a 
 
 ## Fix
 
-None has been tried. The agent could keep the incomplete surveys, and make moments of them once the shard is confirmed again at the position that it had before.
-A new writer usually commits before the next survey, so the agent would also have to learn which of its transactions came after the outage.
+The agent keeps the last 600 surveys that could not confirm some shard. If that shard is then confirmed at the position that it had, it has committed nothing meanwhile, and those surveys become moments.
+So the outage of an idle shard leaves no gap once it is over.
+
+**Still open:** a shard that has committed more by then leaves a gap, or a hole of under 10 s that is not reported as one. B2 needs to know, for each of those transactions, whether it committed before or after each moment.
+Only the writer of the time knew that. One that has crashed after committing leaves the same logs as one that has crashed just before, whose entries the next writer commits at the end of the outage. A moment in between must have them in the first case, and must not in the second.
+Reporting shorter holes was rejected, because `--at` would then refuse the seconds around every slow election.
 
 ## Test
 
-`the_other_zones_are_backed_up_while_one_has_no_writer` and `a_short_period_without_moments_is_reported`, in `crates/backup/tests/moments/open_bugs.rs`, are expected to fail.
+`the_outage_of_an_idle_zone_leaves_no_gap`, in `crates/backup/tests/moments`. `the_other_zones_are_backed_up_while_one_has_no_writer` and `a_short_period_without_moments_is_reported`, in `open_bugs.rs` there, have a busy zone, and are expected to fail.
 
 ## Cost
 
-None.
+After such an outage the agent stores one segment for each of those moments before the newest.

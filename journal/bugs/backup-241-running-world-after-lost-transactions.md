@@ -1,6 +1,6 @@
 # backup-241: After a zone has lost transactions, its queues in the running world stall or drop what is sent
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -13,13 +13,19 @@ Each end of a queue counts by itself, and a sender forgets what was acknowledged
 
 ## Fix
 
-None has been tried. Only a restore mends such a world, and the runbook now says to make one. Renumbering a running queue would need a new record in the log, because gateways and backups follow the same numbers.
+A receiver no longer finds the next envelope by counting. An envelope counts as taken only if its number is covered and its logical timestamp is older than the taking, and an acknowledgement releases only such envelopes.
+The sender says whether an envelope has a predecessor that is not yet acknowledged, and the receiver takes the first that has none waiting. So numbers may jump or fall, and nothing is dropped or taken twice. It needs no new record in the log.
+A zone that has gone back must by then have later timestamps than the other had when it took the lost envelopes, which holds unless clocks are wrong by more than the outage.
+
+**Still open:** a row that the loss has doubled waits at the zone that has its other copy, with all that is behind it in that queue, until that copy leaves. Nothing is lost meanwhile.
+Taking it would mean dropping one of the copies, and one zone cannot know which of their items and messages belong to which. A restore sees all zones, and mends that, as it does keys and ordered messages that wait for what was lost.
 No promise covers the time after two of a shard's three disks are lost.
 
 ## Test
 
-`a_running_world_delivers_messages_to_a_zone_that_has_gone_back` and `a_running_world_keeps_a_row_that_leaves_a_zone_which_has_gone_back`, in `crates/shard/tests/shard/mending.rs`, are expected to fail.
+In `crates/shard/tests/shard/mending.rs`: `a_running_world_delivers_messages_to_a_zone_that_has_gone_back`, `a_running_world_keeps_a_row_that_leaves_a_zone_which_has_gone_back` and
+`a_running_world_takes_what_is_sent_under_used_numbers_once_and_in_order`. `a_running_world_delivers_what_is_behind_a_doubled_row` is expected to fail.
 
 ## Cost
 
-None.
+Each message of envelopes between nodes has one more timestamp.

@@ -19,12 +19,14 @@ The restore and `verify` warn. So every moment whose objects are intact can be r
 The retention now reads every object of the oldest moment that it keeps, and deletes nothing unless they are intact. An agent that finds objects gone reports the last moment that is left, and a gap after it.
 
 Counting such moments as a gap was rejected: the queues never agree again, so the world would have had no backup for ever.
-If a shard that went back grows to meet a dependency within the interval after a moment, that moment may have transactions of that interval.
+
+A shard that has gone back uses positions and numbers again, so its later transactions could seem to meet such a dependency, and be taken into an earlier moment. But whatever a batch depends on was committed before it.
+So a dependency of a batch that was copied before a moment's survey, and that the survey's positions do not meet, is on a lost transaction, and is passed over too.
 
 ## Test
 
 `a_world_in_which_a_zone_has_forgotten_what_it_took_is_restored_with_a_warning_and_works`, `a_row_that_was_doubled_because_a_zone_forgot_sending_it_is_restored_once`,
-`the_retention_keeps_old_moments_while_the_later_ones_cannot_be_restored` and `moments_whose_segments_the_store_has_lost_become_a_gap`, in `crates/backup/tests/moments`. The simulator and the tests of real clusters fail on any warning.
+`no_moment_has_later_transactions_of_a_zone_that_has_gone_back`, `the_retention_keeps_old_moments_while_the_later_ones_cannot_be_restored` and `moments_whose_segments_the_store_has_lost_become_a_gap`, in `crates/backup/tests/moments`. The simulator and the tests of real clusters fail on any warning.
 
 ## Cost
 
@@ -37,5 +39,7 @@ and that the running world stays broken, which is [backup-241](backup-241-runnin
 That `verify` warns instead of failing is right, because such a moment can be restored. A random test now shows that a sound world is never mended.
 A backup that commit 501c02f wrote under load verified, gave the same rows at each of its 14 moments, and was continued by the new agent.
 
-**Still open:** a zone that has gone back and uses a number again is rolled forward to it, so one moment has transactions from after its time, against B2.
-The stored log cannot tell that from an ordinary dependency. `no_moment_has_later_transactions_of_a_zone_that_has_gone_back` is expected to fail.
+**Still open:** the one moment on each side of the loss may have transactions of the interval after it, against B2. That takes a dependency which the agent had not yet copied at that moment's survey, and a zone that uses the number again within that interval.
+The stored objects are then the same as those of a sound world in which the transaction committed during the survey, and there it must be included. Only the nodes' clocks differ, and going by those would break sound worlds whose clocks are wrong.
+The agent could drop the moments on both sides of every change of writer, or survey twice for each moment and store both. The first would lose more moments than it corrects, and the second needs a new format.
+`the_first_moment_after_an_unseen_loss_has_no_later_transactions` is expected to fail.

@@ -1,6 +1,6 @@
 # replication-17: A call was not refused when both followers' disks were full
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -14,18 +14,16 @@ The writer went only by the age of its oldest uncommitted entry, and a quiet zon
 
 Every packet between nodes says whether the sender's disk is full or has hung. A writer declines calls while no majority has a disk that takes entries, and reports the stall as `followers_disks`.
 
-**What is still open.** A disk can be known to have hung only by a write that does not return. So if the disks of two idle followers hang, the calls of the first 1.2 s are taken, however much later they come, and end unknown.
-That breaks C8, and loses nothing. Every idle node would have to sync its disk about twice a second, which was not built.
+A disk can be known to have hung only by a write that does not return. So a node that has written nothing for 500 ms syncs one byte, and says that its disk takes no entries once a write has waited for 1.2 s.
 
 ## Test
 
-`a_quiet_writer_declines_calls_while_both_its_followers_are_nearly_full` in `crates/node/tests/node/bad_disks.rs`.
-`a_quiet_writer_declines_calls_while_both_its_followers_disks_have_hung`, in the same file, shows what is open and is expected to fail.
+`a_quiet_writer_declines_calls_while_both_its_followers_are_nearly_full` and `a_quiet_writer_declines_calls_while_both_its_followers_disks_have_hung`, in `crates/node/tests/node/bad_disks.rs`.
 
 ## Cost
 
-The header of packets between nodes has one more flag.
+The header of packets between nodes has one more flag. An idle node syncs the file `pulse` in its data folder twice a second, and a call that comes just then waits for that sync.
 
 ## Review
 
-An independent review confirmed the remainder on the cores, and changed the status, because the bug was reported for hung disks too.
+An independent review found that the first fix missed hung disks.

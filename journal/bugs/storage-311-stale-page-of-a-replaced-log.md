@@ -1,6 +1,6 @@
 # storage-311: A torn write that shows a page of a replaced log sets the whole log aside
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,12 +13,15 @@ The fix of storage-220 knows a batch of this very file by the file's number, whi
 
 ## Fix
 
-None has been tried. A new log could have a seal of its own, or go on from the old one's numbers. Until then, use a file system that never shows stale blocks, such as ext4 with its default `data=ordered`.
+A log draws a new seal whenever it is opened, and its manifest names that seal before the first batch has it. Only a batch with that seal shows that the log goes on after an unreadable one.
+That also covers the blocks of the file itself, which a change of address frees when it copies the file.
+
+Going on from the old log's numbers was rejected: a node that has lost its log does not know them, and files that are put back by hand would no longer fit.
 
 ## Test
 
-`known-bugs/extra/stale_page_of_a_replaced_log.py`, which is expected to fail.
+`so_is_one_that_shows_a_page_of_an_earlier_file_of_the_same_name`, in `crates/zonedb/src/disk/fault_tests/aimed.rs`.
 
 ## Cost
 
-None.
+The manifest is 12 bytes longer, and the first write after a start also writes it. Earlier manifests are still read.

@@ -53,7 +53,8 @@ impl fmt::Display for GroupId {
 pub struct WriteId(pub u64);
 
 /// Changes to the log that all groups share. Writes are carried out in order, and a crash leaves each
-/// whole or absent, and none after an absent one. Several may share a sync.
+/// whole or absent, and none after an absent one. Several may share a sync. One without operations only tests that
+/// the disk still syncs.
 #[derive(Clone, Debug)]
 pub struct Write {
     pub id: WriteId,

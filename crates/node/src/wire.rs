@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::fencing::{CrashVector, Incarnation};
-use zonedb_model::{HistoryId, NodeId, Position, ReplicaId, ShardId};
+use zonedb_model::{HistoryId, NodeId, Position, ReplicaId, ShardId, Stamp};
 use zonedb_shard::{Ack, BorderUpdate, Envelope};
 
 /// How fit a node is to be a writer, best first.
@@ -112,6 +112,8 @@ pub enum Item {
         game_version: u64,
         /// None of them was made by a transaction that had seen a later version of the shared tables.
         shared_version: Position,
+        /// The logical timestamp of the envelope before them, unless that has been acknowledged.
+        previous: Option<Stamp>,
         envelopes: Vec<Envelope>,
     },
     Ack(Ack),
@@ -215,6 +217,8 @@ pub enum Note {
         index: u64,
         offset: u64,
         applied: u64,
+        /// How many pieces to send.
+        count: u8,
     },
     Piece(Box<Piece>),
 

@@ -12,6 +12,10 @@ const SLOW: Duration = Duration::from_millis(400);
 const SLOW_FOR: Duration = Duration::from_secs(3);
 /// A disk that takes this long counts as hung, for as long afterwards.
 const HUNG: Duration = Duration::from_secs(5);
+/// A disk that has had nothing to write for this long is synced anyway. Nothing else would show that it has hung.
+const PROBE_AFTER: Duration = Duration::from_millis(500);
+/// Writers do not count on a disk whose oldest write has waited this long. With the probe, that is within C8's two seconds.
+const STUCK: Duration = Duration::from_millis(1200);
 
 #[derive(Default)]
 struct Pending {
@@ -30,6 +34,9 @@ pub struct Writes {
     bytes: usize,
     slow_until: Moment,
     hung_until: Moment,
+    last_flush: Moment,
+    is_probe_due: bool,
+    is_stuck: bool,
     failed: bool,
     /// The log has nearly filled the disk, and must not grow until it has been trimmed.
     pub is_cramped: bool,
@@ -60,9 +67,10 @@ impl Writes {
     }
 
     pub fn flush(&mut self, now: Moment) -> Option<Write> {
-        if self.ops.is_empty() {
+        if !std::mem::take(&mut self.is_probe_due) && self.ops.is_empty() {
             return None;
         }
+        self.last_flush = now;
         let id = self.next_id();
         self.pending.push_back(Pending { since: now, ..std::mem::take(&mut self.open) });
         Some(Write { id, ops: std::mem::take(&mut self.ops) })
@@ -82,6 +90,7 @@ impl Writes {
 
     pub fn fail(&mut self) {
         self.failed = true;
+        self.is_probe_due = false;
         self.ops.clear();
     }
 
@@ -100,12 +109,23 @@ impl Writes {
 
     /// Call it at every tick. A write must be overdue at two of them, or it may be this node that was paused.
     pub fn watch(&mut self, now: Moment, last_tick: Moment) {
+        self.is_stuck = self.pending.front().is_some_and(|write| last_tick - write.since >= STUCK);
         if self.pending.front().is_some_and(|write| last_tick - write.since >= SLOW) {
             self.slow_until = now + SLOW_FOR;
         }
         if self.pending.front().is_some_and(|write| last_tick - write.since >= HUNG) {
             self.hung_until = now + SLOW_FOR;
         }
+    }
+
+    /// Makes the next write due even if it is empty, if the disk has been idle for long.
+    pub fn probe(&mut self, now: Moment) {
+        self.is_probe_due = !self.failed && self.pending.is_empty() && now - self.last_flush >= PROBE_AFTER;
+    }
+
+    /// Whether no new entry would become durable for now.
+    pub fn is_blocked(&self, now: Moment) -> bool {
+        self.is_stuck || matches!(self.condition(now), Disk::Full | Disk::Hung)
     }
 
     pub fn condition(&self, now: Moment) -> Disk {

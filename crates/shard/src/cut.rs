@@ -47,7 +47,8 @@ impl Shard {
         reached.chain(shared).chain(sent).chain(received).collect()
     }
 
-    /// Whether this shard meets a dependency that `dependent` has on it. Once it does, it always will.
+    /// Whether this shard meets a dependency that `dependent` has on it. Once it does, it always will, unless
+    /// `dependent` loses transactions.
     pub fn meets(&self, dependent: ShardId, dependency: Dependency) -> bool {
         let state = self.state();
         match dependency {

@@ -190,7 +190,7 @@ impl Transaction<'_> {
 /// a note that waits for the next batch, and if that never comes, the next writer sends the envelope again.
 pub fn acknowledge(state: &mut State, writer: &mut Writer, wall: Timestamp, ack: Ack) {
     while let Some(envelope) = state.books.outbox.get(&ack.from).and_then(|queue| queue.front())
-        && envelope.seq <= ack.seq
+        && ack.covers(envelope.seq, envelope.stamp)
     {
         let releases: Vec<_> = envelope.transits().map(Change::Release).collect();
         writer.tail.note(state, Note::Delivered(ack.from));

@@ -3,6 +3,9 @@
 //! An envelope stays in its sender's state until the receiver has committed taking it. The receiver takes
 //! only the next number from each sender. So each envelope takes effect once and in order, however often
 //! it is sent, and by whichever writer.
+//!
+//! A shard that has lost transactions forgets numbers, or uses them again. So the next envelope is not found by counting:
+//! it is the first that has not been taken, and one counts as taken only if it is older than the taking.
 
 use crate::papers::Papers;
 use serde::{Deserialize, Serialize};
@@ -103,6 +106,13 @@ pub struct Ack {
     /// Of the transaction that took envelope `seq`.
     pub position: Position,
     pub stamp: Stamp,
+}
+
+impl Ack {
+    /// Whether the envelope with this number and logical timestamp is among those.
+    pub(crate) fn covers(&self, seq: Seq, stamp: Stamp) -> bool {
+        seq <= self.seq && stamp < self.stamp
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -34,7 +34,7 @@ use zonedb_model::planted::Bug;
 use zonedb_model::request::{Answer, Decline, Presence, Request};
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{TickCounts, TickTrouble};
-use zonedb_model::{GatewayId, Grid, Position, RowId, Seq, ShardId, Timestamp, prefetch, rare};
+use zonedb_model::{GatewayId, Grid, Position, RowId, Seq, ShardId, Stamp, Timestamp, prefetch, rare};
 
 /// More rows than this would push each other out of the cache.
 const EXPECTED_MAX: usize = 256;
@@ -336,8 +336,14 @@ impl Shard {
         Transaction::new(state, writer, context.wall).serve(context, request)
     }
 
-    /// `game_version` is that of the envelope's shard.
-    pub fn receive(&mut self, context: &mut Context, envelope: &Envelope, game_version: u64) -> Reception {
+    /// `previous` is what [`Shard::stamp_before`] gave for the envelope, and `game_version` is that of its shard.
+    pub fn receive(
+        &mut self,
+        context: &mut Context,
+        previous: Option<Stamp>,
+        envelope: &Envelope,
+        game_version: u64,
+    ) -> Reception {
         if context.is_behind(game_version.max(self.game_version())) {
             rare!("shard: an envelope waits for a later game");
             return Reception::Later;
@@ -349,12 +355,13 @@ impl Shard {
             rare!("shard: envelope from a deposed writer's future");
             return Reception::Gap;
         }
-        let received = state.received(envelope.from);
-        if envelope.to != state.id || envelope.seq.0 > received.0 + 1 {
+        let is_taken = |seq, stamp| state.inbox.get(&envelope.from).is_some_and(|it| it.covers(seq, stamp));
+        let is_early = previous.is_some_and(|stamp| !is_taken(Seq(envelope.seq.0.saturating_sub(1)), stamp));
+        if envelope.to != state.id || is_early {
             rare!("shard: envelope after a gap");
             return Reception::Gap;
         }
-        if envelope.seq <= received {
+        if is_taken(envelope.seq, envelope.stamp) {
             rare!("shard: envelope repeated");
             return Reception::Repeat;
         }
@@ -542,6 +549,11 @@ impl Shard {
         let committed = self.committed();
         let queued = self.state.books.outbox.get(&to).into_iter().flat_map(move |queue| queue.after(after));
         queued.take_while(move |envelope| envelope.position <= committed)
+    }
+
+    /// The logical timestamp of the envelope before this one in its queue, unless that has been acknowledged.
+    pub fn stamp_before(&self, envelope: &Envelope) -> Option<Stamp> {
+        Some(self.state.books.outbox.get(&envelope.to)?.get(Seq(envelope.seq.0 - 1))?.stamp)
     }
 
     /// The acknowledgement for `source`, unless it has yet to commit, in which case `commit` yields it.

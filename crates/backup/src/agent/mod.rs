@@ -38,6 +38,8 @@ const SURVEY_WITHIN: Duration = Duration::from_secs(1);
 /// Two restore points that are further apart than this, and than three intervals, have a gap between them.
 const GAP_MIN: Duration = Duration::from_secs(10);
 const GAPS_LISTED: usize = 16;
+/// So many surveys are kept while a shard has no writer. Each may become a segment, for which newer ones then wait.
+const DOUBTFUL_MAX: usize = 600;
 /// A segment is stored early once it is this large.
 const SEGMENT_BYTES: usize = 32 << 20;
 
@@ -103,6 +105,8 @@ pub struct Agent {
     survey: Option<OpenSurvey>,
     next_survey: Moment,
     confirmed: VecDeque<Confirmed>,
+    /// The latest surveys since then, each with the shards that it could not confirm.
+    doubtful: VecDeque<(Confirmed, Vec<usize>)>,
     /// A shard that the last survey could not confirm.
     unconfirmed: Option<ShardId>,
     /// By shard.
@@ -153,6 +157,7 @@ impl Agent {
             survey: None,
             next_survey: now,
             confirmed: VecDeque::new(),
+            doubtful: VecDeque::new(),
             unconfirmed: None,
             sources: Vec::new(),
             log_reads: BTreeMap::new(),
@@ -411,30 +416,50 @@ impl Agent {
             return self.start_over("the cluster has gone back to before its shared shard".into());
         }
         let ends: Vec<_> = findings.iter().map(|finding| finding.committed).collect();
+        let doubts = Vec::from_iter((0..findings.len()).filter(|index| !findings[*index].is_confirmed));
         // Replicas that are cut off from the rest may lack a log that the rest still have.
         for (source, finding) in self.sources.iter_mut().zip(findings).filter(|(_, it)| it.is_confirmed) {
             (source.holders, source.committed) = (finding.holders, finding.committed);
         }
         if unconfirmed.is_some() {
-            return;
+            return self.keep_doubtful(survey, &ends, doubts);
         }
-        let undoes = |now: &Tip, known: &Tip| now.position <= known.position && now != known;
-        let has_gone_back = |(now, known): (_, &[Tip; 2])| known.iter().any(|it| undoes(now, it));
-        if let Some(index) = ends.iter().zip(&survey.known).position(has_gone_back) {
+        if let Some(index) = ends.iter().zip(&survey.known).position(|(now, known)| is_undone(now, known)) {
             return self.start_over(format!("shard {index} has lost transactions that it had committed"));
         }
         self.consider_base();
-        if self.has_room() && !survey.bases.is_empty() {
-            let time = Timestamp(self.wall.0.next_multiple_of(1000));
-            let (segment, game_version) = (survey.segment, survey.greatest(|it| it.game_version));
-            self.confirmed.push_back(Confirmed {
-                time,
-                segment,
-                positions: ends.iter().map(|end| end.position).collect(),
-                bases: survey.bases,
-                game_version,
-            });
+        // A shard that is confirmed where it was in doubt has committed nothing else meanwhile. The nodes that did not
+        // answer may also have known of more shards, or of a later game.
+        let game_version = survey.greatest(|it| it.game_version);
+        let stayed = |(earlier, doubts): &(Confirmed, Vec<usize>)| {
+            (earlier.positions.len(), earlier.game_version) == (ends.len(), game_version)
+                && doubts.iter().all(|index| earlier.positions[*index] == ends[*index].position)
+        };
+        self.confirmed.extend(self.doubtful.drain(..).filter(stayed).map(|(earlier, _)| earlier));
+        let moment = self.moment_of(survey, &ends);
+        self.confirmed.extend(moment);
+    }
+
+    fn keep_doubtful(&mut self, survey: OpenSurvey, ends: &[Tip], doubts: Vec<usize>) {
+        let mut known = ends.to_vec();
+        for &index in &doubts {
+            known[index] =
+                std::cmp::max_by_key(ends[index], self.sources[index].committed, |tip| tip.position);
         }
+        let has_gone_back = known.iter().zip(&survey.known).any(|(now, before)| is_undone(now, before));
+        let moment = self.moment_of(survey, &known).filter(|_| !has_gone_back && doubts.len() < known.len());
+        self.doubtful.extend(moment.map(|moment| (moment, doubts)));
+        self.doubtful.drain(..self.doubtful.len().saturating_sub(DOUBTFUL_MAX));
+    }
+
+    fn moment_of(&self, survey: OpenSurvey, ends: &[Tip]) -> Option<Confirmed> {
+        (self.has_room() && !survey.bases.is_empty()).then(|| Confirmed {
+            time: Timestamp(self.wall.0.next_multiple_of(1000)),
+            segment: survey.segment,
+            positions: ends.iter().map(|end| end.position).collect(),
+            game_version: survey.greatest(|it| it.game_version),
+            bases: survey.bases,
+        })
     }
 
     fn ask_for_map(&mut self, survey: &OpenSurvey) {
@@ -524,10 +549,16 @@ impl Agent {
         self.catalog.break_log();
         self.logs.clear();
         self.confirmed.clear();
+        self.doubtful.clear();
         self.log_reads.clear();
         self.games.clear();
         self.last_command = 0;
         self.sources.fill_with(Source::default);
         (self.log_bytes, self.new_base, self.survey, self.doubts_map) = (0, None, None, true);
     }
+}
+
+/// Whether a log that ends at `now` has lost any of the tips that are known of it.
+fn is_undone(now: &Tip, known: &[Tip; 2]) -> bool {
+    known.iter().any(|known| now.position <= known.position && now != known)
 }

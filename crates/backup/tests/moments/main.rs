@@ -344,3 +344,10 @@ fn a_damaged_object_is_noticed_by_the_agent() {
         assert!(rig.agent.status().is_current() && rig.restore(Target::Latest).is_ok(), "{folder}");
     }
 }
+
+#[test]
+fn the_outage_of_an_idle_zone_leaves_no_gap() {
+    for seconds in [8, 20] {
+        assert_eq!(open_bugs::outage(seconds, false), (true, false));
+    }
+}

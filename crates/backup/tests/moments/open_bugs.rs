@@ -7,7 +7,9 @@ use zonedb_model::ShardId;
 
 /// Zone 1 has no writer for so many seconds, in the first of which zone 0 makes a row. Returns whether the last of those
 /// seconds is restored with that row, and whether a gap is reported.
-fn outage(seconds: u32) -> (bool, bool) {
+///
+/// If zone 1 is `busy`, it has committed again by the time that the agent hears from its writer.
+pub fn outage(seconds: u32, busy: bool) -> (bool, bool) {
     let mut rig = Rig::new();
     rig.without_writer = Some(ShardId(1));
     rig.run(1);
@@ -15,23 +17,43 @@ fn outage(seconds: u32) -> (bool, bool) {
     rig.run(seconds - 1);
     let end = before(rig.wall, SECOND);
     rig.without_writer = None;
+    if busy {
+        rig.plant(key_at(1, 0), 1);
+    }
     rig.run(4);
     let has_row = rig.restore(Target::At(end)).is_ok_and(|it| keys(&it) == [key_at(0, 0)]);
     (has_row, rig.agent.status().gap_count > 0)
 }
 
-/// backup-240 is open.
+/// backup-240 is open for a zone that is busy.
 #[test]
 #[should_panic(expected = "the healthy zone has a gap")]
 fn the_other_zones_are_backed_up_while_one_has_no_writer() {
-    assert!(outage(20).0, "the healthy zone has a gap");
+    assert!(outage(20, true).0, "the healthy zone has a gap");
 }
 
-/// backup-240 is open.
+/// backup-240 is open for a zone that is busy.
 #[test]
 #[should_panic(expected = "neither restored nor reported")]
 fn a_short_period_without_moments_is_reported() {
-    assert_ne!(outage(8), (false, false), "neither restored nor reported");
+    assert_ne!(outage(8, true), (false, false), "neither restored nor reported");
+}
+
+/// backup-3 is open in this part: the agent was away, and first copies what depends on the loss after a moment's survey.
+#[test]
+#[should_panic(expected = "a row from after the moment")]
+fn the_first_moment_after_an_unseen_loss_has_no_later_transactions() {
+    let mut rig = Rig::new();
+    rig.plant(key_at(0, 0), 1);
+    rig.carry(0, 1);
+    rig.go_back(0, 0);
+    rig.restart(30);
+    (0..50).for_each(|_| rig.step());
+    let earlier = rig.wall;
+    rig.plant(key_at(0, 1), 0);
+    rig.run(4);
+    let restored = rig.restore(Target::At(earlier)).unwrap();
+    assert!(!keys(&restored).contains(&key_at(0, 1)), "a row from after the moment");
 }
 
 /// backup-10 is open in this part: a line of restores that has used up its range goes on in that of another world.

@@ -159,7 +159,8 @@ impl Rig {
     pub fn carry(&mut self, from: u16, to: u16) {
         let envelopes = self.shards[usize::from(from)].0.envelopes(ShardId(to), Seq(0));
         for envelope in envelopes.cloned().collect::<Vec<_>>() {
-            self.lend(to, |shard, context| _ = shard.receive(context, &envelope, 0));
+            let previous = self.shards[usize::from(from)].0.stamp_before(&envelope);
+            self.lend(to, |shard, context| _ = shard.receive(context, previous, &envelope, 0));
         }
         if let Some(ack) = self.shards[usize::from(to)].0.ack(ShardId(from)) {
             self.lend(from, |shard, context| shard.acknowledge(context.wall, ack));

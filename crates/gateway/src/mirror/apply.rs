@@ -45,7 +45,7 @@ impl Mirror {
             self.needs.raise(need.shard, at.position, need.now.0);
         }
         if let Some(Receipt { from, seq }) = txn.received {
-            self.received.raise(from, at.position, seq.0);
+            self.received.set(from, at.position, seq.0);
         }
         for change in txn.changes {
             let mut changed = ColumnSet::ALL;

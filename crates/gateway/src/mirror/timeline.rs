@@ -20,8 +20,13 @@ struct Line {
 
 impl Timeline {
     pub fn raise(&mut self, shard: ShardId, position: Position, value: u64) {
+        assert!(self.lines.get(&shard).is_none_or(|line| value >= line.latest), "needs never fall");
+        self.set(shard, position, value);
+    }
+
+    /// For a receipt, which falls if its sender has lost transactions. `first_above` is then of no use.
+    pub fn set(&mut self, shard: ShardId, position: Position, value: u64) {
         let line = self.lines.entry(shard).or_default();
-        assert!(value >= line.latest, "needs and receipts never fall");
         line.latest = value;
         line.rises.push_back((position, value));
         self.log.push_back((position, shard));

@@ -351,6 +351,9 @@ impl Node {
         node.budgets.handovers = HANDOVERS_PER_TICK;
         let last_tick = std::mem::replace(&mut self.last_tick, now);
         node.writes.watch(now, last_tick);
+        if !self.stopped && self.replicas.iter().next().is_some() {
+            node.writes.probe(now);
+        }
         node.accounts.tick(now, || self.replicas.iter().map(Replica::log_bytes).sum());
         self.audience.retain(|_, pinged| now - *pinged < AUDIENCE_FOR);
         self.judge_health();
@@ -388,7 +391,7 @@ impl Node {
         } else {
             Health::Well
         };
-        node.peers.badge.is_blocked = matches!(node.writes.condition(node.now), Disk::Full | Disk::Hung);
+        node.peers.badge.is_blocked = node.writes.is_blocked(node.now);
         let before = std::mem::replace(&mut node.peers.badge.health, health);
         if health != before && health >= Health::Unwell {
             tracing::info!(?health, disk = ?node.writes.condition(node.now), "giving up writers and feeds");

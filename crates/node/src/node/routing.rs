@@ -178,7 +178,9 @@ impl Node {
             Item::Note { group, from, to, note, .. } if from != to && from.0 != raft::INVALID_ID => {
                 self.on_note(group, Seat { replica: from, node: sender }, to, note);
             }
-            Item::Envelopes { from, to, game_version, shared_version, envelopes } if exist(from, to) => {
+            Item::Envelopes { from, to, game_version, shared_version, previous, envelopes }
+                if exist(from, to) =>
+            {
                 if shared_version > Position(0) {
                     self.commons.learn_of_shared(sender, shared_version);
                 }
@@ -187,6 +189,7 @@ impl Node {
                     from,
                     to,
                     Versions { game: game_version, shared: shared_version },
+                    previous,
                     &envelopes,
                 )
             }
@@ -259,6 +262,7 @@ impl Node {
         from: ShardId,
         to: ShardId,
         versions: Versions,
+        previous: Option<zonedb_model::Stamp>,
         envelopes: &[Envelope],
     ) {
         if envelopes.iter().any(|envelope| (envelope.from, envelope.to) != (from, to)) {
@@ -266,7 +270,8 @@ impl Node {
         }
         self.commons.writers.insert(from.into(), sender);
         let replica: Option<&mut Replica> = self.replicas.touch(to.into());
-        let taken = replica.map(|replica| replica.on_envelopes(&mut self.commons, versions, envelopes));
+        let taken =
+            replica.map(|replica| replica.on_envelopes(&mut self.commons, versions, previous, envelopes));
         let writer = match taken {
             Some(Err(Decline::NotWriter(writer))) => writer,
             None => self.hint(to.into()),

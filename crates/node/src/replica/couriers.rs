@@ -82,6 +82,7 @@ impl Replica {
                     to,
                     game_version: shard.game_version(),
                     shared_version: shard.shared_version(),
+                    previous: shard.stamp_before(&envelopes[0]),
                     envelopes,
                 },
             );

@@ -11,7 +11,7 @@ use rand::Rng;
 use std::collections::VecDeque;
 use zonedb_model::planted::Bug;
 use zonedb_model::request::Decline;
-use zonedb_model::{Moment, Position, rare};
+use zonedb_model::{Moment, Position, Stamp, rare};
 use zonedb_shard::{Envelope, Reception};
 
 /// The latest game and the latest shared tables that the sender of some envelopes had met.
@@ -32,25 +32,32 @@ impl Versions {
 /// The envelopes from one shard that wait, in order. There is at least one.
 pub struct Deferred {
     versions: Versions,
+    previous: Option<Stamp>,
     envelopes: VecDeque<Envelope>,
 }
 
+fn stamp_before(index: usize, previous: Option<Stamp>, envelopes: &[Envelope]) -> Option<Stamp> {
+    envelopes[..index].last().map(|envelope| envelope.stamp).or(previous)
+}
+
 impl Replica {
-    /// `envelopes` are all from one shard, in order.
+    /// `envelopes` are all from one shard, in order. `previous` is the sender's `Shard::stamp_before` the first.
     pub fn on_envelopes(
         &mut self,
         node: &mut Commons,
         versions: Versions,
+        previous: Option<Stamp>,
         envelopes: &[Envelope],
     ) -> Result<(), Decline> {
         self.admit(node)?;
         let Some(from) = envelopes.first().map(|envelope| envelope.from) else { return Ok(()) };
         let Some(deferred) = self.deferred().iter_mut().find(|deferred| deferred.envelopes[0].from == from)
         else {
-            if let Some(taken) = self.take_envelopes(node, versions, envelopes) {
+            if let Some(taken) = self.take_envelopes(node, versions, previous, envelopes) {
                 rare!("node: envelopes were deferred");
+                let previous = stamp_before(taken, previous, envelopes);
                 let envelopes = envelopes[taken..].iter().cloned().collect();
-                self.deferred().push(Deferred { versions, envelopes });
+                self.deferred().push(Deferred { versions, previous, envelopes });
             }
             return Ok(());
         };
@@ -85,8 +92,9 @@ impl Replica {
         // The first sender may use up the slice, so each must sometimes be the first.
         let first = node.random.random_range(0..all.len());
         all.rotate_left(first);
-        all.retain_mut(|Deferred { versions, envelopes }| {
-            let taken = self.take_envelopes(node, *versions, envelopes.make_contiguous());
+        all.retain_mut(|Deferred { versions, previous, envelopes }| {
+            let taken = self.take_envelopes(node, *versions, *previous, envelopes.make_contiguous());
+            *previous = stamp_before(taken.unwrap_or(0), *previous, envelopes.make_contiguous());
             taken.map(|taken| envelopes.drain(..taken)).is_some()
         });
         *self.deferred() = all;
@@ -103,6 +111,7 @@ impl Replica {
         &mut self,
         node: &mut Commons,
         versions: Versions,
+        previous: Option<Stamp>,
         envelopes: &[Envelope],
     ) -> Option<usize> {
         if versions.outrun(node) {
@@ -116,7 +125,12 @@ impl Replica {
         let mut context = game.context(node.wall, node.shared.copy.as_ref(), shard.id(), Work::Background);
         let (mut repeated, mut waiting, uncommitted) = (None, None, shard.uncommitted_bytes());
         for (index, envelope) in envelopes.iter().enumerate() {
-            match shard.receive(&mut context, envelope, versions.game) {
+            match shard.receive(
+                &mut context,
+                stamp_before(index, previous, envelopes),
+                envelope,
+                versions.game,
+            ) {
                 Reception::Taken => {}
                 Reception::Repeat => repeated = Some(envelope.from),
                 Reception::Gap => break,

@@ -143,7 +143,9 @@ impl Replica {
             Note::Ballot { term, trial, granted, .. } => self.on_ballot(node, from, term, trial, granted),
             Note::TakeOver { term } => self.on_take_over(node, term),
             Note::Offer { term, base } => self.on_offer(node, from, term, base),
-            Note::Fetch { index, offset, applied } => self.on_fetch(node, from, index, offset, applied),
+            Note::Fetch { index, offset, applied, count } => {
+                self.on_fetch(node, from, (index, offset), applied, count)
+            }
             Note::Piece(piece) => self.on_piece(node, from, *piece),
             Note::Tail { after, records, end } => self.on_tail(node, from, after, records, end),
         }

@@ -1,6 +1,6 @@
 //! Catching up a replica whose entries have been trimmed.
 //!
-//! The follower pulls a fresh checkpoint from the leader, a piece at a time, and stores it as its own. It then
+//! The follower pulls a fresh checkpoint from the leader, a few pieces at a time, and stores it as its own. It then
 //! starts its log where the *leader's* log starts, not where the checkpoint ends, and is sent the entries between
 //! as any others. It does not apply those, but it can serve them, so a resume finds its past on every replica.
 
@@ -15,7 +15,7 @@ use bytes::Bytes;
 use std::time::Duration;
 use zonedb_model::{Moment, rare};
 
-/// The most snapshots that a node fetches at once. Each has one piece on its way.
+/// The most snapshots that a node fetches at once. They share as many pieces on their way.
 const FETCHING_MAX: usize = 16;
 /// Either end gives up after this long without a piece.
 const IDLE_MAX: Duration = Duration::from_secs(3);
@@ -40,6 +40,9 @@ enum Incoming {
         from: Seat,
         index: u64,
         bytes: Vec<u8>,
+        /// How many pieces it last asked for, and how many of those have yet to come.
+        count: usize,
+        awaited: usize,
         asked: Moment,
         heard: Moment,
     },
@@ -61,7 +64,14 @@ impl Snapshots {
 }
 
 impl Replica {
-    pub(super) fn on_fetch(&mut self, node: &mut Commons, from: Seat, index: u64, offset: u64, applied: u64) {
+    pub(super) fn on_fetch(
+        &mut self,
+        node: &mut Commons,
+        from: Seat,
+        (index, offset): (u64, u64),
+        applied: u64,
+        count: u8,
+    ) {
         let base = self.log().base();
         self.snapshots.outgoing.take_if(|outgoing| outgoing.index < base.id.index.max(applied));
         let Some(outgoing) = &mut self.snapshots.outgoing else {
@@ -77,16 +87,19 @@ impl Replica {
         }
         let total = outgoing.bytes.len();
         let start = if index == outgoing.index { offset.min(total as u64) as usize } else { 0 };
-        let bytes = outgoing.bytes.slice(start..total.min(start + node.config.limits.piece_bytes));
-        node.metrics.snapshots_sent += u64::from(start + bytes.len() == total);
-        let piece = Piece { index: outgoing.index, base, total: total as u64, offset: start as u64, bytes };
-        self.tell(node, from, Note::Piece(Box::new(piece)));
+        let (index, whole, size) = (outgoing.index, outgoing.bytes.clone(), node.config.limits.piece_bytes);
+        for start in (start..total.max(start + 1)).step_by(size).take(FETCHING_MAX.min(count.into())) {
+            let bytes = whole.slice(start..total.min(start + size));
+            node.metrics.snapshots_sent += u64::from(start + bytes.len() == total);
+            let piece = Piece { index, base, total: total as u64, offset: start as u64, bytes };
+            self.tell(node, from, Note::Piece(Box::new(piece)));
+        }
     }
 
     pub(super) fn offer_checkpoint(&mut self, node: &mut Commons, index: u64, bytes: Bytes) {
         if let Some(asker) = self.snapshots.asker.take() {
             self.snapshots.outgoing = Some(Outgoing { index, bytes, used: node.now });
-            self.on_fetch(node, asker, 0, 0, 0);
+            self.on_fetch(node, asker, (0, 0), 0, 1);
         }
     }
 
@@ -107,17 +120,33 @@ impl Replica {
         if node.fetching.len() < FETCHING_MAX {
             node.fetching.insert(self.group);
             let (asked, heard) = (node.now, node.now);
-            self.snapshots.incoming =
-                Some(Incoming::Fetching { from, index: 0, bytes: Vec::new(), asked, heard });
-            self.fetch(node);
+            self.snapshots.incoming = Some(Incoming::Fetching {
+                from,
+                index: 0,
+                bytes: Vec::new(),
+                count: 0,
+                awaited: 0,
+                asked,
+                heard,
+            });
+            self.fetch(node, 1);
         }
     }
 
-    fn fetch(&mut self, node: &mut Commons) {
-        if let Some(Incoming::Fetching { from, index, bytes, asked, .. }) = &mut self.snapshots.incoming {
-            *asked = node.now;
-            let (from, note) =
-                (*from, Note::Fetch { index: *index, offset: bytes.len() as u64, applied: self.applied });
+    fn fetch(&mut self, node: &mut Commons, pieces: usize) {
+        if let Some(Incoming::Fetching { from, index, bytes, count, awaited, asked, .. }) =
+            &mut self.snapshots.incoming
+        {
+            (*count, *awaited, *asked) = (pieces, pieces, node.now);
+            let (from, note) = (
+                *from,
+                Note::Fetch {
+                    index: *index,
+                    offset: bytes.len() as u64,
+                    applied: self.applied,
+                    count: pieces as u8,
+                },
+            );
             self.tell(node, from, note);
         }
     }
@@ -127,8 +156,8 @@ impl Replica {
         if self.leader() != Some(from) || node.now - heard > IDLE_MAX {
             rare!("node: a snapshot was abandoned");
             self.stop_fetching(node);
-        } else if node.now - asked >= RETRY_AFTER {
-            self.fetch(node);
+        } else if node.now - asked.max(heard) >= RETRY_AFTER {
+            self.fetch(node, 1);
         }
     }
 
@@ -138,7 +167,9 @@ impl Replica {
     }
 
     pub(super) fn on_piece(&mut self, node: &mut Commons, sender: Seat, piece: Piece) {
-        let Some(Incoming::Fetching { from, index, bytes, heard, .. }) = &mut self.snapshots.incoming else {
+        let Some(Incoming::Fetching { from, index, bytes, count, awaited, asked, heard }) =
+            &mut self.snapshots.incoming
+        else {
             return;
         };
         if sender == *from && piece.offset == 0 && piece.index > *index {
@@ -148,9 +179,14 @@ impl Replica {
             return;
         }
         bytes.extend_from_slice(&piece.bytes);
-        *heard = node.now;
+        (*heard, *awaited) = (node.now, awaited.saturating_sub(1));
         if (bytes.len() as u64) < piece.total {
-            return self.fetch(node);
+            if *awaited == 0 {
+                // Other messages wait behind the pieces, so a slow link gets fewer.
+                let wanted = if node.now - *asked <= RETRY_AFTER / 2 { *count * 2 } else { *count / 2 };
+                self.fetch(node, wanted.min(FETCHING_MAX / node.fetching.len().max(1)).max(1));
+            }
+            return;
         }
         let bytes = Bytes::from(std::mem::take(bytes));
         match Machine::restore(self.group, node.map().world.grid, &bytes) {

@@ -105,18 +105,29 @@ fn a_busy_shard_on_slowish_disks_is_repaired() {
     assert_eq!(rig.nodes_that_are(Role::Follower).len(), 2);
 }
 
-/// This shows what is left of replication-17, which is open: a node that writes nothing cannot tell that its disk has hung.
 #[test]
-#[should_panic(expected = "a call was taken")]
 fn a_quiet_writer_declines_calls_while_both_its_followers_disks_have_hung() {
-    let mut rig = one_zone();
-    let [writer, one, other] = rig.cast();
-    rig.players.active = false;
-    rig.run(ms(10_000));
-    [one, other].into_iter().for_each(|node| rig.hosts[node].sync_time = ms(3_600_000));
-    rig.run(ms(10_000));
-    let before = rig.metrics(writer).transactions;
-    rig.players.active = true;
-    rig.run(ms(1000));
-    assert!(rig.metrics(writer).transactions == before, "a call was taken");
+    for (quiet, hung) in (10_000..10_600).step_by(100).map(|quiet| (quiet, 2000)).chain([(10_000, 10_000)]) {
+        let mut rig = one_zone();
+        let [writer, one, other] = rig.cast();
+        rig.players.active = false;
+        rig.run(ms(quiet));
+        [one, other].into_iter().for_each(|node| rig.hosts[node].sync_time = ms(3_600_000));
+        rig.run(ms(hung));
+        let before = rig.metrics(writer).transactions;
+        rig.players.active = true;
+        rig.run(ms(1000));
+        assert!(rig.metrics(writer).transactions == before, "a call was taken");
+    }
+}
+
+/// This shows promises-470, which is withdrawn: C3 cannot hold for a lost disk that had the only copy.
+#[test]
+#[should_panic(expected = "all are ready")]
+fn a_call_outlives_the_disk_of_its_only_replica() {
+    let mut rig = Rig::new(Shape { nodes: 1, columns: 1, ..Shape::default() });
+    calls_go_on(&mut rig);
+    rig.hosts[0].disk = Default::default();
+    rig.restart(0);
+    rig.finish();
 }

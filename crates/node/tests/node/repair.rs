@@ -201,6 +201,26 @@ fn a_snapshot_during_which_the_log_passes_half_its_limit_is_finished() {
     finish_a_slow_snapshot(150, 6 << 20);
 }
 
+#[test]
+fn a_snapshot_does_not_take_a_round_trip_for_each_piece() {
+    use zonedb_node::wire::Note;
+    let mut rig = Rig::new(Shape { columns: 1, retention: ms(500), ..Shape::default() });
+    rig.run(ms(6000));
+    let [writer, wiped, _] = rig.cast();
+    let bytes = rig.hosts[writer].disk.groups[&crate::rig::ZONE.into()].checkpoint.as_ref().unwrap().len();
+    rig.hosts.iter_mut().for_each(|host| host.config.limits.piece_bytes = bytes / 150);
+    (0..3).for_each(|node| rig.restart(node));
+    rig.until("all are ready", ms(5000), Rig::is_ready);
+    let (requests, counted) = std::sync::mpsc::channel();
+    rig.lose(move |_, _, note| matches!(note, Note::Fetch { .. }) && requests.send(()).is_err());
+    rig.hosts[wiped].disk = Default::default();
+    rig.restart(wiped);
+    rig.until("it has caught up", ms(20_000), |rig| rig.is_ready());
+    let requests = counted.try_iter().count();
+    assert!((1..50).contains(&requests), "{requests} requests");
+    rig.finish();
+}
+
 fn finish_a_slow_snapshot(pieces: usize, log_bytes: usize) {
     use zonedb_node::wire::Note;
     let mut rig = Rig::new(Shape { columns: 1, retention: ms(500), ..Shape::default() });

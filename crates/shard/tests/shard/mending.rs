@@ -4,7 +4,7 @@ use crate::game::{GOLD, ITEM, MARKS, STARTING_GOLD, int, player};
 use crate::world::{SHARDS, World, key_at, middle};
 use zonedb_model::leg::CallSite;
 use zonedb_model::request::{Answer, Ask, Decline};
-use zonedb_model::{ColumnId, ShardId, Value};
+use zonedb_model::{ColumnId, Seq, ShardId, Value};
 use zonedb_shard::Limits;
 
 const A: ShardId = SHARDS[0];
@@ -76,10 +76,16 @@ fn of_a_doubled_player_the_copy_that_was_played_is_restored_with_its_rows() {
 #[test]
 fn a_row_that_was_lost_is_reported_and_its_key_is_freed_although_the_queues_agree_again() {
     let (mut world, giver, taker) = pair();
-    forget(&mut world, A, |world| _ = world.call(giver, "give", &to(taker, 1)));
-    // The other zone takes this for the envelope that it has had.
+    let other = world.join(A, A);
     begin(&mut world, A, giver, "move", &[middle(B)]).unwrap();
-    world.settle();
+    forget(&mut world, B, |world| {
+        world.carry(A, B);
+        world.commit(B);
+        world.carry_ack(B, A);
+        world.commit(A);
+    });
+    // These bring the zone back to the position and the number that the other has seen.
+    (0..2).for_each(|_| _ = world.call(other, "give", &to(taker, 1)));
     assert_eq!(world.holder(player(giver)), None);
     assert!(!world.restore().is_empty());
     world.call(giver, "join", &[middle(C)]).unwrap();
@@ -155,18 +161,40 @@ fn a_call_whose_request_was_lost_has_an_unknown_outcome() {
     assert_eq!(world.ask(A, Ask::Await { call, site: CallSite { shard, position } }), Ok(Answer::Unknown));
 }
 
-/// backup-241 is open: only a restore mends a queue whose receiver has gone back.
 #[test]
-#[should_panic(expected = "the world does not come to rest")]
 fn a_running_world_delivers_messages_to_a_zone_that_has_gone_back() {
     let (mut world, giver, taker, _) = with_lost_message("give");
     world.call(giver, "give", &to(taker, 10)).unwrap();
     assert_eq!(read(&world, taker, GOLD), STARTING_GOLD + 10);
 }
 
-/// backup-241 is open: what a zone sends after it has gone back is taken for a repeat.
 #[test]
-#[should_panic(expected = "the row is lost")]
+fn a_running_world_takes_what_is_sent_under_used_numbers_once_and_in_order() {
+    let (mut world, speaker, listener) = pair();
+    forget(&mut world, A, |world| (0..3).for_each(|_| _ = world.call(speaker, "give", &to(listener, 0))));
+    (1..=5).for_each(|digit| _ = begin(&mut world, A, speaker, "say", &to(listener, digit)).unwrap());
+    // The old acknowledgement comes first, and then the envelopes, all backwards, again and again.
+    world.carry_ack(B, A);
+    let sender = &world.zone(A).writer;
+    let sent = Vec::from_iter(sender.envelopes(B, Seq(0)).map(|it| (sender.stamp_before(it), it.clone())));
+    for (previous, envelope) in sent.iter().rev().cycle().take(40) {
+        world.lend(B, |writer, context| _ = writer.receive(context, *previous, envelope, 1));
+    }
+    world.settle();
+    assert_eq!(read(&world, listener, MARKS), 12345);
+}
+
+/// backup-241 is open in this part: a row waits at the door of a zone that has its double, and so does all behind it.
+#[test]
+#[should_panic(expected = "the world does not come to rest")]
+fn a_running_world_delivers_what_is_behind_a_doubled_row() {
+    let (mut world, key, _) = pair();
+    forget(&mut world, A, |world| _ = world.call(key, "move", &[middle(B)]));
+    begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
+    world.settle();
+}
+
+#[test]
 fn a_running_world_keeps_a_row_that_leaves_a_zone_which_has_gone_back() {
     let (mut world, giver, taker) = pair();
     forget(&mut world, A, |world| _ = world.call(giver, "give", &to(taker, 1)));

@@ -71,7 +71,8 @@ fn a_move_of_an_owner_stays_bounded_however_many_zones_it_has_walked_through() {
         // A move logs each row three times.
         assert!(bytes <= 3 * CARRIED_BYTES, "a move outgrew its bound, with {bytes} bytes, at zone {zone}");
         let mut next = start(zone);
-        here.envelopes(zone, Seq(0)).for_each(|envelope| _ = next.receive(&mut context, envelope, 1));
+        here.envelopes(zone, Seq(0))
+            .for_each(|envelope| _ = next.receive(&mut context, here.stamp_before(envelope), envelope, 1));
         commit(&mut next);
         here = next;
     }

@@ -156,7 +156,7 @@ impl World {
         &mut self.zones[usize::from(shard.0)]
     }
 
-    fn lend(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard, &mut Context)) {
+    pub fn lend(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard, &mut Context)) {
         let mut context = Context {
             wall: self.wall,
             game_version: self.game_version,
@@ -331,7 +331,8 @@ impl World {
     pub fn carry(&mut self, from: ShardId, to: ShardId) {
         let version = self.zone(from).writer.game_version();
         for envelope in self.zone(from).writer.envelopes(to, Seq(0)).cloned().collect::<Vec<_>>() {
-            self.lend(to, |writer, context| _ = writer.receive(context, &envelope, version));
+            let previous = self.zone(from).writer.stamp_before(&envelope);
+            self.lend(to, |writer, context| _ = writer.receive(context, previous, &envelope, version));
         }
     }
 

@@ -5,6 +5,7 @@
 //! identity.toml  the format, the node, the disk, the cluster and the secrets' fingerprints, under a checksum
 //! log/           the shared log, the manifest that lists its files, and perhaps a mark of how far it is synced
 //! checkpoints/   one file a group
+//! pulse          one byte, which an idle node syncs to see that its disk works
 //! rewritten/     a new log, while it is being made to replace a damaged one
 //! corrupt/       what failed its checks, kept for an operator to look at and delete
 //! ```
@@ -13,7 +14,7 @@ use super::label::Owner;
 use super::medium::{if_found, make_folder, sync_ancestors, sync_folder};
 use super::relabel::relabel;
 use super::sums::file_id;
-use super::{Medium, log, manifest};
+use super::{Medium, log, manifest, room};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, TryLockError};
@@ -125,6 +126,7 @@ impl Folder {
         }
         // An earlier release must refuse the folder before this one writes a record that it would take for damage.
         if !is_stored || self.identity.format < FORMAT {
+            room::make(&self.path, &Medium::of(self.identity.owner()));
             self.store(Identity { format: FORMAT, ..self.identity.clone() })?;
         }
         self.finish_relabelling()?;

@@ -9,17 +9,20 @@ use super::manifest::{self, Lengths};
 use super::medium::{make_folder, sync_folder};
 use super::purger::Purger;
 use super::{Medium, originals, tail};
+use bytes::Bytes;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Config, Error, LogBatch, MessageExt, ReadableSize, Result};
 use std::collections::HashMap;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 use zonedb_model::codec;
 use zonedb_node::{DiskOp, GroupId, Recovered, RecoveredGroup};
 
 pub const FOLDER: &str = "log";
+/// The file that an idle node syncs. Nothing reads it.
+const PROBE: &str = "pulse";
 /// raft-engine begins a new file once the last is this long.
 pub const FILE_BYTES: u64 = 16 << 20;
 /// A file begins with its label and raft-engine's header, whose last eight bytes are an alignment. Ours is always 0.
@@ -51,10 +54,21 @@ impl MessageExt for Record {
     }
 }
 
+/// What [`Log::peek`] has found.
+#[derive(PartialEq)]
+pub struct Contents {
+    map: Option<Bytes>,
+    incarnations: Option<Bytes>,
+    groups: Vec<(GroupId, Option<Bytes>, u64, Vec<Bytes>)>,
+    trim_points: HashMap<GroupId, u64>,
+}
+
 pub struct Log {
     engine: Arc<Engine>,
     files: LogFiles,
     medium: Medium,
+    probe_path: PathBuf,
+    probe: Option<fs::File>,
     batch: LogBatch,
     /// Set once the manifest names it.
     seal: Option<tail::Seal>,
@@ -83,13 +97,26 @@ impl Log {
 
     /// A log that lacks any of what has been `synced` is damaged. An attempt in which a call failed never finds damage.
     pub fn open_again(folder: &Path, medium: &Medium, synced: &Lengths) -> Result<(Self, Recovered)> {
-        let opened = Self::recover(folder, medium, synced);
+        let opened = Self::recover(folder, medium, synced).and_then(|(mut log, recovered)| {
+            log.files.record_emptied()?;
+            log.sync().map(|()| (log, recovered))
+        });
         medium.check()?;
         opened
     }
 
+    /// All that the log holds. It writes nothing, so any torn end must have been cut off.
+    pub fn peek(folder: &Path, medium: &Medium, synced: &Lengths) -> anyhow::Result<Contents> {
+        let (log, Recovered { map, incarnations, groups }) = Self::recover(folder, medium, synced)?;
+        medium.check()?;
+        anyhow::ensure!(groups.values().all(|group| !group.corrupt), "some records are corrupt");
+        let groups = groups.into_iter().map(|(id, it)| (id, it.state, it.first, it.records)).collect();
+        Ok(Contents { map, incarnations, groups, trim_points: log.trim_points })
+    }
+
+    /// It may leave operations staged.
     fn recover(folder: &Path, medium: &Medium, synced: &Lengths) -> Result<(Self, Recovered)> {
-        let folder = make_folder(folder.join(FOLDER))?;
+        let (probe_path, folder) = (folder.join(PROBE), make_folder(folder.join(FOLDER))?);
         let files = LogFiles::open(&folder, medium, synced)?;
         mend_alignments(&folder)?;
         let config = Config {
@@ -109,6 +136,8 @@ impl Log {
             engine,
             files,
             medium: medium.clone(),
+            probe_path,
+            probe: None,
             batch: LogBatch::default(),
             seal: None,
             trim_points: HashMap::new(),
@@ -162,6 +191,12 @@ impl Log {
         Ok(self.medium.check()?)
     }
 
+    /// Writes and syncs a byte, to find out whether the disk works. The log does not grow.
+    pub fn probe(&mut self) -> Result<()> {
+        let file = self.probe.take().map_or_else(|| self.medium.create_file(&self.probe_path), Ok)?;
+        Ok(self.medium.touch(self.probe.insert(file))?)
+    }
+
     /// Whether the log has nearly filled the disk.
     pub fn is_cramped(&self) -> bool {
         self.files.is_cramped()
@@ -199,7 +234,6 @@ impl Log {
             let state = self.engine.get(number(group), STATE).map(Into::into);
             recovered.groups.insert(group, RecoveredGroup { state, ..RecoveredGroup::default() });
         }
-        self.sync()?;
         for (&id, group) in &mut recovered.groups {
             self.read_records(id, group)?;
         }
@@ -208,7 +242,9 @@ impl Log {
 
     fn read_records(&self, id: GroupId, group: &mut RecoveredGroup) -> Result<()> {
         let span = self.engine.first_index(number(id)).zip(self.engine.last_index(number(id)));
-        let Some((first, last)) = span else { return Ok(()) };
+        let point = self.trim_points.get(&id).copied().unwrap_or_default();
+        let Some((first, last)) = span.filter(|(_, last)| point <= *last) else { return Ok(()) };
+        let first = first.max(point);
         let mut entries = Vec::new();
         match self.engine.fetch_entries_to::<Record>(number(id), first, last + 1, None, &mut entries) {
             Ok(_) => {

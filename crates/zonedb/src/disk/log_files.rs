@@ -57,6 +57,7 @@ impl LogFiles {
     pub fn open(folder: &Path, medium: &Medium, synced: &Lengths) -> io::Result<Self> {
         let stored = manifest::verify(folder, medium.owner())?.unwrap_or_default();
         let mut lengths = stored.lengths.clone();
+        lengths.extend(stored.emptied.clone());
         if let Some((name, marked)) = mark::read(folder, medium.owner(), stored.seal)? {
             lengths.entry(name).and_modify(|length| *length = marked.max(*length));
         }
@@ -96,6 +97,15 @@ impl LogFiles {
     /// Puts that in the manifest, so that no start takes damage to any of it for a torn write.
     pub fn record_lengths(&self) -> io::Result<()> {
         self.store_manifest(&mut self.listing())
+    }
+
+    /// Puts the files that have been emptied in the manifest, so that they need no excuse and may grow again.
+    pub fn record_emptied(&self) -> io::Result<()> {
+        let emptied = self.listing().stored.emptied.clone();
+        if !emptied.is_empty() {
+            self.record_lengths()?;
+        }
+        emptied.keys().try_for_each(|name| self.0.medium.remove(&manifest::excuse(&self.0.folder.join(name))))
     }
 
     /// What new batches end with. The manifest is first made to name it.
@@ -189,7 +199,7 @@ impl LogFiles {
     fn store_manifest(&self, listing: &mut Listing) -> io::Result<()> {
         let Shared { medium, folder, file_count, seal, .. } = &*self.0;
         self.check_manifest(listing)?;
-        let next = Manifest { lengths: listing.synced(), seal: Some(*seal) };
+        let next = Manifest { lengths: listing.synced(), seal: Some(*seal), ..Manifest::default() };
         medium.replace(&folder.join(MANIFEST), &[&manifest::encode(folder, medium.owner(), &next)])?;
         file_count.store(next.lengths.len() as u64, Relaxed);
         listing.stored = next;

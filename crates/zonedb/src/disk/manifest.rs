@@ -16,7 +16,7 @@ use super::tail::Seal;
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use zonedb_model::codec;
 
 /// The manifest's name in the log's folder.
@@ -35,6 +35,8 @@ pub struct Manifest {
     pub lengths: Lengths,
     /// Each batch that has been appended beyond those lengths ends with this. Release 0.2 and those before it had none.
     pub seal: Option<Seal>,
+    /// The lengths of the files that have been emptied since, to make room. They are not stored.
+    pub emptied: Lengths,
 }
 
 impl Manifest {
@@ -47,7 +49,11 @@ impl Manifest {
 
     fn decode(mut body: &[u8]) -> Result<Self, codec::Malformed> {
         let lengths = codec::take(&mut body)?;
-        Ok(Self { lengths, seal: (!body.is_empty()).then(|| codec::decode(body)).transpose()? })
+        Ok(Self {
+            lengths,
+            seal: (!body.is_empty()).then(|| codec::decode(body)).transpose()?,
+            emptied: Lengths::new(),
+        })
     }
 }
 
@@ -79,7 +85,7 @@ pub fn verify(folder: &Path, owner: Owner) -> io::Result<Option<Manifest>> {
         other => other?,
     };
     let body = owner.accept(&path, &file).map_err(|why| damage(format!("its manifest {why}")))?;
-    let manifest = Manifest::decode(body).map_err(|_| damage("its manifest cannot be read".into()))?;
+    let mut manifest = Manifest::decode(body).map_err(|_| damage("its manifest cannot be read".into()))?;
     for (name, least) in &manifest.lengths {
         let path = folder.join(name);
         let mut file = match fs::File::open(&path) {
@@ -88,14 +94,23 @@ pub fn verify(folder: &Path, owner: Owner) -> io::Result<Option<Manifest>> {
             }
             other => other?,
         };
-        if file.metadata()?.len() < least + LABEL_BYTES as u64 {
-            return Err(damage(format!("{name} has been cut short")));
+        let length = file.metadata()?.len();
+        if length < least + LABEL_BYTES as u64 {
+            if !(LABEL_BYTES..=HEADER_BYTES).contains(&(length as usize)) || !excuse(&path).try_exists()? {
+                return Err(damage(format!("{name} has been cut short")));
+            }
+            manifest.emptied.insert(name.clone(), length - LABEL_BYTES as u64);
         }
         let mut label = [0; LABEL_BYTES];
         file.read_exact(&mut label)?;
         owner.accept(&path, &label).map_err(|why| damage(format!("{name} {why}")))?;
     }
     Ok(Some(manifest))
+}
+
+/// The file which says that the one at `path` has been emptied on purpose.
+pub fn excuse(path: &Path) -> PathBuf {
+    path.with_added_extension("emptied")
 }
 
 /// Takes the log files that the manifest does not list out of `folder`.

@@ -44,6 +44,8 @@ struct State {
     /// Of the log's files, for as long as each is open.
     sums: HashMap<Arc<Path>, Weak<Mutex<Sum>>>,
     has_only_copies: bool,
+    /// A file that is to seem only this long.
+    shortened: Option<(PathBuf, u64)>,
     full: bool,
     cramped: bool,
     /// A folder, and the bytes that may be stored under it.
@@ -58,6 +60,13 @@ impl Medium {
         let medium = Self::default();
         medium.set_owner(owner);
         medium
+    }
+
+    /// A medium of the same owner through which nothing can be changed, and one file may seem shorter than it is.
+    pub(super) fn looking(&self, shortened: Option<(&Path, u64)>) -> Self {
+        let shortened = shortened.map(|(path, length)| (path.to_owned(), length));
+        let state = State { owner: self.owner(), full: true, shortened, ..State::default() };
+        Self { state: Arc::new(state.into()), ..Self::default() }
     }
 
     /// The owner that new files are labelled with, and that stored ones must have.
@@ -241,6 +250,12 @@ impl Medium {
         written.map_or_else(|| self.replace(path, &[bytes]), Ok)
     }
 
+    /// Writes a file's first byte, and syncs it.
+    pub(super) fn touch(&self, file: &fs::File) -> io::Result<()> {
+        self.dawdle();
+        self.change(|| file.write_all_at(&[1], 0).and_then(|()| file.sync_data()))
+    }
+
     /// After a crash the file is as it was, or has all the parts.
     pub(super) fn replace(&self, path: &Path, parts: &[&[u8]]) -> io::Result<()> {
         let temporary = path.with_extension("tmp");
@@ -301,7 +316,7 @@ impl Medium {
         result.inspect_err(|error| drop(self.fail(error.kind(), &error.to_string())))
     }
 
-    fn create_file(&self, path: &Path) -> io::Result<fs::File> {
+    pub(super) fn create_file(&self, path: &Path) -> io::Result<fs::File> {
         let create = || OpenOptions::new().read(true).write(true).create(true).truncate(true).open(path);
         self.change(|| match create() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
@@ -446,7 +461,10 @@ impl Handle for File {
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        Ok(self.medium.fail_on_error(self.file.metadata())?.len() as usize)
+        let length = self.medium.fail_on_error(self.file.metadata())?.len();
+        let state = self.medium.state();
+        Ok(state.shortened.as_ref().filter(|(path, _)| **path == *self.path).map_or(length, |it| it.1)
+            as usize)
     }
 
     /// It never fails, because raft-engine would panic. Whoever relies on it asks `Medium::check`.

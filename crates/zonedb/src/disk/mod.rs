@@ -27,6 +27,7 @@ mod purger;
 mod relabel;
 mod repair;
 mod rewrite;
+mod room;
 mod scrub;
 mod sums;
 mod tail;
@@ -110,6 +111,7 @@ impl Disk {
     /// It blocks while it reads everything. What fails its checks is set aside.
     pub fn open(folder: &Path, medium: &Medium) -> Result<(Self, Recovered)> {
         rewrite::settle(folder)?;
+        room::make(folder, medium);
         if medium.owner().cluster.is_some()
             && !folder.join(log::FOLDER).join(manifest::MANIFEST).try_exists()?
         {
@@ -303,7 +305,7 @@ fn keep_log(mut log: Log, queue: &mpsc::Receiver<Write>, shared: &Shared) -> Res
                 break;
             }
         }
-        log.sync()?;
+        if bytes == 0 { log.probe() } else { log.sync() }?;
         shared.backlog_bytes.fetch_sub(bytes, Relaxed);
         shared.report(Report::Synced(last, started.elapsed()));
         unmeasured_bytes += bytes;

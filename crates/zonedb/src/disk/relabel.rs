@@ -47,7 +47,7 @@ fn relabel_log(folder: &Path, from: Option<Owner>, medium: &Medium) -> io::Resul
     let path = folder.join(MANIFEST);
     match (from, if_found(fs::read(&path))?) {
         (None, None) if !names.is_empty() => {
-            let inferred = Manifest { lengths: infer_lengths(folder, &names)?, seal: None };
+            let inferred = Manifest { lengths: infer_lengths(folder, &names)?, ..Manifest::default() };
             medium.replace(&path, &[&manifest::encode(folder, to, &inferred)])
         }
         (Some(from), Some(ref file)) if let Ok(body) = from.accept(&path, file) => {

@@ -94,6 +94,11 @@ impl Batch<'_> {
         self.records.is_empty() || is_checked(self.records, 0)
     }
 
+    /// Where it begins in the file, counting the label.
+    pub fn start(&self) -> u64 {
+        (LABEL_BYTES + self.start) as u64
+    }
+
     /// Where its records begin in the file, counting the label.
     pub fn records_at(&self) -> u64 {
         (LABEL_BYTES + self.start + FRAME_BYTES) as u64

@@ -4,12 +4,14 @@ use super::power::Platter;
 use super::stand_in::{BUSY, SLOW, StandIn, holds};
 use super::sweeps::recover;
 use super::watch::{Call, Fault, Step};
+use crate::disk::log::HEADER_BYTES;
 use crate::disk::tests::{edit, files_of_kind, log_files};
-use crate::disk::{Disk, Medium, Scrubber, has_lost_files, manifest, medium, rewrite, tail};
+use crate::disk::{Disk, Folder, Medium, Scrubber, has_lost_files, manifest, medium, rewrite, tail};
 use nix::errno::Errno;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
+use zonedb_model::NodeId;
 use zonedb_node::{DiskOp, GroupId, Recovered};
 
 fn started() -> StandIn {
@@ -574,9 +576,7 @@ fn a_purge_leaves_the_room_to_open_the_disk_again_though_more_is_wanted_than_it_
     medium.recover(&data).unwrap();
 }
 
-/// What is left of replication-5, which is open. Deleting a file takes a new manifest, and so some room.
 #[test]
-#[should_panic(expected = "no room was made")]
 fn a_disk_that_an_earlier_release_has_filled_to_the_last_byte_makes_room() {
     let mut node = new_node();
     for _ in 0..4 {
@@ -591,6 +591,48 @@ fn a_disk_that_an_earlier_release_has_filled_to_the_last_byte_makes_room() {
     disk.drop_checkpoint(BUSY);
     disk.close();
     medium.recover(&data).expect("no room was made");
+}
+
+/// The disks are those that a purge passes through, with copies beside their originals. The power also fails meanwhile.
+#[test]
+fn so_does_one_that_is_full_of_unfinished_copies_and_it_loses_nothing() {
+    let mut node = new_node();
+    for group in (10..18).map(GroupId) {
+        let op = node.draw_append(group, 70_000);
+        node.write(vec![op]);
+    }
+    node.purge();
+    node.stop();
+    let (mut acknowledged, mut emptied) = (0, Vec::new());
+    node.watch.replay(|step, platter| match step {
+        Step::Acknowledged => acknowledged += 1,
+        Step::Sync(path) if path.extension().is_some_and(|kind| kind == manifest::COPIED) => {
+            let states = &node.states[acknowledged..node.states.len().min(acknowledged + 2)];
+            emptied.extend(make_room(&platter.after_power_cut(|_| true), states));
+        }
+        _ => {}
+    });
+    assert!(emptied.iter().any(|path| path.extension().is_some_and(|kind| kind == manifest::COPIED)));
+}
+
+/// Starts a node on `platter` with no byte free, and returns the files that it has emptied.
+fn make_room(platter: &Platter, states: &[Recovered]) -> Vec<PathBuf> {
+    let node = StandIn::new(platter, Recovered::default());
+    let folder = Folder::claim(&node.data(), None, NodeId(1), node.address).unwrap();
+    folder.medium().scale_down(7);
+    folder.medium().set_size(folder.path(), medium::stored_bytes(folder.path()));
+    let (disk, found) = Disk::open(folder.path(), &folder.medium()).unwrap();
+    disk.close();
+    assert!(states.iter().any(|state| holds(&found, state)), "making room has lost something");
+    let mut emptied = Vec::new();
+    node.watch.replay(|step, platter| match step {
+        Step::Truncate(path, HEADER_BYTES) => emptied.push(path.clone()),
+        Step::Sync(_) if !emptied.is_empty() => [false, true]
+            .into_iter()
+            .for_each(|keeps| _ = recover(&platter.after_power_cut(|_| keeps), states, "here")),
+        _ => {}
+    });
+    emptied
 }
 
 #[test]

@@ -1,0 +1,27 @@
+# promises-470: C3 was promised whatever the number of replicas, and beside a replaced node (W15)
+
+**Status:** withdrawn
+
+## How it showed
+
+C3 says that a committed call outlives any one machine with its disk. The documents made four exceptions, which [the audit's list](../../audit/promises.md) calls W15.
+
+## Cause
+
+- **One replica.** A call that is stored on one disk cannot outlive that disk. It does outlive a crash and a power cut.
+- **A replaced node counts as a lost disk.** Replacing one node loses nothing, whether or not its old process comes back, so C3 holds. A call can be lost only if a second disk goes before the replacement has caught up, which makes two machines.
+  The old process cannot be let in again: it and its replacement would have two votes under one id.
+- **A shard may wait for a machine that is away.** That loses nothing either. A restarted replica cannot tell its disk from an older copy, so going on without the absent one could lose a call that only those two had.
+- **Going back to release 0.1.** That release refuses a folder of format 4, so it can no longer damage one.
+
+## Fix
+
+Only the first is an exception to C3, and no fix is possible. C3's own row now says that it takes more than one replica to outlive a disk.
+
+## Test
+
+`a_call_outlives_the_disk_of_its_only_replica`, in `crates/node/tests/node/bad_disks.rs`, is expected to fail. `crates/node/tests/node/fencing.rs` has the tests of replaced nodes that come back.
+
+## Cost
+
+None.
