@@ -17,7 +17,7 @@ A receiver no longer finds the next envelope by counting. An envelope counts as 
 The sender says whether an envelope has a predecessor that is not yet acknowledged, and the receiver takes the first that has none waiting. So numbers may jump or fall, and nothing is dropped or taken twice. It needs no new record in the log.
 A zone that has gone back must by then have later timestamps than the other had when it took the lost envelopes, which holds unless clocks are wrong by more than the outage.
 
-**Still open:** a row that the loss has doubled waits at the zone that has its other copy, with all that is behind it in that queue, until that copy leaves. Nothing is lost meanwhile.
+**Still open:** a row that the loss has doubled waits at the zone that has its other copy, with all that is behind it in that queue, until that copy leaves. So does a row that left the zone in a lost transaction and comes back, until the zone has reached that position again. Nothing is lost meanwhile.
 Taking it would mean dropping one of the copies, and one zone cannot know which of their items and messages belong to which. A restore sees all zones, and mends that, as it does keys and ordered messages that wait for what was lost.
 No promise covers the time after two of a shard's three disks are lost.
 

@@ -123,11 +123,12 @@ fn a_quiet_writer_declines_calls_while_both_its_followers_disks_have_hung() {
 
 /// This shows promises-470, which is withdrawn: C3 cannot hold for a lost disk that had the only copy.
 #[test]
-#[should_panic(expected = "all are ready")]
+#[should_panic(expected = "is not in this shard")]
 fn a_call_outlives_the_disk_of_its_only_replica() {
-    let mut rig = Rig::new(Shape { nodes: 1, columns: 1, ..Shape::default() });
+    let mut rig = Rig::new(Shape { replicas: 1, columns: 1, ..Shape::default() });
     calls_go_on(&mut rig);
-    rig.hosts[0].disk = Default::default();
-    rig.restart(0);
+    let writer = rig.nodes_that_are(Role::Writer)[0];
+    rig.hosts[writer].disk = Default::default();
+    rig.restart(writer);
     rig.finish();
 }

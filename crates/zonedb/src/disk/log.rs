@@ -105,7 +105,7 @@ impl Log {
         opened
     }
 
-    /// All that the log holds. It writes nothing, so any torn end must have been cut off.
+    /// All that the log holds. It mends the ends of the newest files, and writes nothing else.
     pub fn peek(folder: &Path, medium: &Medium, synced: &Lengths) -> anyhow::Result<Contents> {
         let (log, Recovered { map, incarnations, groups }) = Self::recover(folder, medium, synced)?;
         medium.check()?;

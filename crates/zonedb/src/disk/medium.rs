@@ -62,9 +62,9 @@ impl Medium {
         medium
     }
 
-    /// A medium of the same owner through which nothing can be changed, and one file may seem shorter than it is.
-    pub(super) fn looking(&self, shortened: Option<(&Path, u64)>) -> Self {
-        let shortened = shortened.map(|(path, length)| (path.to_owned(), length));
+    /// A medium of the same owner through which nothing can be changed, and the file at `path` seems only so long.
+    pub(super) fn looking(&self, path: &Path, length: u64) -> Self {
+        let shortened = Some((path.to_owned(), length));
         let state = State { owner: self.owner(), full: true, shortened, ..State::default() };
         Self { state: Arc::new(state.into()), ..Self::default() }
     }

@@ -26,8 +26,8 @@ pub fn make(data: &Path, medium: &Medium) {
 fn empty_spare_files(data: &Path, disk: &Medium) -> Result<()> {
     // A failure here must not count as one of the disk.
     let (folder, medium) = (data.join(FOLDER), Medium::of(disk.owner()));
+    let held = Log::peek(data, &medium, &Lengths::new())?;
     let mut synced = LogFiles::open(&folder, &medium, &Lengths::new())?.synced();
-    let held = Log::peek(data, &medium.looking(None), &synced)?;
     // This lets a purge go on, a file at a time.
     let has_room = || disk.room(data) >= disk.least_room() + 2 * disk.scaled(FILE_BYTES);
     for names in ends(&synced) {
@@ -36,7 +36,7 @@ fn empty_spare_files(data: &Path, disk: &Medium) -> Result<()> {
             let Some(header) = tail::batches(&name, &fs::read(&path)?).first().map(tail::Batch::start) else {
                 continue;
             };
-            let without = Log::peek(data, &medium.looking(Some((&path, header))), &synced);
+            let without = Log::peek(data, &medium.looking(&path, header), &synced);
             if !without.is_ok_and(|without| without == held) {
                 break;
             }

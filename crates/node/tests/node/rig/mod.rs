@@ -40,6 +40,7 @@ pub fn open(feed: FeedId, start: Start) -> Message {
 pub struct Shape {
     pub seed: u64,
     pub nodes: u32,
+    pub replicas: u8,
     pub columns: u16,
     pub retention: Duration,
     pub repair_after: Duration,
@@ -47,7 +48,7 @@ pub struct Shape {
 
 impl Default for Shape {
     fn default() -> Self {
-        Self { seed: 1, nodes: 3, columns: 3, retention: ms(60_000), repair_after: ms(600_000) }
+        Self { seed: 1, nodes: 3, replicas: 3, columns: 3, retention: ms(60_000), repair_after: ms(600_000) }
     }
 }
 
@@ -111,7 +112,8 @@ impl Rig {
         (0..shape.nodes).for_each(|_| _ = rig.add_node());
         let member =
             |config: &Config| (config.id, Member::new(&config.address, &config.machine, config.holds));
-        let world = World { history: HistoryId(7), grid, replicas: 3, retention: shape.retention };
+        let world =
+            World { history: HistoryId(7), grid, replicas: shape.replicas, retention: shape.retention };
         let map = zonedb_directory::found(world, rig.hosts.iter().map(|host| member(&host.config)).collect());
         let map = Map { game_version: 1, game, ..map.unwrap() };
         assert_eq!(rig.order(0, Order::Found(Box::new(map))), Response::Done { map_version: 1 });

@@ -606,7 +606,9 @@ fn so_does_one_that_is_full_of_unfinished_copies_and_it_loses_nothing() {
     let (mut acknowledged, mut emptied) = (0, Vec::new());
     node.watch.replay(|step, platter| match step {
         Step::Acknowledged => acknowledged += 1,
-        Step::Sync(path) if path.extension().is_some_and(|kind| kind == manifest::COPIED) => {
+        Step::Sync(path)
+            if acknowledged > 0 && path.extension().is_some_and(|kind| kind == manifest::COPIED) =>
+        {
             let states = &node.states[acknowledged..node.states.len().min(acknowledged + 2)];
             emptied.extend(make_room(&platter.after_power_cut(|_| true), states));
         }
