@@ -82,6 +82,8 @@ and the game can still reach the row by its key.
 
 ## Logical timestamps are not ages
 
+This is from when they came from the wall clocks. Nodes now share a clock for them ([queries-150](bugs/queries-150-access-ends-by-the-clocks.md)), so it matters only just after a whole cluster has started.
+
 When a followed row is deleted, the stream must find the point in its home's history from which a new row could appear. It did so by logical timestamp.
 A home whose clock was once 90 s ahead keeps timestamps above the deletion's for 90 s, so its history seemed too short, and the client was reset.
 The stream now also accepts a history that begins before the home came to depend on the deleting transaction, which involves no clock.

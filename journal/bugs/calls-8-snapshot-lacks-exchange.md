@@ -1,6 +1,6 @@
 # calls-8: A snapshot after an exchange's answer lacks what its request wrote
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -12,19 +12,13 @@ The answer names only the exchange's last transaction, and the snapshot did not 
 
 ## Fix
 
-The snapshot reads the shard of the answer ([queries-16](queries-16-snapshot-lacks-own-move.md)). That shard needs the one whose reply it took, so a consistent frontier has the request's write.
-
-Needs are not transitive, so the write of a request that another request asked can still be missing. To cover it, each reply must carry the positions of the steps behind it, which changes a stored format. We have not tried that yet.
+The snapshot reads the shard of the answer ([queries-16](queries-16-snapshot-lacks-own-move.md)). An exchange's messages carry the positions of its earlier steps, and the transaction that takes a reply needs them all. So a consistent frontier has every request's write, however the requests were nested.
+A row that a request has sent on to a third zone is [calls-440](calls-440-snapshot-lacks-row-that-request-sent.md).
 
 ## Test
 
-In `crates/gateway/tests/gateway/resuming.rs`: `a_snapshot_has_what_a_request_of_its_clients_call_wrote`.
-The rest is shown by `a_snapshot_has_what_a_nested_request_of_its_clients_call_wrote` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
+`a_snapshot_has_what_a_request_of_its_clients_call_wrote` in `crates/gateway/tests/gateway/resuming.rs`, and `the_transaction_of_an_answer_needs_every_step_of_nested_requests` in `crates/shard/tests/shard/exchanges.rs`.
 
 ## Cost
 
-That of queries-16.
-
-## Review
-
-An independent review confirmed the remaining case. The snapshot shows the older value, and the nested request's write follows as a change.
+That of queries-16. An exchange's stored messages grow by about 6 bytes for each zone that it has been in. Older ones are still read.

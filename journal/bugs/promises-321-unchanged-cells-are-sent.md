@@ -1,6 +1,6 @@
 # promises-321: Two kinds of write that change no column of a query are still sent as updates
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,16 +8,16 @@ A struct column had the default `{}`, and a call wrote back what it had read. An
 
 ## Cause
 
-Not confirmed. Both look like [promises-7](promises-7-respawn-sends-empty-update.md): cells are compared as they are stored, where an absent value differs from an explicit default.
+Cells were compared as they are stored, where an absent value differs from an explicit default. Updates made up for that only at the top level, and only against the run's own earlier writes.
 
 ## Fix
 
-None has been tried. A run's final cells could be compared with the first as they read, also inside structs.
+Every write is compared with the row as it was before the run, as both read, also inside structs, enums and lists. A column that reads the same keeps its stored cell.
 
 ## Test
 
-`known-bugs/extra/unchanged_cells_are_sent.py`, which is expected to fail.
+`a_row_that_ends_a_run_reading_as_it_did_is_not_changed` in `crates/shard/tests/shard/transactions.rs`.
 
 ## Cost
 
-None.
+A write that changes a compound column decodes its old and new values.

@@ -1,6 +1,6 @@
 # queries-150: If clocks disagree, a member hears its guild from before its admission or after its expulsion
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -13,30 +13,25 @@ The retention bounds each. A shard's timestamps never fall, so one whose clock w
 
 ## Cause
 
-Two shards that exchange no message have no order but their clocks. A resume must bring what was said before the expulsion (S8), and nothing that was said after it (R7).
+Two shards that exchange no message have no order but their logical timestamps, and each writer took those from its own wall clock. A resume must bring what was said before the expulsion (S8), and nothing that was said after it (R7).
 
 ## Fix
 
-There is none yet. No rule that reads only the logs can be one. A line that is said 1 s before an expulsion under true clocks, and one that is said 1 s after it under a clock that is 2 s ahead, leave the same logs.
-The first must be sent with no reset (S6 and S8), and the second must not be sent. We tried both rules that use no clock:
+The nodes now keep one clock for logical timestamps (`crates/node/src/stamp_clock.rs`). It runs by the monotonic clock, every packet between nodes carries a reading, and a node takes up any later one.
+Each node also exchanges heartbeats with the directory's writer, so nodes that share no shard agree too. A wall clock is read only by the first writer of a cluster that starts.
+No wall clock that is wrong or jumps, and no restart or partition of a running cluster, then moves a timestamp. Nodes agree to within the time that a packet takes.
 
-- **Withhold everything of a guild that the player has left.** This skipped events with no reset and with no fault at all.
-- **Reset the stream** if a row that the column named has an unsent change in another shard, and no need orders that change against the column's. This closed the leak after an expulsion and the silent gap, but not the leak at an admission.
-  It cut honest clients in 9 of 60 simulator seeds, which breaks S6. It needs no fault for that, and a reset loses the events of all the client's queries. We did not keep it.
+One case remains, and no fix is possible for it. If the whole cluster starts in two parts that cannot reach each other, and each has a majority of some zone, each part starts its own clock.
+A line that is said 1 s before an expulsion under true clocks, and one that is said 1 s after it under a clock that is 2 s ahead, then leave every node in the same state. The first must be sent (S6 and S8), and the second must not.
+To keep one part from writing would break L3. The parts agree from the first packet between them.
 
-A fix needs a second measure of time. Nodes could send the ages of a picture's past by their monotonic clocks, and a gateway could reset a stream only if those contradict the timestamps.
-That would bound the leak by the replicas' lag, as it is for a connected client. A node that has restarted does not know those ages. We have not tried it.
+Two earlier attempts used no clock. To withhold everything of a guild that the player has left skipped events with no fault at all. To reset the stream where no need orders two changes cut honest clients in 9 of 60 simulator seeds.
 
 ## Test
 
-These are expected to fail, in `crates/gateway/tests/gateway/open_bugs.rs`: `an_old_token_shows_nothing_after_the_expulsion_if_the_players_zone_has_a_fast_clock`, `a_new_member_hears_nothing_from_before_its_admission_if_the_guilds_zone_has_a_fast_clock` and `a_former_member_hears_what_came_before_the_expulsion_if_the_guilds_zone_has_a_fast_clock`.
-The checker and the audit order shards by the same timestamps as the gateway, so they cannot see this bug.
+`zones_agree_on_logical_time_through_jumps_and_restarts_of_wrong_clocks` in `crates/node/tests/node/stamps.rs`.
+The rest is shown by `a_new_member_hears_nothing_from_before_its_admission_if_the_guilds_zone_has_a_fast_clock` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
 
 ## Cost
 
-None.
-
-## Review
-
-An independent review found the second and third symptoms, and made the attempt with resets. It judged the old bug to be worse, so the fix of promises-2 stays. That bug needed no fault:
-a readmitted member read all that was said in between, and every resume across a change of the column skipped events. This one needs clocks that disagree, and is no larger than their difference.
+Packets between nodes grow by 8 bytes, and the directory's writer exchanges 20 heartbeats a second with every node. A logical timestamp keeps the error of the wall clock that the cluster started with, and so does `gateway_feed_lag_seconds`.

@@ -1,6 +1,6 @@
 # queries-151: A zone that has lost the past joins beyond a pivot, with no reset
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -12,17 +12,13 @@ If no replica has a joining zone's history back to the pivot, the zone joins at 
 
 ## Fix
 
-The stream is reset as `Expired` if the zone's oldest position needs something that the stream has yet to pass, or if the gateway has had the stream's next transaction for longer than the retention. If neither shows, the zone still joins late. To tell every case, nodes would have to send the ages of their transactions.
+The stream is reset as `Expired` whenever no replica has the joining zone's history back to the pivot. That used to cut clients who walked into a zone whose clock was once ahead, so two indirect signs were used instead, which missed cases.
+Since [queries-150](queries-150-access-ends-by-the-clocks.md), no zone's timestamps run ahead of the others'.
 
 ## Test
 
-`a_zone_whose_history_begins_after_the_player_came_there_is_not_skipped_in_silence` in `crates/gateway/tests/gateway/resuming.rs`.
-The rest is shown by `a_zone_that_has_lost_the_past_and_needs_no_other_is_not_skipped_in_silence` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
+`a_zone_whose_history_begins_after_the_player_came_there_is_not_skipped_in_silence` in `crates/gateway/tests/gateway/resuming.rs`, and `a_zone_that_has_lost_the_past_and_needs_no_other_is_not_skipped_in_silence` in `crates/gateway/tests/gateway/frame_ends.rs`.
 
 ## Cost
 
-None.
-
-## Review
-
-An independent review confirmed the remaining case. A reset whenever a zone's history begins after the pivot would close it, but would cut every connected client that walks into a zone whose clock was once ahead (S6).
+In the case that remains of queries-150, a client that walks from one part of the cluster into the other may be reset.

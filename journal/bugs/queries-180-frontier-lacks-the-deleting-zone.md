@@ -1,6 +1,6 @@
 # queries-180: A frontier lacks the zone that deleted a newly named row
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -12,17 +12,12 @@ A row that was traced back to a pivot, and found nowhere, was taken to be absent
 
 ## Fix
 
-The zone that deleted the row stays in the frontier. That takes the deletion to be in the zone's mirror, which reaches at least 2 s before the pivot. If the home hears later than that, the frontier can still lack the zone.
+A home logs which deletions it hears of, and from which zone (`Change::Obituary`). That zone stays in the frontier until the home has heard, however late that is. An earlier fix looked for the deletion in the zone's mirror, which may not reach back to it.
 
 ## Test
 
-`a_frontier_has_the_zone_that_deleted_a_named_row_until_its_home_has_heard` in `crates/gateway/tests/gateway/resuming.rs`.
-The rest is shown by `a_frontier_has_the_zone_that_deleted_a_named_row_however_late_its_home_hears` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
+`a_frontier_has_the_zone_that_deleted_a_named_row_until_its_home_has_heard` in `crates/gateway/tests/gateway/resuming.rs`, `a_frontier_has_the_zone_that_deleted_a_named_row_however_late_its_home_hears` in `crates/gateway/tests/gateway/frame_ends.rs`, and `a_home_logs_the_deletions_that_it_hears_of` in `crates/shard/tests/shard/moves.rs`.
 
 ## Cost
 
-None.
-
-## Review
-
-An independent review confirmed the remaining case, with a home that hears 14 s late. The result is still right. It also found [queries-263](queries-263-tracing-waits-for-an-unrelated-zone.md) in the same code.
+Logs have a new kind of change, of about 10 bytes for each row that is deleted away from its home. `zonedb log` does not print it.

@@ -1,6 +1,6 @@
 # queries-260: A frame shows a zone ahead of the shared version that it used, or part of one version
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,13 +12,14 @@ A zone's transaction does not tell gateways which shared version it read, so the
 
 ## Fix
 
-No fix has been tried yet. A zone could raise a need on the shared shard when it takes a new version. But a stream that watches a shared table would then stall with that shard, unless gateways could read a zone's copy of it.
-For a file, a feed would have to mark the transactions at which no frame may end.
+A zone's transaction raises a need on the shared shard for the version that it uses. Each step in the middle of a file needs its own shard's next transaction, and no frame ends at such a step.
+A stream that goes on without the shared shard does so only while its zones need no more than the client has. The checker works out both kinds of need from the stories.
 
 ## Test
 
-`no_frame_shows_a_zone_that_has_used_a_version_before_it_shows_that_version` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail. The steps of a file have no such test, but `audit/record/run --strict` fails on them.
+`no_frame_shows_a_zone_that_has_used_a_version_before_it_shows_that_version` and `a_version_that_is_made_in_steps_comes_in_one_frame` in `crates/gateway/tests/gateway/frame_ends.rs`. The simulator and the record check now count both as R2.
 
 ## Cost
 
-None.
+A stream that watches a shared table waits if its gateway cannot read a version that one of its zones has used. It is told that it is stalled.
+A version comes in one frame, so a subscription fails with `Limit` if one version changes more of its result than the limit for a snapshot. It may be made again.

@@ -1,6 +1,6 @@
 # queries-261: A resume skips the changes of a row that came within a limit or a nearest K
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -13,13 +13,17 @@ A frame matches its changes by the cutoff and the reach of its start, and finds 
 
 ## Fix
 
-No fix has been tried yet. A change of the cutoff or the reach could end a frame, as a move does ([promises-1](promises-1-resume-hears-the-wrong-place.md)). In a crowd that would take a frame for nearly every transaction,
-unless it did so only where a later change falls between the old bound and the new one.
+A frame ends where a full result loses a row, if a row from beyond the old bound changes before the result is full again (`stream/bounds.rs`). That is exact for keys, owners and shared tables, and for areas that are not crowded.
+
+In an area with over 32 changes in 100 ms, the frame runs on for 100 ms, and a row that takes the free place meanwhile enters with its latest value. The first version had no such exception.
+But rows cross the bound of a crowd's nearest K all the time, each frame costs a search of all K, and crowds already catch up too slowly (edges-7). We estimate five to ten times as many frames, and did not measure it.
+A full fix needs frames in which rows enter between changes, which is a new client protocol, or a reach that is kept up without a search.
 
 ## Test
 
-These are expected to fail, in `crates/gateway/tests/gateway/open_bugs.rs`: `a_resume_has_the_changes_of_a_row_that_became_the_nearest` and `a_resume_has_the_changes_of_a_row_that_came_within_a_limit`.
+`a_resume_has_the_changes_of_a_row_that_became_the_nearest`, `a_resume_has_the_changes_of_a_row_that_came_within_a_limit` and `changes_beyond_a_nearest_k_that_stays_full_take_no_frames_of_their_own` in `crates/gateway/tests/gateway/frame_ends.rs`.
+The rest is shown by `a_resume_has_the_changes_of_a_row_that_became_the_nearest_in_a_crowd` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
 
 ## Cost
 
-None.
+A full result's changes are read twice, and it may take one more frame for each row that it loses.

@@ -1,6 +1,6 @@
 # queries-262: A reset leaves some results empty if the snapshots are too large together
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,12 +12,12 @@ A reset drops every result, and a frame holds no more bytes of snapshots than th
 
 ## Fix
 
-No fix has been tried yet. The limit bounds a gateway's memory, so the frame cannot simply grow. The subscriptions that do not fit could fail with `Limit`, or clients could keep each old result until its snapshot comes, which needs a new client protocol.
+The frame of a reset postpones no snapshot, and has room for four of the largest size. That still bounds a gateway's memory. A subscription that does not fit even so fails with `Limit` before the frame, so no result is ever empty in silence.
 
 ## Test
 
-`a_reset_brings_every_snapshot_however_large_they_are_together` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
+`a_reset_leaves_no_result_empty_however_large_they_are_together` in `crates/gateway/tests/gateway/frame_ends.rs`.
 
 ## Cost
 
-None.
+The frame of a reset may take 64 MiB for a guest and 256 MiB for others. Beyond that, a client must make some subscriptions again.

@@ -1,6 +1,6 @@
 # queries-263: A stream waits for a stopped zone that none of its queries touches
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,12 +13,12 @@ To learn whether a row that is absent at its home existed at the pivot, `stream/
 
 ## Fix
 
-No fix has been tried yet. A home's feed would have to say which deletions it has heard of. To go on without the zone would risk a result that lacks a row. The client is told of the stall, and a new subscription does not wait for that zone.
+A home logs which deletions it hears of ([queries-180](queries-180-frontier-lacks-the-deleting-zone.md)), so the gateway reads only a zone that has deleted this very row.
 
 ## Test
 
-`a_stopped_zone_that_a_named_rows_home_has_heard_from_holds_up_no_stream` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
+`a_stopped_zone_that_a_named_rows_home_has_heard_from_holds_up_no_stream` in `crates/gateway/tests/gateway/frame_ends.rs`.
 
 ## Cost
 
-None.
+That of queries-180.

@@ -1,6 +1,6 @@
 # queries-271: A zone joins a frame beyond a change that matched after the centre had moved
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -9,17 +9,15 @@ A client that had just resumed got a frame from [0@685 1@766 3@598] to [1@772 2@
 
 ## Cause
 
-It is not known, and the checker may be at fault. The centre's change at 1@768, the missed change and the frame's end at 1@772 have logical timestamps within 4 µs of each other, in that order.
-A gateway that prepared a frame from there had zone 2's history back to position 109 and a floor of 575, so this is not [queries-151](queries-151-joining-zone-has-lost-the-past.md). Its cap was 28 ms beyond 1@768.
-Look first at why `Search::centre` in `crates/gateway/src/stream/pivots.rs` did not take 1@768 for a pivot.
+The subscription was by owner, and 1@768 deleted that owner in its home. A deletion is a pivot, but the gateway took it for one only if the key's next change would be in another shard. So the frame ran on to another query's pivot, where zone 2 joined. The clocks played no part.
 
 ## Fix
 
-None has been tried.
+Every deletion of an owner, a centre or the row of a column is a pivot.
 
 ## Test
 
-`a_zone_joins_no_later_than_the_step_that_reaches_it` in `crates/sim/tests/seeds.rs`, which is expected to fail. It depends on the seed's course, so it can stop failing without a fix.
+`a_frame_ends_where_an_owner_is_deleted_in_its_home` in `crates/gateway/tests/gateway/frame_ends.rs`.
 
 ## Cost
 

@@ -6,7 +6,7 @@
 
 use crate::log::LetterId;
 use crate::request::Outcome;
-use crate::{Cells, Position, RowId, ShardId, Value};
+use crate::{Cells, Frontier, Position, RowId, ShardId, Value};
 use serde::{Deserialize, Serialize};
 
 /// Which way a message is going, and why. The first two variants are encoded as the flag that logs once had here.
@@ -64,11 +64,48 @@ impl Leg {
 
 /// Who waits for the result of a request, beyond the row that sent it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredWaiting", into = "StoredWaiting")]
 pub struct Waiting {
     /// The client's call that began the exchange. A timer, hook or message may begin one too, and then there is none.
     pub call: Option<CallSite>,
     /// The requests that have asked further and not yet replied, outermost first.
     pub requests: Vec<OpenRequest>,
+    /// If there is a call: the exchange's last transaction in each shard that it has left. The transaction that takes a
+    /// reply needs them all, so a frontier that has the call's answer has every step (S5).
+    pub steps: Frontier,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredWaiting(StoredCall, Vec<OpenRequest>);
+
+/// The first two variants are encoded as the `Option` that logs had here before exchanges kept their steps.
+#[derive(Serialize, Deserialize)]
+enum StoredCall {
+    None,
+    Some(CallSite),
+    WithSteps(CallSite, Frontier),
+}
+
+impl From<Waiting> for StoredWaiting {
+    fn from(Waiting { call, requests, steps }: Waiting) -> Self {
+        let call = match call {
+            None => StoredCall::None,
+            Some(site) if steps.is_empty() => StoredCall::Some(site),
+            Some(site) => StoredCall::WithSteps(site, steps),
+        };
+        Self(call, requests)
+    }
+}
+
+impl From<StoredWaiting> for Waiting {
+    fn from(StoredWaiting(call, requests): StoredWaiting) -> Self {
+        let (call, steps) = match call {
+            StoredCall::None => (None, Frontier::default()),
+            StoredCall::Some(site) => (Some(site), Frontier::default()),
+            StoredCall::WithSteps(site, steps) => (Some(site), steps),
+        };
+        Self { call, requests, steps }
+    }
 }
 
 /// The transaction in which a call ran. It names the call's exchange.
@@ -85,4 +122,23 @@ pub struct OpenRequest {
     pub to: RowId,
     pub handler: String,
     pub args: Cells,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn those_who_wait_are_stored_as_they_were_before_exchanges_kept_their_steps() {
+        let site = CallSite { shard: ShardId(3), position: Position(9) };
+        for call in [None, Some(site)] {
+            let (old, waiting) = (codec::encode(&(call, 0u8)), Waiting { call, ..Waiting::default() });
+            assert_eq!(codec::encode(&waiting), old);
+            assert_eq!(codec::decode(&old), Ok(waiting));
+        }
+        let steps = [(ShardId(1), Position(4))].into_iter().collect();
+        let waiting = Waiting { call: Some(site), requests: Vec::new(), steps };
+        assert_eq!(codec::decode(&codec::encode(&waiting)), Ok(waiting));
+    }
 }

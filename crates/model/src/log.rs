@@ -88,6 +88,7 @@ impl<'a> LoneUpdate<'a> {
 }
 
 /// From this transaction on, a frontier that has both shards must have `shard` at `now` or later.
+/// A transaction at which no frontier may end needs the next one of its own shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Need {
     pub shard: ShardId,
@@ -135,6 +136,8 @@ pub enum Change {
     Expect(Expected),
     /// They have all arrived.
     Complete(Expected),
+    /// The home of this key hears that the shard in `Txn::received` has deleted its row. It changes no row.
+    Obituary(RowId),
 }
 
 impl Change {
@@ -146,7 +149,7 @@ impl Change {
             | Self::Emit(row)
             | Self::Purge(row) => row.id,
             Self::Expect(expected) | Self::Complete(expected) => expected.owner,
-            Self::Update { id, .. } | Self::Condemn(id) => *id,
+            Self::Update { id, .. } | Self::Condemn(id) | Self::Obituary(id) => *id,
             Self::Depart { transit, .. } | Self::Release(transit) => transit.row.id,
         }
     }

@@ -77,6 +77,19 @@ impl Table {
         self.columns.iter().find(|column| column.name == name)
     }
 
+    /// A row's new value, with the old cells wherever they read the same. An absent cell stands for its default, also
+    /// inside a struct, so that one value can be stored in several ways.
+    pub fn keeping_equal_cells(&self, old: &Cells, new: Cells) -> Cells {
+        let (had, differing) = (old.view().columns(), old.view().differences(new.view()));
+        let doubtful = differing.iter().filter_map(|id| self.column(id));
+        let same = doubtful
+            .filter(|it| {
+                (!had.contains(it.id) || it.kind.is_compound()) && compound::reads_same(it, old, &new)
+            })
+            .fold(crate::ColumnSet::default(), |all, it| all | crate::ColumnSet::of(it.id));
+        if same.is_empty() { new } else { new.view().replace(same, old.view().only(same).view()) }
+    }
+
     /// The table whose rows can own this one's.
     pub fn owner(&self) -> Option<TableId> {
         if let Type::Place { owner, .. } = self.column(ColumnId::PLACE)?.kind { owner } else { None }

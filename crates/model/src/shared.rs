@@ -1,7 +1,7 @@
 //! Shared tables: rows that one shard keeps, and of which every node has a copy for its zones to read.
 //!
 //! The *shared shard* is an ordinary shard that is not a zone. It exists once a game with a shared table has been
-//! published. It exchanges no envelopes with the zones, so no zone and no stream ever depends on its progress.
+//! published. It exchanges no envelopes with the zones, so no zone ever depends on its progress.
 
 use crate::map::Map;
 use crate::schema::{Extension, Schema};

@@ -32,6 +32,7 @@ mod replicas;
 mod scheduler;
 mod search;
 mod shared;
+mod stamp_clock;
 pub mod wire;
 mod writes;
 

@@ -12,10 +12,11 @@
 //! period on top of both timeouts, so that one stall after another cannot keep its groups electing for ever.
 
 use crate::api::Effect;
+use crate::stamp_clock::StampClock;
 use crate::wire::{Header, Health, Item};
 use std::time::Duration;
 use zonedb_model::fencing::Incarnation;
-use zonedb_model::{FastMap, HistoryId, Message, Moment, NodeId, Peer, codec, rare};
+use zonedb_model::{FastMap, HistoryId, Message, Moment, NodeId, Peer, Stamp, codec, rare};
 
 /// A peer that was sent nothing for this long is sent a heartbeat at the next tick.
 const QUIET_MAX: Duration = Duration::from_millis(10);
@@ -49,6 +50,7 @@ struct Link {
     watched_since: Moment,
     shared_until: Moment,
     expects_until: Moment,
+    keeps_time_until: Moment,
     health: Health,
     is_blocked: bool,
     unfit_at: Moment,
@@ -72,6 +74,7 @@ pub struct Badge {
 pub struct Peers {
     me: NodeId,
     pub badge: Badge,
+    pub clock: StampClock,
     links: FastMap<NodeId, Link>,
     urgent: Vec<NodeId>,
     /// A clock that stands still while this node does.
@@ -84,9 +87,9 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(me: NodeId, now: Moment) -> Self {
-        let (links, urgent, badge) = Default::default();
+        let (links, urgent, badge, clock) = Default::default();
         let waking = Moment(0) + SHARED_FOR;
-        Self { me, badge, links, urgent, waking, last_input: now, judge_at: waking, changed: false }
+        Self { me, badge, clock, links, urgent, waking, last_input: now, judge_at: waking, changed: false }
     }
 
     pub fn advance_clock(&mut self, now: Moment) {
@@ -106,7 +109,20 @@ impl Peers {
         }
     }
 
+    /// Exchanges heartbeats with `node` for a while, only for the readings of the clock in them.
+    pub fn keep_time_with(&mut self, node: NodeId) {
+        if node != self.me {
+            self.links.entry(node).or_default().keeps_time_until = self.waking + SHARED_FOR;
+        }
+    }
+
+    /// The logical timestamp of a transaction that is made now.
+    pub fn stamp(&self) -> Stamp {
+        self.clock.read(self.last_input)
+    }
+
     pub fn on_header(&mut self, from: NodeId, header: &Header) {
+        self.clock.hear(header.clock);
         let (now, link) = (self.waking, self.links.entry(from).or_default());
         link.hear(now);
         if std::mem::replace(&mut link.incarnation, header.incarnation) != header.incarnation {
@@ -189,7 +205,7 @@ impl Peers {
         }
         codec::append(item, &mut link.packet);
         if link.packet.len() >= PACKET_BYTES {
-            effects.push(link.send(to, self.badge, self.waking));
+            effects.push(link.send(to, self.badge, self.waking, self.clock.read(self.last_input)));
         } else if urgent && !std::mem::replace(&mut link.urgent, true) {
             self.urgent.push(to);
         }
@@ -203,7 +219,7 @@ impl Peers {
     pub fn flush(&mut self, effects: &mut Vec<Effect>) {
         for node in self.urgent.drain(..) {
             if let Some(link) = self.links.get_mut(&node).filter(|link| link.urgent) {
-                effects.push(link.send(node, self.badge, self.waking));
+                effects.push(link.send(node, self.badge, self.waking, self.clock.read(self.last_input)));
             }
         }
     }
@@ -228,9 +244,10 @@ impl Peers {
         let now = self.waking;
         self.links.retain(|&node, link| {
             self.changed |= link.judge(node, now);
-            let wanted = link.shared_until.max(link.expects_until) > now || !link.packet.is_empty();
+            let until = link.shared_until.max(link.expects_until).max(link.keeps_time_until);
+            let wanted = until > now || !link.packet.is_empty();
             if wanted && now - link.sent >= QUIET_MAX {
-                effects.push(link.send(node, self.badge, now));
+                effects.push(link.send(node, self.badge, now, self.clock.read(self.last_input)));
             }
             wanted || now - link.heard < SHARED_FOR
         });
@@ -273,12 +290,13 @@ impl Link {
         true
     }
 
-    fn send(&mut self, to: NodeId, badge: Badge, now: Moment) -> Effect {
+    fn send(&mut self, to: NodeId, badge: Badge, now: Moment, clock: Stamp) -> Effect {
         let Badge { history, incarnation, map_version, health, is_blocked } = badge;
         let mut packet = std::mem::take(&mut self.packet);
         packet.resize(packet.len().max(Header::BYTES), 0);
-        let (silence, shares) = (now - self.heard, self.shared_until > now);
-        Header { history, incarnation, map_version, silence, health, shares, is_blocked }.write(&mut packet);
+        let (silence, shares) = (now - self.heard, self.shared_until.max(self.keeps_time_until) > now);
+        Header { history, incarnation, map_version, silence, health, shares, is_blocked, clock }
+            .write(&mut packet);
         (self.sent, self.urgent) = (now, false);
         Effect::Send(Peer::Node(to), Message::Replication(packet.into()))
     }

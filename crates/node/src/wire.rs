@@ -37,15 +37,17 @@ pub struct Header {
     /// How long the sender has not heard from the receiver. It is how a one-way cut is seen from both ends.
     pub silence: Duration,
     pub health: Health,
-    /// The sender shares a group with the receiver, and expects heartbeats.
+    /// The sender shares a group with the receiver, or keeps time with it, and expects heartbeats.
     pub shares: bool,
     /// The sender's disk is full or has hung, so it will acknowledge no new entry.
     pub is_blocked: bool,
+    /// The reading of the sender's clock for logical timestamps, or 0 if that does not run yet.
+    pub clock: Stamp,
 }
 
 impl Header {
     /// It has a fixed size, so that it can be filled in after the items.
-    pub const BYTES: usize = 40;
+    pub const BYTES: usize = 48;
 
     pub fn write(&self, mut out: &mut [u8]) {
         out.put_u64_le(self.history.0);
@@ -54,6 +56,7 @@ impl Header {
         out.put_u32_le(self.incarnation.address);
         out.put_u32_le(self.incarnation.nonce);
         out.put_u64_le(self.map_version);
+        out.put_u64_le(self.clock.0);
         out.put_u16_le(self.silence.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u8(self.health as u8);
         out.put_u8(u8::from(self.shares) | u8::from(self.is_blocked) << 1);
@@ -72,6 +75,7 @@ impl Header {
                 nonce: head.get_u32_le(),
             },
             map_version: head.get_u64_le(),
+            clock: Stamp(head.get_u64_le()),
             silence: Duration::from_millis(head.get_u16_le().into()),
             health: *healths.get(usize::from(head.get_u8())).ok_or(Malformed)?,
             shares: head[0] & 1 != 0,

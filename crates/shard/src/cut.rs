@@ -38,7 +38,8 @@ impl Shard {
     /// Every dependency of the present state, with the shard that must meet it.
     pub fn dependencies(&self) -> Vec<(ShardId, Dependency)> {
         let state = self.state();
-        let reached = state.needs.iter().map(|(shard, position)| (shard, Dependency::Reached(position)));
+        let others = state.needs.iter().filter(|(shard, _)| *shard != state.id);
+        let reached = others.map(|(shard, position)| (shard, Dependency::Reached(position)));
         let sent = state.inbox.iter().map(|(from, ack)| (*from, Dependency::Sent(ack.seq)));
         let outbox = state.books.outbox.iter();
         let received = outbox.map(|(to, queue)| (*to, Dependency::Received(queue.last_removed())));

@@ -45,6 +45,7 @@ impl Transaction<'_> {
             }
             Content::Obituaries(papers) => {
                 papers.iter().for_each(|papers| self.take_over(papers));
+                self.txn.changes.extend(papers.iter().map(|papers| Change::Obituary(papers.id)));
                 Cause::Upkeep
             }
             Content::Coming(owner) => {

@@ -196,6 +196,10 @@ impl<'a> Draft<'a> {
         if self.effects.writes.len() - self.cascaded >= WRITES_PER_TRANSACTION {
             return Err(format!("a transaction may write at most {WRITES_PER_TRANSACTION} rows"));
         }
+        let cells = match self.state.rows.get(&id) {
+            Some(old) => self.table(id.table())?.keeping_equal_cells(old, cells),
+            None => cells,
+        };
         self.effects.writes.insert(id, Some(cells));
         Ok(())
     }
@@ -510,13 +514,6 @@ impl Host for Draft<'_> {
             let lacking = declared.columns.iter().filter(|field| lacking.contains(field.id));
             cells =
                 cells.view().patch(Cells::new(lacking.map(|field| (field.id, field.read(&cells)))).view());
-            // An absent cell stands for its default, so to write the default there changes nothing.
-            let added = cells.view().columns() & !deleted.view().columns();
-            let same = declared
-                .columns
-                .iter()
-                .filter(|it| added.contains(it.id) && it.read(deleted) == it.read(&cells));
-            cells = cells.view().only(same.fold(ColumnSet::ALL, |kept, it| kept & !ColumnSet::of(it.id)));
         }
         self.write(id, cells)?;
         if self.state.rows.contains_key(&id) {

@@ -43,7 +43,7 @@ impl Transaction<'_> {
     /// Runs a request on its row. Unless that run asks further, its result is the reply.
     pub fn take_request(&mut self, context: &mut Context, letter: &Letter, waiting: &Waiting) -> Fate {
         let Letter { from, to, handler, args, .. } = letter.clone();
-        let mut waiting = waiting.clone();
+        let mut waiting = self.after_step(letter, waiting);
         waiting.requests.push(OpenRequest { from, to, handler, args });
         let run = self.run(context, Entry::Request(&letter.handler), &letter.args, Scene::of(letter));
         match run.and_then(|run| self.step(context, run, letter, &waiting)) {
@@ -67,14 +67,25 @@ impl Transaction<'_> {
             Err(reason) => Entry::Failed(&letter.handler, reason),
         };
         let Some(run) = self.run_for(context, entry, letter) else { return self.hold(letter) };
-        let (result, fate) = match run.and_then(|run| self.step(context, run, letter, waiting)) {
+        let waiting = self.after_step(letter, waiting);
+        waiting.steps.iter().for_each(|(shard, position)| self.need(shard, position));
+        let (result, fate) = match run.and_then(|run| self.step(context, run, letter, &waiting)) {
             Ok(None) => return Fate::Handled,
             Ok(Some(value)) => (reply.clone().and(Ok(value)), Fate::Handled),
             // The other side has committed its part, so an operator must be able to see what was not done here.
             Err(reason) => (reply.clone().and(Err(reason.clone())), self.bury(letter, reason)),
         };
-        self.resolve(letter, waiting.clone(), result);
+        self.resolve(letter, waiting, result);
         fate
+    }
+
+    /// Adds the step that sent a letter. The letter that this transaction sends will stand for a step of this shard.
+    fn after_step(&self, letter: &Letter, waiting: &Waiting) -> Waiting {
+        let mut waiting = waiting.clone();
+        if waiting.call.is_some() && letter.id.shard != self.state.id {
+            waiting.steps.raise(letter.id.shard, letter.id.position);
+        }
+        waiting
     }
 
     /// Carries out one run of an exchange. Returns its result, or `None` if it has asked and the exchange goes on.

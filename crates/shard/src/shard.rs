@@ -75,6 +75,8 @@ pub struct Shard {
 /// What only a writer has. None of it is needed by the next.
 pub struct Writer {
     pub limits: Limits,
+    /// What logical timestamps go by. Without it they go by the wall clock.
+    pub clock: Option<Stamp>,
     pub tail: Tail,
     pub indexes: Indexes,
     pub agenda: Agenda,
@@ -275,6 +277,7 @@ impl Shard {
         assert!(!self.is_writer(), "shard {} is the writer already", self.id());
         self.writer = Some(Box::new(Writer {
             limits,
+            clock: None,
             tail: Tail::new(&self.state),
             indexes: Indexes::default(),
             agenda: Agenda::of(&self.state),
@@ -325,6 +328,12 @@ impl Shard {
             writer.tick_health.forget();
             writer.borders = Borders::for_game(writer.borders.take(), state, schema);
         }
+    }
+
+    /// Writer: the transactions of the next input get this logical timestamp, or later ones.
+    #[inline]
+    pub fn set_clock(&mut self, reading: Stamp) {
+        self.writing().1.clock = Some(reading);
     }
 
     pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {

@@ -334,7 +334,7 @@ impl State {
                 Change::Depart { transit, old } => self.rows.remove(&transit.row.id) == old,
                 Change::Condemn(id) => self.rows.contains_key(&id),
                 Change::Expect(_) | Change::Complete(_) => true,
-                Change::Release(_) | Change::Emit(_) => true,
+                Change::Release(_) | Change::Emit(_) | Change::Obituary(_) => true,
             };
             if !fitted {
                 return Err(Malformed);

@@ -49,7 +49,8 @@ pub struct Transaction<'a> {
 
 impl<'a> Transaction<'a> {
     pub fn new(state: &'a mut State, writer: &'a mut Writer, wall: Timestamp) -> Self {
-        let txn = Txn { stamp: Stamp(wall.0.max(state.stamp.0 + 1)), ..Txn::default() };
+        let stamp = writer.clock.unwrap_or(Stamp(wall.0)).max(Stamp(state.stamp.0 + 1));
+        let txn = Txn { stamp, ..Txn::default() };
         Self {
             state,
             writer,
@@ -212,8 +213,19 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn need(&mut self, shard: ShardId, now: Position) {
+        if shard != self.state.id {
+            self.raise_need(shard, now);
+        }
+    }
+
+    /// Says that no frontier may end at this transaction.
+    pub fn need_next(&mut self) {
+        self.raise_need(self.state.id, self.position().next());
+    }
+
+    fn raise_need(&mut self, shard: ShardId, now: Position) {
         let was = self.state.needs.get(shard).unwrap_or_default();
-        if shard == self.state.id || now <= was {
+        if now <= was {
             return;
         }
         self.state.needs.set(shard, now);

@@ -163,6 +163,7 @@ impl Sim {
             let changes = log.batches.iter().zip(&log.commit_times).rev().find_map(|(batch, (_, time))| {
                 let changes = batch.txns().flatten().flat_map(|txn| txn.changes);
                 let last = changes
+                    .filter(|it| !matches!(it, Change::Obituary(_)))
                     .filter(|it| {
                         Some(it.row().table()) == map.game.schema.presence && it.row().key() == player
                     })

@@ -24,15 +24,15 @@ pub fn c11_exchange_goes_on(transaction: &Transaction, verdict: &mut Verdict) {
     let is_right = match sent[..] {
         [] => waiting == Waiting::default(),
         [letter] => match &letter.leg {
-            Leg::Request(carried) => **carried == waiting,
+            Leg::Request(carried) => is_same(carried, &waiting),
             Leg::Reply(carried, reply) => {
                 waiting.requests.pop() == Some(open(letter))
-                    && **carried == waiting
+                    && is_same(carried, &waiting)
                     && keeps_failure(Result::<Value, String>::as_ref(reply).err())
             }
             Leg::Conclusion(site, outcome) => {
                 let reason = if let Outcome::Failed(reason) = &**outcome { Some(reason) } else { None };
-                waiting == Waiting { call: Some(*site), requests: Vec::new() } && keeps_failure(reason)
+                waiting.call == Some(*site) && waiting.requests.is_empty() && keeps_failure(reason)
             }
             _ => unreachable!("only these were kept"),
         },
@@ -54,18 +54,23 @@ fn duty<'a>(transaction: &'a Transaction) -> (Waiting, Option<&'a String>) {
     match &transaction.story.cause {
         Cause::Call { outcome: Outcome::Pending, .. } => {
             let site = CallSite { shard: transaction.timeline.shard, position: transaction.position };
-            (Waiting { call: Some(site), requests: Vec::new() }, None)
+            (Waiting { call: Some(site), ..Waiting::default() }, None)
         }
         Cause::Message { letter, fate: Fate::Handled | Fate::Dead { .. } } => match &letter.leg {
             Leg::Request(waiting) => {
                 let requests = waiting.requests.iter().cloned().chain([open(letter)]).collect();
-                (Waiting { call: waiting.call, requests }, None)
+                (Waiting { requests, ..Waiting::clone(waiting) }, None)
             }
             Leg::Reply(waiting, reply) => (Waiting::clone(waiting), Result::as_ref(reply).err()),
             _ => Default::default(),
         },
         _ => Default::default(),
     }
+}
+
+/// Their steps grow as the exchange goes on.
+fn is_same(one: &Waiting, other: &Waiting) -> bool {
+    one.call == other.call && one.requests == other.requests
 }
 
 fn open(letter: &Letter) -> OpenRequest {

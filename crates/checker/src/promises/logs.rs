@@ -265,7 +265,7 @@ fn fits(transaction: &Transaction, change: &Change) -> Result<(), (RowId, &'stat
         Change::Depart { transit, old } => {
             (transit.row.id, transaction.before(transit.row.id) == old.as_ref(), transit.to)
         }
-        Change::Release(_) | Change::Emit(_) => return Ok(()),
+        Change::Release(_) | Change::Emit(_) | Change::Obituary(_) => return Ok(()),
     };
     if !stood {
         return Err((id, "a change does not start from the row that the shard held"));

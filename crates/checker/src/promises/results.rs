@@ -44,7 +44,12 @@ pub fn r2_one_frontier(step: &Step, verdict: &mut Verdict) {
             verdict.add(step.breaks(Promise::R2, format!("it does not say where it left shard {shard}")));
         }
     }
-    unmet_needs(step, Promise::R2, |reason| matches!(reason, Reason::Letter | Reason::Picture), verdict);
+    unmet_needs(
+        step,
+        Promise::R2,
+        |reason| matches!(reason, Reason::Letter | Reason::Version | Reason::Picture),
+        verdict,
+    );
     let Some(cut) = step.to else { return };
     for part in &step.parts {
         for (row, shard) in touched(step, part).filter(|(_, shard)| !frontier.contains(*shard)) {

@@ -15,6 +15,8 @@ pub enum Reason {
     /// This row was released, and arrived in the other shard.
     Release(RowId),
     Letter,
+    /// It used this version of the shared tables, or is a step towards it.
+    Version,
     Picture,
 }
 
@@ -35,6 +37,7 @@ pub fn work_out(history: &History) -> Vec<Needs> {
     for timeline in history.timelines() {
         of_releases(history, timeline, &mut all);
         of_letters(history, timeline, &mut all);
+        of_versions(history, timeline, &mut all);
         all.extend(timeline.log.start.outline.needs.iter().map(|(shard, position)| Need {
             since: timeline.at(timeline.base),
             of: At { shard, position },
@@ -107,6 +110,22 @@ fn of_letters(history: &History, timeline: &Timeline, all: &mut Vec<Need>) {
             all.push(Need { since: timeline.at(taken), of: At { shard, position }, reason: Reason::Letter });
         }
         *pass += 1;
+    }
+}
+
+fn of_versions(history: &History, timeline: &Timeline, all: &mut Vec<Need>) {
+    let shard = history.setting.grid.shared_shard();
+    let need = |since, position| Need {
+        since: timeline.at(since),
+        of: At { shard, position },
+        reason: Reason::Version,
+    };
+    if timeline.shard == shard {
+        // A change is staged before it is applied, so two loads in a row are steps of one change.
+        let steps = timeline.loads.windows(2).filter(|pair| pair[0].next() == pair[1]);
+        all.extend(steps.map(|pair| need(pair[0], pair[1])));
+    } else {
+        all.extend(timeline.shared_versions.iter().map(|&(position, version)| need(position, version)));
     }
 }
 

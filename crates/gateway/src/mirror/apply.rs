@@ -78,6 +78,11 @@ impl Mirror {
                     self.update(txn.stamp, id, new.view());
                     continue;
                 }
+                Change::Obituary(id) => {
+                    let from = txn.received.expect("an obituary comes in an envelope").from;
+                    self.obituaries.push_back((at.position, id, from));
+                    continue;
+                }
                 Change::Release(transit) => {
                     self.release(&transit, at.position);
                     continue;

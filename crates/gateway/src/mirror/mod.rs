@@ -54,6 +54,8 @@ pub struct Mirror {
     /// For each of those, how many had been released before it. `trimmed_releases` of them are gone.
     release_numbers: BTreeMap<TransitKey, usize>,
     trimmed_releases: usize,
+    /// The deletions in other shards that it has heard of as the keys' home: when, of which row and from where.
+    obituaries: VecDeque<(Position, RowId, ShardId)>,
     needs: Timeline,
     received: Timeline,
     scratch: Vec<u8>,
@@ -103,6 +105,7 @@ impl Mirror {
             expected: Vec::new(),
             release_numbers: BTreeMap::new(),
             trimmed_releases: 0,
+            obituaries: VecDeque::new(),
             needs: Timeline::default(),
             received: Timeline::default(),
             scratch: Vec::new(),
@@ -128,6 +131,7 @@ impl Mirror {
             self.release_numbers.remove(&key_of(&transit));
             self.trimmed_releases += 1;
         }
+        while self.obituaries.pop_front_if(|(heard, ..)| *heard <= position).is_some() {}
     }
 
     /// The values that rows had at `position` and have since lost.
@@ -267,6 +271,12 @@ impl Mirror {
         self.expected.iter().filter(move |(_, span)| span.contains(&position)).map(|(expected, _)| *expected)
     }
 
+    /// When it first heard after `position` that another shard had deleted this row, and which shard that was.
+    pub fn obituary_after(&self, position: Position, row: RowId) -> Option<(Position, ShardId)> {
+        let first = self.obituaries.partition_point(|(heard, ..)| *heard <= position);
+        self.obituaries.range(first..).find(|(_, id, _)| *id == row).map(|&(heard, _, from)| (heard, from))
+    }
+
     pub fn has_received_at(&self, position: Position, from: ShardId, seq: Seq) -> bool {
         self.received.value_at(from, position) >= seq.0
     }
@@ -279,6 +289,12 @@ impl Mirror {
     /// How far another shard must be for this one to be at `position`.
     pub fn need_at(&self, position: Position, other: ShardId) -> Position {
         Position(self.needs.value_at(other, position))
+    }
+
+    /// The first position from `position` on that is not in the middle of a change, or else the last down to `lowest`.
+    pub fn whole_near(&self, position: Position, lowest: Position) -> Option<Position> {
+        let near = (position.0..=self.head().0).chain((lowest.0..position.0).rev());
+        near.map(Position).find(|it| self.need_at(*it, self.shard) <= *it)
     }
 
     /// The shards that this one depends on.

@@ -173,7 +173,7 @@ impl Mirror {
             Change::Expect(expected) => self.expected.retain(|(other, _)| *other != expected),
             Change::Complete(expected) => self.expected.push((expected, BEFORE..NEVER)),
             Change::Release(transit) => self.depart(transit, BEFORE),
-            Change::Emit(_) => {}
+            Change::Emit(_) | Change::Obituary(_) => {}
         }
     }
 

@@ -86,6 +86,12 @@ impl<'a> Cut<'a> {
         if cap.is_some() {
             step_back_over_blanks(&mirrors, &lowest, &mut ends, work);
         }
+        // The shared shard sorts last. It needs no other, and others need only its whole versions.
+        if let Some(x) = mirrors.len().checked_sub(1)
+            && mirrors[x].shard == feeds.world().grid.shared_shard()
+        {
+            ends[x] = mirrors[x].whole_near(ends[x], lowest[x]).ok_or(Lack::Progress(mirrors[x].shard))?;
+        }
         let mut frontier = Frontier::default();
         mirrors.iter().zip(ends).for_each(|(mirror, end)| frontier.set(mirror.shard, end));
         Ok(Self { frontier, mirrors, held_by, work })

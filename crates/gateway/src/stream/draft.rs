@@ -24,6 +24,8 @@ use zonedb_protocol::{Ops, SubscriptionId};
 
 /// A frame takes no further snapshot once it has this many bytes of them. The driver copies a frame in one go.
 const SNAPSHOT_BYTES_A_FRAME: usize = 4 << 20;
+/// A reset drops every result, so its frame has room for this many snapshots of the largest size.
+const SNAPSHOTS_A_RESET: usize = 4;
 
 /// Scans, each with the index of its selection.
 pub type Scans = SmallVec<[(usize, Scan); 2]>;
@@ -83,7 +85,7 @@ pub struct Draft {
     unfinished: VecDeque<Unfinished>,
     /// The subscriptions whose snapshots have not been begun.
     pub snapshots: VecDeque<SubscriptionId>,
-    /// The frame replaces every result, so it has all the snapshots that fit within the limit.
+    /// The frame replaces every result, so it postpones no snapshot. One that does not fit fails.
     pub is_reset: bool,
     /// The bytes of finished sections. Changes have one allowance, and snapshots another.
     change_bytes: usize,
@@ -130,7 +132,9 @@ impl Draft {
     /// How many more bytes of snapshots, or of changes, the frame may have.
     pub fn room(&self, fresh: bool, request: &Request) -> usize {
         let taken = if fresh { self.snapshot_bytes } else { self.bytes() - self.snapshot_bytes };
-        request.limits.snapshot_bytes.saturating_sub(taken)
+        let limit = request.limits.snapshot_bytes;
+        let total = if fresh && self.is_reset { limit.saturating_mul(SNAPSHOTS_A_RESET) } else { limit };
+        total.saturating_sub(taken).min(limit)
     }
 
     /// Whether it has, or is to have, a section for this subscription.
@@ -155,7 +159,7 @@ impl Draft {
     pub fn add(&mut self, subscription: SubscriptionId, fresh: bool, ops: Option<Bytes>, request: &Request) {
         match ops.filter(|ops| ops.len() <= self.room(fresh, request)) {
             // It may need a whole frame's room. It is the first of a later frame, with all that follow it.
-            None if fresh && self.snapshot_bytes > 0 => self.postpone_snapshots(),
+            None if fresh && self.snapshot_bytes > 0 && !self.is_reset => self.postpone_snapshots(),
             None => self.too_large.push(subscription),
             Some(ops) if ops.is_empty() && !fresh => {}
             Some(ops) => {

@@ -24,6 +24,7 @@ pub fn anchor_before(
     let anchor = |whereabouts, cells: Option<&Cells>| Anchor { row, whereabouts, point: point_of(cells) };
     // The shards in which it may have been, each with a position by which it had left.
     let (mut leads, mut next, mut is_complete) = (vec![found], 0, true);
+    let mut deleted_in = home;
     while let Some(&(shard, known)) = leads.get(next) {
         next += 1;
         let Some((mirror, reached)) = end.get(shard).filter(|(mirror, _)| mirror.sieve.passes(row)) else {
@@ -49,19 +50,18 @@ pub fn anchor_before(
         // A row that left before the cut is on its way, or in the shard that it left for.
         mirror.transits_of(reached, row).for_each(|it| lead(it.to, reached));
         let first = mirror.history.events(reached, mirror.head(), Clue::Row(row), |it| it.id == row).next();
-        match first.map(|event| (event.kind, event.at.position)) {
-            Some((Kind::Arrive { from }, arrival)) => lead(from, arrival),
-            // The home has since heard of it if the row was deleted elsewhere.
-            birth if shard == home => {
-                let absent = birth.map_or(known, |(_, position)| position);
-                let is_news =
-                    |other: &ShardId| mirror.need_at(absent, *other) > mirror.need_at(reached, *other);
-                mirror.needs().filter(is_news).for_each(|other| lead(other, absent));
+        let is_first = |(heard, _): &(Position, _)| first.is_none_or(|event| *heard < event.at.position);
+        let obituary = mirror.obituary_after(reached, row).filter(is_first);
+        match (obituary, first.map(|event| (event.kind, event.at.position))) {
+            (Some((heard, from)), _) => {
+                lead(from, heard);
+                deleted_in = from;
             }
+            (_, Some((Kind::Arrive { from }, arrival))) => lead(from, arrival),
             _ => lead(home, reached),
         }
     }
-    let gone = || Whereabouts::Gone(last_to_delete(row, &leads, end).unwrap_or(home));
+    let gone = || Whereabouts::Gone(last_to_delete(row, &leads, end).unwrap_or(deleted_in));
     Ok(is_complete.then(|| anchor(gone(), None)))
 }
 

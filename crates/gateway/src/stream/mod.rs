@@ -17,6 +17,7 @@
 
 mod area;
 mod cap;
+mod bounds;
 mod cut;
 mod draft;
 mod earlier;
@@ -93,8 +94,8 @@ pub struct Stream {
     doubts: BTreeMap<ShardId, verify::Doubt>,
     /// The frontier may have shards that no query needs any more.
     may_shrink: bool,
-    /// Its last turn left the shared shard out, since that could not be read at the frontier.
-    holds_shared: bool,
+    /// Its position in the shared shard, if its last turn left that shard out since it could not be read there.
+    held_shared: Option<Position>,
     /// The queries of shared tables that its last turn could not begin.
     set_aside: Vec<SubscriptionId>,
     /// The client is waiting for a frame, even an empty one.

@@ -5,6 +5,7 @@
 //! pivot's logical timestamp in every shard, the shards of the new aim join there, and the next frame goes on from it.
 
 use super::area::Lens;
+use super::bounds::Bound;
 use super::cut::{Cut, counted_marks};
 use super::follow::{Anchor, Whereabouts, point_of};
 use super::survey::{Survey, index_of};
@@ -35,6 +36,11 @@ impl Stream {
                 }
                 if let Some((centre, _)) = selection.walks_with() {
                     search.centre(selection, centre, reach.is_some(), limit)?;
+                }
+                if reach.is_some() || selection.limit.as_ref().is_some_and(|it| it.cutoff.is_some()) {
+                    let bound = Bound::new(selection, &self.anchors, *reach, search.grid);
+                    let pivot = bound.first_pivot(&self.frontier, end, search.first, limit);
+                    pivot.into_iter().for_each(|stamp| search.note(stamp));
                 }
             }
         }
@@ -85,8 +91,8 @@ impl<'s, 'a> Search<'s, 'a> {
         self.stream.anchors[index_of(&self.stream.anchors, row)]
     }
 
-    /// An anchor's changes in the shard where it is, up to the first pivot so far. Each comes with whether the row's
-    /// next change will be in another shard. That is always a pivot, so no search has to look further.
+    /// An anchor's changes in the shard where it is, up to the first pivot so far. Each comes with whether it takes
+    /// the row out of that shard, or deletes it. That is always a pivot, so no search has to look further.
     fn changes(&self, row: RowId) -> Result<impl Iterator<Item = (&'a Event, bool)> + use<'s, 'a>, Lack> {
         let (grid, work) = (self.grid, self.end.work);
         let shard = self.anchor(row).whereabouts.next_in(row, grid);
@@ -99,7 +105,7 @@ impl<'s, 'a> Search<'s, 'a> {
         let upto = self.first.map_or(upto, |first| upto.min(mirror.history.position_by_stamp(first)));
         let marks = counted_marks(&mirror.history, after, upto, Clue::Row(row), work);
         let events = marks.filter(move |(mark, _)| mark.id == row).map(|(_, event)| event);
-        Ok(events.map(move |event| (event, Whereabouts::after(event).next_in(row, grid) != shard)))
+        Ok(events.map(move |event| (event, Whereabouts::after(event) != Whereabouts::Held(shard))))
     }
 
     /// An owner's events are logged where it is, or in its home once it has been deleted.

@@ -1,9 +1,9 @@
 //! Queries of shared tables, and how a stream goes on without them.
 //!
 //! Nearly every client watches some shared table, so a stop of the shared shard must not stall its other queries. That
-//! shard depends on no zone and no zone on it, so any position of it is consistent with any frontier. While a gateway
-//! cannot read it, a stream therefore keeps its position there, and makes its frames as if it had no such queries.
-//! Only a reset must wait, since it drops every result.
+//! shard depends on no zone, and a zone needs only the version that it has used. While a gateway cannot read it, a stream
+//! therefore keeps its position there, and makes its frames as if it had no such queries. It must wait only if one of
+//! its zones has used a later version (R2), or for a reset, which drops every result.
 
 use super::cut::Cut;
 use super::scan::Turn;
@@ -15,7 +15,7 @@ use crate::plan::{Scope, Selection};
 use crate::work::Step;
 use zonedb_model::feed::Since;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Cells, RowId, Sieve, TableId, rare};
+use zonedb_model::{Cells, Position, RowId, Sieve, TableId, rare};
 use zonedb_protocol::SubscriptionId;
 
 impl Selection {
@@ -46,7 +46,7 @@ impl Stream {
             }
             return self.advance_without_shared(request, workbench);
         }
-        self.hold_shared(false, &[]);
+        self.hold_shared(None, &[]);
         self.advance_as_it_is(request, workbench)
     }
 
@@ -83,8 +83,19 @@ impl Stream {
         let (shard, sieve) = (feeds.world().grid.shared_shard(), sieve_of([query]));
         match feeds.mirror(shard).filter(|mirror| mirror.sieve.includes(sieve)) {
             None => Some(Lack::Shards(vec![Want { shard, since: None, sieve }])),
-            Some(mirror) => self.has_seen_beyond(shard, mirror.head()).then_some(Lack::Progress(shard)),
+            Some(mirror) => {
+                let whole = mirror.whole_near(mirror.head(), mirror.history.oldest());
+                whole.is_none_or(|it| self.has_seen_beyond(shard, it)).then_some(Lack::Progress(shard))
+            }
         }
+    }
+
+    /// Fails if the stream goes on without the shared shard, and `end` needs more of that than the client has.
+    #[inline]
+    pub(super) fn check_held_version(&self, feeds: &Feeds, end: &Cut) -> Result<(), Lack> {
+        let shard = feeds.world().grid.shared_shard();
+        let is_ahead = |held| end.iter().any(|(mirror, position)| mirror.need_at(position, shard) > held);
+        if self.held_shared.is_some_and(is_ahead) { Err(Lack::Progress(shard)) } else { Ok(()) }
     }
 
     /// Takes the turn without the queries that cannot be served, and then puts them back.
@@ -101,7 +112,7 @@ impl Stream {
         };
         let ids: Vec<_> =
             self.starting.iter().filter(|it| must_wait(it)).map(|it| it.subscription.id).collect();
-        self.hold_shared(held.is_some(), &ids);
+        self.hold_shared(held, &ids);
         if self.suspended.as_ref().is_some_and(|suspended| ids.iter().any(|id| suspended.draft.has(*id))) {
             self.discard_draft();
         }
@@ -125,11 +136,11 @@ impl Stream {
 
     /// A frame that was begun with the shared shard cannot be finished without it, nor the other way round.
     #[inline]
-    fn hold_shared(&mut self, is_held: bool, set_aside: &[SubscriptionId]) {
-        if self.holds_shared != is_held || self.set_aside != set_aside {
+    fn hold_shared(&mut self, held: Option<Position>, set_aside: &[SubscriptionId]) {
+        if self.held_shared != held || self.set_aside != set_aside {
             (self.surveying, self.set_aside) = (None, set_aside.into());
         }
-        if std::mem::replace(&mut self.holds_shared, is_held) != is_held {
+        if std::mem::replace(&mut self.held_shared, held) != held {
             self.discard_draft();
             self.may_shrink = true;
         }

@@ -52,6 +52,7 @@ impl Stream {
         }
 
         let end = Cut::latest(feeds, &self.frontier, &self.frontier, None).ok()?;
+        self.check_held_version(feeds, &end).ok()?;
         let (around, owned, mut near) = (around?, Spot::with(anchor.row), SmallVec::<[_; 64]>::new());
         for ((mirror, upto), (_, after)) in end.iter().zip(self.frontier.iter()) {
             let count = mirror.history.count(after, upto);

@@ -102,6 +102,7 @@ impl Stream {
                         partial.start_again_up_to(pivot, &self.frontier);
                         continue;
                     }
+                    self.check_held_version(feeds, &end)?;
                     end
                 }
             };
@@ -170,18 +171,8 @@ impl Stream {
     /// Whether the shards that join a frame can do so at its cap. What they had before they joined is never sent.
     fn check_past_of_joining(&self, feeds: &Feeds, lowest: &Frontier, cap: Stamp) -> Result<(), Lack> {
         for (shard, low) in lowest.iter().filter(|(shard, _)| !self.frontier.contains(*shard)) {
-            let mirror = feeds.mirror(shard).expect("it is mirrored");
-            let oldest = mirror.history.oldest();
-            if low >= oldest || mirror.history.stamp_at(oldest) <= cap {
-                continue;
-            }
-            // All the history of a shard whose clock was once far ahead can be later than the cap. It is truly too short
-            // if it begins after something that the stream has yet to pass, or if that is older than the retention.
-            let is_expired = |(other, had)| {
-                let next = feeds.mirror(other).and_then(|it| it.history.mirrored_after(had));
-                mirror.need_at(oldest, other) > had || next.is_some_and(|it| feeds.is_beyond_retention(it))
-            };
-            if !feeds.has_all_past(shard) || self.frontier.iter().any(is_expired) {
+            let history = &feeds.mirror(shard).expect("it is mirrored").history;
+            if low < history.oldest() && history.stamp_at(history.oldest()) > cap {
                 return Err(Lack::Past(shard, Since::Stamp(cap)));
             }
         }
@@ -240,7 +231,7 @@ impl Stream {
             (survey.frontier, survey.may_shrink) = chosen;
         } else if with_snapshots || self.may_shrink || !is_settled {
             clock.admit(work, size)?;
-            let reads_shared = !self.holds_shared && plans.clone().any(Plan::is_shared);
+            let reads_shared = self.held_shared.is_none() && plans.clone().any(Plan::is_shared);
             let sources = if with_snapshots { &self.sources[..] } else { &[] };
             survey.choose_shards(plans.clone(), reads_shared, sources, &attempt.owners, grid)?;
         }

@@ -50,6 +50,8 @@ pub struct World {
     /// Those of the gateway on which it next resumes, if there are any.
     pub seal_keys: Vec<[u8; 16]>,
     pub schema: Schema,
+    /// The time from one transaction to the next.
+    pub pace: Duration,
     configure: fn(&mut Config),
     /// Each with the last position that it has had, or what picture it is waiting for.
     feeds: Vec<(FeedId, Start, Sieve)>,
@@ -84,6 +86,7 @@ impl World {
             seal_keys: Vec::new(),
             told,
             schema,
+            pace: Duration::from_secs(2),
             configure,
             feeds,
             clock: 0,
@@ -106,9 +109,8 @@ impl World {
         Value::Row(self.row(table, key, &[]).id)
     }
 
-    /// The transaction happens two seconds after the one before it.
     fn commit(&mut self, shard: ShardId, change: Option<Change>, from: Option<(ShardId, Option<Seq>)>) {
-        self.clock += 2_000_000;
+        self.clock += self.pace.as_micros() as u64;
         let stamp = Stamp(self.clock + self.log(shard).ahead.as_micros() as u64);
         let mut txn = Txn { stamp, changes: change.into_iter().collect(), ..Txn::default() };
         let source = from.map(|(from, seq)| (from, self.logs[usize::from(from.0)].outline.position, seq));
@@ -153,8 +155,24 @@ impl World {
     pub fn delete(&mut self, id: RowId) {
         let (shard, home) = (self.delete_unheard(id), Self::grid().home(id.key()));
         if home != shard {
-            self.hear_from(home, shard);
+            self.hear_of_deletion(id, shard);
         }
+    }
+
+    pub fn hear_of_deletion(&mut self, id: RowId, from: ShardId) {
+        let home = Self::grid().home(id.key());
+        let seq = self.log(from).sent.entry(home).or_default();
+        *seq += 1;
+        let seq = Seq(*seq);
+        self.commit(home, Some(Change::Obituary(id)), Some((from, Some(seq))));
+    }
+
+    /// Makes the shard's last transaction a step in the middle of a change.
+    pub fn need_next(&mut self, shard: ShardId) {
+        let Log { txns, outline, .. } = self.log(shard);
+        let (was, now) = (outline.needs.get(shard).unwrap_or_default(), outline.position.next());
+        txns.last_mut().unwrap().needs.push(Need { shard, was, now });
+        outline.needs.set(shard, now);
     }
 
     pub fn delete_unheard(&mut self, id: RowId) -> ShardId {

@@ -442,7 +442,7 @@ fn a_frontier_has_the_zone_that_deleted_a_named_row_until_its_home_has_heard() {
     let token = world.token();
     world.delete_unheard(world.row("guild", guild, &[]).id);
     join(&mut world, Some(guild));
-    world.hear_from(MIDDLE, EAST);
+    world.hear_of_deletion(world.row("guild", guild, &[]).id, EAST);
     world.log(EAST).extra_past = 1;
     world.resume(token, Frontier::default());
     world.pass(3);

@@ -121,3 +121,25 @@ pub(super) fn admits(fields: &[Field], cells: &Cells) -> bool {
     };
     fields.iter().all(is_valid) && present.next().is_none()
 }
+
+/// Whether a field has the same value in both, once every absent cell is read as its default.
+pub(super) fn reads_same(field: &Field, one: &Cells, other: &Cells) -> bool {
+    is_same(&field.kind, &field.read(one), &field.read(other))
+}
+
+fn is_same(kind: &Type, one: &Value, other: &Value) -> bool {
+    let all = |fields: &[Field], one, other| fields.iter().all(|field| reads_same(field, one, other));
+    match (kind, one, other) {
+        (Type::List(item), Value::List(one), Value::List(other)) => {
+            one.len() == other.len() && one.iter().zip(other).all(|(one, other)| is_same(item, one, other))
+        }
+        (Type::Struct(declared), Value::Struct(one), Value::Struct(other)) => {
+            all(&declared.fields, one, other)
+        }
+        (Type::Enum(choices), Value::Variant(id, one), Value::Variant(other_id, other)) => {
+            id == other_id && choices.variant(*id).is_some_and(|variant| all(&variant.fields, one, other))
+        }
+        (_, Value::Float(one), Value::Float(other)) => one.to_bits() == other.to_bits(),
+        _ => one == other,
+    }
+}

@@ -251,6 +251,7 @@ impl Node {
         self.commons.set_time(now);
         self.commons.wall = wall;
         self.commons.jumps.observe(now, wall);
+        self.commons.peers.clock.settle(now);
         self.refill_budgets();
         self.commons.game.iter_mut().for_each(|game| game.scheduler.begin_poll(now));
         if now >= self.tick_at {
@@ -357,6 +358,10 @@ impl Node {
         node.accounts.tick(now, || self.replicas.iter().map(Replica::log_bytes).sum());
         self.audience.retain(|_, pinged| now - *pinged < AUDIENCE_FOR);
         self.judge_health();
+        // Nodes that share no group have the directory's writer in common.
+        if let Some(node) = self.commons.writer_of(GroupId::DIRECTORY) {
+            self.commons.peers.keep_time_with(node);
+        }
         self.commons.peers.tick(&mut self.commons.effects);
         self.probe();
         if self.identity.is_held() || self.map().is_none() {

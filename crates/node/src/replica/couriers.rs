@@ -162,6 +162,7 @@ impl Replica {
         if self.admit(node).is_err() {
             return;
         }
+        self.machine.shard().set_clock(node.peers.stamp());
         self.machine.shard().acknowledge(node.wall, ack);
         if let Some(courier) = self.writer.as_mut().and_then(|writer| writer.couriers.get_mut(&ack.from)) {
             while let Some((_, bytes)) = courier.window.pop_front_if(|(seq, _)| *seq <= ack.seq) {

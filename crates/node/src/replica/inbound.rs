@@ -121,6 +121,7 @@ impl Replica {
         self.set_terms(node);
         let shard = self.machine.shard();
         shard.doubt_clock(node.jumps.lead());
+        shard.set_clock(node.peers.stamp());
         let game = node.game.as_mut().expect("it was admitted");
         let mut context = game.context(node.wall, node.shared.copy.as_ref(), shard.id(), Work::Background);
         let (mut repeated, mut waiting, uncommitted) = (None, None, shard.uncommitted_bytes());

@@ -45,6 +45,7 @@ pub struct Writer {
 impl Replica {
     pub(super) fn start_writing(&mut self, node: &mut Commons) {
         let shard = self.machine.shard();
+        node.peers.clock.begin_writing(node.now, node.wall, shard.stamp());
         shard.lead(node.config.limits.shard, node.random.random());
         shard.set_stopped(node.search.stopped.clone());
         node.shared.want(shard.shared_version());
@@ -182,6 +183,7 @@ impl Replica {
         let shard = self.machine.shard();
         shard.set_burdens(&node.burdens.all);
         shard.doubt_clock(node.jumps.lead());
+        shard.set_clock(node.peers.stamp());
         let held = shard.request(
             &mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, Work::Request(usage)),
             request,
@@ -278,6 +280,7 @@ impl Replica {
             // Whatever is in the way, its end will advance this replica.
             self.admit(node).ok()?;
             self.set_terms(node);
+            self.machine.shard().set_clock(node.peers.stamp());
             let gateways = node.gateways.view(node.now, node.wall, node.atlas.map()?);
             let mut context =
                 node.game.as_mut()?.context(node.wall, node.shared.copy.as_ref(), id, Work::Background);

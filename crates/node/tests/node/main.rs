@@ -20,4 +20,5 @@ mod rig;
 mod slow_scripts;
 mod stalls;
 mod stopped_zones;
+mod stamps;
 mod storms;

@@ -103,6 +103,7 @@ impl Borders {
                 Change::Condemn(id) if self.reach(id.table()).is_some() => {
                     self.show(state.position, Slot { id: *id, transit: None }, None, 1)
                 }
+                Change::Obituary(_) => {}
                 _ => self.show_resident(state, change.row()),
             }
         }

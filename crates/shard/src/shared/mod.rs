@@ -6,6 +6,8 @@
 //!
 //! In the shared shard, each transaction that changes a row makes a version, unless it is a step in the middle of an
 //! upload. It logs that version as read, which is how nodes and auditors find the versions in its log.
+//!
+//! Gateways go by needs. A zone needs the version that it has used, and a step in the middle of an upload needs the next.
 
 mod copy;
 mod upload;
@@ -107,6 +109,15 @@ impl Transaction<'_> {
             && (!self.state.is_applying_upload() || Bug::ShowHalfAnUpload.is_planted())
         {
             self.make_version();
+        }
+        if self.state.is_shared() && self.state.is_applying_upload() {
+            let has_begun = self.state.needs.get(self.state.id) == Some(self.position());
+            if has_begun || !self.txn.changes.is_empty() {
+                self.need_next();
+            }
+        }
+        if let Some(version) = self.shared_version {
+            self.need(self.state.grid.shared_shard(), version.position);
         }
         if let Some(version) = self.shared_version.filter(|it| *it > self.state.books.shared_version) {
             self.note(Note::SharedVersion(version));

@@ -144,3 +144,22 @@ fn an_early_message_follows_its_row() {
     begin(&mut world, C, listener, "move", &[middle(D)]);
     assert_heard_in_order(&mut world, listener);
 }
+
+#[test]
+fn the_transaction_of_an_answer_needs_every_step_of_nested_requests() {
+    let mut world = World::running(
+        r#"import { call, request, t, table } from "zonedb";
+        export const player = table({ id: t.key(), at: t.position(), rung: t.u8().default(0) });
+        export const join = call(player, { at: t.point() }, (ctx, { at }) => void ctx.insert(player, { id: ctx.caller, at }));
+        export const ring = request({}, (ctx) => ctx.update(player, ctx.key, { rung: 1 })).replied(() => {});
+        export const relay = request({ bell: t.key() }, (ctx, { bell }) => ctx.ask(player, bell, ring, {})).replied(() => {});
+        export const begin = call(player, { via: t.key(), bell: t.key() }, (ctx, { via, bell }) => ctx.ask(player, via, relay, { bell }));"#,
+    );
+    let [caller, via, bell] = [A, B, C].map(|zone| world.join(zone, zone));
+    let begun = begin(&mut world, A, caller, "begin", &[number(via), number(bell)]);
+    world.settle();
+    assert_eq!(outcome_of(&mut world, &begun), Ok(Some(Outcome::Committed(Value::Null))));
+    let rung = world.history(C).iter().rposition(|(txn, _)| !txn.changes.is_empty()).unwrap() as u64 + 1;
+    let (outline, _) = world.zone(A).writer.picture(zonedb_model::Sieve::ALL);
+    assert_eq!(outline.needs.get(C), Some(zonedb_model::Position(rung)));
+}

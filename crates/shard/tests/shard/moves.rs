@@ -368,3 +368,12 @@ fn a_caller_whose_messages_wait_for_a_stopped_zone_can_still_send_round_it() {
     let gold = int(&world.find(player(taker)).unwrap().1, GOLD);
     assert_eq!(gold, STARTING_GOLD + 1, "the gift waits for the stopped home");
 }
+
+#[test]
+fn a_home_logs_the_deletions_that_it_hears_of() {
+    let mut world = World::default();
+    let key = world.join(A, B);
+    world.call(key, "quit", &[]).unwrap();
+    world.settle();
+    assert!(world.last_txn(A).changes.contains(&zonedb_model::log::Change::Obituary(player(key))));
+}

@@ -159,3 +159,24 @@ fn a_zone_cannot_cancel_a_timer_of_a_shared_table() {
     let error = World::running(source).call(1, "stop", &[]).unwrap_err();
     assert!(error.contains("is a shared table"), "{error}");
 }
+
+#[test]
+fn a_row_that_ends_a_run_reading_as_it_did_is_not_changed() {
+    let mut world = World::running(
+        r#"import { call, t, table } from "zonedb";
+        const stats = t.struct({ hp: t.u8().default(1) });
+        export const player = table({ id: t.key(), at: t.position(), title: t.string().optional(), stats: stats.default({}) });
+        export const join = call(player, { at: t.point() }, (ctx, { at }) => void ctx.insert(player, { id: ctx.caller, at }));
+        export const save = call(player, {}, (ctx) => ctx.update(player, ctx.caller, { stats: ctx.get(player, ctx.caller).stats }));
+        export const heal = call(player, {}, (ctx) => ctx.update(player, ctx.caller, { stats: { hp: 2 } }));
+        export const haunt = call(player, {}, (ctx) => {
+          ctx.update(player, ctx.caller, { title: "ghost" });
+          ctx.update(player, ctx.caller, { title: null });
+        });"#,
+    );
+    let key = world.join(A, A);
+    for (name, changes) in [("save", 0), ("haunt", 0), ("heal", 1)] {
+        world.call(key, name, &[]).unwrap();
+        assert_eq!(world.last_txn(A).changes.len(), changes, "{name}");
+    }
+}

@@ -30,15 +30,16 @@ pub fn batch(
 ) -> Result<Vec<Json>, Malformed> {
     let line = |(position, (txn, story)): (u64, (Result<Txn, _>, Result<Story, _>))| {
         let (txn, story) = (txn?, story?);
-        let changes: Json = txn.changes.iter().map(|it| change(schema, it)).collect();
+        let changes: Json = txn.changes.iter().filter_map(|it| change(schema, it)).collect();
         let cause = cause(schema, signatures, &story.cause);
         let mut line = json!({ "shard": shard, "position": position, "time": story.time, "cause": cause, "changes": changes });
         line["stamp"] = json!(txn.stamp);
         if let Some(receipt) = txn.received {
             line["received"] = json!(receipt);
         }
-        if !txn.needs.is_empty() {
-            line["needs"] = txn.needs.iter().map(|need| (need.shard.to_string(), json!(need.now))).collect();
+        let mut needs = txn.needs.iter().filter(|need| need.shard != shard).peekable();
+        if needs.peek().is_some() {
+            line["needs"] = needs.map(|need| (need.shard.to_string(), json!(need.now))).collect();
         }
         if !story.reads.is_empty() {
             line["reads"] =
@@ -74,6 +75,7 @@ pub fn can_name(schema: &Schema, signatures: &Signatures, batch: &Batch) -> bool
                 Change::Condemn(_) | Change::Expect(_) | Change::Complete(_) => &Cells::default(),
                 Change::Update { new, .. } => new,
                 Change::Depart { transit, .. } | Change::Release(transit) => &transit.row.cells,
+                Change::Obituary(_) => return true,
             };
             let has_all = |fields: &[Field]| {
                 let knows = |field: &Field, value: &_| !field.kind.is_compound() || field.admits(value);
@@ -91,8 +93,9 @@ pub fn dead_letter(schema: &Schema, shard: ShardId, dead: &DeadLetter) -> Json {
     json!({ "shard": shard, "position": dead.position, "reason": dead.reason, "message": message })
 }
 
-fn change(schema: &Schema, change: &Change) -> Json {
+fn change(schema: &Schema, change: &Change) -> Option<Json> {
     let (op, body) = match change {
+        Change::Obituary(_) => return None,
         Change::Insert(it) => ("insert", row(schema, it.id, &it.cells)),
         Change::Emit(it) => ("event", row(schema, it.id, &it.cells)),
         Change::Delete(it) | Change::Purge(it) => ("delete", row(schema, it.id, &it.cells)),
@@ -109,7 +112,7 @@ fn change(schema: &Schema, change: &Change) -> Json {
             ("depart", with(transit(schema, it), "old", old))
         }
     };
-    with(body, "op", json!(op))
+    Some(with(body, "op", json!(op)))
 }
 
 fn cause(schema: &Schema, signatures: &Signatures, cause: &Cause) -> Json {

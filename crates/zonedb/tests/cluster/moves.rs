@@ -148,6 +148,7 @@ async fn changes(cluster: &Cluster, shard: ShardId) -> Vec<&'static str> {
     let changes = cluster.log(shard).await.into_iter().flat_map(|(txn, _)| txn.changes);
     let name = |change| match change {
         Change::Emit(_) => "event",
+        Change::Obituary(_) => "obituary",
         Change::Insert(_) => "insert",
         Change::Update { .. } => "update",
         Change::Delete(_) => "delete",

@@ -121,6 +121,7 @@ impl Replay {
             }
             Change::Release(transit) => self.release(position, &transit),
             Change::Emit(event) => self.emit(position, event),
+            Change::Obituary(_) => {}
         }
     }
 

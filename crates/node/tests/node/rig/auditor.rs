@@ -22,6 +22,10 @@ impl Auditor {
         self.ends.get(&shard).copied().unwrap_or_default()
     }
 
+    pub fn last_stamp(&self, shard: ShardId) -> Stamp {
+        self.batches.range(..=(shard, self.end(shard))).next_back().expect("it has a batch").1.stamp
+    }
+
     pub fn position_of(&self, call: CallId) -> Option<(ShardId, Position)> {
         self.calls.get(&call).copied()
     }

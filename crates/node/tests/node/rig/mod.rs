@@ -181,6 +181,7 @@ impl Rig {
             health: Health::Well,
             shares: true,
             is_blocked: false,
+            clock: zonedb_model::Stamp(0),
         }
         .write(&mut packet);
         item.into_iter().for_each(|item| codec::append(&item, &mut packet));

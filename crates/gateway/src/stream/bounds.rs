@@ -1,0 +1,113 @@
+//! Finds the pivots of a full nearest K, and of a result that has reached its limit.
+//!
+//! A frame matches its changes by the *bound* of its start: the reach of the K-th row, or the cutoff of the last.
+//! That takes in every change of the true result for as long as no fewer rows are within it. Once there are fewer, a row
+//! from beyond it belongs to the result. If any such row then changes, the frame must have ended first (S2).
+
+use super::area::{Lens, Reach};
+use super::cut::{Cut, counted_marks};
+use super::follow::{Anchor, point_of};
+use crate::mirror::{Clue, Event, Kind, Mark, Spot};
+use crate::plan::{Scope, Selection};
+use smallvec::SmallVec;
+use zonedb_model::{Cells, Frontier, Grid, RowId, Stamp};
+
+/// An area is crowded where it has this many changes within that many microseconds. Rows then cross its bound all the time,
+/// and a frame for each would keep its client from ever catching up. So a frame runs on for that long (queries-261).
+const CROWD_CHANGES: usize = 32;
+const CROWD_MICROS: u64 = 100_000;
+
+pub struct Bound<'s> {
+    selection: &'s Selection,
+    /// For a selection by area: as far as it reaches, and with its whole radius.
+    lenses: Option<(Lens<'s>, Lens<'s>)>,
+}
+
+impl<'s> Bound<'s> {
+    pub fn new(selection: &'s Selection, anchors: &[Anchor], reach: Option<Reach>, grid: &Grid) -> Self {
+        let lens = |reach| Lens::new(selection, anchors, reach, grid);
+        Self { selection, lenses: lens(reach).zip(lens(None)) }
+    }
+
+    /// The stamp at which the frame from `start` must end, if that is no later than `until`. It ends the frame in any
+    /// case once it has looked at `limit` changes.
+    pub fn first_pivot(
+        &self,
+        start: &Frontier,
+        end: &Cut,
+        until: Option<Stamp>,
+        limit: usize,
+    ) -> Option<Stamp> {
+        let (mut surplus, mut last, mut short_since) = (0, Stamp(0), None);
+        let mut changes = self.changes(start, end, until).enumerate();
+        while let Some((count, event)) = changes.next() {
+            if event.stamp > last {
+                short_since = short_since.or(Some(last)).filter(|_| surplus < 0);
+                last = event.stamp;
+            }
+            let [was, is] = [event.old(), event.new.as_ref()].map(|it| self.has_within(event.id, it?));
+            if let Some(pivot) = short_since.filter(|_| [was, is].contains(&Some(false))) {
+                let later = Stamp(pivot.0 + CROWD_MICROS);
+                let is_crowded = self.lenses.is_some()
+                    && changes.nth(CROWD_CHANGES).is_some_and(|(_, event)| event.stamp <= later);
+                let goes_beyond = end.iter().any(|(mirror, upto)| mirror.history.stamp_at(upto) > later);
+                return if is_crowded { goes_beyond.then_some(later) } else { Some(pivot) };
+            }
+            if count >= limit {
+                return short_since.or(Some(last));
+            }
+            if event.kind != Kind::Emit {
+                surplus += i64::from(is == Some(true)) - i64::from(was == Some(true));
+            }
+        }
+        None
+    }
+
+    /// `None` for a value that would not match even with no bound.
+    fn has_within(&self, id: RowId, cells: &Cells) -> Option<bool> {
+        let is_near = match (self.lenses, self.selection.owner()) {
+            (Some((near, whole)), _) => {
+                near.covers(id, point_of(Some(cells)).filter(|point| whole.covers(id, *point))?)
+            }
+            (None, Some(owner)) if Spot::of(Some(cells)) != Spot::with(owner) => return None,
+            (None, _) => true,
+        };
+        self.selection.passes_filters(id, cells).then(|| is_near && self.selection.passes(id, cells))
+    }
+
+    fn may_see(&self, mark: &Mark) -> bool {
+        self.selection.reads(mark.id)
+            && match &self.selection.scope {
+                Scope::Keys(rows) => rows.binary_search(&mark.id).is_ok(),
+                Scope::Shared(_) => self.selection.names(mark.id),
+                Scope::OwnedBy(owner) => [mark.from, mark.to].contains(&Spot::with(*owner)),
+                _ => self.lenses.is_none_or(|(_, whole)| whole.may_see(mark)),
+            }
+    }
+
+    /// The frame's changes that may concern it, in the order of their stamps.
+    fn changes<'a>(
+        &self,
+        start: &Frontier,
+        end: &Cut<'a>,
+        until: Option<Stamp>,
+    ) -> impl Iterator<Item = &'a Event> {
+        let tables = &self.selection.tables;
+        let clue = self.lenses.map_or(Clue::Tables(tables), |(_, whole)| whole.clue());
+        let is_change = |event: &&Event| !matches!(event.kind, Kind::Arrive { from } if start.contains(from));
+        let mut shards = SmallVec::<[_; 4]>::new();
+        for (shard, after) in start.iter() {
+            let (mirror, upto) = end.at(shard);
+            if mirror.history.has_changed(tables, after) {
+                let upto = until.map_or(upto, |until| upto.min(mirror.history.position_by_stamp(until)));
+                let marks = counted_marks(&mirror.history, after, upto, clue, end.work);
+                let events = marks.filter(|(mark, _)| self.may_see(mark)).map(|(_, event)| event);
+                shards.push(events.filter(is_change).peekable());
+            }
+        }
+        std::iter::from_fn(move || {
+            let heads = shards.iter_mut().filter_map(|events| Some((events.peek()?.stamp, events)));
+            heads.min_by_key(|(stamp, _)| *stamp)?.1.next()
+        })
+    }
+}

@@ -1,0 +1,190 @@
+//! Where a frame may end, and which shards it must have by then.
+
+use crate::logs::{World, at, text};
+use crate::resuming::*;
+use zonedb_model::{Frontier, Position, Value};
+use zonedb_protocol::{ErrorCode, Reset, ServerMessage, Token};
+
+fn sign(world: &mut World, key: u64, place: Value, words: &str) {
+    world.insert(WEST, world.row("sign", key, &[("at", place), ("text", text(words))]));
+}
+
+fn ware(world: &mut World, key: u64, words: &str) {
+    world.insert(SHARED, world.row("ware", key, &[("text", text(words))]));
+}
+
+#[test]
+fn a_frame_ends_where_an_owner_is_deleted_in_its_home() {
+    let guild = key_at_home_in(WEST);
+    let mut world = watching(WEST, Some(guild), &["hall"]);
+    let token = world.token();
+    world.delete(world.row("guild", guild, &[]).id);
+    let (_, deleted) = world.head(WEST);
+    found(&mut world, guild);
+    world.resume(token, Frontier::default());
+    world.pass(3);
+    assert!(world.frames().any(|frame| frame.frontier.get(WEST) == Some(deleted)));
+}
+
+/// Nothing that the zone still has needs the player's.
+#[test]
+fn a_zone_that_has_lost_the_past_and_needs_no_other_is_not_skipped_in_silence() {
+    let mut world = watching(WEST, None, &["around"]);
+    let token = world.token();
+    step(&mut world, 500);
+    shout(&mut world, 520, "lost");
+    shout(&mut world, 520, "kept");
+    world.log(MIDDLE).trimmed = 1;
+    world.resume(token, Frontier::default());
+    world.pass(3);
+    assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");
+}
+
+/// The deletion is older than the past that the zone's mirror was asked for.
+#[test]
+fn a_frontier_has_the_zone_that_deleted_a_named_row_however_late_its_home_hears() {
+    let guild = key_at_home_in(MIDDLE);
+    let mut world = watching(WEST, None, &["hall"]);
+    found(&mut world, guild);
+    world.travel(MIDDLE, EAST, world.row("guild", guild, &[("at", at(middle(EAST)))]));
+    let token = world.token();
+    world.delete_unheard(world.row("guild", guild, &[]).id);
+    (0..5).for_each(|_| shout(&mut world, 10, "time passes"));
+    join(&mut world, Some(guild));
+    world.hear_of_deletion(world.row("guild", guild, &[]).id, EAST);
+    world.resume(token, Frontier::default());
+    world.pass(3);
+    let named = &world.frames().find(|frame| frame.frontier.contains(MIDDLE)).unwrap().frontier;
+    let knows = |shard| named.get(shard) == Some(world.head(shard).1);
+    assert!(knows(EAST) || knows(MIDDLE), "no shard of the frontier knows of the deletion");
+}
+
+/// What a client hears of sign 8, which takes the place of sign 7 in its result while it is away and then changes twice.
+fn missed_of_the_runner_up(
+    query: &str,
+    args: &[Value],
+    places: impl Fn(&World) -> [Value; 2],
+) -> Vec<String> {
+    let mut world = watching(WEST, None, &[]);
+    let [first, second] = places(&world);
+    sign(&mut world, 7, first, "winner");
+    sign(&mut world, 8, second, "runner-up");
+    world.subscribe(query, args.to_vec());
+    world.pass(1);
+    assert_eq!(world.heard(), ["winner"]);
+    missed(world, |world| {
+        world.delete(world.row("sign", 7, &[]).id);
+        world.update(world.row("sign", 8, &[("text", text("passing"))]));
+        world.update(world.row("sign", 8, &[("text", text("last"))]));
+    })
+}
+
+#[test]
+fn a_resume_has_the_changes_of_a_row_that_became_the_nearest() {
+    let heard = missed_of_the_runner_up("closest", &[at(100)], |_| [at(101), at(110)]);
+    assert_eq!(heard, ["runner-up", "passing", "last"], "a change was skipped");
+}
+
+#[test]
+fn a_resume_has_the_changes_of_a_row_that_came_within_a_limit() {
+    let heard = missed_of_the_runner_up("first", &[], |world| [(); 2].map(|()| world.owner("player", 1)));
+    assert_eq!(heard, ["runner-up", "passing", "last"], "a change was skipped");
+}
+
+/// The guild has never been in the east, and no query touches that zone.
+#[test]
+fn a_stopped_zone_that_a_named_rows_home_has_heard_from_holds_up_no_stream() {
+    let guild = key_at_home_in(MIDDLE);
+    let mut world = watching(WEST, None, &["around", "hall"]);
+    let token = world.token();
+    join(&mut world, Some(guild));
+    shout(&mut world, 1300, "far away");
+    world.hear_from(MIDDLE, EAST);
+    found(&mut world, guild);
+    shout(&mut world, 256, "near");
+    world.stopped.push(EAST);
+    world.resume(token, Frontier::default());
+    world.pass(20);
+    assert_eq!(world.heard(), ["near"], "the stream waits for the east");
+}
+
+#[test]
+fn changes_beyond_a_nearest_k_that_stays_full_take_no_frames_of_their_own() {
+    let mut world = watching(WEST, None, &[]);
+    sign(&mut world, 7, at(101), "winner");
+    sign(&mut world, 8, at(110), "runner-up");
+    world.subscribe("closest", [at(100)]);
+    world.pass(1);
+    let token = world.token();
+    for (key, words) in [(7, "a"), (8, "b"), (7, "c"), (8, "d"), (7, "e")] {
+        world.update(world.row("sign", key, &[("text", text(words))]));
+    }
+    world.resume(token, Frontier::default());
+    world.pass(1);
+    assert_eq!(world.heard(), ["a", "c", "e"]);
+    assert_eq!(world.frames().filter(|frame| !frame.sections.is_empty()).count(), 1);
+}
+
+/// The gateway either lags in the shared shard, or has no mirror of it at all.
+#[test]
+fn no_frame_shows_a_zone_that_has_used_a_version_before_it_shows_that_version() {
+    for resumes in [false, true] {
+        let mut world = watching(WEST, None, &["around", "shop"]);
+        world.silent.push(SHARED);
+        if resumes {
+            world.resume(world.token(), Frontier::default());
+        }
+        ware(&mut world, 1, "new price");
+        sign(&mut world, 7, at(256), "sold at the old price");
+        world.pass(1);
+        world.hear_from(WEST, SHARED);
+        sign(&mut world, 8, at(256), "sold at the new price");
+        world.pass(1);
+        assert_eq!(world.heard(), ["sold at the old price"]);
+        world.silent.clear();
+        world.pass(3);
+        let first = world.frames().find(|it| it.frontier.get(WEST) == Some(world.head(WEST).1)).unwrap();
+        assert_eq!(first.frontier.get(SHARED), Some(world.head(SHARED).1));
+    }
+}
+
+#[test]
+fn a_version_that_is_made_in_steps_comes_in_one_frame() {
+    let mut world = World::new(GAME, |config| config.limits.changes_a_frame = 1);
+    world.subscribe("shop", []);
+    world.pass(1);
+    for key in 1..4 {
+        ware(&mut world, key, "step");
+        world.need_next(SHARED);
+        world.pass(1);
+    }
+    world.subscribe("shop", []);
+    world.pass(1);
+    ware(&mut world, 4, "last step");
+    world.pass(1);
+    let mut ends: Vec<_> = world.frames().filter_map(|frame| frame.frontier.get(SHARED)).collect();
+    ends.dedup();
+    assert_eq!((ends, world.heard().len()), (vec![Position(0), Position(4)], 8));
+}
+
+/// Each snapshot is within the limit, and no two together are.
+#[test]
+fn a_reset_leaves_no_result_empty_however_large_they_are_together() {
+    for (count, fitting) in [(2, 2), (8, 6)] {
+        let mut world = World::new(GAME, |config| config.limits.snapshot_bytes = 500);
+        for metres in (1..=count).map(|step| 50 * step) {
+            sign(&mut world, metres as u64, at(metres), &"x".repeat(300));
+            world.subscribe("near", [at(metres)]);
+        }
+        world.pass(1);
+        assert_eq!(world.heard().len(), count as usize);
+        world.resume(Token { seal: "spoilt".into(), ..world.token() }, Frontier::default());
+        world.pass(1);
+        let is_reset =
+            |it: &ServerMessage| matches!(it, ServerMessage::Frame(it) if it.reset == Some(Reset::BadToken));
+        let has_failed = |it: &&ServerMessage| matches!(it, ServerMessage::SubscriptionFailed { error, .. } if error.code == ErrorCode::Limit);
+        let failed = world.told.iter().take_while(|it| !is_reset(it)).filter(has_failed).count();
+        let reset = world.frames().find(|frame| frame.reset.is_some()).unwrap();
+        assert_eq!((reset.sections.len(), failed), (fitting, count as usize - fitting));
+    }
+}

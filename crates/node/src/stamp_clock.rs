@@ -1,0 +1,42 @@
+//! The clock from which writers take logical timestamps.
+//!
+//! Those timestamps are all that orders two shards which exchange no message, and a member's access to its guild ends by
+//! that order (R7). Wall clocks may disagree or jump, so the nodes keep a clock of their own. It runs at the rate of the
+//! monotonic clock, every packet between nodes carries a reading, and a node that hears a later one takes it up.
+//! Two nodes that have been in touch therefore agree to within the time that a packet takes.
+
+use zonedb_model::{Moment, Stamp, Timestamp};
+
+#[derive(Default)]
+pub struct StampClock {
+    /// What it read at some moment. It is `None` until the node has heard a reading or has begun to write.
+    base: Option<(Stamp, Moment)>,
+    /// The latest reading of another node.
+    heard: Stamp,
+}
+
+impl StampClock {
+    /// It reads 0 until it runs.
+    pub fn read(&self, now: Moment) -> Stamp {
+        let run = |(stamp, at): (Stamp, Moment)| Stamp(stamp.0.saturating_add((now - at).as_micros() as u64));
+        self.base.map_or(self.heard, |base| run(base).max(self.heard))
+    }
+
+    pub fn hear(&mut self, reading: Stamp) {
+        self.heard = self.heard.max(reading);
+    }
+
+    /// Runs on from what it has heard. `now` must have been read after that came, or each packet could gain time.
+    pub fn settle(&mut self, now: Moment) {
+        self.base = Some((self.read(now), now)).filter(|(stamp, _)| *stamp > Stamp(0));
+    }
+
+    /// For a node that begins to write a shard whose last transaction has this stamp. Only the first writer of a cluster
+    /// that has just started goes by its wall clock.
+    pub fn begin_writing(&mut self, now: Moment, wall: Timestamp, last: Stamp) {
+        if self.read(now) == Stamp(0) {
+            self.hear(Stamp(wall.0));
+        }
+        self.hear(last);
+    }
+}
