@@ -161,24 +161,20 @@ class Stream:
             results.pop(id, None)
         if frame["reset"] and (late := held.results.keys() - results.keys() - self.failed - self.leaving):
             names = {self.asked[id][0] for id in late}
-            (
-                self.excuse("W2", f"the reset has no snapshot of {names}")
-                if names <= {"dials", "shop", "catalogue"}
-                else self.fail("S6", f"the reset has no snapshot of {names}")
-            )
+            self.fail("S6", f"the reset has no snapshot of {names}")
         used = (
             history.shards[shard].entries[at].get("reads", {}).get(str(SHARED), 0)
             for shard, at in frontier.items()
             if at
         )
         if SHARED in frontier and max(used, default=0) > frontier[SHARED]:
-            self.excuse(
-                "W3", f"a zone of {frontier} has used a version of the shared tables that the frame does not show"
+            self.fail(
+                "R2", f"a zone of {frontier} has used a version of the shared tables that the frame does not show"
             )
         if len({step.value["v"] for step in state["ware"].values()}) > 1 and any(
             self.asked[id][0] == "catalogue" for id in results
         ):
-            self.excuse("W3", f"the catalogue shows part of one change from a file, at {SHARED}:{frontier[SHARED]}")
+            self.fail("R2", f"the catalogue shows part of one change from a file, at {SHARED}:{frontier[SHARED]}")
         floors = {
             shard: max(held.floors.get(shard, 0), start.get(shard, 0), end.get(shard, 0))
             for shard in {*held.floors, *start, *end}
