@@ -1,6 +1,6 @@
 # queries-151: A zone that has lost the past joins beyond a pivot, with no reset
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -8,17 +8,20 @@ It came with the fix of [promises-1](promises-1-resume-hears-the-wrong-place.md)
 
 ## Cause
 
-If no replica has a joining zone's history back to the pivot, the zone joins at the oldest that there is. That is right if only its clock was once ahead, and wrong if the history has been trimmed.
+If no replica has a joining zone's history back to the pivot's timestamp, the zone joins at the oldest that there is. That is right if the pivot committed long after its timestamp, as when its shard stopped in between, and wrong otherwise.
 
 ## Fix
 
-The stream is reset as `Expired` whenever no replica has the joining zone's history back to the pivot. That used to cut clients who walked into a zone whose clock was once ahead, so two indirect signs were used instead, which missed cases.
-Since [queries-150](queries-150-access-ends-by-the-clocks.md), no zone's timestamps run ahead of the others'.
+The stream is reset as `Expired` if the zone's oldest position needs something that the stream has yet to pass, or if the stream's next transaction committed longer ago than the retention. Nodes send the ages of a picture's past for that.
+
+A node does not know the ages of what committed before it restarted, and a gateway that was cut off takes what it is then sent for new. Within the retention after either, the zone can still join late.
+We tried a reset whenever the history is too short, which closes this. It cut clients that were within the retention in 3 of 500 simulator seeds (S6), so we did not keep it.
 
 ## Test
 
 `a_zone_whose_history_begins_after_the_player_came_there_is_not_skipped_in_silence` in `crates/gateway/tests/gateway/resuming.rs`, and `a_zone_that_has_lost_the_past_and_needs_no_other_is_not_skipped_in_silence` in `crates/gateway/tests/gateway/frame_ends.rs`.
+The rest is shown by `a_zone_that_has_lost_the_past_is_not_skipped_in_silence_after_a_restart` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
 
 ## Cost
 
-In the case that remains of queries-150, a client that walks from one part of the cluster into the other may be reset.
+A picture grows by about 10 bytes for each second of its past.

@@ -98,6 +98,8 @@ pub struct Outline {
     /// The stamp at the position just before the past that was sent, or any later one that is below
     /// that past's first. With no past, it is `stamp`.
     pub stamp_before_past: Stamp,
+    /// For some positions of that past, in order: how long ago, at least, all up to there had committed.
+    pub ages: Vec<(Position, Duration)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

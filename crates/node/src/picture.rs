@@ -31,6 +31,12 @@ impl Picture {
         Self { detail, rows, condemned, past, outline, parts: 0 }
     }
 
+    /// Says how old its past is, given the ages of some entries.
+    pub fn date(&mut self, log: &Log, ages: impl Iterator<Item = (u64, Duration)>) {
+        let ages = ages.filter(|(index, _)| self.past.contains(index));
+        self.outline.ages = ages.filter_map(|(index, age)| Some((log.slot(index)?.position, age))).collect();
+    }
+
     /// In bytes, like all work on feeds.
     pub fn work_to_take(&self) -> usize {
         (self.rows.len() + self.condemned.len() + 100) * OVERHEAD_BYTES

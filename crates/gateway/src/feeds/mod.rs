@@ -120,9 +120,10 @@ impl Feeds {
         self.supplies[usize::from(shard.0)].as_ref().is_some_and(|supply| supply.has_all_past())
     }
 
-    /// Whether what was mirrored at this moment was older than the retention at the last upkeep.
-    pub fn is_beyond_retention(&self, mirrored: Moment) -> bool {
-        self.last_upkeep - mirrored > self.world.retention
+    /// Whether the transaction after this position is known to have committed longer ago than the retention.
+    pub fn is_beyond_retention(&self, shard: ShardId, position: Position) -> bool {
+        let age = self.mirror(shard).and_then(|mirror| mirror.age_after(position, self.last_upkeep));
+        age.is_some_and(|age| age > self.world.retention)
     }
 
     /// Keeps the history after `position` for a little longer than the retention says.

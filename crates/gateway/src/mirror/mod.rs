@@ -23,9 +23,10 @@ pub use sorted::{Extent, SortedBy};
 use buckets::Buckets;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 use timeline::Timeline;
 use zonedb_model::log::{Expected, Transit};
-use zonedb_model::{Cells, FastMap, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp, TableId};
+use zonedb_model::{Cells, FastMap, Moment, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp, TableId};
 use zonedb_protocol::At;
 
 /// Stands for any position that is yet to come.
@@ -56,6 +57,8 @@ pub struct Mirror {
     trimmed_releases: usize,
     /// The deletions in other shards that it has heard of as the keys' home: when, of which row and from where.
     obituaries: VecDeque<(Position, RowId, ShardId)>,
+    /// How old the past was that came with its picture. See `Outline::ages`.
+    ages: Vec<(Position, Duration)>,
     needs: Timeline,
     received: Timeline,
     scratch: Vec<u8>,
@@ -106,6 +109,7 @@ impl Mirror {
             release_numbers: BTreeMap::new(),
             trimmed_releases: 0,
             obituaries: VecDeque::new(),
+            ages: Vec::new(),
             needs: Timeline::default(),
             received: Timeline::default(),
             scratch: Vec::new(),
@@ -119,6 +123,12 @@ impl Mirror {
     /// How many rows it has.
     pub fn len(&self) -> usize {
         self.rows.len()
+    }
+
+    /// How long ago, at least, the transaction after `position` committed, if there is one.
+    pub fn age_after(&self, position: Position, now: Moment) -> Option<Duration> {
+        let before = self.ages.iter().find(|(last, _)| *last > position).map(|(_, age)| *age);
+        Some((now - self.history.mirrored_after(position)?) + before.unwrap_or_default())
     }
 
     /// Forgets the transactions up to and including `position`.

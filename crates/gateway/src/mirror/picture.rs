@@ -65,6 +65,7 @@ impl Picture {
         let oldest = Position(outline.position.0.checked_sub(count).ok_or(Malformed)?);
         mirror.history = History::new(mirror.area, oldest, outline.stamp_before_past);
         mirror.expected.extend(outline.expected.iter().map(|expected| (*expected, BEFORE..NEVER)));
+        mirror.ages = outline.ages;
         outline.transits.into_iter().for_each(|transit| mirror.depart(transit, BEFORE));
         Ok(Development {
             mirror,

@@ -16,8 +16,8 @@
 //! keys from a column.
 
 mod area;
-mod cap;
 mod bounds;
+mod cap;
 mod cut;
 mod draft;
 mod earlier;

@@ -171,8 +171,16 @@ impl Stream {
     /// Whether the shards that join a frame can do so at its cap. What they had before they joined is never sent.
     fn check_past_of_joining(&self, feeds: &Feeds, lowest: &Frontier, cap: Stamp) -> Result<(), Lack> {
         for (shard, low) in lowest.iter().filter(|(shard, _)| !self.frontier.contains(*shard)) {
-            let history = &feeds.mirror(shard).expect("it is mirrored").history;
-            if low < history.oldest() && history.stamp_at(history.oldest()) > cap {
+            let mirror = feeds.mirror(shard).expect("it is mirrored");
+            let oldest = mirror.history.oldest();
+            if low >= oldest || mirror.history.stamp_at(oldest) <= cap {
+                continue;
+            }
+            // A pivot may commit long after its stamp, if its shard stops in between. The history is truly too short
+            // if it begins after something that the stream has yet to pass, or if that is older than the retention.
+            let is_expired =
+                |(other, had)| mirror.need_at(oldest, other) > had || feeds.is_beyond_retention(other, had);
+            if !feeds.has_all_past(shard) || self.frontier.iter().any(is_expired) {
                 return Err(Lack::Past(shard, Since::Stamp(cap)));
             }
         }

@@ -35,6 +35,7 @@ fn a_zone_that_has_lost_the_past_and_needs_no_other_is_not_skipped_in_silence() 
     shout(&mut world, 520, "lost");
     shout(&mut world, 520, "kept");
     world.log(MIDDLE).trimmed = 1;
+    world.log(WEST).age = std::time::Duration::from_secs(3600);
     world.resume(token, Frontier::default());
     world.pass(3);
     assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");

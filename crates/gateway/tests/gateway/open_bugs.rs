@@ -3,6 +3,8 @@
 use crate::logs::{at, text};
 use crate::resuming::*;
 use std::time::Duration;
+use zonedb_model::Frontier;
+use zonedb_protocol::Reset;
 
 /// queries-150, which is open. The zones' nodes have not been in touch since the whole cluster started.
 #[test]
@@ -62,4 +64,19 @@ fn a_resume_has_the_changes_of_a_row_that_became_the_nearest_in_a_crowd() {
         (0..40).for_each(|count| world.update(world.row("sign", 8, &[("text", text(&count.to_string()))])));
     });
     assert_eq!(heard.len(), 41, "a change was skipped");
+}
+
+/// queries-151, which is open. The player's zone is read from a node that has just restarted, and knows no ages.
+#[test]
+#[should_panic(expected = "it was skipped in silence")]
+fn a_zone_that_has_lost_the_past_is_not_skipped_in_silence_after_a_restart() {
+    let mut world = watching(WEST, None, &["around"]);
+    let token = world.token();
+    step(&mut world, 500);
+    shout(&mut world, 520, "lost");
+    shout(&mut world, 520, "kept");
+    world.log(MIDDLE).trimmed = 1;
+    world.resume(token, Frontier::default());
+    world.pass(3);
+    assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");
 }

@@ -53,6 +53,8 @@ fn a_picture_has_its_rows_and_past_and_runs_on_into_batches() {
     assert!(Position(1) < batches[0].first && batches[0].first < since, "some more than was asked for");
     assert!(outline.stamp_before_past < batches[0].stamp && batches.last().unwrap().first > outline.position);
     assert!(batches.iter().all(|batch| batch.books.is_empty()));
+    let (_, age) = outline.ages[0];
+    assert!(age >= ms(1000) && outline.ages.windows(2).all(|it| it[0].0 <= it[1].0 && it[0].1 > it[1].1));
 }
 
 #[test]

@@ -19,6 +19,6 @@ mod restoring;
 mod rig;
 mod slow_scripts;
 mod stalls;
-mod stopped_zones;
 mod stamps;
+mod stopped_zones;
 mod storms;
