@@ -99,7 +99,7 @@ pub struct Outline {
     /// that past's first. With no past, it is `stamp`.
     pub stamp_before_past: Stamp,
     /// For some positions of that past, in order: how long ago, at least, all up to there had committed.
-    pub ages: Vec<(Position, Duration)>,
+    pub ages: Box<[(Position, Duration)]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

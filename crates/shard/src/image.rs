@@ -60,7 +60,7 @@ impl Image {
             needs: state.needs.clone(),
             received,
             stamp_before_past: state.stamp,
-            ages: Vec::new(),
+            ages: Box::default(),
         }
     }
 

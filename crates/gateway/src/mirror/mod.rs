@@ -58,7 +58,7 @@ pub struct Mirror {
     /// The deletions in other shards that it has heard of as the keys' home: when, of which row and from where.
     obituaries: VecDeque<(Position, RowId, ShardId)>,
     /// How old the past was that came with its picture. See `Outline::ages`.
-    ages: Vec<(Position, Duration)>,
+    ages: Box<[(Position, Duration)]>,
     needs: Timeline,
     received: Timeline,
     scratch: Vec<u8>,
@@ -109,7 +109,7 @@ impl Mirror {
             release_numbers: BTreeMap::new(),
             trimmed_releases: 0,
             obituaries: VecDeque::new(),
-            ages: Vec::new(),
+            ages: Box::default(),
             needs: Timeline::default(),
             received: Timeline::default(),
             scratch: Vec::new(),

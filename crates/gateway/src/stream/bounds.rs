@@ -7,6 +7,7 @@
 use super::area::{Lens, Reach};
 use super::cut::{Cut, counted_marks};
 use super::follow::{Anchor, point_of};
+use super::{Lack, Request, Stream};
 use crate::mirror::{Clue, Event, Kind, Mark, Spot};
 use crate::plan::{Scope, Selection};
 use smallvec::SmallVec;
@@ -17,30 +18,57 @@ use zonedb_model::{Cells, Frontier, Grid, RowId, Stamp};
 const CROWD_CHANGES: usize = 32;
 const CROWD_MICROS: u64 = 100_000;
 
-pub struct Bound<'s> {
+/// How far the search for the first such pivot has got.
+#[derive(Default)]
+pub struct BoundSearch {
+    /// How many of the live queries have been looked at.
+    seen: usize,
+    first: Option<Stamp>,
+}
+
+impl Stream {
+    /// The stamp at which a frame must end for some bound. After `Lack::Time` it may be called again with the same `end`.
+    pub(super) fn first_pivot_of_bounds(
+        &self,
+        search: &mut BoundSearch,
+        end: &Cut,
+        request: &Request,
+    ) -> Result<Option<Stamp>, Lack> {
+        let mut has_worked = false;
+        for query in &self.live[search.seen..] {
+            if has_worked && request.is_overdue() {
+                return Err(Lack::Time);
+            }
+            for (selection, reach) in query.plan.selections.iter().zip(&query.reaches) {
+                if reach.is_some() || selection.limit.as_ref().is_some_and(|it| it.cutoff.is_some()) {
+                    let bound = Bound::new(selection, &self.anchors, *reach, &request.feeds.world().grid);
+                    let pivot = bound.first_pivot(&self.frontier, end, search.first);
+                    (search.first, has_worked) = (search.first.into_iter().chain(pivot).min(), true);
+                }
+            }
+            search.seen += 1;
+        }
+        Ok(search.first)
+    }
+}
+
+struct Bound<'s> {
     selection: &'s Selection,
     /// For a selection by area: as far as it reaches, and with its whole radius.
     lenses: Option<(Lens<'s>, Lens<'s>)>,
 }
 
 impl<'s> Bound<'s> {
-    pub fn new(selection: &'s Selection, anchors: &[Anchor], reach: Option<Reach>, grid: &Grid) -> Self {
+    fn new(selection: &'s Selection, anchors: &[Anchor], reach: Option<Reach>, grid: &Grid) -> Self {
         let lens = |reach| Lens::new(selection, anchors, reach, grid);
         Self { selection, lenses: lens(reach).zip(lens(None)) }
     }
 
-    /// The stamp at which the frame from `start` must end, if that is no later than `until`. It ends the frame in any
-    /// case once it has looked at `limit` changes.
-    pub fn first_pivot(
-        &self,
-        start: &Frontier,
-        end: &Cut,
-        until: Option<Stamp>,
-        limit: usize,
-    ) -> Option<Stamp> {
+    /// The stamp at which the frame from `start` must end. It looks no further than `until`.
+    fn first_pivot(&self, start: &Frontier, end: &Cut, until: Option<Stamp>) -> Option<Stamp> {
         let (mut surplus, mut last, mut short_since) = (0, Stamp(0), None);
-        let mut changes = self.changes(start, end, until).enumerate();
-        while let Some((count, event)) = changes.next() {
+        let mut changes = self.changes(start, end, until);
+        while let Some(event) = changes.next() {
             if event.stamp > last {
                 short_since = short_since.or(Some(last)).filter(|_| surplus < 0);
                 last = event.stamp;
@@ -49,12 +77,9 @@ impl<'s> Bound<'s> {
             if let Some(pivot) = short_since.filter(|_| [was, is].contains(&Some(false))) {
                 let later = Stamp(pivot.0 + CROWD_MICROS);
                 let is_crowded = self.lenses.is_some()
-                    && changes.nth(CROWD_CHANGES).is_some_and(|(_, event)| event.stamp <= later);
+                    && changes.nth(CROWD_CHANGES).is_some_and(|event| event.stamp <= later);
                 let goes_beyond = end.iter().any(|(mirror, upto)| mirror.history.stamp_at(upto) > later);
                 return if is_crowded { goes_beyond.then_some(later) } else { Some(pivot) };
-            }
-            if count >= limit {
-                return short_since.or(Some(last));
             }
             if event.kind != Kind::Emit {
                 surplus += i64::from(is == Some(true)) - i64::from(was == Some(true));

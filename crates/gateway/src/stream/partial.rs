@@ -4,6 +4,7 @@
 //! kept without a reference to them. Like a draft, it can be discarded at any time.
 
 use super::Lack;
+use super::bounds::BoundSearch;
 use super::cap::Capping;
 use super::follow::{Anchor, Whereabouts};
 use crate::feeds::Want;
@@ -58,6 +59,7 @@ pub struct Attempt {
     pub end: (Frontier, Option<ShardId>),
     /// The stamp up to which that end goes. A wider mirror can show a floor to be later than it seemed then.
     pub reach: Option<Stamp>,
+    pub bounds: BoundSearch,
     /// The anchors that have been followed to the end.
     pub anchors: SmallVec<[Anchor; 1]>,
     /// How many of the stream's own anchors are among them, and the indexes of those that change in the frame.

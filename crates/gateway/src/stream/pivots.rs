@@ -5,7 +5,6 @@
 //! pivot's logical timestamp in every shard, the shards of the new aim join there, and the next frame goes on from it.
 
 use super::area::Lens;
-use super::bounds::Bound;
 use super::cut::{Cut, counted_marks};
 use super::follow::{Anchor, Whereabouts, point_of};
 use super::survey::{Survey, index_of};
@@ -36,11 +35,6 @@ impl Stream {
                 }
                 if let Some((centre, _)) = selection.walks_with() {
                     search.centre(selection, centre, reach.is_some(), limit)?;
-                }
-                if reach.is_some() || selection.limit.as_ref().is_some_and(|it| it.cutoff.is_some()) {
-                    let bound = Bound::new(selection, &self.anchors, *reach, search.grid);
-                    let pivot = bound.first_pivot(&self.frontier, end, search.first, limit);
-                    pivot.into_iter().for_each(|stamp| search.note(stamp));
                 }
             }
         }

@@ -109,7 +109,14 @@ impl Stream {
             let mut survey = Survey::to(end, &self.frontier, *cap);
             let this = attempt.get_or_insert_default();
             survey.anchors = std::mem::take(&mut this.anchors);
-            match self.complete(&mut survey, this, clock, *with_snapshots, request) {
+            let pivot = self.first_pivot_of_bounds(&mut this.bounds, &survey.end, request);
+            if let Ok(Some(pivot)) = pivot
+                && cap.is_none_or(|cap| pivot < cap)
+            {
+                partial.start_again_up_to(pivot, &self.frontier);
+                continue;
+            }
+            match pivot.and_then(|_| self.complete(&mut survey, this, clock, *with_snapshots, request)) {
                 Ok(()) => return Ok(survey),
                 Err(Lack::Shards(mut more)) => {
                     merge(&mut more);

@@ -382,7 +382,7 @@ impl Log {
             Part::Past(Vec::from_iter(self.after(skipped, sieve))),
             Part::End(Outline {
                 stamp_before_past,
-                ages: vec![(self.outline.position, self.age)],
+                ages: [(self.outline.position, self.age)].into(),
                 ..self.outline.clone()
             }),
         ];
