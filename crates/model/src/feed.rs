@@ -83,6 +83,8 @@ pub enum Part {
     End(Outline),
     /// Rows that have been condemned and not yet purged. They are only for a reader that undoes the past.
     Condemned(Vec<Row>),
+    /// For some positions of the past, in order: how long ago, at least, all up to there had committed.
+    Ages(Vec<(Position, Duration)>),
 }
 
 /// All of a shard's visible state but its own rows, at a committed position.
@@ -98,8 +100,6 @@ pub struct Outline {
     /// The stamp at the position just before the past that was sent, or any later one that is below
     /// that past's first. With no past, it is `stamp`.
     pub stamp_before_past: Stamp,
-    /// For some positions of that past, in order: how long ago, at least, all up to there had committed.
-    pub ages: Box<[(Position, Duration)]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -60,7 +60,6 @@ impl Image {
             needs: state.needs.clone(),
             received,
             stamp_before_past: state.stamp,
-            ages: Box::default(),
         }
     }
 

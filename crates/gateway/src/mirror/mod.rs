@@ -26,7 +26,9 @@ use std::ops::Range;
 use std::time::Duration;
 use timeline::Timeline;
 use zonedb_model::log::{Expected, Transit};
-use zonedb_model::{Cells, FastMap, Moment, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp, TableId};
+use zonedb_model::{
+    Cells, FastMap, Moment, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp, TableId,
+};
 use zonedb_protocol::At;
 
 /// Stands for any position that is yet to come.
@@ -57,8 +59,8 @@ pub struct Mirror {
     trimmed_releases: usize,
     /// The deletions in other shards that it has heard of as the keys' home: when, of which row and from where.
     obituaries: VecDeque<(Position, RowId, ShardId)>,
-    /// How old the past was that came with its picture. See `Outline::ages`.
-    ages: Box<[(Position, Duration)]>,
+    /// How old the past was that came with its picture. See `Part::Ages`.
+    ages: Vec<(Position, Duration)>,
     needs: Timeline,
     received: Timeline,
     scratch: Vec<u8>,
@@ -109,7 +111,7 @@ impl Mirror {
             release_numbers: BTreeMap::new(),
             trimmed_releases: 0,
             obituaries: VecDeque::new(),
-            ages: Box::default(),
+            ages: Vec::new(),
             needs: Timeline::default(),
             received: Timeline::default(),
             scratch: Vec::new(),

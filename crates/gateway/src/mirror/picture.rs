@@ -54,6 +54,7 @@ impl Picture {
             }
             Part::Condemned(rows) => self.condemned.extend(rows.into_iter().map(|row| (row.id, row.cells))),
             Part::Past(batches) => self.past.extend(batches),
+            Part::Ages(ages) => self.mirror.ages = ages,
             Part::End(outline) => return Some(outline),
         }
         None
@@ -65,7 +66,6 @@ impl Picture {
         let oldest = Position(outline.position.0.checked_sub(count).ok_or(Malformed)?);
         mirror.history = History::new(mirror.area, oldest, outline.stamp_before_past);
         mirror.expected.extend(outline.expected.iter().map(|expected| (*expected, BEFORE..NEVER)));
-        mirror.ages = outline.ages;
         outline.transits.into_iter().for_each(|transit| mirror.depart(transit, BEFORE));
         Ok(Development {
             mirror,

@@ -380,11 +380,8 @@ impl Log {
             Part::Rows(rows.collect()),
             Part::Condemned(self.condemned.clone()),
             Part::Past(Vec::from_iter(self.after(skipped, sieve))),
-            Part::End(Outline {
-                stamp_before_past,
-                ages: [(self.outline.position, self.age)].into(),
-                ..self.outline.clone()
-            }),
+            Part::Ages(vec![(self.outline.position, self.age)]),
+            Part::End(Outline { stamp_before_past, ..self.outline.clone() }),
         ];
         (0..).zip(parts).map(|(index, part)| FeedEvent::Part { feed, index, part, game_version: 1 }).collect()
     }

@@ -160,6 +160,6 @@ fn the_transaction_of_an_answer_needs_every_step_of_nested_requests() {
     world.settle();
     assert_eq!(outcome_of(&mut world, &begun), Ok(Some(Outcome::Committed(Value::Null))));
     let rung = world.history(C).iter().rposition(|(txn, _)| !txn.changes.is_empty()).unwrap() as u64 + 1;
-    let (outline, _) = world.zone(A).writer.picture(zonedb_model::Sieve::ALL);
+    let (outline, ..) = world.zone(A).writer.picture(zonedb_model::Sieve::ALL);
     assert_eq!(outline.needs.get(C), Some(zonedb_model::Position(rung)));
 }
