@@ -21,3 +21,5 @@ In `crates/node/tests/node/payers.rs`: `a_callers_messages_and_timers_do_not_fil
 ## Cost
 
 A timer that a caller has set takes up to 11 more bytes. Once a server retains 256 MiB of logs, one payer's timers and messages run late if they write over about 4 MiB a second.
+
+Each firing is also booked. With 10,000 timers that set themselves, a step took about 10 µs of the writer in one run on a very busy host, against 8.6 µs in earlier runs on a quieter one.
