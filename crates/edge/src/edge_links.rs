@@ -4,7 +4,7 @@ use crate::limits::{
     BUFFERED_BYTES_MAX, CHECK_EVERY, CONGESTED_BYTES, EDGE_SILENT_CHECKS, LADEN_BYTES, Limits, UNITS_A_TURN,
     UNITS_AN_OPEN, UNREAD_BYTES_MAX,
 };
-use crate::link::{Channel, Down, Open, Received, Route, Turns, Up, frame_bytes, units};
+use crate::link::{Admission, Channel, Down, Open, Received, Route, Turns, Up, frame_bytes, units};
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -24,6 +24,8 @@ pub enum Input {
     Message(ConnectionId, ClientMessage),
     /// The client's next frame must list these subscriptions as ended. It dropped them at an earlier gateway.
     Abandoned(ConnectionId, Vec<SubscriptionId>),
+    /// An earlier gateway is said to have let the client in.
+    Admitted(ConnectionId, Admission),
     /// Make no frames for this client.
     Blocked(ConnectionId),
     /// Frames for this client may go on.
@@ -293,6 +295,7 @@ impl EdgeLinks {
         let credit = self.limits.client_credit_bytes;
         self.clients.insert(id, Client { edge, route, sent_bytes: 0, credit, is_blocked: false });
         self.inputs.push_back(Input::Hello(id, edge, open.address, Box::new(open.hello)));
+        self.inputs.extend(open.admission.map(|admission| Input::Admitted(id, admission)));
         if !open.abandoned.is_empty() {
             self.inputs.push_back(Input::Abandoned(id, open.abandoned));
         }
@@ -369,7 +372,12 @@ impl EdgeLinks {
         self.tell_edge(id, Down::StaleCredential);
     }
 
-    fn tell_edge(&mut self, id: ConnectionId, record: fn(Route) -> Down) {
+    /// Gives a client's edge what it should show to the next gateway.
+    pub fn attest(&mut self, id: ConnectionId, admission: Admission) {
+        self.tell_edge(id, |route| Down::Admitted(route, admission));
+    }
+
+    fn tell_edge(&mut self, id: ConnectionId, record: impl FnOnce(Route) -> Down) {
         if let Some(&Client { edge, route, .. }) = self.clients.get(&id) {
             let link = self.links.get_mut(&edge).expect("a client has a link");
             link.channel.sender.send(route, &record(route));

@@ -25,4 +25,5 @@ mod session;
 pub use edge::{Client, Config, Edge, Effect, Metrics};
 pub use edge_links::{EdgeLinks, Input};
 pub use limits::{CLOCKS_DIFFER_BY, Limits};
+pub use link::Admission;
 pub use session::{household, is_move};

@@ -8,6 +8,7 @@ use crate::effects::Effects;
 use crate::fairness::Fairness;
 use crate::feeds::{Feeds, Want};
 use crate::intake::Intake;
+use crate::kicks::RecentKicks;
 use crate::metrics::Metrics;
 use crate::mirror::Litter;
 use crate::presences::{LeaseHolders, Warnings};
@@ -34,6 +35,7 @@ pub struct Context {
     /// Until then this gateway may serve any player without that player's shard, since every node waits for it.
     pub may_serve_until: Moment,
     pub lease_holders: LeaseHolders,
+    pub recent_kicks: RecentKicks,
     pub warnings: Warnings,
     /// The last reading of each node's clock, and when that came.
     pub node_clocks: FastMap<NodeId, (NodeClock, Moment)>,
@@ -62,6 +64,7 @@ impl Context {
             cluster,
             may_serve_until: Moment(0),
             lease_holders: LeaseHolders::default(),
+            recent_kicks: RecentKicks::default(),
             warnings: Warnings::default(),
             node_clocks: FastMap::default(),
             edges: Edges::default(),

@@ -27,6 +27,8 @@ pub enum Effect {
     Tell(ConnectionId, ServerMessage),
     /// This client's token does not fit its queries, but its positions are true. Its edge must keep them as floors.
     VouchForToken(ConnectionId),
+    /// This client has been let in. Its edge must show that to its next gateway.
+    Attest(ConnectionId, zonedb_edge::Admission),
     /// The core has forgotten this connection. Its edge should resume it on the given gateway, or after an error on
     /// any other.
     HandOver {

@@ -155,6 +155,7 @@ impl Gateway {
     fn take_kicks(&mut self, kicks: Vec<Kick>) -> Vec<KickId> {
         let taken = kicks.iter().map(|kick| kick.id).collect();
         for kick in kicks {
+            self.cx.recent_kicks.note(self.cx.now, kick.id);
             if self.kicks.get(&kick.id.player).is_none_or(|other| other.id < kick.id) {
                 self.kicks.insert(kick.id.player, kick);
             }
@@ -342,6 +343,9 @@ impl Gateway {
             Input::Hello(..) => unreachable!("the driver checks a client's credential"),
             Input::Message(id, message) => self.on_client(now, id, message),
             Input::Abandoned(id, ended) => self.on_abandoned(now, id, &ended),
+            Input::Admitted(id, admission) => {
+                self.clients.named(id).into_iter().for_each(|it| it.on_earlier_admission(&self.cx, admission))
+            }
             Input::Blocked(id) => self.on_blocked(id),
             Input::Drained(id) => self.on_drained(now, id),
             Input::Gone(id) => {
@@ -515,6 +519,7 @@ impl Gateway {
             services.router.start_with_claims(cx, client, presence.row, Ask::Presence(presence), claims);
         }
         self.presences.renew(cx);
+        cx.recent_kicks.upkeep(now, cx.is_known_to_nodes());
         self.presences.report(
             cx,
             self.clients.iter().filter_map(Connection::unconfirmed_row),
@@ -694,6 +699,7 @@ impl Gateway {
             match effect {
                 Effect::Send(to, message) => send(to, message),
                 Effect::Tell(id, message) => edges.tell(id, message),
+                Effect::Attest(id, admission) => edges.attest(id, admission),
                 Effect::VouchForToken(id) => edges.vouch_for_token(id),
                 Effect::HandOver { id, to, last_call, has_belonged } => {
                     edges.hand_over(id, to, last_call, has_belonged)

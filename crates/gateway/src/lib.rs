@@ -21,6 +21,7 @@ mod feeds;
 mod gateway;
 pub mod hub;
 mod intake;
+mod kicks;
 mod metrics;
 mod mirror;
 mod plan;

@@ -38,6 +38,10 @@ impl Absences {
         self.welcomed.insert(connection);
     }
 
+    pub fn is_welcomed(&self, connection: usize) -> bool {
+        self.welcomed.contains(&connection)
+    }
+
     /// Call it for every message that an edge sends on a client's current connection.
     pub fn observe(&mut self, now: Moment, connection: usize, player: Key, message: &ServerMessage) {
         // A connection that is closed without a `Welcome` gets refusals, but its player has not come back.

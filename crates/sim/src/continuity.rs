@@ -27,6 +27,9 @@ pub struct Fitness {
     unsettled_at: Moment,
     /// When it last needed each player's own shard to confirm that player.
     unknown_at: Moment,
+    /// Whether its game has `onAdmit`, and when it was last not known to every node.
+    has_admit_hook: bool,
+    unheard_at: Moment,
     map_version: u64,
     pub game_version: u64,
     listed_since: FastMap<GatewayId, Moment>,
@@ -37,6 +40,8 @@ impl Fitness {
         Self {
             unsettled_at: now,
             unknown_at: now,
+            has_admit_hook: false,
+            unheard_at: now,
             map_version: 0,
             game_version: 0,
             listed_since: FastMap::default(),
@@ -49,9 +54,12 @@ impl Fitness {
         if !core.is_ready() {
             self.unsettled_at = now;
         }
-        let has_admit_hook = core.map().is_some_and(|map| map.game.schema.access().has_admit_hook);
-        if has_hooks && !core.is_known_to_nodes() || has_admit_hook {
+        self.has_admit_hook = core.map().is_some_and(|map| map.game.schema.access().has_admit_hook);
+        if has_hooks && !core.is_known_to_nodes() {
             self.unknown_at = now;
+        }
+        if !core.is_known_to_nodes() {
+            self.unheard_at = now;
         }
         let Some(map) = core.map().filter(|map| map.version != self.map_version) else { return };
         self.map_version = map.version;
@@ -75,9 +83,9 @@ impl Sim {
         if may_redirect || must_learn_the_time || is_forbidden {
             return;
         }
-        let caller = self.connections[id].caller;
+        let (caller, is_new) = (self.connections[id].caller, !self.absences.is_welcomed(id));
         if let Some(gateway) =
-            self.healthy_edge_of(id).and_then(|edge| self.usable_gateway(host, edge, caller))
+            self.healthy_edge_of(id).and_then(|edge| self.usable_gateway(host, edge, caller, is_new))
         {
             self.fail(format!(
                 "{host:?} sent client {caller} away, though it could use {gateway:?}: {message:?} (L4)"
@@ -117,8 +125,9 @@ impl Sim {
     }
 
     /// A gateway that is healthy and ready, has the newest game, is on the map, and has a good link to this edge.
-    /// One that some node may not know, or whose game has `onAdmit`, must also be able to reach the player's own shard.
-    fn usable_gateway(&self, host: Host, edge: &Thread, player: Key) -> Option<Host> {
+    /// One that some node may not know, must also be able to reach the player's own shard. With `onAdmit`, so must
+    /// one for a client that `is_new`, and one that has been known for less than a `GATEWAY_HOLD`.
+    fn usable_gateway(&self, host: Host, edge: &Thread, player: Key, is_new: bool) -> Option<Host> {
         let all =
             || self.gateways.iter().flat_map(|server| &server.threads).flat_map(|it| it.gateway.as_deref());
         // An edge learns of gateways from the maps of those that it is in touch with.
@@ -127,10 +136,13 @@ impl Sim {
             let is_listed = |other: &GatewayThread| {
                 other.fitness.listed_since.get(&gateway.id).is_some_and(|since| self.is_over(*since))
             };
+            let needs_verdict = gateway.fitness.has_admit_hook
+                && (is_new || !self.is_over(gateway.fitness.unheard_at + GATEWAY_HOLD));
             self.is_over(gateway.fitness.unsettled_at)
                 && gateway.fitness.game_version == self.newest_game
                 && informants().all(is_listed)
-                && (self.is_over(gateway.fitness.unknown_at) || self.reaches_shard_of(at, player))
+                && (self.is_over(gateway.fitness.unknown_at) && !needs_verdict
+                    || self.reaches_shard_of(at, player))
         };
         self.gateway_hosts().into_iter().find(|&other| {
             let mut threads = self.server(other).threads.iter();

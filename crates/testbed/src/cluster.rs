@@ -174,7 +174,7 @@ impl Cluster {
                     let why = to.expect_err("there is no other gateway to hand a client to");
                     self.to_clients.push_back((id, ServerMessage::Goodbye(why)));
                 }
-                Effect::VouchForToken(_) => {}
+                Effect::VouchForToken(_) | Effect::Attest(..) => {}
             }
         }
         due

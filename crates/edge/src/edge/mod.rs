@@ -334,6 +334,11 @@ impl Edge {
                     self.sessions.get(route.slot).into_iter().for_each(Session::trust_token);
                 }
             }
+            Down::Admitted(route, admission) => {
+                if self.sessions.is_attached(from, route) {
+                    self.sessions.get(route.slot).into_iter().for_each(|it| it.admission = Some(admission));
+                }
+            }
             Down::StaleCredential(route) => {
                 if self.sessions.is_attached(from, route) {
                     self.sessions.get(route.slot).into_iter().for_each(|it| it.is_credential_stale = true);

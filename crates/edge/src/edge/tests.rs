@@ -35,6 +35,8 @@ struct Rig {
     answers: Vec<Answer>,
     /// The last message of its connection.
     closed: Option<ServerMessage>,
+    /// The admissions that gateways have been shown.
+    admissions: Vec<crate::Admission>,
     /// The gateways that do nothing.
     paused: Vec<usize>,
     /// The gateways over which the edge last said that it spreads clients.
@@ -67,6 +69,7 @@ impl Rig {
             answers: Vec::new(),
             closed: None,
             paused: Vec::new(),
+            admissions: Vec::new(),
             spread: Vec::new(),
         };
         rig.links.iter_mut().for_each(|links| links.set_state(None, true));
@@ -133,6 +136,7 @@ impl Rig {
                         Input::Message(_, ClientMessage::Unsubscribe(id)) => self.unsubscribed.push(id),
                         Input::Abandoned(_, ids) => self.abandoned.extend(ids),
                         Input::Drained(id) => self.drained.push(id),
+                        Input::Admitted(_, admission) => self.admissions.push(admission),
                         Input::Spread(_, gateways) => self.spread = gateways,
                         Input::Released { id, has_left } => self.released.push((id, has_left)),
                         _ => {}

@@ -6,10 +6,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::net::IpAddr;
 use std::sync::Arc;
-use zonedb_model::GatewayId;
 use zonedb_model::codec::{self, Malformed, put_varint, take_varint};
 use zonedb_model::edge::GatewayList;
 use zonedb_model::schema::Schema;
+use zonedb_model::{GatewayId, Stamp, TableId};
 use zonedb_protocol::{
     ClientMessage, Error, Frame, Hello, Ops, Section, ServerMessage, SubscriptionId, binary,
 };
@@ -67,6 +67,19 @@ pub struct Open {
     pub unsubscribed: Vec<SubscriptionId>,
     /// Subscriptions that the client dropped before they had a result. It waits for a frame that lists them as ended.
     pub abandoned: Vec<SubscriptionId>,
+    /// What the last gateway that welcomed it has said of its admission.
+    pub admission: Option<Admission>,
+}
+
+/// A gateway's word that a session has been let in. The next gateway goes by it while the player's shard does not answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Admission {
+    /// The table of the game's hooks, if it had any.
+    pub table: Option<TableId>,
+    /// The logical time there at which `onAdmit` accepted the session, or zero.
+    pub stamp: Stamp,
+    /// Shows that a gateway has said so, of this player and this session.
+    pub tag: u64,
 }
 
 /// A record from a gateway to an edge.
@@ -80,6 +93,8 @@ pub enum Down {
     Authentic(Route),
     /// The client is a guest whose credential is signed with a secret that is being retired.
     StaleCredential(Route),
+    /// The edge is to show this to the client's next gateway.
+    Admitted(Route, Admission),
     /// Ends the route. The client should resume on the named gateway, or on any other if there is an error instead.
     HandOver {
         route: Route,

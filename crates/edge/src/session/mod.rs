@@ -11,7 +11,7 @@ use crate::limits::{
     ALL_UNANSWERED_BYTES_MAX, CLOCKS_DIFFER_BY, HELD_REFUSALS_MAX, RENEW_CREDENTIAL_AFTER,
     UNANSWERED_BYTES_ASSURED, UNANSWERED_CALLS_MAX,
 };
-use crate::link::{EncodedFrame, Open, Route, Sender, Up, frame_bytes};
+use crate::link::{Admission, EncodedFrame, Open, Route, Sender, Up, frame_bytes};
 use calls::Calls;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
@@ -71,6 +71,8 @@ pub struct Session {
     pub is_credential_stale: bool,
     /// In a game with hooks: when the gateway that last welcomed it may begin to count it as away.
     pub may_be_served_until: Option<Moment>,
+    /// What the last gateway that welcomed it has said of its admission.
+    pub admission: Option<Admission>,
     client: Client,
     credential: String,
     connection: u64,
@@ -134,6 +136,7 @@ impl Session {
             asked_to_leave: None,
             is_credential_stale: false,
             may_be_served_until: None,
+            admission: None,
             client,
             credential,
             // A number with no room for the moves is treated like 0, which says that connections are not counted.
@@ -254,7 +257,8 @@ impl Session {
             plant_bugs(&mut hello);
         }
         let (unsubscribed, abandoned) = (self.stream.unwanted_in_token(), self.stream.abandoned());
-        let open = Open { address: self.client.address, hello, unsubscribed, abandoned };
+        let open =
+            Open { address: self.client.address, hello, unsubscribed, abandoned, admission: self.admission };
         out.sender.as_mut().expect("it is attached").send_in_turn(route, &Up::Open(route, Box::new(open)));
         if self.speaks_json() && self.known.is_some() && !self.is_welcomed() {
             // Its arguments come by name, so the gateway need not wait for it to learn the ids of this history.

@@ -2,15 +2,25 @@
 //!
 //! The hook's verdict and a kick come from the same row, but may arrive in either order. Each has the logical
 //! timestamp of its transaction, and a kick ends the connection if that is later than the admission's.
+//!
+//! A move between gateways must not depend on the player's shard (L4). So an edge carries the last gateway's word for
+//! the admission, and the next one goes by that if the verdict is slow. A rejection that comes later still ends it.
 
 use super::{Connection, Farewell};
 use crate::context::Context;
+use crate::effects::Effect;
+use crate::stream::TokenKeys;
 use std::sync::Arc;
+use std::time::Duration;
+use zonedb_edge::Admission;
 use zonedb_model::access::{Claims, Kick};
 use zonedb_model::planted::Bug;
 use zonedb_model::request::Outcome;
-use zonedb_model::{Stamp, rare};
+use zonedb_model::{Stamp, TableId, codec, rare};
 use zonedb_protocol::{Error, ErrorCode};
+
+/// How long a client that was admitted elsewhere waits for a new verdict. Its calls wait too, and count this against C8.
+const VERDICT_WAIT: Duration = Duration::from_millis(200);
 
 pub struct Access {
     /// All that the credential says.
@@ -19,6 +29,8 @@ pub struct Access {
     pub readable: Option<Arc<Claims>>,
     /// When `onAdmit` let the connection in: zero if the game had no such hook, and `None` until it has answered.
     pub admitted: Option<Stamp>,
+    /// The table of the hooks when an earlier gateway let it in, and the logical time of that.
+    earlier: Option<(Option<TableId>, Stamp)>,
     /// The latest kick that came before that answer.
     early_kick: Option<Box<Kick>>,
 }
@@ -28,7 +40,7 @@ impl Access {
         let rules = cx.schema.access();
         let admitted =
             (!rules.has_admit_hook || Bug::WelcomeBeforeAdmission.is_planted()).then_some(Stamp(0));
-        Self { readable: rules.readable(&claims), claims, admitted, early_kick: None }
+        Self { readable: rules.readable(&claims), claims, admitted, earlier: None, early_kick: None }
     }
 
     pub fn claims(&self) -> &Claims {
@@ -57,6 +69,35 @@ impl Connection {
         // Only the shard's answer can tell whether a kick that has already come concerns this connection.
         if !rules.has_admit_hook && self.access.early_kick.is_none() {
             self.access.admitted.get_or_insert(Stamp(0));
+        }
+    }
+
+    fn admission_tag(&self, cx: &Context, keys: &TokenKeys, table: Option<TableId>, stamp: Stamp) -> u64 {
+        keys.tag_admission(&codec::encode(&(cx.map().world.history, self.caller, self.session, table, stamp)))
+    }
+
+    /// Gives its edge this gateway's word for its admission.
+    pub(super) fn attest(&self, cx: &mut Context) {
+        let (table, Some(stamp)) = (cx.schema.presence, self.access.admitted) else { return };
+        let tag = self.admission_tag(cx, &cx.token_keys, table, stamp);
+        cx.effects.0.push(Effect::Attest(self.id, Admission { table, stamp, tag }));
+    }
+
+    /// Takes what its edge says of its admission at an earlier gateway. An edge is not believed without the tag.
+    pub fn on_earlier_admission(&mut self, cx: &Context, Admission { table, stamp, tag }: Admission) {
+        let mut keys = std::iter::once(&cx.token_keys).chain(&cx.other_token_keys);
+        if !self.access.is_admitted() && keys.any(|keys| self.admission_tag(cx, keys, table, stamp) == tag) {
+            self.access.earlier = Some((table, stamp));
+        }
+    }
+
+    /// Lets it in on the strength of its earlier admission, if the verdict is late and it has not been kicked since.
+    pub(super) fn readmit_if_due(&mut self, cx: &Context) {
+        let Some((table, stamp)) = self.access.earlier.filter(|_| !self.access.is_admitted()) else { return };
+        let (stamp, came) = (if table == cx.schema.presence { stamp } else { Stamp(0) }, self.connected.0);
+        if cx.now - came >= VERDICT_WAIT && cx.recent_kicks.spare(self.caller, stamp, came) {
+            rare!("gateway: a client is let in by its earlier admission");
+            self.access.admitted = Some(stamp);
         }
     }
 

@@ -82,6 +82,7 @@ impl Connection {
         if self.is_welcomed() {
             return Ok(());
         }
+        self.readmit_if_due(cx);
         let is_safe = self.access.is_admitted() && (self.arrival.is_none() || !self.needs_confirmation(cx));
         if let Some(greeting) = self.greeting.take_if(|_| is_safe) {
             self.welcome(cx, services, *greeting)?;
@@ -151,6 +152,7 @@ impl Connection {
             game_version: map.game_version,
             schema: Some(cx.schema.clone()),
         };
+        self.attest(cx);
         cx.effects.tell(self.id, ServerMessage::Welcome(Box::new(welcome)));
         greeting.token.map_or(Ok(()), |token| self.resume(cx, services, token))?;
         // The token says where the client is. If it belongs elsewhere, it goes before any of its calls is started.

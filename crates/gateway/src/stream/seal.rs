@@ -31,19 +31,26 @@ pub struct TokenKeys {
     has_fingerprints: bool,
     authentication: [u8; 16],
     encryption: Aes128,
+    admission: [u8; 16],
 }
 
 impl TokenKeys {
-    /// Derives both keys from one secret. `configured` is the one that the gateway was started with.
+    /// Derives the keys from one secret. `configured` is the one that the gateway was started with.
     pub fn new(secret: &[u8; 16], configured: &[u8; 16]) -> Self {
         let derive =
             |purpose: &[u8]| siphasher::sip128::SipHasher24::new_with_key(secret).hash(purpose).as_bytes();
         Self {
             secret: *secret,
             has_fingerprints: secret == configured,
+            admission: derive(b"admission"),
             authentication: derive(b"authentication"),
             encryption: Aes128::new(&derive(b"encryption").into()),
         }
+    }
+
+    /// Authenticates what a gateway tells an edge of a client's admission.
+    pub fn tag_admission(&self, bytes: &[u8]) -> u64 {
+        SipHasher24::new_with_key(&self.admission).hash(bytes)
     }
 
     #[inline]

@@ -448,17 +448,50 @@ fn a_connection_is_closed_once_its_session_has_made_a_later_one_elsewhere() {
     assert_eq!(ends, [None, Some(ErrorCode::Unavailable)]);
 }
 
-/// The bug checks-5 is open: a move runs `onAdmit` again, so L4 holds only while the player's own shard can commit.
-#[test]
-#[should_panic(expected = "the admitted player was sent away")]
-fn an_admitted_player_can_be_moved_to_another_gateway_while_its_own_shard_has_no_writer() {
-    drop(with_admitted_player());
+/// The admitted player is moved to a gateway that has been known to the node for this many seconds, after `story`.
+fn moved(seconds: u64, story: impl FnOnce(&mut Rig, &mut zonedb_edge::Admission)) -> Rig {
+    let mut admission = with_admitted_player().admission.expect("its edge has been told");
     let mut other = Rig::new(guarded(0), |_| {});
     list(&mut other);
     answer_report(&mut other);
-    other.connect(1, Some(2));
-    let told = other.pass(Duration::from_secs(3), |_| Err(Decline::NotWriter(None)));
-    assert_eq!(goodbye(&told), None, "the admitted player was sent away");
+    other.pass(Duration::from_secs(seconds), |_| Ok(done()));
+    story(&mut other, &mut admission);
+    let id = other.connect(1, Some(2));
+    other.gateway.on_edge_input(other.now, Input::Admitted(id, admission));
+    other
+}
+
+fn is_served_without_writer(rig: &mut Rig) -> bool {
+    let told = rig.pass(Duration::from_secs(3), |_| Err(Decline::NotWriter(None)));
+    let is_welcomed = told.iter().any(|it| matches!(it, ServerMessage::Welcome(_)));
+    assert_eq!(goodbye(&told).is_none(), is_welcomed);
+    is_welcomed
+}
+
+#[test]
+fn an_admitted_player_can_be_moved_to_another_gateway_while_its_own_shard_has_no_writer() {
+    let mut rig = moved(4, |_, _| {});
+    assert!(is_served_without_writer(&mut rig), "the admitted player was sent away");
+    let banned =
+        Answer::Done { shard: ShardId(0), position: Position(2), outcome: Outcome::Rejected("no".into()) };
+    assert_eq!(
+        goodbye(&rig.pass(Duration::from_secs(3), |_| Ok(banned.clone()))),
+        Some(ErrorCode::Forbidden)
+    );
+}
+
+#[test]
+fn an_earlier_admission_counts_for_nothing_if_it_is_forged_or_a_kick_may_have_been_missed() {
+    let kicked = |stamp| {
+        moved(4, |rig, _| {
+            rig.hear(Message::Kicks(kick(stamp)));
+            rig.pass(Duration::from_secs(2), |_| Ok(done()));
+        })
+    };
+    assert!(is_served_without_writer(&mut kicked(500)));
+    assert!(!is_served_without_writer(&mut kicked(2000)));
+    assert!(!is_served_without_writer(&mut moved(1, |_, _| {})));
+    assert!(!is_served_without_writer(&mut moved(4, |_, admission| admission.stamp = Stamp(3000))));
 }
 
 /// A gateway that every node knows, in a game with hooks.

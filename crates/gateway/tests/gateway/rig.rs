@@ -47,6 +47,8 @@ pub struct Rig {
     pub acks_as_directory: Option<bool>,
     /// The players of whom those answers warn.
     pub leaving: Vec<RowId>,
+    /// What the gateway has last told an edge of a client's admission.
+    pub admission: Option<zonedb_edge::Admission>,
     /// What the gateway has asked nodes to pass on.
     pub relays: Vec<(NodeId, request::Relay)>,
 }
@@ -85,6 +87,7 @@ impl Rig {
             acks_as_directory: None,
             leaving: Vec::new(),
             relays: Vec::new(),
+            admission: None,
         };
         rig.publish(schema);
         rig
@@ -186,6 +189,7 @@ impl Rig {
                         }
                     }
                     Effect::Send(Peer::Node(via), Message::Relay(relay)) => self.relays.push((via, relay)),
+                    Effect::Attest(_, admission) => self.admission = Some(admission),
                     Effect::Tell(_, message) => told.push(message),
                     Effect::HandOver { to: Ok(to), .. } => {
                         told.push(ServerMessage::Redirect { url: to.to_string() })

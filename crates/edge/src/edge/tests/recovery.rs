@@ -144,3 +144,13 @@ fn a_gateway_ends_the_channels_of_edges_that_ignore_their_windows() {
     assert_eq!(channels_after_flood(1, (UNREAD_BYTES_MAX >> 20) + 1), 0);
     assert!(channels_after_flood(100, 16) * (16 << 20) <= BUFFERED_BYTES_MAX);
 }
+
+#[test]
+fn a_move_carries_the_last_gateways_word_for_the_admission() {
+    let mut rig = Rig::new(2);
+    let admission = crate::Admission { table: None, stamp: zonedb_model::Stamp(7), tag: 8 };
+    rig.links[rig.hellos[0].0].attest(rig.hellos[0].1, admission);
+    rig.welcome();
+    rig.pause(rig.gateway(), 500);
+    assert_eq!(rig.admissions, [admission]);
+}

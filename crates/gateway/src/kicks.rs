@@ -1,0 +1,45 @@
+//! The kicks that a gateway has lately been sent, for the sake of clients that were between two gateways then.
+//!
+//! A writer repeats a kick until every gateway has it. A client misses it only if its old gateway has acknowledged it
+//! and the `Goodbye` was lost, and its edge then brings it here within `EDGE_HOLD`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use zonedb_model::access::KickId;
+use zonedb_model::map::{EDGE_HOLD, GATEWAY_HOLD, PARTITION_HOLD};
+use zonedb_model::{FastMap, Key, Moment, Stamp};
+
+/// The old gateway may have been cut off, and have served the client for some time after this one had the kick.
+const KEPT_FOR: Duration = PARTITION_HOLD.saturating_add(GATEWAY_HOLD).saturating_add(EDGE_HOLD);
+
+#[derive(Default)]
+pub struct RecentKicks {
+    /// Each player's latest, and when it last came.
+    latest: FastMap<Key, (Stamp, Moment)>,
+    arrivals: VecDeque<(Moment, Key)>,
+    /// Since then every node has known this gateway, and so has sent it every kick.
+    complete_since: Option<Moment>,
+}
+
+impl RecentKicks {
+    pub fn note(&mut self, now: Moment, KickId { player, stamp }: KickId) {
+        let latest = self.latest.entry(player).or_insert((stamp, now));
+        *latest = (latest.0.max(stamp), now);
+        self.arrivals.push_back((now, player));
+    }
+
+    pub fn upkeep(&mut self, now: Moment, is_known_to_nodes: bool) {
+        self.complete_since = is_known_to_nodes.then(|| self.complete_since.unwrap_or(now));
+        while let Some((came, player)) = self.arrivals.pop_front_if(|(came, _)| now - *came > KEPT_FOR) {
+            if self.latest.get(&player).is_some_and(|(_, last)| *last == came) {
+                self.latest.remove(&player);
+            }
+        }
+    }
+
+    /// Whether a client that has come here at `came` can have missed no kick since it was admitted.
+    pub fn spare(&self, player: Key, admitted: Stamp, came: Moment) -> bool {
+        self.complete_since.is_some_and(|since| since + GATEWAY_HOLD <= came)
+            && self.latest.get(&player).is_none_or(|(kicked, _)| *kicked < admitted)
+    }
+}
