@@ -1,6 +1,6 @@
 # checks-5: In a game with hooks, a gateway's failure disconnects a player whose own zone has no writer
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -8,17 +8,21 @@ L4 first promised that a client keeps its connection while any gateway is usable
 
 ## Cause
 
-A move between gateways runs `onAdmit` again, and a gateway that is not known to every node has the player's shard confirm each connection.
-The simulator's `reaches_shard_of` also excuses more than the guarantees do: it asks for all of a shard's replicas, and not for a majority.
+A move between gateways ran `onAdmit` again and waited for its verdict. And a gateway that is not known to every node has the player's shard confirm each connection.
 
 ## Fix
 
-None has been tried. An edge could carry the stamp of the admission with the session, as it carries its positions.
+A gateway that welcomes a client gives its edge an authenticated record of the admission. The next gateway asks for a new verdict as before. If that has not come after 200 ms, it welcomes the client on that record, and a later rejection ends the connection.
+It does so only if it has been sent no later kick of that player, and for that it remembers kicks for 15 s. The simulator now holds games with `onAdmit` to L4.
+
+A gateway that has been known to every node for less than 3 s still needs the player's shard. It may have missed a kick whose `Goodbye` was lost with the old gateway, and A3 comes first. Nodes could send such a gateway their recent kicks, which has not been tried.
+For those gateways the simulator's `reaches_shard_of` still excuses more than the guarantees do: it asks for all of a shard's replicas, and not for a majority. The other exceptions to L4 also remain: clocks that differ by 20 s, and a client that every gateway turns away.
 
 ## Test
 
-`an_admitted_player_can_be_moved_to_another_gateway_while_its_own_shard_has_no_writer`, which is expected to fail.
+`an_admitted_player_can_be_moved_to_another_gateway_while_its_own_shard_has_no_writer` and `an_earlier_admission_counts_for_nothing_if_it_is_forged_or_a_kick_has_come_since` in `crates/gateway/tests/gateway/presence.rs`, and `a_move_carries_the_last_gateways_word_for_the_admission` in `crates/edge/src/edge/tests/recovery.rs`.
+`an_admitted_player_whose_shard_has_no_writer_can_be_moved_to_a_gateway_that_has_just_started` is expected to fail.
 
 ## Cost
 
-None.
+Each `Welcome` costs one more short record between gateway and edge. An edge that has been taken over, and has a banned player's JWT and an old record, can have that player served while its shard takes over 200 ms to answer.

@@ -480,8 +480,15 @@ fn an_admitted_player_can_be_moved_to_another_gateway_while_its_own_shard_has_no
     );
 }
 
+/// What is left of the bug checks-5. This gateway cannot tell whether the player has just been kicked.
 #[test]
-fn an_earlier_admission_counts_for_nothing_if_it_is_forged_or_a_kick_may_have_been_missed() {
+#[should_panic(expected = "the admitted player was sent away")]
+fn an_admitted_player_whose_shard_has_no_writer_can_be_moved_to_a_gateway_that_has_just_started() {
+    assert!(is_served_without_writer(&mut moved(1, |_, _| {})), "the admitted player was sent away");
+}
+
+#[test]
+fn an_earlier_admission_counts_for_nothing_if_it_is_forged_or_a_kick_has_come_since() {
     let kicked = |stamp| {
         moved(4, |rig, _| {
             rig.hear(Message::Kicks(kick(stamp)));
@@ -490,7 +497,6 @@ fn an_earlier_admission_counts_for_nothing_if_it_is_forged_or_a_kick_may_have_be
     };
     assert!(is_served_without_writer(&mut kicked(500)));
     assert!(!is_served_without_writer(&mut kicked(2000)));
-    assert!(!is_served_without_writer(&mut moved(1, |_, _| {})));
     assert!(!is_served_without_writer(&mut moved(4, |_, admission| admission.stamp = Stamp(3000))));
 }
 
