@@ -13,6 +13,7 @@ A gateway undid and applied a picture's whole past, five million transactions, i
 ## Fix
 
 A picture keeps its past encoded, and is developed a batch at a time (`mirror/picture.rs`). Each poll gives that one slice, and as much again as the feeds have brought, with the shortest picture first (`Feeds::do_chores`). Batches that come meanwhile wait their turn. Old changes are freed in the same way.
+If the past turns out to be long and no mirror has the rows yet, the gateway first fetches a picture without it, so that other players of that zone do not wait.
 A picture that reaches no further back than the mirror is dropped undeveloped, so an expired token has one past developed and not three. Each replica still sends its past, within its budget for pictures.
 In the same scene nobody lost a connection, the slowest answer took 0.1 s, there was no failover, and a gateway peaked at 1.7 GB.
 
@@ -20,8 +21,8 @@ The edge does not try to tell which client made a gateway fall silent, since all
 
 ## Test
 
-`the_long_past_of_an_old_token_is_mirrored_in_slices` in `crates/gateway/tests/gateway/long_work.rs`.
+`the_long_past_of_an_old_token_is_mirrored_in_slices` in `crates/gateway/tests/gateway/long_work.rs`, and `nobody_waits_for_a_mirror_while_the_long_past_that_another_asked_for_comes` in `crates/gateway/src/feeds/tests.rs`.
 
 ## Cost
 
-On a busy gateway a new mirror is ready somewhat later, because frames are made in between. `zonedb_gateway_work_microseconds_total` now includes the building of mirrors.
+On a busy gateway a new mirror is ready somewhat later, because frames are made in between. A resume over more than 400,000 changes on a gateway without the mirror takes one more picture. `zonedb_gateway_work_microseconds_total` now includes the building of mirrors.

@@ -79,6 +79,11 @@ impl Reading {
         Some((history.oldest(), history.stamp_at(history.oldest())))
     }
 
+    /// What it will take to apply the past that has come so far, while its picture is on the way.
+    pub fn work_of_past(&self) -> Duration {
+        self.picture.as_ref().map_or(Duration::ZERO, |picture| picture.work_of_past)
+    }
+
     /// How many steps are left, if its picture is being developed.
     pub fn undeveloped(&self) -> Option<usize> {
         self.development.as_ref().map(|it| it.remaining())

@@ -15,6 +15,10 @@ use zonedb_model::{Moment, NodeId, Position, ShardId, Sieve, Stamp, rare};
 const PIN_LIMIT: Duration = Duration::from_secs(300);
 const PIN_LIMIT_EVENTS: usize = 1 << 19;
 const PIN_LASTS: Duration = Duration::from_secs(2);
+/// A past that takes longer than this to apply is not waited for by those who need only the present.
+const LONG_PAST: Duration = Duration::from_millis(100);
+/// Asks for only the little of the past that nodes always add.
+const RECENT: Since = Since::Position(Position(u64::MAX));
 /// A view may move by this part of a zone before it leaves its window.
 const MARGINS_A_ZONE: i32 = 32;
 
@@ -120,6 +124,9 @@ impl Supply {
         if is_left_behind {
             return self.make_anew(cx, self.sieve(), self.since_head());
         }
+        if self.holds_up_present() {
+            return self.ask(cx, self.sieve(), Some(RECENT));
+        }
         match self.coming.as_ref().and_then(|coming| coming.oldest()) {
             Some(oldest) if !self.is_accepted => self.on_picture(cx, oldest),
             oldest => self.is_accepted &= oldest.is_some(),
@@ -135,6 +142,15 @@ impl Supply {
             }
             self.goal = None;
         }
+    }
+
+    /// Whether rows that no mirror has yet are waiting behind a long past. Whoever needs that will ask for it again.
+    fn holds_up_present(&self) -> bool {
+        self.coming.as_ref().is_some_and(|coming| {
+            coming.work_of_past() > LONG_PAST
+                && coming.since != Some(RECENT)
+                && self.mirror().is_none_or(|mirror| !mirror.sieve.includes(coming.sieve))
+        })
     }
 
     /// How many steps are left, if the coming picture is being developed.

@@ -179,3 +179,26 @@ fn parts_of_two_snapshots_are_not_joined() {
     rig.send(FeedEvent::Part { feed, index: 1, part: Part::End(Outline::default()), game_version: 0 });
     assert!(rig.1.mirror(ZONE).is_none() && rig.picture_asked() != feed);
 }
+
+#[test]
+fn nobody_waits_for_a_mirror_while_the_long_past_that_another_asked_for_comes() {
+    let cx = crate::testing::context();
+    let feeds = Feeds::new(cx.map().world.clone());
+    let (mut rig, old) = (Rig(cx, feeds), Since::Position(Position(0)));
+    let send_past = |rig: &mut Rig, feed| {
+        let txns: Vec<_> = (1..=1_000_000).flat_map(|at| batch_of(at, None).txns).collect();
+        let past = Batch { count: 1_000_000, txns: txns.into(), ..batch_of(1, None) };
+        rig.send(FeedEvent::Part { feed, index: 0, part: Part::Past(vec![past]), game_version: 0 });
+    };
+    rig.1.want(&mut rig.0, Want { shard: ZONE, since: Some(old), sieve: Sieve::ALL });
+    let first = rig.picture_asked();
+    send_past(&mut rig, first);
+    let recent = rig.picture_asked();
+    rig.send_picture(recent, 1_000_000);
+    assert_eq!(rig.span(), (1_000_000, 1_000_000));
+
+    assert!(rig.1.want_past(&mut rig.0, ZONE, old));
+    let long = rig.picture_asked();
+    send_past(&mut rig, long);
+    assert!(rig.picture_asked_of().is_none(), "it now comes beside a mirror that serves");
+}

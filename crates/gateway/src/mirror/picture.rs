@@ -22,6 +22,8 @@ const BEFORE: Position = Position(0);
 /// The parts so far.
 pub struct Picture {
     pub parts: u32,
+    /// What it will take to apply the past that has come.
+    pub work_of_past: Duration,
     /// It has the rows, each put in its place while it was still in the cache, and nothing else yet.
     mirror: Mirror,
     past: Vec<Batch>,
@@ -32,6 +34,7 @@ impl Picture {
     pub fn new(shard: ShardId, sieve: Sieve, area: Rect) -> Self {
         Self {
             parts: 0,
+            work_of_past: Duration::ZERO,
             mirror: Mirror::empty(shard, sieve, area, BEFORE, Stamp(0)),
             past: Vec::new(),
             condemned: FastMap::default(),
@@ -53,8 +56,11 @@ impl Picture {
                 rows.into_iter().for_each(|row| self.mirror.put(row.id, Some(row.cells)));
             }
             Part::Condemned(rows) => self.condemned.extend(rows.into_iter().map(|row| (row.id, row.cells))),
-            Part::Past(batches) => self.past.extend(batches),
             Part::Ages(ages) => self.mirror.ages = ages,
+            Part::Past(batches) => {
+                self.work_of_past += batches.iter().map(time_to_apply).sum::<Duration>();
+                self.past.extend(batches);
+            }
             Part::End(outline) => return Some(outline),
         }
         None
