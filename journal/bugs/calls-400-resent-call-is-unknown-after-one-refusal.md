@@ -1,6 +1,6 @@
 # calls-400: A call that has run is answered *unknown* if its edge sends it again and that attempt is refused
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -17,12 +17,13 @@ The record cannot show what passed between the servers. So this cause is from re
 
 ## Fix
 
-None has been tried. The edge could keep such a call and send it again until it has a verdict. The session's later calls to that row must not run meanwhile, or the repeat is answered *unknown* by the row itself.
+The edge keeps such a call, and asks its gateway for the first answer. That is an *inquiry*, which never runs, so the session's later calls need not wait for it. The gateway does not refuse it for load or for a slow zone,
+and tries for ten seconds, as it does for any call that may have run. A call that was moved thus fares like one that stayed. [calls-430](calls-430-resent-call-can-be-unknown.md) has what is left of W7.
 
 ## Test
 
-`a_call_that_is_refused_after_a_failover_still_gets_its_first_answer` in `crates/edge/src/edge/tests.rs`, which is expected to fail.
+`a_call_that_is_refused_after_a_failover_still_gets_its_first_answer` (edge) and `an_edge_s_inquiry_outlasts_an_outage_and_holds_up_no_other_call` (gateway).
 
 ## Cost
 
-None.
+Such a call is answered up to ten seconds later while its zone is stopped. Protocol between servers: one new record from edge to gateway.

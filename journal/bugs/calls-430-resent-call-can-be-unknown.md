@@ -1,10 +1,11 @@
-# calls-430: A call that has run is answered `unknown` if its next attempt is refused, or its exchange takes over 30 s
+# calls-430: A call that has run is answered `unknown` if its zone is stopped when its client sends it again, or its exchange takes over 30 s
 
 **Status:** open
 
 ## How it showed
 
-Reading C5 against the protocol, as exception W7 of the audit's list. C5 says that a call which is sent again gets its first answer. If the zone is stopped or overloaded just then, the attempt is refused, and an edge or a client reports *unknown*. A gateway also waits only 30 s for an exchange. No call runs twice.
+Reading C5 against the protocol, as exception W7 of the audit's list. C5 says that a call which is sent again gets its first answer. If the zone is stopped or overloaded when a client does so, the attempt is refused, and the client reports *unknown*.
+A gateway also waits only 10 s for a call that may have run, and 30 s for an exchange. No call runs twice.
 
 ## Cause
 
@@ -12,11 +13,10 @@ Only the row's zone has the first answer, and a gateway answers every attempt wi
 
 ## Fix
 
-Two other causes are fixed: [calls-5](calls-5-committed-calls-lose-their-first-answers-once-a.md) and [calls-6](calls-6-after-a-publish-that-changes-a-calls-parameters.md).
+Three other causes are fixed: [calls-5](calls-5-committed-calls-lose-their-first-answers-once-a.md), [calls-6](calls-6-after-a-publish-that-changes-a-calls-parameters.md) and [calls-400](calls-400-resent-call-is-unknown-after-one-refusal.md).
 
-A gateway cannot fix the rest. It cannot tell a call that has run from one that was lost on its way, and C8 says that the second is refused within two seconds while its zone is stopped.
-An edge or a client could keep a refused call and send it again until the zone is back. But numbers must rise on a connection, and one unanswered call holds back later ones, also to healthy zones in a simple client (L3).
-So that needs a new message in the client protocol, with which a client asks for an outcome later. It has not been built.
+The fix of calls-400 does not carry over to a client's own attempts. A client does not say that it is sending a call again, and C8 says that a first attempt is refused within two seconds while its zone is stopped.
+Waiting without limit would let one unanswered call hold back a client's later ones, also to healthy zones (L3). So the rest needs a new message in the client protocol, with which a client asks for an outcome later. It has not been built.
 
 ## Test
 

@@ -26,6 +26,8 @@ pub enum Input {
     Abandoned(ConnectionId, Vec<SubscriptionId>),
     /// An earlier gateway is said to have let the client in.
     Admitted(ConnectionId, Admission),
+    /// This call has been refused, but may have run at an earlier gateway. Answer it again, with its first answer if it has one.
+    Inquire(ConnectionId, zonedb_protocol::Call),
     /// Make no frames for this client.
     Blocked(ConnectionId),
     /// Frames for this client may go on.
@@ -268,6 +270,9 @@ impl EdgeLinks {
             Up::Message(route, message) => {
                 let Some(&id) = link.routes.get(&route) else { return };
                 self.inputs.push_back(Input::Message(id, message));
+            }
+            Up::Inquire(route, call) => {
+                self.inputs.extend(link.routes.get(&route).map(|id| Input::Inquire(*id, call)))
             }
             Up::Credit(route, credit) => {
                 let Some(&id) = link.routes.get(&route) else { return };

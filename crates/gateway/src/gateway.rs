@@ -302,6 +302,16 @@ impl Gateway {
         }
     }
 
+    fn on_inquiry(&mut self, now: Moment, id: ConnectionId, call: zonedb_protocol::Call) {
+        self.cx.now = now;
+        if let Some(client) = self.clients.named(id).map(|connection| connection.client) {
+            self.with(client, |connection, cx, services| {
+                connection.look_up(cx, services, call);
+                Ok(())
+            });
+        }
+    }
+
     /// A call that came without a connection. Its answer is listed by `take_service_answers`, under `ticket`.
     pub fn on_service_call(&mut self, now: Moment, ticket: u32, call: ServiceCall) {
         self.cx.now = now;
@@ -346,6 +356,7 @@ impl Gateway {
             Input::Admitted(id, admission) => {
                 self.clients.named(id).into_iter().for_each(|it| it.on_earlier_admission(&self.cx, admission))
             }
+            Input::Inquire(id, call) => self.on_inquiry(now, id, call),
             Input::Blocked(id) => self.on_blocked(id),
             Input::Drained(id) => self.on_drained(now, id),
             Input::Gone(id) => {

@@ -141,6 +141,7 @@ struct Dispatch {
     /// All that its caller's credential says. `ask` has only the part that one game reads.
     claims: Option<Arc<Claims>>,
     began: Moment,
+    is_in_line: bool,
     /// Its neighbours in its line.
     previous: Option<u64>,
     next: Option<u64>,
@@ -245,21 +246,39 @@ impl Router {
             let result = Err(Refusal::Overloaded);
             return self.finished.push_back(Finished { client, ask, began: cx.now, result });
         }
+        let may_have_run = matches!(ask, Ask::Await { .. });
+        self.begin(cx, (client, row), ask, claims, may_have_run);
+    }
+
+    /// Starts an inquiry about a call that may have run. It joins no line, since later calls have gone ahead.
+    pub fn start_lookup(&mut self, cx: &mut Context, client: ClientId, inquiry: Call) {
+        self.begin(cx, (client, inquiry.row), Ask::Call(inquiry), None, true);
+    }
+
+    fn begin(
+        &mut self,
+        cx: &mut Context,
+        (client, row): (ClientId, RowId),
+        ask: Ask,
+        claims: Option<Arc<Claims>>,
+        may_have_run: bool,
+    ) {
         ask.arrival().inspect(|arrival| cx.lease_holders.count_opening(arrival, cx.now, 1));
         self.serial += 1;
         self.bytes += weight(&ask);
         let serial = self.serial;
-        let previous =
-            matches!(ask, Ask::Call(_)).then(|| self.tails.insert((client, row), serial)).flatten();
+        let is_in_line = matches!(ask, Ask::Call(_)) && !may_have_run;
+        let previous = is_in_line.then(|| self.tails.insert((client, row), serial)).flatten();
         previous.into_iter().for_each(|previous| self.dispatch(previous).next = Some(serial));
-        // The awaited call has taken effect. It counts as an attempt that stays open, so the wait is never refused.
-        let open = SmallVec::from_iter(matches!(ask, Ask::Await { .. }).then_some(0));
+        // A call that may have taken effect counts as an attempt that stays open, so the wait is never refused.
+        let open = SmallVec::from_iter(may_have_run.then_some(0));
         let dispatch = Dispatch {
             client,
             row,
             ask,
             claims,
             began: cx.now,
+            is_in_line,
             previous,
             next: None,
             attempts: 0,
@@ -454,7 +473,7 @@ impl Router {
     fn on_overloaded(&mut self, cx: &mut Context, serial: u64) {
         let dispatch = &self.dispatches[&serial];
         let (line, is_open) = ((dispatch.client, dispatch.row), !dispatch.open.is_empty());
-        if matches!(dispatch.ask, Ask::Call(_)) {
+        if dispatch.is_in_line {
             // The calls that were sent behind a refused one are refused too, and that is no further news.
             let during_pause =
                 self.backoffs.get(&line).filter(|it| cx.now < it.pause_ends).map(|it| it.window);
@@ -519,7 +538,7 @@ impl Router {
     }
 
     fn finish(&mut self, cx: &mut Context, serial: u64, result: Result<Answer, Refusal>) {
-        let Dispatch { client, row, ask, began, previous, next, was_early, .. } =
+        let Dispatch { client, row, ask, began, previous, next, was_early, is_in_line, .. } =
             self.dispatches.remove(&serial).expect("it is under way");
         if let Some(arrival) = ask.arrival().filter(|_| result.is_err() && !was_early) {
             cx.lease_holders.count_opening(arrival, began, -1);
@@ -528,7 +547,7 @@ impl Router {
         match (previous, next) {
             (_, Some(next)) => self.dispatch(next).previous = previous,
             (Some(previous), None) => _ = self.tails.insert((client, row), previous),
-            (None, None) if matches!(ask, Ask::Call(_)) => _ = self.tails.remove(&(client, row)),
+            (None, None) if is_in_line => _ = self.tails.remove(&(client, row)),
             (None, None) => {}
         }
         self.bytes -= weight(&ask);

@@ -77,6 +77,8 @@ pub struct Commons {
     pub wall: Timestamp,
     pub random: SmallRng,
     pub jumps: zonedb_model::JumpWatch,
+    /// `Peers::clock_lead`, as of the last tick.
+    pub lead_over_peers: std::time::Duration,
     pub atlas: Atlas,
     /// The map's nodes, placements or game have changed since the node last looked.
     pub map_reshaped: bool,
@@ -116,15 +118,18 @@ impl Commons {
     }
 
     pub fn new(config: Config, atlas: Atlas, now: Moment, wall: Timestamp) -> Self {
+        let mut peers = Peers::new(config.id, now);
+        peers.badge.time = wall;
         Self {
             random: SmallRng::seed_from_u64(config.random_seed),
-            peers: Peers::new(config.id, now),
+            peers,
             config,
             now,
             wall,
             atlas,
             map_reshaped: false,
             jumps: zonedb_model::JumpWatch::new(now, wall),
+            lead_over_peers: Default::default(),
             gateways: GatewayReports::new(now, wall),
             search: Search::default(),
             game: None,

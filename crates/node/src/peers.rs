@@ -55,6 +55,8 @@ struct Link {
     is_blocked: bool,
     unfit_at: Moment,
     incarnation: Incarnation,
+    /// How far its wall clock was behind this node's in its last header.
+    lag: Option<Duration>,
     grace: Duration,
     grace_until: Moment,
     silent: bool,
@@ -64,6 +66,7 @@ struct Link {
 /// What this node says of itself in every header.
 #[derive(Clone, Copy, Default)]
 pub struct Badge {
+    pub time: zonedb_model::Timestamp,
     pub history: HistoryId,
     pub incarnation: Incarnation,
     pub map_version: u64,
@@ -130,6 +133,7 @@ impl Peers {
             link.grace = Duration::ZERO;
         }
         link.mutual = link.mutual.max(Moment(now.0.saturating_sub(header.silence.as_micros() as u64)));
+        link.lag = Some(self.badge.time - header.time);
         link.health = header.health;
         self.changed |= std::mem::replace(&mut link.is_blocked, header.is_blocked) != header.is_blocked;
         if header.health != Health::Well {
@@ -148,6 +152,14 @@ impl Peers {
             link.mutual = self.waking;
             self.changed |= link.judge(from, self.waking);
         }
+    }
+
+    /// How far this node's wall clock is ahead of at least half of the clocks that it hears, its own included.
+    pub fn clock_lead(&self) -> Duration {
+        let mut lags: Vec<_> =
+            self.links.values().filter_map(|link| link.lag).chain([Duration::ZERO]).collect();
+        lags.sort_unstable();
+        lags[lags.len() / 2]
     }
 
     /// A node that is not watched counts as up.
@@ -291,11 +303,11 @@ impl Link {
     }
 
     fn send(&mut self, to: NodeId, badge: Badge, now: Moment, clock: Stamp) -> Effect {
-        let Badge { history, incarnation, map_version, health, is_blocked } = badge;
+        let Badge { time, history, incarnation, map_version, health, is_blocked } = badge;
         let mut packet = std::mem::take(&mut self.packet);
         packet.resize(packet.len().max(Header::BYTES), 0);
         let (silence, shares) = (now - self.heard, self.shared_until.max(self.keeps_time_until) > now);
-        Header { history, incarnation, map_version, silence, health, shares, is_blocked, clock }
+        Header { time, history, incarnation, map_version, silence, health, shares, is_blocked, clock }
             .write(&mut packet);
         (self.sent, self.urgent) = (now, false);
         Effect::Send(Peer::Node(to), Message::Replication(packet.into()))

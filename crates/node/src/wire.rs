@@ -34,6 +34,8 @@ pub struct Header {
     /// The sender's.
     pub incarnation: Incarnation,
     pub map_version: u64,
+    /// The sender's wall clock, less any jump ahead that it doubts.
+    pub time: zonedb_model::Timestamp,
     /// How long the sender has not heard from the receiver. It is how a one-way cut is seen from both ends.
     pub silence: Duration,
     pub health: Health,
@@ -47,7 +49,7 @@ pub struct Header {
 
 impl Header {
     /// It has a fixed size, so that it can be filled in after the items.
-    pub const BYTES: usize = 48;
+    pub const BYTES: usize = 56;
 
     pub fn write(&self, mut out: &mut [u8]) {
         out.put_u64_le(self.history.0);
@@ -57,6 +59,7 @@ impl Header {
         out.put_u32_le(self.incarnation.nonce);
         out.put_u64_le(self.map_version);
         out.put_u64_le(self.clock.0);
+        out.put_u64_le(self.time.0);
         out.put_u16_le(self.silence.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u8(self.health as u8);
         out.put_u8(u8::from(self.shares) | u8::from(self.is_blocked) << 1);
@@ -76,6 +79,7 @@ impl Header {
             },
             map_version: head.get_u64_le(),
             clock: Stamp(head.get_u64_le()),
+            time: zonedb_model::Timestamp(head.get_u64_le()),
             silence: Duration::from_millis(head.get_u16_le().into()),
             health: *healths.get(usize::from(head.get_u8())).ok_or(Malformed)?,
             shares: head[0] & 1 != 0,

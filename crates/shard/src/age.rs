@@ -13,7 +13,7 @@ const LONGEST_STEP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Age {
-    /// How far the wall clock has jumped ahead.
+    /// How far the wall clock has jumped ahead, or is ahead of the other nodes'.
     pub lead: Duration,
     last_reading: Option<Timestamp>,
     /// How long the present period has lasted, and the lowest reading in it.

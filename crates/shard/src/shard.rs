@@ -146,7 +146,7 @@ impl Shard {
         (books.minted, books.key_limit) = (books.minted.max(counts.start), Some(counts.end));
     }
 
-    /// Tells a writer how far its wall clock has [jumped ahead](zonedb_model::JumpWatch::lead). Call it before each input.
+    /// Tells a writer how far its wall clock seems to be ahead. Call it before each input.
     #[inline]
     pub fn doubt_clock(&mut self, lead: std::time::Duration) {
         self.writer.iter_mut().for_each(|writer| writer.age.lead = lead);

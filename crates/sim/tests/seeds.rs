@@ -492,6 +492,11 @@ fn roles_kicks_and_bans_pass() {
 }
 
 #[test]
+fn kicks_are_on_time() {
+    all_pass_with(Some(Focus::TimedKicks), &Vec::from_iter(1..=30));
+}
+
+#[test]
 fn it_finds_a_role_that_is_not_required() {
     is_found_with(Some(Focus::Kicks), Bug::IgnoreRequiredRoles, &["committed without its role"]);
     is_found_with(Some(Focus::Kicks), Bug::IgnoreRequiredRoles, &["was shown without its role"]);

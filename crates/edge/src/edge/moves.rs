@@ -27,13 +27,17 @@ impl Edge {
     }
 
     /// A gateway that may delay the `Welcome` is the last resort, and is not picked for a client whose answers are
-    /// already waiting for one (C8).
+    /// already waiting for one (C8). In a game with `onAdmit`, every gateway would delay one that another has turned away.
     fn pick_gateway(&mut self, slot: Slot) -> Option<GatewayId> {
         let session = self.sessions.get(slot)?;
         let home = self.config.home.as_ref().map(|(id, _)| *id);
+        let was_refused = session.has_early_replies() && !session.declined_by.is_empty();
         let pick = |accepts_delay: bool| {
             self.gateways.pick(session.affinity(), home, |id, gateway| {
-                !session.declined_by.contains(&id) && (accepts_delay || !gateway.may_delay)
+                let awaits_admission = was_refused && gateway.schema.access().has_admit_hook;
+                !session.declined_by.contains(&id)
+                    && (accepts_delay || !gateway.may_delay)
+                    && !awaits_admission
             })
         };
         // An edge that redirects forwards as little as it can, so it begins with its own gateway in any case.
@@ -45,7 +49,11 @@ impl Edge {
     /// A client that has not been welcomed goes back only to a gateway that will not make it wait for that again (C8).
     fn pick_again(&mut self, slot: Slot) -> Option<GatewayId> {
         let session = self.sessions.get(slot).filter(|session| session.returns < RETURNS_MAX)?;
-        let delays = |id| self.gateways.iter().any(|(other, gateway)| other == id && gateway.may_delay);
+        let delays = |id| {
+            self.gateways.iter().filter(|(other, _)| *other == id).any(|(_, gateway)| {
+                gateway.may_delay || session.has_early_replies() && gateway.schema.access().has_admit_hook
+            })
+        };
         let candidates = self.gateways.usable().filter(|id| session.is_welcomed() || !delays(*id));
         let asked = candidates.filter_map(|id| Some((session.asked_at(id)?, id)));
         let (_, id) = asked.min().filter(|(at, _)| self.now - *at >= ASK_AGAIN_AFTER)?;

@@ -25,6 +25,8 @@ struct Rig {
     /// The subscriptions that gateways were asked to start, and those that they were told are abandoned.
     subscribed: Vec<SubscriptionId>,
     abandoned: Vec<SubscriptionId>,
+    /// The calls whose first answers gateways were asked for.
+    inquiries: Vec<u64>,
     /// The game that the gateways welcome the client to.
     schema: Option<Arc<Schema>>,
     /// The subscriptions that gateways were told to end.
@@ -63,6 +65,7 @@ impl Rig {
             released: Vec::new(),
             subscribed: Vec::new(),
             abandoned: Vec::new(),
+            inquiries: Vec::new(),
             unsubscribed: Vec::new(),
             known,
             schema: None,
@@ -134,6 +137,7 @@ impl Rig {
                         Input::Hello(id, _, _, hello) => self.hellos.push((gateway, id, hello.redirected)),
                         Input::Message(_, ClientMessage::Subscribe(it)) => self.subscribed.push(it.id),
                         Input::Message(_, ClientMessage::Unsubscribe(id)) => self.unsubscribed.push(id),
+                        Input::Inquire(_, call) => self.inquiries.push(call.number),
                         Input::Abandoned(_, ids) => self.abandoned.extend(ids),
                         Input::Drained(id) => self.drained.push(id),
                         Input::Admitted(_, admission) => self.admissions.push(admission),
@@ -354,9 +358,7 @@ fn while_its_gateway_takes_nothing_only_a_client_with_many_waiting_calls_is_refu
     }
 }
 
-/// The bug calls-400 is open.
 #[test]
-#[should_panic(expected = "a call that may have run was given up at its first refusal")]
 fn a_call_that_is_refused_after_a_failover_still_gets_its_first_answer() {
     let mut rig = Rig::new(2);
     rig.welcome();
@@ -371,6 +373,31 @@ fn a_call_that_is_refused_after_a_failover_still_gets_its_first_answer() {
     rig.links[second].tell(id, ServerMessage::Answer { number: 1, answer });
     rig.run(Duration::from_millis(5));
     assert_ne!(rig.answers, [Answer::Unknown], "a call that may have run was given up at its first refusal");
+    assert_eq!(rig.inquiries, [1]);
+    let first = Answer::Committed {
+        shard: zonedb_model::ShardId(0),
+        position: Default::default(),
+        value: Value::Null,
+    };
+    rig.links[second].tell(id, ServerMessage::Answer { number: 1, answer: first.clone() });
+    rig.run(Duration::from_millis(5));
+    assert_eq!(rig.answers, [first]);
+}
+
+#[test]
+fn refusals_do_not_wait_while_a_second_gateway_tries_to_run_on_admit() {
+    let mut rig = Rig::new(2);
+    let rules = zonedb_model::access::Rules { has_admit_hook: true, ..Default::default() };
+    let extensions = vec![zonedb_model::schema::Extension::Access(rules)];
+    let schema = Arc::new(Schema { presence: Some(TableId(0)), extensions, ..Schema::default() });
+    (0..2).for_each(|id| rig.edge.gateways.get(GatewayId(id)).unwrap().schema = schema.clone());
+    rig.call(1, Cells::default());
+    rig.run(zonedb_model::map::WELCOME_WAIT_MAX);
+    let ((gateway, id, _), answer) =
+        (rig.hellos[0], Answer::Refused(unavailable("the player's zone has stopped")));
+    rig.links[gateway].tell(id, ServerMessage::Answer { number: 1, answer: answer.clone() });
+    rig.hand_over(Err(unavailable("it cannot welcome the client")));
+    assert_eq!(rig.answers, [answer]);
 }
 
 #[test]

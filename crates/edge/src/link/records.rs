@@ -54,6 +54,8 @@ pub enum Up {
     },
     /// The gateways to which the edge could move a client, in the order of their ids.
     Usable(Vec<GatewayId>),
+    /// Asks for the first answer of a call that this gateway has refused, and that an earlier one may have run.
+    Inquire(Route, zonedb_protocol::Call),
     /// Those of them over which it spreads the clients that no region claims, each to the highest bid for its session.
     Spread(Vec<GatewayId>),
 }

@@ -1,7 +1,8 @@
 //! A client's unanswered calls, which the edge sends again to each new gateway.
 //!
 //! A call keeps the identity and the birth that the client gave it, so it runs at most once however often it is
-//! sent (C5). A refusal speaks only for one attempt, so after an unanswered attempt it is passed on as unknown (C1).
+//! sent (C5). A refusal speaks only for one attempt, so after an unanswered attempt the edge asks the gateway for the
+//! call's first answer. If there is none, the refusal is passed on as unknown (C1).
 
 use crate::limits::{UNANSWERED_BYTES_MAX, UNANSWERED_CALLS_MAX};
 use std::collections::VecDeque;
@@ -24,6 +25,8 @@ struct Unanswered {
     call: Call,
     /// An earlier gateway may have run it.
     may_have_run: bool,
+    /// The present gateway has been asked for its first answer.
+    is_inquired_after: bool,
 }
 
 impl Calls {
@@ -52,7 +55,7 @@ impl Calls {
 
     pub fn add(&mut self, call: Call) {
         self.bytes += size(&call);
-        self.unanswered.push_back(Unanswered { call, may_have_run: false });
+        self.unanswered.push_back(Unanswered { call, may_have_run: false, is_inquired_after: false });
     }
 
     /// The calls that the present gateway has not been sent. They count as sent from now on.
@@ -62,13 +65,21 @@ impl Calls {
         self.unanswered.range(self.unanswered.len() - unsent..).map(|it| &it.call)
     }
 
+    /// A call has been refused. Returns it if the gateway is now to be asked for its first answer.
+    pub fn inquire_after(&mut self, number: u64) -> Option<Call> {
+        let index = self.unanswered.binary_search_by_key(&number, |it| it.call.number).ok()?;
+        let refused = &mut self.unanswered[index];
+        let is_due = refused.may_have_run && !Bug::EdgePassesOnRefusal.is_planted();
+        (is_due && !std::mem::replace(&mut refused.is_inquired_after, true)).then(|| refused.call.clone())
+    }
+
     /// Returns what to tell the client, or `None` if the call is not one that waits for an answer.
     pub fn on_answer(&mut self, number: u64, answer: Answer) -> Option<Answer> {
         // Most answers are for the oldest call, and a search of a long queue misses the cache at each step.
         let is_oldest = self.unanswered.front()?.call.number == number;
         let search = || self.unanswered.binary_search_by_key(&number, |it| it.call.number).ok();
         let index = if is_oldest { 0 } else { search()? };
-        let Unanswered { call, may_have_run } = self.unanswered.remove(index)?;
+        let Unanswered { call, may_have_run, .. } = self.unanswered.remove(index)?;
         self.bytes -= size(&call);
         match answer {
             Answer::Committed { shard, position, .. }
@@ -88,7 +99,9 @@ impl Calls {
     /// The client has left its gateway, which has not seen any call above `last_seen`.
     pub fn on_detached(&mut self, last_seen: u64) {
         let last = last_seen.min(std::mem::take(&mut self.sent_through));
-        self.unanswered.iter_mut().for_each(|it| it.may_have_run |= it.call.number <= last);
+        for it in &mut self.unanswered {
+            (it.may_have_run, it.is_inquired_after) = (it.may_have_run || it.call.number <= last, false);
+        }
     }
 
     pub fn unanswered(&self) -> impl Iterator<Item = &Call> {

@@ -445,6 +445,15 @@ impl Session {
                     self.forget_declines();
                 }
             }
+            ServerMessage::Answer { number, answer: Answer::Refused(_) }
+                if let (Some(Attachment { route, is_welcomed: true, .. }), Some(sender)) =
+                    (&self.attachment, &mut out.sender)
+                    && let Some(call) = self.calls.inquire_after(*number) =>
+            {
+                rare!("edge: a gateway is asked for a refused call's first answer");
+                sender.send_in_turn(*route, &Up::Inquire(*route, call));
+                return Ok(());
+            }
             ServerMessage::Answer { number, answer } => {
                 let before = self.calls.bytes();
                 let Some(told) = self.calls.on_answer(*number, std::mem::replace(answer, Answer::Unknown))

@@ -72,13 +72,30 @@ impl Connection {
                 return Ok(());
             }
         };
+        let call = self.take_up(cx, row, call);
+        services.router.start_call(cx, self.client, call, self.all_claims(), objection);
+        Ok(())
+    }
+
+    /// Looks for the first answer of a call that has been refused here, for as long as a call that may have run is tried.
+    pub fn look_up(&mut self, cx: &mut Context, services: &mut Services, mut call: Call) {
+        let Some(row) = into_inquiry(cx, self.caller, &mut call) else {
+            return self.answer(cx, call.number, Answer::Unknown);
+        };
+        let call = self.take_up(cx, row, call);
+        services.router.start_lookup(cx, self.client, call);
+    }
+
+    /// Counts a call as unanswered, and prepares it for its shard.
+    fn take_up(&mut self, cx: &Context, row: RowId, call: Call) -> request::Call {
         self.calls.unanswered += 1;
         self.calls.unanswered_bytes += call.args.view().bytes().len();
         let Call { number, name, args, settled_below, born } = call;
         let id = CallId { caller: self.caller, session: self.session, number };
-        let arrival = self.arrival.as_ref().filter(|news| news.row == row && objection.is_none()).cloned();
+        let arrival =
+            self.arrival.as_ref().filter(|news| news.row == row && !name.starts_with(INQUIRY)).cloned();
         let claims = self.access.readable.clone();
-        let call = request::Call {
+        request::Call {
             id,
             row,
             name: name.into(),
@@ -90,9 +107,7 @@ impl Connection {
             searched: None,
             game_version: cx.map().game_version,
             claims,
-        };
-        services.router.start_call(cx, self.client, call, self.all_claims(), objection);
-        Ok(())
+        }
     }
 
     /// Returns the row that the call is addressed to.
@@ -251,11 +266,16 @@ pub fn inquire(
     if !depends_on_game || cx.map().game_version == 1 {
         return Err(error);
     }
-    let name = call.name.strip_prefix(INQUIRY).unwrap_or(&call.name);
-    let declared = cx.schema.calls_ever().find(|declared| declared.name == name);
-    let Some(row) = declared.and_then(|declared| declared.row(caller, &call.args)) else { return Err(error) };
-    (call.name, call.args) = (format!("{INQUIRY}{name}"), Cells::default());
+    let Some(row) = into_inquiry(cx, caller, call) else { return Err(error) };
     Ok((row, Some(error.into())))
+}
+
+/// Makes a call an inquiry and returns its row, if any version of the game gives it one.
+fn into_inquiry(cx: &Context, caller: Key, call: &mut Call) -> Option<RowId> {
+    let name = call.name.strip_prefix(INQUIRY).unwrap_or(&call.name);
+    let row = cx.schema.calls_ever().find(|declared| declared.name == name)?.row(caller, &call.args)?;
+    (call.name, call.args) = (format!("{INQUIRY}{name}"), Cells::default());
+    Some(row)
 }
 
 /// `None` if the call has asked, and the router has gone on to wait for the outcome of its exchange.

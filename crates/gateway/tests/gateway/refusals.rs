@@ -169,7 +169,7 @@ fn has_commit(told: &[ServerMessage]) -> bool {
     told.iter().any(|it| matches!(it, ServerMessage::Answer { answer: Answer::Committed { .. }, .. }))
 }
 
-/// The bug calls-430 is open: this attempt is refused, and an edge or a client then reports the call as unknown.
+/// The bug calls-430 is open: this attempt is refused, and a client that has sent it again then reports the call as unknown.
 #[test]
 #[should_panic(expected = "the first answer was not given")]
 fn a_call_that_has_run_and_is_sent_again_while_its_zone_is_stopped_gets_its_first_answer_afterwards() {
@@ -201,4 +201,22 @@ fn a_call_gets_the_outcome_of_an_exchange_that_takes_forty_seconds() {
         has_commit(&rig.pass(Duration::from_secs(3), |_| Ok(first_answer()))),
         "the outcome was not given"
     );
+}
+
+#[test]
+fn an_edge_s_inquiry_outlasts_an_outage_and_holds_up_no_other_call() {
+    let mut rig = with_join();
+    let id = rig.connect(1, None);
+    let ClientMessage::Call(call) = join(1, Cells::default()) else { unreachable!() };
+    rig.gateway.on_edge_input(rig.now, zonedb_edge::Input::Inquire(id, call));
+    rig.gateway.on_client(rig.now, id, join(2, Cells::default()));
+    let told = rig.pass(Duration::from_secs(8), |ask| match ask {
+        Ask::Call(call) if call.name.starts_with(INQUIRY) => Err(Decline::Overloaded),
+        Ask::Call(call) if call.id.number == 2 && call.after.is_none() => Ok(first_answer()),
+        _ => panic!("{ask:?}"),
+    });
+    assert!(
+        has_commit(&told) && !told.iter().any(|it| matches!(it, ServerMessage::Answer { number: 1, .. }))
+    );
+    assert!(has_commit(&rig.pass(Duration::from_secs(1), |_| Ok(first_answer()))));
 }

@@ -252,6 +252,8 @@ impl Node {
         self.commons.wall = wall;
         self.commons.jumps.observe(now, wall);
         self.commons.peers.clock.settle(now);
+        self.commons.peers.badge.time =
+            Timestamp(wall.0.saturating_sub(self.commons.jumps.lead().as_micros() as u64));
         self.refill_budgets();
         self.commons.game.iter_mut().for_each(|game| game.scheduler.begin_poll(now));
         if now >= self.tick_at {
@@ -362,6 +364,7 @@ impl Node {
         if let Some(node) = self.commons.writer_of(GroupId::DIRECTORY) {
             self.commons.peers.keep_time_with(node);
         }
+        self.commons.lead_over_peers = self.commons.peers.clock_lead();
         self.commons.peers.tick(&mut self.commons.effects);
         self.probe();
         if self.identity.is_held() || self.map().is_none() {

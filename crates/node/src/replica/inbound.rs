@@ -120,7 +120,7 @@ impl Replica {
         }
         self.set_terms(node);
         let shard = self.machine.shard();
-        shard.doubt_clock(node.jumps.lead());
+        shard.doubt_clock(node.jumps.lead() + node.lead_over_peers);
         shard.set_clock(node.peers.stamp());
         let game = node.game.as_mut().expect("it was admitted");
         let mut context = game.context(node.wall, node.shared.copy.as_ref(), shard.id(), Work::Background);

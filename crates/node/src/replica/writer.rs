@@ -182,7 +182,7 @@ impl Replica {
         }
         let shard = self.machine.shard();
         shard.set_burdens(&node.burdens.all);
-        shard.doubt_clock(node.jumps.lead());
+        shard.doubt_clock(node.jumps.lead() + node.lead_over_peers);
         shard.set_clock(node.peers.stamp());
         let held = shard.request(
             &mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, Work::Request(usage)),
@@ -285,7 +285,7 @@ impl Replica {
             let mut context =
                 node.game.as_mut()?.context(node.wall, node.shared.copy.as_ref(), id, Work::Background);
             let uncommitted = self.machine.shard().uncommitted_bytes();
-            self.machine.shard().doubt_clock(node.jumps.lead());
+            self.machine.shard().doubt_clock(node.jumps.lead() + node.lead_over_peers);
             let has_ticked = self.machine.shard().tick(&mut context, &gateways);
             drop(gateways);
             self.charge_zone(node, uncommitted);

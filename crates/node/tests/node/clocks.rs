@@ -74,10 +74,25 @@ fn a_zone_serves_new_players_after_its_clock_has_jumped_a_year_ahead_and_later_b
     world.check_that_new_players_are_served();
 }
 
-/// The bug hooks-9 is only partly fixed: a node believes the clock that it starts with.
+#[test]
+fn so_does_one_whose_writer_alone_has_started_with_such_a_clock() {
+    let mut world = Forgetful::new(YEAR);
+    let [writer, others @ ..] = world.rig.cast();
+    for other in others {
+        world.rig.hosts[other].clock_error = Duration::ZERO;
+        world.rig.hosts[other].crash();
+        world.rig.restart(other);
+        world.rig.until("it is ready", ms(10_000), Rig::is_ready);
+    }
+    assert_eq!(world.rig.cast()[0], writer);
+    (0..50).for_each(|_| _ = world.call(Timestamp(1_800_000_000_000_000 + world.rig.now.0) + YEAR));
+    world.check_that_new_players_are_served();
+}
+
+/// The bug hooks-9 is only partly fixed: nodes believe a clock that most of them start with.
 #[test]
 #[should_panic(expected = "new players are locked out")]
-fn so_does_one_whose_nodes_have_started_with_such_a_clock() {
+fn so_does_one_whose_nodes_have_all_started_with_such_a_clock() {
     let mut world = Forgetful::new(YEAR);
     world.live_with(YEAR);
     world.check_that_new_players_are_served();

@@ -174,6 +174,7 @@ impl Rig {
         let history = self.hosts[to].node.as_ref().unwrap().map().unwrap().world.history;
         let mut packet = vec![0; Header::BYTES];
         Header {
+            time: zonedb_model::Timestamp(u64::MAX),
             history,
             incarnation,
             map_version: 1,
