@@ -153,7 +153,9 @@ impl Connection {
         }
         let is_beat_due = |pace: &Pace, now: Moment| now - pace.beat >= HEARTBEAT_EVERY - HEARTBEAT_MARGIN;
         let even_if_empty = is_beat_due(&self.pace, cx.now);
-        if (even_if_empty && self.pace.is_ahead_of_client) || !self.stream.is_current(&services.feeds) {
+        // Only a turn finds out that a wait is over, and the mirror that ends it may have nothing new.
+        let is_owed = even_if_empty && self.pace.is_ahead_of_client || self.pace.waiting.is_some();
+        if is_owed || !self.stream.is_current(&services.feeds) {
             self.advance(cx, services, slice, even_if_empty)?;
         }
         if is_beat_due(&self.pace, cx.now) {

@@ -74,3 +74,22 @@ fn a_laden_edge_is_sent_short_frames_and_its_long_ones_wait() {
     world.pass(2);
     assert_eq!(world.heard().len(), 101);
 }
+
+#[test]
+fn a_client_that_came_while_the_shared_mirror_lacked_its_table_is_not_left_stalled_in_a_quiet_world() {
+    let game = format!(
+        "{GAME} export const rule = shared({{ id: t.key() }}); export const rules = query({{}}, (q) => q.from(rule).all());"
+    );
+    let [first, mut second] = ["rules", "shop"].map(|query| {
+        let mut world = World::new(&game, |_| {});
+        world.insert(SHARED, world.row("rule", 1, &[]));
+        world.subscribe(query, []);
+        world.pass(1);
+        world
+    });
+    second.rig.token = Some(first.token());
+    second.rig.connect_session(1, 2, Some(1));
+    second.pass(4);
+    let last = second.told.iter().rfind(|it| matches!(it, ServerMessage::Stalled(_)));
+    assert!(last.is_none_or(|it| *it == ServerMessage::Stalled(Vec::new())), "{last:?}");
+}
