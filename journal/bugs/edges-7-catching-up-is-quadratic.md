@@ -16,9 +16,11 @@ A history knows the oldest value that each block of its changes overwrote (`mirr
 A frame now also spans at most 65,536 of a shard's changes, or four times its rows if that is more (`stream/cap.rs`).
 On a machine with a load average of 150 the crowd was then 20, 12, 5 and 0 s behind, at intervals of 5 s. Keeping up took 0.23 s of processor time for each second of play, and catching up 0.21 s.
 
+The fix of queries-261 at first ended a crowd's frames every 100 ms, which brought this bug back. They now run on for up to 1 s.
+
 ## Test
 
-`a_read_at_an_old_position_looks_at_about_one_change_of_each_row` in `crates/gateway/src/mirror/history.rs`, and `catching_up_costs_the_same_for_each_change_however_far_behind` in `crates/gateway/tests/gateway/long_work.rs`.
+`a_read_at_an_old_position_looks_at_about_one_change_of_each_row` in `crates/gateway/src/mirror/history.rs`, and `catching_up_costs_the_same_for_each_change_however_far_behind` and `a_client_in_a_crowd_catches_up_in_far_fewer_frames_than_it_would_have_had` in `crates/gateway/tests/gateway/long_work.rs`.
 
 ## Cost
 

@@ -14,9 +14,11 @@ use smallvec::SmallVec;
 use zonedb_model::{Cells, Frontier, Grid, RowId, Stamp};
 
 /// An area is crowded where it has this many changes within that many microseconds. Rows then cross its bound all the time,
-/// and a frame for each would keep its client from ever catching up. So a frame runs on for that long (queries-261).
+/// and a frame for each would keep its client from ever catching up. So a frame runs on for that long (queries-261),
+/// and for as long again for each further such number of changes, up to the longest.
 const CROWD_CHANGES: usize = 32;
 const CROWD_MICROS: u64 = 100_000;
+const CROWD_MICROS_MAX: u64 = 1_000_000;
 
 /// How far the search for the first such pivot has got.
 #[derive(Default)]
@@ -52,6 +54,17 @@ impl Stream {
     }
 }
 
+/// How far a frame runs on after a pivot in an area that has these changes next.
+fn end_of_crowd<'a>(pivot: Stamp, mut changes: impl Iterator<Item = &'a Event>) -> Stamp {
+    let mut end = pivot.0;
+    while end - pivot.0 < CROWD_MICROS_MAX
+        && changes.nth(CROWD_CHANGES).is_some_and(|event| event.stamp.0 <= end + CROWD_MICROS)
+    {
+        end += CROWD_MICROS;
+    }
+    Stamp(end)
+}
+
 struct Bound<'s> {
     selection: &'s Selection,
     /// For a selection by area: as far as it reaches, and with its whole radius.
@@ -75,11 +88,9 @@ impl<'s> Bound<'s> {
             }
             let [was, is] = [event.old(), event.new.as_ref()].map(|it| self.has_within(event.id, it?));
             if let Some(pivot) = short_since.filter(|_| [was, is].contains(&Some(false))) {
-                let later = Stamp(pivot.0 + CROWD_MICROS);
-                let is_crowded = self.lenses.is_some()
-                    && changes.nth(CROWD_CHANGES).is_some_and(|event| event.stamp <= later);
+                let later = if self.lenses.is_some() { end_of_crowd(pivot, changes) } else { pivot };
                 let goes_beyond = end.iter().any(|(mirror, upto)| mirror.history.stamp_at(upto) > later);
-                return if is_crowded { goes_beyond.then_some(later) } else { Some(pivot) };
+                return (later == pivot || goes_beyond).then_some(later);
             }
             if event.kind != Kind::Emit {
                 surplus += i64::from(is == Some(true)) - i64::from(was == Some(true));

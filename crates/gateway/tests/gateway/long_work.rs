@@ -21,6 +21,7 @@ export const city = query({ min: t.point(), max: t.point() }, (q, { min, max }) 
 export const follow = query({ players: t.list(t.key()) }, (q, { players }) => q.from(player).keys(players));
 export const pen = query({}, (q) => q.from(sheep).within(3).of(player, q.caller));
 export const flock = query({}, (q) => q.from(sheep).where("colour", "==", 1).within(200).of(player, q.caller).nearest(5));
+export const herd = query({}, (q) => q.from(sheep).within(200).of(player, q.caller).nearest(200));
 export const bag = query({}, (q) => q.from(pebble).ownedBy(player, q.caller).orderBy("id").limit(20));
 export const search = query(each(() => t.u8().optional()), (q, args) =>
   FILTERS.reduce((it, name) => it.where(name, "==", args[name]), q.from(listing)).ownedBy(player, q.caller).orderBy("id").limit(3));
@@ -35,6 +36,7 @@ struct Scene {
     client: ConnectionId,
     /// All that `ZONE` has committed.
     log: Vec<Batch>,
+    micros_a_txn: u64,
 }
 
 impl Scene {
@@ -46,7 +48,7 @@ impl Scene {
         let player = RowId::new(map.game.schema.table_named("player").unwrap().id, key);
         world.keys_exist = true;
         let client = world.rig.connect(key.0, None);
-        let mut scene = Self { world, player, client, log: Vec::new() };
+        let mut scene = Self { world, player, client, log: Vec::new(), micros_a_txn: 1 };
         let rows = rows(&scene).into_iter().chain([row(player, Value::Point(MIDDLE))]);
         scene.world.rows.insert(ZONE, rows.collect());
         scene
@@ -79,7 +81,7 @@ impl Scene {
         let (first, mut bytes) = (Position(*position + 1), Vec::new());
         let mut stamp = self.log.last().map_or(Stamp(0), |batch| batch.stamp);
         for txn in txns {
-            (*position, stamp) = (*position + 1, Stamp(stamp.0 + 1));
+            (*position, stamp) = (*position + 1, Stamp(stamp.0 + self.micros_a_txn));
             codec::append(&Txn { stamp, ..txn }, &mut bytes);
         }
         let count = (*position + 1 - first.0) as u32;
@@ -342,4 +344,16 @@ fn a_followed_row_that_is_in_transit_is_found_without_a_look_at_the_others() {
     assert_eq!(scene.world.play_until_snapshot(2).1, 1000);
     let work = scene.world.work() - before;
     assert!(work < Duration::from_millis(100), "{work:?}");
+}
+
+/// Each frame reads the past, which costs several times as much as reading the present.
+#[test]
+fn a_client_in_a_crowd_catches_up_in_far_fewer_frames_than_it_would_have_had() {
+    let mut scene = Scene::with_sheep(2000);
+    scene.micros_a_txn = 50;
+    scene.subscribe(1, "herd");
+    // That is 20 s, at ten steps a second.
+    scene.fall_behind(200);
+    assert!(scene.frames().count() <= 30, "{} frames", scene.frames().count());
+    scene.world.assert_honest_client_was_served();
 }
