@@ -79,6 +79,15 @@ impl<'s> Bound<'s> {
 
     /// The stamp at which the frame from `start` must end. It looks no further than `until`.
     fn first_pivot(&self, start: &Frontier, end: &Cut, until: Option<Stamp>) -> Option<Stamp> {
+        let goes_beyond = |stamp| end.iter().any(|(mirror, upto)| mirror.history.stamp_at(upto) > stamp);
+        if self.lenses.is_some() {
+            // A frame that is crowded from its first change to its end has no pivot that would count.
+            let mut changes = self.changes(start, end, until);
+            let first = changes.next()?.stamp;
+            if !goes_beyond(end_of_crowd(first, changes)) {
+                return None;
+            }
+        }
         let (mut surplus, mut last, mut short_since) = (0, Stamp(0), None);
         let mut changes = self.changes(start, end, until);
         while let Some(event) = changes.next() {
@@ -89,8 +98,7 @@ impl<'s> Bound<'s> {
             let [was, is] = [event.old(), event.new.as_ref()].map(|it| self.has_within(event.id, it?));
             if let Some(pivot) = short_since.filter(|_| [was, is].contains(&Some(false))) {
                 let later = if self.lenses.is_some() { end_of_crowd(pivot, changes) } else { pivot };
-                let goes_beyond = end.iter().any(|(mirror, upto)| mirror.history.stamp_at(upto) > later);
-                return (later == pivot || goes_beyond).then_some(later);
+                return (later == pivot || goes_beyond(later)).then_some(later);
             }
             if event.kind != Kind::Emit {
                 surplus += i64::from(is == Some(true)) - i64::from(was == Some(true));

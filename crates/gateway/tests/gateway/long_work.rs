@@ -355,5 +355,6 @@ fn a_client_in_a_crowd_catches_up_in_far_fewer_frames_than_it_would_have_had() {
     // That is 20 s, at ten steps a second.
     scene.fall_behind(200);
     assert!(scene.frames().count() <= 30, "{} frames", scene.frames().count());
-    scene.world.assert_honest_client_was_served();
+    let (unseen, longest_poll) = scene.world.worst;
+    assert!(unseen <= 5 && longest_poll < Duration::from_millis(5), "{unseen} and {longest_poll:?}");
 }
