@@ -80,3 +80,26 @@ fn a_zone_that_has_lost_the_past_is_not_skipped_in_silence_after_a_restart() {
     world.pass(3);
     assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");
 }
+
+/// queries-441, which is open. The client has had the east up to a transaction that needs the expulsion, by way of the middle.
+#[test]
+#[should_panic(expected = "it was skipped in silence")]
+fn a_member_hears_what_came_before_its_expulsion_if_a_joining_zone_forces_a_long_frame() {
+    let guild = key_at_home_in(WEST);
+    let mut world = watching(WEST, Some(guild), &["around", "hall"]);
+    world.subscribe("near", [at(middle(EAST))]);
+    world.pass(1);
+    world.silent.push(WEST);
+    step(&mut world, 500);
+    decree(&mut world, WEST, guild, "in time");
+    join(&mut world, None);
+    world.hear_from(MIDDLE, WEST);
+    world.hear_from(EAST, MIDDLE);
+    world.insert(EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("far"))]));
+    world.pass_briefly(30);
+    assert_eq!(world.heard(), ["far"]);
+    world.silent.clear();
+    world.pass(3);
+    let was_reset = world.frames().any(|frame| frame.reset.is_some());
+    assert!(was_reset || world.heard() == ["far", "in time"], "it was skipped in silence");
+}
