@@ -14,7 +14,10 @@ The row was still in transit, and the snapshot did not read the zone that it had
 
 A snapshot's frame also reads the zones that have answered its client (`stream/sources.rs`), until one such frame has seen all their rows arrive. After a reconnect those are the zones in the hello's `answered`, up to the connection's limit on followed rows.
 
-If such a zone has been stopped for 1 s, the snapshot goes without it and may lack the row. Only that zone knows where the row went, and to wait for it would break L3. An answer that named the row's destination would close this, but needs a new client protocol.
+If such a zone has been stopped for 1 s, the snapshot goes without it and may lack the row. We tried to wait for it. That closes this case, but keeps every client that the zone has answered from all new snapshots, and `a_stopped_zone_that_has_answered_a_client_does_not_keep_it_from_snapshots_of_others` fails (L3).
+
+No gateway can keep both promises. A client that reconnects brings only the shard and position of its answer. Those are the same whether the call sent a row or not, and until the row arrives only the stopped zone knows which. S5 requires a wait in one case, and L3 forbids it in the other.
+A fix needs answers that name where their rows went, which is a new client protocol, or answers that wait for their rows to arrive.
 
 ## Test
 
