@@ -143,10 +143,19 @@ pub fn call_was_prompt(history: &History, call: &CallStory, turn: Option<Moment>
     }
 }
 
-/// An outage of the shared shard excuses only the changes of shared tables, and a cut that must bring their rows.
+/// An outage of the shared shard excuses only the changes of shared tables, a cut that must bring their rows, and a frame
+/// whose zones have used a version that the client lacked.
 pub fn frame_was_prompt(step: &Step, verdict: &mut Verdict) {
     changes_were_prompt(step, false, verdict);
     changes_were_prompt(step, true, verdict);
+}
+
+fn needs_later_version(step: &Step) -> bool {
+    let (history, mut end) = (step.stream.history, step.end.clone());
+    let shared = history.setting.grid.shared_shard();
+    let Some(had) = step.stream.frontier.get(shared) else { return false };
+    end.set(shared, had);
+    history.unmet_needs(&end).any(|need| need.of.shard == shared && need.since.shard != shared)
 }
 
 fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
@@ -165,7 +174,7 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
         && step.parts.iter().any(|part| part.watch.lenses().iter().any(|lens| lens.is_shared));
     let passed = LazyCell::new(|| shards_passed(step, from));
     let touches = |shard| {
-        (of_shared || is_cut || shard != shared)
+        (of_shared || is_cut || shard != shared || needs_later_version(step))
             && (step.end.contains(shard) || stream.frontier.contains(shard) || passed.contains(&shard))
     };
     let (mut not_ours, mut counted_to) = (Duration::ZERO, from);
