@@ -4,7 +4,6 @@ use super::power::Platter;
 use super::stand_in::{BUSY, SLOW, StandIn, holds};
 use super::sweeps::recover;
 use super::watch::{Call, Fault, Step};
-use crate::disk::log::HEADER_BYTES;
 use crate::disk::tests::{edit, files_of_kind, log_files};
 use crate::disk::{Disk, Folder, Medium, Scrubber, has_lost_files, manifest, medium, rewrite, tail};
 use nix::errno::Errno;
@@ -628,7 +627,9 @@ fn make_room(platter: &Platter, states: &[Recovered]) -> Vec<PathBuf> {
     assert!(states.iter().any(|state| holds(&found, state)), "making room has lost something");
     let mut emptied = Vec::new();
     node.watch.replay(|step, platter| match step {
-        Step::Truncate(path, HEADER_BYTES) => emptied.push(path.clone()),
+        Step::Create { path, .. } if manifest::excuse(&path.with_extension("")) == *path => {
+            emptied.push(path.with_extension(""))
+        }
         Step::Sync(_) if !emptied.is_empty() => [false, true]
             .into_iter()
             .for_each(|keeps| _ = recover(&platter.after_power_cut(|_| keeps), states, "here")),
