@@ -67,6 +67,8 @@ pub struct Log {
     engine: Arc<Engine>,
     files: LogFiles,
     medium: Medium,
+    /// See [`super::mark`].
+    mark: Option<fs::File>,
     probe_path: PathBuf,
     probe: Option<fs::File>,
     batch: LogBatch,
@@ -136,6 +138,7 @@ impl Log {
             engine,
             files,
             medium: medium.clone(),
+            mark: None,
             probe_path,
             probe: None,
             batch: LogBatch::default(),
@@ -185,7 +188,7 @@ impl Log {
             self.batch.put(NODE, SEAL.to_vec(), self.seal.insert(seal).to_vec())?;
             self.engine.write(&mut self.batch, true)?;
             if self.medium.has_only_copies() {
-                self.files.mark_synced()?;
+                self.files.mark_synced(&mut self.mark)?;
             }
         }
         Ok(self.medium.check()?)

@@ -118,9 +118,9 @@ impl LogFiles {
     }
 
     /// Like [`LogFiles::record_lengths`], but it takes only one sync, and covers only the appended batches.
-    pub fn mark_synced(&self) -> io::Result<()> {
+    pub fn mark_synced(&self, mark: &mut Option<std::fs::File>) -> io::Result<()> {
         let end = self.synced_end().clone();
-        mark::write(&self.0.folder, &self.0.medium, self.0.seal, end)
+        mark::write(&self.0.folder, &self.0.medium, mark, self.0.seal, end)
     }
 
     /// Writes the manifest again if it is missing or damaged.

@@ -23,9 +23,15 @@ type End = (String, u64);
 /// The length is stored in all its bytes, so that every mark covers the one before.
 type Stored = (Seal, String, [u8; 8]);
 
-pub fn write(folder: &Path, medium: &Medium, seal: Seal, (name, length): End) -> io::Result<()> {
+pub fn write(
+    folder: &Path,
+    medium: &Medium,
+    open: &mut Option<fs::File>,
+    seal: Seal,
+    (name, length): End,
+) -> io::Result<()> {
     let (path, body) = (folder.join(MARK), codec::encode::<Stored>(&(seal, name, length.to_le_bytes())));
-    medium.write_in_place(&path, &[&medium.owner().label(&path, &body)[..], &body].concat())
+    medium.write_in_place(&path, open, &[&medium.owner().label(&path, &body)[..], &body].concat())
 }
 
 /// The mark in `folder`, if it was written in the run that `seal` is of.

@@ -241,13 +241,19 @@ impl Medium {
         })
     }
 
-    /// Writes over the start of a small file, which it makes if need be. A crash may tear it.
-    pub(super) fn write_in_place(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
-        let written = self.change(|| {
-            let file = if_found(OpenOptions::new().write(true).open(path))?;
-            file.map(|file| file.write_all_at(bytes, 0).and_then(|()| file.sync_data())).transpose()
-        })?;
-        written.map_or_else(|| self.replace(path, &[bytes]), Ok)
+    /// Writes over the start of a small file, which it makes unless it is `open` already. A crash may tear it.
+    pub(super) fn write_in_place(
+        &self,
+        path: &Path,
+        open: &mut Option<fs::File>,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        if let Some(file) = open {
+            return self.change(|| file.write_all_at(bytes, 0).and_then(|()| file.sync_data()));
+        }
+        self.replace(path, &[bytes])?;
+        *open = self.change(|| if_found(OpenOptions::new().write(true).open(path)))?;
+        Ok(())
     }
 
     /// Writes a file's first byte, and syncs it.
