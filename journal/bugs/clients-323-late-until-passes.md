@@ -1,6 +1,6 @@
-# clients-323: `zonedb test` passes a test whose `world.until` begins after its end
+# clients-323: `zonedb test` passed a test whose `world.until` began after its end
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,15 +8,15 @@ A test ended with `ada.call("wave").then(() => world.until(() => false))`, witho
 
 ## Cause
 
-Pending checks are looked for before the test's last calls are allowed to finish, and not afterwards.
+Pending checks were looked for before the test's last calls were allowed to finish, and not afterwards.
 
 ## Fix
 
-None has been tried. The runner could call `throwPending` again after `settle`.
+The runner looks again afterwards. It decides that a test has settled only while no promise has work left, so a chain of calls is followed to its end.
 
 ## Test
 
-`known-bugs/extra/late_until_passes.py`, which is expected to fail.
+`a_check_that_begins_after_its_tests_end_fails_it`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
-# clients-324: `world.load` takes a `Map` for an empty struct
+# clients-324: `world.load` took a `Map` for an empty struct
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,16 +8,16 @@ In a game's test, a struct that was given as a `Map` was loaded with its default
 
 ## Cause
 
-Rows still go through JSON.
+Rows went through `JSON.stringify`.
 
 ## Fix
 
-None has been tried. It could refuse objects that are not plain, as the TypeScript client does for arguments.
+The test library writes the JSON itself, keeps -0, and refuses whatever is not a plain value, a list, bytes or an ordinary object. An integer may be written as `-0` in JSON.
 
 ## Test
 
-`known-bugs/extra/load_drops_a_map.py`, which is expected to fail.
+`what_json_would_change_is_not_loaded`.
 
 ## Cost
 
-None.
+A test that gave a `Date` for a string must now convert it.

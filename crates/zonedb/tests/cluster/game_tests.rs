@@ -378,3 +378,30 @@ fn a_file_of_shared_tables_that_cannot_be_read_is_an_error() {
         run_with_shared_tables(b"{ \"kind\": [{ \"id\": 1, \"name\": \"\xe9p\xe9e\" }] }", "0");
     assert!(!has_passed && output.contains("cannot read shared-tables.json"), "{output}");
 }
+
+#[test]
+fn a_check_that_begins_after_its_tests_end_fails_it() {
+    let tests = r#"
+test("one call", async (world) => { (await join(world, 1, 5)).call("roll").then(() => world.until(() => false)); });
+test("two calls", async (world) => {
+  const ada = await join(world, 1, 5);
+  ada.call("roll").then(() => ada.call("roll")).then(() => world.until(() => false));
+});"#;
+    assert_all_fail("", tests, &["write `await world.until(...)`"]);
+}
+
+#[test]
+fn what_json_would_change_is_not_loaded() {
+    let deed = "export const deed = table({ id: t.key(), size: t.struct({ rooms: t.u8().default(1) }).optional(), area: t.float().optional() });";
+    let tests = r#"
+test("load", async (world) => {
+  for (const size of [new Map([["rooms", 5]]), new Date(NaN), () => {}])
+    await assert.rejects(() => world.load("deed", [{ size }]), "`size` is not valid");
+  await assert.rejects(() => world.load("deed", [{ area: new Number(NaN) }]), "`area` is not valid");
+  world.load("deed", [{ id: 1, size: { rooms: -0 }, area: -0 }, { id: 2, size: undefined }]);
+  assert(Object.is(world.row("deed", 1).area, -0));
+  assert.equal(world.rows("deed").map(({ size }) => size), [{ rooms: 0 }, null]);
+});"#;
+    let (has_passed, output) = run_with(deed, tests, &[]);
+    assert!(has_passed, "{output}");
+}
