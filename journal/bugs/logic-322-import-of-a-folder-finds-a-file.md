@@ -1,6 +1,6 @@
-# logic-322: An import of `./prices/` gets `prices.ts`
+# logic-322: An import of `./prices/` got `prices.ts`
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,11 +12,11 @@ A game had both `prices.ts` and `prices/index.ts`. An import of `"./prices/"` go
 
 ## Fix
 
-None has been tried. An import whose last part is empty, `.` or `..` should have only the folder's index as a candidate. Games that are already published must keep their files.
+Such an import is looked for only in the folder, and the result is always stored with the game, even if there is none. `candidates` is unchanged, so published games keep their files.
 
 ## Test
 
-`known-bugs/extra/import_of_folder_finds_file.py`, which is expected to fail.
+`an_import_that_can_only_mean_a_folder_gets_no_file_beside_it`.
 
 ## Cost
 

@@ -145,3 +145,20 @@ fn a_file_comes_before_a_folder_of_the_same_name() {
     assert_eq!(run("import { price } from './prices';", "price", &files[1..]), Ok(Value::Int(2)));
     assert_says(run("import { price } from './prices.js';", "price", &files[1..]), &["cannot import"]);
 }
+
+#[test]
+fn an_import_that_can_only_mean_a_folder_gets_no_file_beside_it() {
+    let files = [
+        ("game/prices.ts", "export const price = 1;"),
+        ("game/prices/dot.ts", "export { price } from '.';"),
+        ("game/prices/slash.ts", "export { price } from './';"),
+        ("game/prices/deep/up.ts", "export { price } from '..';"),
+        ("game/prices/index.ts", "export const price = 2;"),
+    ];
+    for path in ["./prices/", "./prices/.", "./prices/dot", "./prices/slash", "./prices/deep/up"] {
+        let imports =
+            format!("import {{ price }} from '{path}'; import {{ price as other }} from './prices';");
+        assert_eq!(run(&imports, "price * 10 + other", &files), Ok(Value::Int(21)), "{path}");
+        assert_says(run(&imports, "price * 10 + other", &files[..4]), &["cannot import"]);
+    }
+}
