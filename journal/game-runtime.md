@@ -40,7 +40,7 @@ What cannot be frozen (typed arrays, iterators, `#fields`) is refused as a const
 ## A budget without a clock
 
 A deadline would reject good calls on a paused or busy machine, and would differ between runs of one simulator seed. So a run gets a million
-steps (calls and turns of loops), and 32 MiB. QuickJS's built-ins do not all yield: a string search is quadratic and counts as one step. They are
+steps (calls and turns of loops, [each with some branches](bugs/promises-6-a-run-is-rejected-after-half-of-its.md)), and 32 MiB. QuickJS's built-ins do not all yield: a string search is quadratic and counts as one step. They are
 wrapped to pay their worst case in advance, and large allocations and host functions are charged too.
 
 The tests found two faults in the first version:

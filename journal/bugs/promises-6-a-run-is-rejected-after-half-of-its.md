@@ -1,20 +1,24 @@
-# promises-6: A run is rejected after half of its million steps, or a fifth if its loop has three `if`s
+# promises-6: A run was rejected after half of its million steps, or a fifth if its loop had three `if`s
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+An empty loop was rejected from about 495,000 turns on, and one with three `if`s from about 199,000. It broke G9.
 
-An empty `for` or `while` loop is rejected from about 495,000 turns on, and one with three `if`s from about 199,000, as "too many steps". It happened every time. Reading 400 rows of 5 KB also took over 400,000 steps, where the page says "some fifty" a row.
-It breaks G9: game-api.md allows "a million steps (calls and turns of loops ...)".
-The cause seems to be that every jump and branch counts as a step.
-Count what the page says, or allow enough for it.
+## Cause
+
+Steps were QuickJS's own count, which has every branch and jump.
 
 ## Fix
 
-No fix has been tried yet.
+A step is now a turn of a loop or an entry into a function, which the compiler already made games count. It includes twelve of QuickJS's jumps, three of which an empty turn uses. Each further jump is a step, as before, which bounds regular expressions and the games that release 0.1 compiled.
+The reference now says so. No count can let a million turns have any number of branches each, because a run must end within 250 ms. Loading a game is counted as before.
 
 ## Test
 
-[`promises/loop_gets_half_its_steps.py`](../../known-bugs/promises/loop_gets_half_its_steps.py), which is expected to fail.
+`a_run_has_a_million_turns_or_calls`.
+
+## Cost
+
+An endless loop holds its node about twice as long if it is empty, and up to eleven times as long if it is full of branches, within the same 250 ms.

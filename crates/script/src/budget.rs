@@ -1,8 +1,10 @@
 //! Bounds a run's work and memory by counting, so that a busy or paused machine rejects nothing.
 //!
-//! A *step* is a function call or a turn of a loop. QuickJS reports them ten thousand at a time, and its
-//! count runs on between calls, so the limit is exact to that many. Large allocations, host functions and
-//! built-ins that loop in C are charged as the steps they are worth.
+//! A *step* is a call of one of the game's functions or a turn of one of its loops, which `glances` counts. QuickJS
+//! counts *jumps*: every call and branch, and the work of regular expressions. A step includes some of those, and each
+//! further one is a step too. QuickJS reports them ten thousand at a time, and its count runs on between calls, so the
+//! limit is exact to that many. Large allocations, host functions and built-ins that loop in C are charged as the steps
+//! they are worth.
 //!
 //! An operator is free, however long its strings, and so is the searching that the host does. Against those a
 //! server also has a limit of processor time, far above what the steps allow. Only a long run looks at that clock:
@@ -26,7 +28,11 @@ pub(crate) const HEAP_BYTES: usize = 32 << 20;
 /// What a run may still allocate once its budget is spent, on its way to a point where it can be thrown an error.
 /// It is enough for a host function to finish converting a row.
 const RESERVE_BYTES: usize = 4 << 20;
-const STEPS_PER_INTERRUPT: i64 = 10_000;
+const JUMPS_PER_INTERRUPT: i64 = 10_000;
+/// An empty turn takes three jumps: the loop's test, the way back to it, and the counting of the turn.
+const JUMPS_PER_RUN_STEP: i64 = 12;
+/// Loading has far more steps, and holds up its whole node, so they include less.
+const JUMPS_PER_LOAD_STEP: i64 = 2;
 const STEPS_PER_LOOK: i64 = 2000;
 const BYTES_PER_STEP: usize = 32;
 /// QuickJS takes and returns blocks this small for reasons of its own.
@@ -65,8 +71,9 @@ pub(crate) struct Budget {
     next_look: Cell<i64>,
     steps_left: Cell<i64>,
     has_glanced: Cell<bool>,
-    /// A game can call for a glance itself, and must not gain steps for ever by that.
-    refundable: Cell<i64>,
+    jumps_per_step: Cell<i64>,
+    /// The jumps that the steps so far include, and that QuickJS has not reported.
+    jumps_paid: Cell<i64>,
     heap_limit_bytes: Cell<usize>,
     reserve_bytes: Cell<usize>,
     /// Stays set even if the game catches the error.
@@ -80,7 +87,8 @@ impl Budget {
         self.next_look.set(steps - STEPS_PER_LOOK);
         self.deadline.set(None);
         self.has_glanced.set(false);
-        self.refundable.set(steps);
+        self.jumps_per_step.set(if steps < LOAD_STEPS { JUMPS_PER_RUN_STEP } else { JUMPS_PER_LOAD_STEP });
+        self.jumps_paid.set(0);
         self.heap_limit_bytes.set(heap_bytes + HEAP_BYTES);
         self.reserve_bytes.set(RESERVE_BYTES);
         self.spent.set(None);
@@ -108,11 +116,10 @@ impl Budget {
         self.look_at_clock()
     }
 
-    /// The game has made `turns` more. QuickJS took a step for counting each, which is given back.
+    /// The game has made `turns` more.
     pub fn glance(&self, turns: i64) {
-        let refund = turns.min(self.refundable.get());
-        self.refundable.update(|left| left - refund);
-        self.steps_left.update(|left| left + refund);
+        self.jumps_paid.update(|paid| paid + turns * self.jumps_per_step.get());
+        self.charge(turns);
         // The count runs on between calls, so a short run may have one glance.
         if self.has_glanced.replace(true) && self.spent().is_none() {
             self.spent.set(self.look_at_clock());
@@ -128,7 +135,9 @@ impl Budget {
     }
 
     pub fn should_interrupt(&self) -> bool {
-        !self.charge(STEPS_PER_INTERRUPT)
+        let paid = self.jumps_paid.get().min(JUMPS_PER_INTERRUPT);
+        self.jumps_paid.update(|left| left - paid);
+        !self.charge(JUMPS_PER_INTERRUPT - paid)
     }
 
     /// Charges for `bytes` more on a heap that holds `heap_bytes`. Returns false if the run must be abandoned.

@@ -26,7 +26,7 @@ use zonedb_model::{Cells, Key, Point, Rect, Row, RowId, Value};
 
 /// What reading or writing a row is worth, besides a step for every few of its bytes.
 const ROW_STEPS: i64 = 50;
-const ROW_BYTES_PER_STEP: usize = 4;
+const ROW_BYTES_PER_STEP: usize = 16;
 /// Others can add to what a search finds, so those rows cost this many times less in a run that must not fail.
 const COMPLETING_SEARCH_DIVISOR: i64 = 10;
 const LOG_STEPS: i64 = 1000;

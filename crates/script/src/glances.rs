@@ -1,6 +1,6 @@
 //! Makes a game's loops and functions call `Budget::glance` at every hundredth turn or entry.
 //!
-//! QuickJS lets us in only every 10,000 steps, and a step may be as dear as comparing two huge strings. The count is
+//! QuickJS lets us in only every 10,000 jumps, and a turn may be as dear as comparing two huge strings. The count is
 //! a variable of each module, so the other ninety-nine cost a subtraction and a branch.
 
 use crate::stateless::{Edit, Refusal, on_entry};

@@ -184,3 +184,26 @@ fn a_game_of_several_files_blames_the_right_one() {
     let game = zonedb_script::compile(&Sources::read(folder.path()).unwrap(), None).unwrap();
     assert_says(World::of(&game).call("bad", []), &["rules/bad.ts:3: no"]);
 }
+
+#[test]
+fn a_run_has_a_million_turns_or_calls() {
+    for body in ["", "if (n % 2) sum++; if (n % 3) sum++; if (n % 5) sum++;"] {
+        let game = |turns| format!("let sum = 0; for (let n = 0; n < {turns}; n++) {{ {body} }}");
+        let mut world =
+            World::new(&format!("export const long = call(hero, {{}}, () => {{ {} }});", game(980_000)));
+        assert_eq!(world.call("long", []), Ok(Value::Null), "{body}");
+        fails(&game(1_020_000), &["too many steps"]);
+    }
+    let calls = "const one = () => 1; export const long = call(hero, {}, () => { for (let n = 0; n < 490_000; n++) one(); });";
+    assert_eq!(World::new(calls).call("long", []), Ok(Value::Null));
+}
+
+#[test]
+fn a_run_has_the_steps_to_write_8_mib_and_to_read_it() {
+    let mut world = World::new(
+        "const name = 'x'.repeat(64_000);
+        export const write = call(hero, {}, (ctx) => { for (let n = 0; n < 131; n++) ctx.insert(hero, { at: { x: 1, y: 1 }, name }); });
+        export const read = call(hero, {}, (ctx) => ctx.all(hero).length);",
+    );
+    assert_eq!([world.call("write", []), world.call("read", [])], [Ok(Value::Null), Ok(Value::Int(131))]);
+}
