@@ -14,6 +14,7 @@ install -D -m 644 -t "$root/usr/lib/systemd/system" "$from"/systemd/*.service
 install -D -m 644 "$from/systemd/zonedb.sysusers" "$root/usr/lib/sysusers.d/zonedb.conf"
 install -D -m 644 "$from/LICENSE" "$doc/copyright"
 cp -r "$from"/{README.md,docs} "$doc"
+node "$here/unlink-absent.mjs" "$doc"
 gzip -9n <"$from/CHANGELOG.md" >"$doc/changelog.gz"
 install -d "$root/etc/zonedb"
 (cd "$root" && find usr -type f -print0 | sort -z | xargs -0 md5sum) >"$stage/md5sums"

@@ -23,6 +23,11 @@ root=$work/root dev=
 stop_dev() { [ -z "$dev" ] || { kill "$dev" && wait "$dev"; }; }
 trap 'stop_dev || true; rm -rf "$work"' EXIT
 fail() { echo "FAILED: $*" >&2 && exit 1; }
+check_links() {
+  while IFS=: read -r document link; do
+    [ -e "$(dirname "$document")/${link#](}" ] || fail "$document links to ${link#](}, which is not there"
+  done < <(grep -rPo --include='*.md' '\]\([^):#\s]+(?=[#)])' "$1")
+}
 
 "$here/release" --binary "$binary" --out "$work/out"
 cd "$work/out"
@@ -32,6 +37,7 @@ for package in *.tgz; do
   tar -tzf "$package" package/LICENSE >/dev/null || fail "$package has no licence"
 done
 tar -xzf zonedb-*-linux.tar.gz -C "$work"
+check_links "$work"/zonedb-*-linux
 readelf --sections "$work"/zonedb-*-linux/zonedb >"$work/sections"
 ! grep -q '\.symtab\|\.debug_info' "$work/sections" || fail "the binary is not stripped"
 
@@ -46,6 +52,7 @@ dpkg_in_root() {
 }
 dpkg_in_root --install zonedb_*.deb
 cmp "$root/usr/bin/zonedb" "$work"/zonedb-*-linux/zonedb
+check_links "$root/usr/share/doc/zonedb"
 
 echo "Checking its units."
 units=$root/usr/lib/systemd/system

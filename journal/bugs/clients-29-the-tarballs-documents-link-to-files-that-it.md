@@ -1,17 +1,23 @@
-# clients-29: The tarball's documents link to files that it does not have
+# clients-29: The tarball's documents linked to files that it did not have
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+66 of 191 relative links led nowhere.
 
-This is known. 66 of 191 relative links lead nowhere. `packaging/release` copies only `README.md`, `docs` and the units. Ship what is linked, or rewrite the links when packing.
+## Cause
+
+A release has the documents, but not the journal, the games or the source to which they link.
 
 ## Fix
 
-No fix has been tried yet.
+In the tarball and the Debian package, each such link becomes text that gives the file's path in the source.
 
 ## Test
 
-[`clients/tarball_has_dead_links.mjs`](../../known-bugs/clients/tarball_has_dead_links.mjs), which is expected to fail.
+`packaging/test.sh` follows every relative link in both.
+
+## Cost
+
+None.
