@@ -1,6 +1,6 @@
 # backup-22: Step 1 of the runbook for a bad publish is refused if the bad version added anything
 
-**Status:** open
+**Status:** withdrawn
 
 ## How it showed, and its likely cause
 
@@ -13,7 +13,9 @@ Fix: add a way to run an earlier version's logic while keeping the newer tables,
 
 ## Fix
 
-No fix has been tried yet.
+The system is unchanged. Step 1 of the runbook now says to copy the bad version's new declarations into the good source before publishing it. That was followed on real processes for a column, a table, a handler and a wider integer, and worked.
+
+Running earlier logic on a later schema would be a new feature. A game's program must declare the schema that comes with it, and the earlier source has no function for the timers and messages of a new handler.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # logic-23: A start hook is used up on a new shared table before that table can be filled
 
-**Status:** open
+**Status:** withdrawn
 
 ## How it showed, and its likely cause
 
@@ -13,7 +13,10 @@ Record for each table whether a file or a call has filled it, and wait for the t
 
 ## Fix
 
-No fix has been tried yet.
+The system is unchanged. The reference now says that a hook waits only for a world's first version, and that a later table must be published and filled before its hook is published.
+
+To wait for one table, a zone would have to tell a table that was never filled from one that is empty on purpose, such as a list of bans. Nothing records that. It would be a new feature, with new records in the shared shard, in backups and in every node's copy.
+Waiting at every empty table would instead hold up right hooks, and all those after them, for ever.
 
 ## Test
 
