@@ -30,6 +30,10 @@ compile -target:library -out:"$out/ZoneDb.dll" -recurse:'Runtime/*.cs'
 diff Samples~/Fireflies/Bindings.cs "$out/Fireflies.cs"
 compile -target:library -out:"$out/Sample.dll" -r:"$out/ZoneDb.dll" Samples~/Fireflies/{Bindings,Meadow}.cs
 
+for name in My-Game My.class My.Client 3d ''; do
+  ! "$zonedb" generate Tests~/game.ts --lang csharp --namespace "$name" --out "$out/Bad.cs" 2>/dev/null || { echo "\"$name\" was taken for a namespace." >&2; exit 1; }
+done
+
 "$zonedb" generate Tests~/game.ts --lang csharp --out "$out/Bindings.cs" >/dev/null
 compile -out:"$out/ZoneDb.Tests.exe" -r:"$out/ZoneDb.dll" -r:System.Web.Extensions Tests~/*.cs "$out/Bindings.cs"
 mono --debug "$out/ZoneDb.Tests.exe" "$(realpath ../..)" "$zonedb"

@@ -1,6 +1,6 @@
 # clients-1 = backup-7: Arguments changed their names in another world
 
-**Status:** partly fixed. It is open for the client libraries of releases 0.1 and 0.2.
+**Status:** partly fixed. It is open for a paused client with the library of release 0.1 or 0.2.
 
 ## How it showed
 
@@ -16,21 +16,25 @@ A gateway refuses arguments on a connection whose `Hello` names another history,
 
 The three clients give their arguments, fields and variants the new ids of their names, end what has lost a name, and connect again.
 
-A client of an earlier release is not protected if its connection breaks between that `Welcome` and the refusals, because its next `Hello` names the new history.
-By reading, nor is one whose process is paused for 10 s between its `Hello` and that `Welcome`: it may ping first, and then send the calls that it had held back. Upgrading the library closes both gaps.
+An older library's connection may break between that `Welcome` and the refusals, and its next `Hello` then names the new history. So the edge adds 2^48 to every game version that it tells such a client,
+which every library repeats in its next `Hello`. Servers treat that mark like another history, and the edge takes it back with a `Game` after the `Ping`. This release's libraries take it off themselves.
 
-A further fix has been designed, but not tried. The edge could set a high bit in the `game_version` of that `Welcome`, which every library repeats in its next `Hello`, and clear it with a `Game` after the `Ping`.
-That closes only the first gap. Closing both means refusing an older library's arguments until its program is started again.
+What is left: an older library whose process is paused for 10 s between its `Hello` and its reading of that `Welcome` may ping first, and then send arguments with the old ids. Upgrading the library closes this gap.
+
+No server can close it for that connection without refusing right calls for as long as it lasts. Take one client that is paused, pings, and makes a call before it has read the `Welcome`, and another that reads the `Welcome`, pings, and then makes a call
+whose new ids give the same bytes. Both send the same bytes at the same times, because those libraries send nothing that depends on having read it. This holds for any number of pings. So a server either runs the wrong call or refuses the right one.
+Making the client connect again proves that it has read the `Welcome`, but not that it has sent all its old calls, since it holds some back until earlier ones are answered, and the same pause can come then.
 
 ## Test
 
 `arguments_of_another_history_are_refused_until_the_client_pings` (gateway), `a_move_does_not_carry_arguments_that_were_packed_for_another_history` (edge), and the scene "arguments keep their names in another history, or fail" in `clients/vectors.json`.
 
-`an_older_library_that_loses_its_connection_after_another_historys_welcome_is_still_refused` (edge) shows the first gap, and is expected to fail.
+`an_older_library_that_loses_its_connection_after_another_historys_welcome_is_still_refused` (edge) and `a_hello_that_repeats_the_mark_of_another_history_is_treated_alike` (gateway) cover the mark.
+`an_older_library_that_pings_before_it_reads_another_historys_welcome_is_still_refused` (edge) shows what is left, and is expected to fail.
 
 ## Cost
 
-Meeting another world costs a client one more connection. JSON clients and older libraries must then make their subscriptions with arguments again, and older libraries' calls with arguments are refused for up to 10 s.
+Meeting another world costs a client one more connection. JSON clients and older libraries must then make their subscriptions with arguments again, and older libraries' calls with arguments are refused for up to 10 s, and for 10 s more whenever their connection breaks before then. The mark is an addition to the client protocol.
 
 ## Review
 

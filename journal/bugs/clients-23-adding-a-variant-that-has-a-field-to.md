@@ -1,19 +1,25 @@
-# clients-23: Adding a variant that has a field to a plain enum breaks all deployed C# and Rust bindings
+# clients-23: Adding a variant that has a field to a plain enum broke all deployed C# and Rust bindings
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+After that publish, reading an old variant threw `InvalidCastException` in C# and gave `Outdated` in Rust, and every call with an old variant was refused.
 
-After that publish, reading an old variant throws `InvalidCastException` in C# and gives `Outdated` in Rust, and every call with an old variant is refused.
-`docs/clients.md` says that bindings "go on working after a publish that adds tables, columns, fields or variants", and the C# README says the same.
-The bindings of a plain enum (`compound.rs`, `rust.rs`) read and write only a text. Let them read either form, and let the encoders take a bare name for a variant without fields.
+## Cause
+
+The values of such an enum change from names to objects, and its bindings read and wrote only names.
 
 ## Fix
 
-No fix has been tried yet.
+The bindings read either form. The three clients and the JSON protocol take a bare name for a variant that needs no field.
+TypeScript's bindings are only types, so a TypeScript client sees objects after that publish, as the guide has always said.
 
 ## Test
 
-[`clients/bindings_break_on_new_variant.mjs`](../../known-bugs/clients/bindings_break_on_new_variant.mjs), which is expected to fail.
+`old_bindings_outlast_the_first_field_of_an_enum`, "old bindings outlast the first field of an enum" in `clients/csharp/Tests~/Play.cs`, and the scene "structs and enums" in `clients/vectors.json`.
+That scene used to demand that the bare name `idle` be refused. It now demands that it be taken, and that `walk`, which needs a field, be refused.
+
+## Cost
+
+Only programs that are built with this release's bindings and library are protected.

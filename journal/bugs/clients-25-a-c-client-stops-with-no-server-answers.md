@@ -1,18 +1,23 @@
-# clients-25: A C# client stops with "no server answers" if the game loads for 15 s after its first update
+# clients-25: A C# client stopped with "no server answers" if the game loaded for 15 s after its first update
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+The server was healthy throughout.
 
-The server is healthy throughout. The README says that it stops "if no server answers within 15 s", and `docs/protocol.md` counts no limit while the client is paused.
-`Client.CheckFirstWelcome` goes by the plain clock from the first update. Leave the gaps between updates out of that limit.
+## Cause
+
+The limit on the first welcome went by the plain clock.
 
 ## Fix
 
-No fix has been tried yet.
+It counts only the first 250 ms of each gap between updates, as the other limits do.
 
 ## Test
 
-[`clients/csharp_stops_after_a_long_frame.mjs`](../../known-bugs/clients/csharp_stops_after_a_long_frame.mjs), which is expected to fail.
+"one long frame is not held against a server" and "a game whose every update is late still stops if no server answers" in `clients/csharp/Tests~/SlowUpdates.cs`.
+
+## Cost
+
+A game that updates less than four times a second is told later that no server answers.

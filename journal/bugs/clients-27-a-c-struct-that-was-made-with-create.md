@@ -1,17 +1,23 @@
-# clients-27: A C# struct that was made with `Create` throws when a field that was left to its default is read
+# clients-27: A C# struct that was made with `Create` threw when a field that was left to its default was read
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+`Slot.Create(item: 7).Count` threw `InvalidCastException`. The same was so of a variant's fields.
 
-`Slot.Create(item: 7).Count` throws `InvalidCastException`. `docs/guides/structs-and-enums.md` says that such a field "is always there when you read". `record` (`generate/csharp/compound.rs`) stores a missing value. Generate the default into `Create`.
+## Cause
+
+The value lacked that field, and the bindings did not know its default.
 
 ## Fix
 
-No fix has been tried yet.
+The generated property gives the default if the field is missing. What is sent is unchanged.
 
 ## Test
 
-[`clients/csharp_created_struct_throws.mjs`](../../known-bugs/clients/csharp_created_struct_throws.mjs), which is expected to fail.
+"a field that was left out reads as its default" in `clients/csharp/Tests~/Play.cs`.
+
+## Cost
+
+Bindings must be generated again.

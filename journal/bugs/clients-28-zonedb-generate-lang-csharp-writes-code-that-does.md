@@ -1,17 +1,23 @@
-# clients-28: `zonedb generate --lang csharp` writes code that does not compile
+# clients-28: `zonedb generate --lang csharp` wrote code that did not compile
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+Types called `Kind`, `Untyped`, `Create` or `ToValue`, and `--namespace My-Game`, each gave a file that `mcs` refused.
 
-This is known. Types called `Kind`, `Untyped`, `Create` or `ToValue`, and `--namespace My-Game`, each give a file that `mcs` refuses. Add those names to the reserved types in `bindings` (`generate/csharp.rs`), and check the namespace.
+## Cause
+
+Those names clashed with generated members, and the namespace was not checked. An enum `ReadGrade` beside a type `Grade`, and a struct `RunFields` beside a variant `run`, clashed too.
 
 ## Fix
 
-No fix has been tried yet.
+A name gets an underscore if it would clash, so a plain enum called `Kind` keeps its name. A namespace is refused unless its parts are identifiers that hide none of the client's types.
 
 ## Test
 
-[`clients/csharp_bindings_do_not_compile.mjs`](../../known-bugs/clients/csharp_bindings_do_not_compile.mjs), which is expected to fail.
+`clients/csharp/test.sh` compiles the bindings of a game with all these names, and tries five bad namespaces.
+
+## Cost
+
+None.

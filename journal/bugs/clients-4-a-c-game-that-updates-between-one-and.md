@@ -1,19 +1,23 @@
-# clients-4: A C# game that updates between one and four times a second never leaves a dead server
+# clients-4: A C# game that updated between one and four times a second never left a dead server
 
-**Status:** open
+**Status:** fixed
 
-## How it showed, and its likely cause
+## How it showed
 
-This was found in commit `501c02f`. The cause and the direction for a fix come from reading that code.
+With `Update` every 300 ms, and its edge frozen, the client still said `Live` after 40 s, although a second edge was healthy.
 
-With `Update` every 300 ms, and its edge frozen, the client still says `Live` after 40 s although a second edge is healthy, and its call has no answer. With 200 ms it moves in 2 s. Of two longer runs at 400 ms, one was still there after 70 s, and one got away after 60 s, perhaps because a busy machine made one gap over a second.
-The README says that the client "reconnects by itself". `Driver.Update` excuses every other update that is over 250 ms late, and `Link.ExcuseDelay` then sets `LastHeard` to now, so the silence never reaches 1 s.
-The same call restarts the clocks of pending attempts. The driver has just read the socket, so a late update needs no excuse for silence. At most, add the gap once to the present deadline.
+## Cause
+
+Every other late update forgave all the silence so far, which therefore never reached 1 s. It restarted the clocks of pending attempts too.
 
 ## Fix
 
-No fix has been tried yet.
+The first 250 ms of every gap between updates count against the server, and only the rest is excused.
 
 ## Test
 
-[`clients/csharp_slow_updates_never_reconnect.mjs`](../../known-bugs/clients/csharp_slow_updates_never_reconnect.mjs), which is expected to fail.
+"a game that updates every 300 ms leaves a silent server" and its siblings in `clients/csharp/Tests~/SlowUpdates.cs`.
+
+## Cost
+
+A game that updates less often than once a second now takes four updates to notice a silence, where it took two.

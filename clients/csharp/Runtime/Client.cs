@@ -221,11 +221,11 @@ namespace ZoneDb
 
         static Refusal DisposedError() => new Refusal(ErrorCode.Unavailable, "the client has been disposed of");
 
-        /// <summary>The limit counts from the first update, since a game may load for long after it has made its client.</summary>
+        /// <summary>The limit counts from the first update, and leaves out long frames, since a game may load after it has made its client.</summary>
         void CheckFirstWelcome()
         {
-            if (double.IsNaN(firstWelcomeDue)) firstWelcomeDue = driver.Now + options.FirstWelcomeLimit;
-            if (driver.Now < firstWelcomeDue) return;
+            if (double.IsNaN(firstWelcomeDue)) firstWelcomeDue = driver.AttentiveTime + options.FirstWelcomeLimit;
+            if (driver.AttentiveTime < firstWelcomeDue) return;
             GoOffline();
             string cause = driver.LastError?.GetBaseException().Message ?? "is the cluster running, and has GetToken returned?";
             stopped.Emit(new Refusal(ErrorCode.Unavailable, $"no server answers at {string.Join(" or ", options.Servers)}: {cause}"), OnError);

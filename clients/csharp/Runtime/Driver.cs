@@ -10,7 +10,7 @@ namespace ZoneDb
     {
         // Version 2 only adds to version 1, so this client can also use a server that has only that.
         const string Subprotocols = "zonedb.v2.binary, zonedb.v1.binary";
-        /// <summary>A gap this long between updates, in milliseconds, means that the game was busy or asleep.</summary>
+        /// <summary>Only this much of a gap between updates, in milliseconds, counts against a server. For the rest the game was busy or asleep.</summary>
         const double LateAfter = 250;
         /// <summary>A token function that has not answered is asked again this often. The first answer to come is used.</summary>
         const double AskAgainEvery = 5000;
@@ -34,8 +34,6 @@ namespace ZoneDb
         ISocket connection;
         int connectionId;
         double lastUpdate, askAgainAt;
-        /// <summary>Whether the last update was late, and the server was not blamed for the silence.</summary>
-        bool wasExcused;
 
         public Driver(Core core, Options options, Action tellEvents)
         {
@@ -44,14 +42,18 @@ namespace ZoneDb
             this.tellEvents = tellEvents;
         }
 
-        public double Now => clock.Elapsed.TotalMilliseconds;
+        public double Now => options.Clock?.Invoke() ?? clock.Elapsed.TotalMilliseconds;
+
+        /// <summary>The time up to the start of the latest update, less all that counts against no server.</summary>
+        public double AttentiveTime { get; private set; }
 
         public void Update()
         {
-            // Only every other time, or a game whose updates are always late would never give a server up.
-            wasExcused = !wasExcused && Now - lastUpdate > LateAfter;
-            if (wasExcused) core.Link.ExcuseDelay(Now);
-            lastUpdate = Now;
+            double now = Now, gap = now - lastUpdate;
+            // Some of every gap counts, or a game whose updates are always late would never give a server up.
+            if (gap > LateAfter) core.Link.ExcuseDelay(now, gap - LateAfter);
+            AttentiveTime += Math.Min(gap, LateAfter);
+            lastUpdate = now;
             React();
             Receive();
             // The sockets were looked at as of the update's start, so time that callbacks have taken since is not silence.

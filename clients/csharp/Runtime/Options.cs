@@ -46,6 +46,9 @@ namespace ZoneDb
         /// <summary>While this many calls are unanswered, new ones are refused.</summary>
         public int UnansweredLimit = 4096;
 
+        /// <summary>A test's own time, in milliseconds.</summary>
+        internal Func<double> Clock = null;
+
         internal Options Copy() => (Options)MemberwiseClone();
     }
 }

@@ -50,6 +50,12 @@ namespace ZoneDb.Tests
             Serve(EncryptedEdge, $"edge --threads 1 --listen {encrypted} --gateways {gateway} --tls-cert certificate.pem --tls-key key.pem");
         }
 
+        public void Publish(string source)
+        {
+            File.WriteAllText(Path.Combine(folder, "index.ts"), source);
+            Run("publish index.ts");
+        }
+
         public void Kill(string server) => servers[server].Kill();
 
         /// <summary>The id of the node that writes a shard, or null during an election.</summary>

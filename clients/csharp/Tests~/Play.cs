@@ -34,12 +34,14 @@ namespace ZoneDb.Tests
                 var play = new Play(cluster);
                 play.Test("generated bindings carry every type, under awkward names", play.EveryType);
                 play.Test("generated bindings carry structs and enums", play.Compounds);
+                play.Test("a field that was left out reads as its default", Defaults);
                 play.Test("events are heard in order, and are not rows", play.Events);
                 play.Test("a guest is the same player again, and another world's credential is kept", play.Guests);
                 play.Test("a token function is asked for each connection, and a bad token stops the client", play.Tokens);
                 play.Test("callbacks run in Update, one that throws disturbs no other, and Dispose ends what waits", play.Callbacks);
                 play.Test("a client plays over TLS, and does not trust a stranger's certificate", play.Encryption);
                 play.Test("a client that no server answers stops, and says why", play.NoServer);
+                play.Test("old bindings outlast the first field of an enum", () => play.FirstField(repository));
                 play.Test("every frame is right through the loss of a writer and of the player's edge", play.Faults);
             }
         }
@@ -103,6 +105,32 @@ namespace ZoneDb.Tests
             Check.That(carrier.Grade == Grade.VeryFine && carried.Hand == null && carrier.Order.AsKind_ == null, "the variant is read");
             Check.Equal(new[] { "7 Poor ", "8 Unknown_ Poor" }, carried.Load.Select(slot => $"{slot.Item} {slot.Grade} {(slot.Create_.HasValue ? slot.Create_.Value[0].ToString() : null)}"));
             Check.That(Finish(game.Calls.Hire(new HireOrder[0], Grade.Unknown)).Error.Code == ErrorCode.BadArguments, "no such variant is sent");
+        }
+
+        static void Defaults()
+        {
+            var made = Create_.Create();
+            Check.Equal(new object[] { true, -3, "\"é\"", new[] { 1, 255 }, "(-0.5, 2)", 7, 2 },
+                new object[] { made.Flag, made.Count, made.Note, made.Seal, made.To.ToString(), made.Value.Item, made.How.AsWalk.Value.Steps });
+            Check.That(made.Share == 1e21 && made.Grades.Single() == Grade.VeryFine && made.Value.Grade == Grade.Poor, "the others are right too");
+            Check.That(Create_.Create(count: Value.Null).Count == null && Kind_.Walk(5).AsWalk.Value.Steps == 5, "what is given is kept");
+        }
+
+        void FirstField(string repository)
+        {
+            cluster.Publish(File.ReadAllText(Path.Combine(repository, "clients/csharp/Tests~/game.ts"))
+                .Replace("\"poor\", \"unknown\", \"very-fine\"", "{ poor: {}, unknown: {}, \"very-fine\": {}, rare: { by: t.key() } }")
+                .Replace("default(\"poor\")", "default({ kind: \"poor\" })")
+                .Replace("[\"very-fine\"]", "[{ kind: \"very-fine\" }]")
+                .Replace(".where(\"grade\", \"==\", grade)", "") + "export const later = call(walker, {}, () => {});");
+            var client = Connect(new Options());
+            Until("the new game has come", () => client.Schema.Calls.Any(call => call.Name == "later"));
+            var game = new Game(client);
+            Commit(game.Calls.Join(new Point(1, 1)));
+            Commit(game.Calls.Hire(new[] { HireOrder.Idle() }, Grade.VeryFine));
+            var mules = game.Queries.Stable().Mule;
+            Until("the mule has come", () => mules.Count == 1);
+            Check.That(mules.Single().Grade == Grade.VeryFine, "an old variant is read");
         }
 
         void Events()

@@ -19,6 +19,7 @@ namespace ZoneDb.Tests
             Messages.Run(args[0]);
             Allocations.Run();
             Renewals.Run();
+            SlowUpdates.Run();
             Sockets.Run();
             Play.Run(args[0], args[1]);
             Console.WriteLine(failures == 0 ? "The C# client passed." : $"{failures} tests of the C# client FAILED.");

@@ -130,7 +130,7 @@ namespace ZoneDb.Tests
                 case "offline": core.GoOffline(); break;
                 case "open": core.OnOpen(now, first.Raw == null ? core.Link.Attempts.LatestSocket : first.Int); break;
                 case "closed": core.OnClosed(now, first.Raw == null ? core.Link.Attempts.LatestSocket : first.Int); break;
-                case "delayed": core.Link.ExcuseDelay(now += first.Double); break;
+                case "delayed": core.Link.ExcuseDelay(now += first.Double, double.PositiveInfinity); break;
                 case "wait": core.Poll(now += first.Double); break;
                 case "save": saved = core.Stream.Save(); break;
                 case "restore": core.GoOffline(); core.Stream.Restore(saved); break;

@@ -63,3 +63,23 @@ export const mules = query({ grade: Grade }, (q, { grade }) =>
 export const bray = event({ at: t.owner(walker), grade: Grade, secret: t.u8().default(1) });
 export const prod = call(walker, { grade: Grade }, (ctx, { grade }) => ctx.emit(bray, { at: { owner: ctx.caller }, grade }));
 export const stable = query({}, (q) => q.from(mule, bray.without("secret")).ownedBy(walker, q.caller));
+
+// Types that have the names of generated members.
+export const Kind = t.enum({ walk: { steps: t.u8().default(2) } });
+export const Untyped = t.struct({ n: t.u8() });
+export const ToValue = t.enum("a");
+export const ReadGrade = t.enum("a");
+export const RunFields = t.struct({ n: t.u8() });
+export const Gait = t.enum({ run: { how: RunFields } });
+export const Create = t.struct({
+  flag: t.bool().default(true),
+  count: t.i32().optional().default(-3),
+  share: t.float().default(1e21),
+  note: t.string().default('"é"'),
+  seal: t.bytes().default([1, 255]),
+  to: t.point().default({ x: -0.5, y: 2 }),
+  grades: t.list(Grade).default(["very-fine"]),
+  value: Value.default({ item: 7 }),
+  how: Kind.default({ kind: "walk" }),
+});
+export const clash = call(walker, { a: Untyped, b: ToValue, c: ReadGrade, d: Gait, e: Create }, () => {});

@@ -175,7 +175,8 @@ const SERVER_MESSAGES: ((reader: Reader) => ServerMessage)[] = [
     history: r.varint(),
     grid: { columns: r.varint(), rows: r.varint(), zoneSize: r.signed() / 1000 },
     time: r.varint(),
-    gameVersion: r.varint(),
+    // The rest marks a client that may have the ids of another history, and this one gives its arguments new ids.
+    gameVersion: r.varint() % 2 ** 48,
     schema: r.option(() => readSchema(r)),
   }),
   (r) => ({ type: "game", version: r.varint(), schema: readSchema(r) }),

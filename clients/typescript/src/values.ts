@@ -133,8 +133,10 @@ function write(writer: Writer, type: Type, value: any): Writer | false {
     case "struct":
       return isObject(value) && !writeCells(writer.byte(STRUCT), type.fields, value) && writer;
     case "enum": {
-      if (!type.plain && !isObject(value)) return false;
-      const { kind, ...given } = type.plain ? { kind: value } : value;
+      // Code that was written while no variant had fields goes on giving a bare name.
+      const isBare = type.plain || typeof value === "string";
+      if (!isBare && !isObject(value)) return false;
+      const { kind, ...given } = isBare ? { kind: value } : value;
       const variant = type.variants.find(({ name }) => name === kind);
       return (
         !!variant && !writeCells(writer.byte(VARIANT).varint(variant.id), variant.fields, given) && writer

@@ -60,6 +60,13 @@ impl<'de> Deserialize<'de> for Bytes {
     }
 }
 
+/// Reads the name of an enum's variant. A value is only that name until some variant has fields, and an object after.
+pub fn variant_name<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let value = serde_json::Value::deserialize(deserializer)?;
+    let name = value.get(zonedb_model::schema::Enum::TAG).unwrap_or(&value);
+    String::deserialize(name).map_err(de::Error::custom)
+}
+
 /// One table of a subscription's result.
 pub struct Table<'a, R> {
     subscription: &'a Subscription,

@@ -108,6 +108,22 @@ pub struct Known {
     pub game_version: u64,
 }
 
+impl Known {
+    /// Added to every game version that is told to a client which may still be using the ids of another history. A
+    /// client that gives its arguments new ids takes it off. Any other repeats it in its next `Hello`.
+    pub const FOREIGN_IDS: u64 = 1 << 48;
+
+    /// A game version without [`Self::FOREIGN_IDS`].
+    pub fn unmarked(game_version: u64) -> u64 {
+        game_version & !Self::FOREIGN_IDS
+    }
+
+    /// Whether the client may have arguments that were packed for another history than this one.
+    pub fn has_foreign_ids(self, history: HistoryId) -> bool {
+        self.history != history || self.game_version & Self::FOREIGN_IDS != 0
+    }
+}
+
 /// All that it takes to go on from a frame, on any gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Token {

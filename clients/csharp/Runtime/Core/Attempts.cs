@@ -131,11 +131,11 @@ namespace ZoneDb
             return failures.TryGetValue(url, out at) && now - at < FailuresRemembered ? at : double.NegativeInfinity;
         }
 
-        /// <summary>Gives the pending attempts their whole time again.</summary>
-        public void RestartClocks(double now)
+        /// <summary>Gives the pending attempts this much more time, and at most their whole time again.</summary>
+        public void Postpone(double now, double delay)
         {
-            foreach (var attempt in Pending) attempt.Started = now;
-            if (Pending.Count > 0) ScheduleNext(now);
+            foreach (var attempt in Pending) attempt.Started = Math.Min(now, attempt.Started + delay);
+            if (Pending.Count > 0) ScheduleNext(Pending[Pending.Count - 1].Started);
         }
 
         int SocketsTo(string url, string open) => Pending.Count(attempt => attempt.Url == url) + (url == open ? 1 : 0);

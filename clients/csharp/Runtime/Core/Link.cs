@@ -149,16 +149,16 @@ namespace ZoneDb
         /// <summary>While the driver waits for a credential, it has dialled nobody, so no attempt is late. The connection still may be.</summary>
         public void SetAwaitingCredential(double now, bool isAwaiting)
         {
-            if (isAwaitingCredential != isAwaiting) Attempts.RestartClocks(now);
+            if (isAwaitingCredential != isAwaiting) Attempts.Postpone(now, double.PositiveInfinity);
             isAwaitingCredential = isAwaiting;
         }
 
-        /// <summary>The driver itself has been held up until now, so that time counts against no server.</summary>
-        public void ExcuseDelay(double now)
+        /// <summary>The driver itself has been held up for this long, so that time counts against no server.</summary>
+        public void ExcuseDelay(double now, double delay)
         {
-            if (IsOpen) Connection.LastHeard = now;
-            if (IsOpen && Connection.Suspected.HasValue) Connection.Suspected = now;
-            Attempts.RestartClocks(now);
+            if (IsOpen) Connection.LastHeard = Math.Min(now, Connection.LastHeard + delay);
+            if (IsOpen && Connection.Suspected.HasValue) Connection.Suspected = Math.Min(now, Connection.Suspected.Value + delay);
+            Attempts.Postpone(now, delay);
         }
 
         /// <summary>The most urgent thing that is due.</summary>

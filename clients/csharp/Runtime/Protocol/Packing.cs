@@ -160,11 +160,13 @@ namespace ZoneDb
                 case TypeKind.Struct:
                     return value.Kind == ValueKind.Struct && WriteCells(writer.Byte(Struct), type.Struct.Fields, value.Members) == null ? writer : null;
                 case TypeKind.Enum:
-                    if (value.Kind != (type.IsPlainEnum ? ValueKind.Text : ValueKind.Struct)) return null;
-                    var name = type.IsPlainEnum ? value : value[Record.Tag];
+                    // Bindings that were made while no variant had fields go on giving a bare name.
+                    bool isBare = value.Kind == ValueKind.Text;
+                    if (!isBare && (type.IsPlainEnum || value.Kind != ValueKind.Struct)) return null;
+                    var name = isBare ? value : value[Record.Tag];
                     var variant = type.Variants.FirstOrDefault(each => name.Kind == ValueKind.Text && each.Name == name.AsText());
                     if (variant == null) return null;
-                    var given = type.IsPlainEnum ? new Arguments() : value.Members;
+                    var given = isBare ? new Arguments() : value.Members;
                     given.Remove(Record.Tag);
                     return WriteCells(writer.Byte(Variant).Long(variant.VariantId.Value), variant.Fields, given) == null ? writer : null;
                 default:

@@ -35,6 +35,7 @@ fn structs_and_enums() -> Scene {
         json!({ "grade": "fine", "hand": { "item": 4, "grade": null }, "orders": orders }),
     );
     scene.call("set", bare.clone()).call("set", full.clone()).subscribe("mine", bare.clone());
+    scene.call("set", json!({ "grade": "poor", "orders": ["idle"] }));
     for (name, bad) in [
         ("grade", json!("rare")),
         ("grade", json!(0)),
@@ -43,7 +44,7 @@ fn structs_and_enums() -> Scene {
         ("hand", json!([])),
         ("hand", json!({ "item": 1, "count": 256 })),
         ("hand", json!({ "item": 1, "kind": "idle" })),
-        ("orders", json!(["idle"])),
+        ("orders", json!(["walk"])),
         ("orders", json!([{ "kind": "idle", "pace": 1.5 }])),
         ("orders", json!([{ "kind": "walk" }])),
         ("orders", json!([null])),

@@ -123,6 +123,9 @@ impl Rig {
                     Effect::Tell(_, ServerMessage::Welcome(it)) => {
                         self.known = Some(Known { history: it.history, game_version: it.game_version })
                     }
+                    Effect::Tell(_, ServerMessage::Game { version, .. }) => {
+                        self.known.iter_mut().for_each(|it| it.game_version = version)
+                    }
                     Effect::Close(_, message) => self.closed = Some(message),
                     _ => {}
                 }
@@ -260,9 +263,8 @@ fn no_call_overtakes_one_that_was_refused_for_the_ids_of_another_history() {
     assert!(matches!(rig.answers[..], [Answer::Refused(_), Answer::Refused(_), Answer::Refused(_)]));
 }
 
-/// The bug clients-1 is open for the client libraries of releases 0.1 and 0.2, which never pack arguments again.
+/// The client libraries of releases 0.1 and 0.2 never pack arguments again.
 #[test]
-#[should_panic(expected = "a call with the ids of another history was let through")]
 fn an_older_library_that_loses_its_connection_after_another_historys_welcome_is_still_refused() {
     let mut rig = Rig::knowing(1, OTHER_HISTORY, None);
     rig.welcome();
@@ -270,6 +272,26 @@ fn an_older_library_that_loses_its_connection_after_another_historys_welcome_is_
     rig.connect(None);
     rig.call(1, Cells::numbered([Value::Int(40)]));
     rig.welcome();
+    assert_eq!(rig.answers.len(), 1, "a call with the ids of another history was let through");
+
+    // A publish keeps the mark, and a ping ends it for later connections too.
+    let (gateway, id, _) = *rig.hellos.last().unwrap();
+    rig.links[gateway].tell(id, ServerMessage::Game { version: 2, schema: Arc::default() });
+    rig.run(Duration::from_millis(10));
+    assert_eq!(rig.known.unwrap().game_version, 2 | Known::FOREIGN_IDS);
+    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
+    rig.run(Duration::from_millis(10));
+    assert_eq!(rig.known.unwrap().game_version, 2);
+}
+
+/// What is left of the bug clients-1. The client's process is paused, so it pings before it has read its `Welcome`.
+#[test]
+#[should_panic(expected = "a call with the ids of another history was let through")]
+fn an_older_library_that_pings_before_it_reads_another_historys_welcome_is_still_refused() {
+    let mut rig = Rig::knowing(1, OTHER_HISTORY, None);
+    rig.welcome();
+    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
+    rig.call(1, Cells::numbered([Value::Int(40)]));
     assert_eq!(rig.answers.len(), 1, "a call with the ids of another history was let through");
 }
 

@@ -82,6 +82,8 @@ pub struct Session {
     known: Option<Known>,
     /// The client packs its own arguments, was welcomed to another history than it knew, and has sent no `Ping` since.
     foreign_ids: Option<ForeignIds>,
+    /// The game whose version it was last told with [`Known::FOREIGN_IDS`], until that mark is taken back.
+    marked_game: Option<(u64, Arc<Schema>)>,
     /// When the client was welcomed, and the time that it was told then.
     welcomed: Option<(Moment, Timestamp)>,
     /// Refusals and failures, while they wait for the `Welcome`.
@@ -145,6 +147,7 @@ impl Session {
             was_redirected: redirected,
             known,
             foreign_ids: None,
+            marked_game: None,
             welcomed: None,
             early_replies: Vec::new(),
             is_stalled: false,
@@ -301,6 +304,9 @@ impl Session {
             ClientMessage::Ping if out.now < self.next_ping || !self.is_welcomed() => {}
             ClientMessage::Ping => {
                 self.foreign_ids = None;
+                if let Some((version, schema)) = self.marked_game.take() {
+                    self.tell(ServerMessage::Game { version, schema }, out);
+                }
                 self.next_ping = out.now + PINGS_APART;
                 self.send(message, out);
             }
@@ -326,6 +332,13 @@ impl Session {
         }));
         self.foreign_ids = packs_its_own.then_some(ids);
         refusals.into_iter().try_for_each(|refusal| self.on_gateway(refusal, out))
+    }
+
+    /// The version to tell the client for this game. The mark lets its next connection be refused like this one.
+    fn mark_game(&mut self, version: u64, schema: &Arc<Schema>) -> u64 {
+        let Some(marked) = &mut self.marked_game else { return version };
+        *marked = (version, schema.clone());
+        version | Known::FOREIGN_IDS
     }
 
     fn is_backed_up(&self, out: &Output) -> bool {
@@ -466,7 +479,8 @@ impl Session {
             }
             ServerMessage::Game { version, schema } => {
                 self.client.version.admit(schema)?;
-                self.known.iter_mut().for_each(|it| it.game_version = *version)
+                self.known.iter_mut().for_each(|it| it.game_version = *version);
+                *version = self.mark_game(*version, schema);
             }
             ServerMessage::SubscriptionFailed { id, .. } => {
                 if !self.stream.on_failed(*id) {
@@ -525,10 +539,14 @@ impl Session {
         self.calls.keep_positions(is_trusted);
         self.welcomed = Some((out.now, welcome.time));
         welcome.credential.iter().for_each(|credential| self.credential.clone_from(credential));
+        let has_foreign_ids = before.is_some_and(|before| before.has_foreign_ids(known.history));
+        self.marked_game =
+            (has_foreign_ids && !self.speaks_json()).then(|| (known.game_version, schema.clone()));
+        let game_version = self.mark_game(known.game_version, &schema);
         let schema = (self.client.always_needs_schema || before != Some(known)).then_some(schema);
-        self.tell(ServerMessage::Welcome(Box::new(Welcome { schema, ..welcome })), out);
+        self.tell(ServerMessage::Welcome(Box::new(Welcome { game_version, schema, ..welcome })), out);
         std::mem::take(&mut self.early_replies).into_iter().for_each(|reply| self.tell(reply, out));
-        if before.is_some() && !is_same_history {
+        if has_foreign_ids {
             self.refuse_foreign_ids(out)?;
         }
         self.send_calls(out);
@@ -555,7 +573,8 @@ impl Session {
         self.is_credential_stale |= welcome.credential.is_some();
         if before != known {
             rare!("edge: the game was published during a move");
-            self.tell(ServerMessage::Game { version: known.game_version, schema }, out);
+            let version = self.mark_game(known.game_version, &schema);
+            self.tell(ServerMessage::Game { version, schema }, out);
         }
         if std::mem::take(&mut self.is_stalled) {
             self.tell(ServerMessage::Stalled(Vec::new()), out);

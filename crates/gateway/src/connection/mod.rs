@@ -109,7 +109,10 @@ impl Connection {
             is_blocked: false,
             is_urgent: false,
             is_guest: admitted.is_guest,
-            foreign_ids: (hello.known.is_some() && !is_this_history).then(ForeignIds::default),
+            foreign_ids: hello
+                .known
+                .filter(|known| known.has_foreign_ids(world.history))
+                .map(|_| ForeignIds::default()),
             access: admission::Access::new(cx, admitted.claims.clone()),
             greeting: None,
             arrival: None,

@@ -20,15 +20,24 @@ fn schema() -> Schema {
 
 #[test]
 fn arguments_of_another_history_are_refused_until_the_client_pings() {
+    refuse_until_ping(Some(HistoryId(999)), 1);
+}
+
+#[test]
+fn a_hello_that_repeats_the_mark_of_another_history_is_treated_alike() {
+    refuse_until_ping(None, 1 | zonedb_protocol::Known::FOREIGN_IDS);
+}
+
+fn refuse_until_ping(other_history: Option<HistoryId>, game_version: u64) {
     let (mut rig, args) = (Rig::new(schema(), |_| {}), Cells::numbered([Value::Int(40)]));
     let subscription = |id| Subscription { id: SubscriptionId(id), query: "mine".into(), args: args.clone() };
-    rig.known_history = HistoryId(999);
+    rig.known_history = other_history.unwrap_or(rig.known_history);
     rig.token = Some(Token {
         subscriptions: vec![subscription(1)],
         frontier: Frontier::default(),
         seal: Default::default(),
     });
-    let id = rig.connect(1, Some(1));
+    let id = rig.connect(1, Some(game_version));
     for number in [2, 3] {
         let call = Call {
             number: number.into(),

@@ -63,6 +63,8 @@ fn value_from_json(schema: &Schema, kind: &Type, json: &Json) -> Option<Value> {
     }
     Some(match kind {
         Type::Bool => Value::Bool(json.as_bool()?),
+        // The parser takes `-0` for a float.
+        Type::Int { .. } | Type::Key if json.as_f64() == Some(0.0) => Value::Int(0),
         Type::Int { .. } | Type::Key => Value::Int(json.as_i64()?),
         Type::Float => Value::Float(json.as_f64()?),
         Type::Text => Value::Text(json.as_str()?.to_owned()),
@@ -81,7 +83,8 @@ fn value_from_json(schema: &Schema, kind: &Type, json: &Json) -> Option<Value> {
         Type::Struct(declared) => {
             Value::Struct(cells_from_json(schema, &declared.fields, json.as_object()?.iter())?)
         }
-        Type::Enum(choices) if choices.is_plain() => {
+        // Bindings that were made while no variant had fields go on giving a bare name.
+        Type::Enum(choices) if choices.is_plain() || json.is_string() => {
             Value::Variant(choices.variant_named(json.as_str()?)?.id, Cells::default())
         }
         Type::Enum(choices) => {

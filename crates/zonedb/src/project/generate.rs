@@ -45,7 +45,7 @@ pub fn run(Args { game, out, lang, namespace }: Args) -> Result<()> {
     let (schema, folder) = (schema_of(&game)?, folder_of(&game));
     let (usual, text) = match lang {
         Language::Typescript => (usual_place(&game), typescript::bindings(&schema)),
-        Language::Csharp => (folder.join(csharp::FILE), csharp::bindings(&schema, &namespace)),
+        Language::Csharp => (folder.join(csharp::FILE), csharp::bindings(&schema, &namespace)?),
         Language::Rust => (folder.join(rust::FILE), rust::bindings(&schema)),
     };
     let out = out.unwrap_or(usual);

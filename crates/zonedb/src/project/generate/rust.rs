@@ -76,32 +76,32 @@ impl Module<'_> {
                 self.fields(&mut scope(), fields, "pub ", false),
             );
         };
-        let (mut taken, mut variants) = (Scope::new(["Self", "Unknown"]), String::new());
+        let (mut taken, mut variants, mut arms) =
+            (Scope::new(["Self", "Unknown"]), String::new(), String::new());
         for variant in &choices.variants {
             let fields = self.fields(&mut scope(), &variant.fields, "", false);
             let fields: String = fields.lines().map(|line| format!("    {line}\n")).collect();
             let body = if fields.is_empty() { fields } else { format!(" {{\n{fields}    }}") };
-            variants += &format!(
-                "    #[serde(rename = {:?})]\n    {}{body},\n",
-                variant.name,
-                taken.claim(pascal(&variant.name))
-            );
+            let member = taken.claim(pascal(&variant.name));
+            variants += &format!("    #[serde(rename = {:?})]\n    {member}{body},\n", variant.name);
+            arms += &format!("            {:?} => Self::{member},\n", variant.name);
         }
-        let (more, tag) = match choices.is_plain() {
-            true => ("Copy, Eq, Hash, ", String::new()),
-            false => ("", format!("#[serde(tag = {:?})]\n", Enum::TAG)),
+        let (traits, tag, other) = match choices.is_plain() {
+            true => ("Copy, Eq, Hash, Serialize", String::new(), ""),
+            false => ("Serialize, Deserialize", format!("#[serde(tag = {:?})]\n", Enum::TAG), "other, "),
         };
         self.items += &format!(
             "
-#[derive(Clone, Debug, PartialEq, {more}Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, {traits})]
 {SERDE}
 {tag}pub enum {name} {{
 {variants}    /// A variant that was published after these bindings were made. It cannot be sent.
-    #[serde(other, skip_serializing)]
+    #[serde({other}skip_serializing)]
     Unknown,
 }}
 "
         );
+        self.items.extend(choices.is_plain().then(|| plain_reader(name, &arms)));
     }
 
     fn row(&mut self, name: &str, table: &Table, is_shown: impl Fn(&Field) -> bool) {
@@ -264,6 +264,21 @@ pub enum {change} {{
             Type::Struct(_) | Type::Enum(_) => self.names.name(of).into(),
         }
     }
+}
+
+/// Reads an enum without fields, even after a publish has given it a variant that has some.
+fn plain_reader(name: &str, arms: &str) -> String {
+    format!(
+        "
+impl<'de> Deserialize<'de> for {name} {{
+    fn deserialize<D: typed::serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {{
+        typed::variant_name(from).map(|name| match name.as_str() {{
+{arms}            _ => Self::Unknown,
+        }})
+    }}
+}}
+"
+    )
 }
 
 /// For fields or methods. A keyword gets an underscore, since `r#self` and `r#crate` are not allowed.

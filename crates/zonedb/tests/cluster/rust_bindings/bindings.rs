@@ -74,7 +74,7 @@ impl Game {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Copy, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Copy, Eq, Hash, Serialize)]
 #[serde(crate = "typed::serde")]
 pub enum Grade {
     #[serde(rename = "poor")]
@@ -84,8 +84,19 @@ pub enum Grade {
     #[serde(rename = "very-fine")]
     VeryFine,
     /// A variant that was published after these bindings were made. It cannot be sent.
-    #[serde(other, skip_serializing)]
+    #[serde(skip_serializing)]
     Unknown,
+}
+
+impl<'de> Deserialize<'de> for Grade {
+    fn deserialize<D: typed::serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        typed::variant_name(from).map(|name| match name.as_str() {
+            "poor" => Self::Poor,
+            "unknown" => Self::Unknown_,
+            "very-fine" => Self::VeryFine,
+            _ => Self::Unknown,
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

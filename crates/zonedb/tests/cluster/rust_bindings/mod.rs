@@ -133,3 +133,23 @@ async fn a_shared_table_of_structs_is_filled_from_a_file_and_read_whole() {
     let ware = eventually("the ware", async || shop.ware().get(Key(4)).unwrap()).await;
     assert_eq!(ware.contents, [Option_ { item: Key(7), grade: Grade::Poor, wear: None }]);
 }
+
+#[tokio::test]
+async fn old_bindings_outlast_the_first_field_of_an_enum() {
+    let (cluster, game) = start().await;
+    eventually("a step", async || game.move_(MoveArgs { to: Point::default() }).await.ok()).await;
+    let variants = r#"{ poor: {}, unknown: {}, "very-fine": {}, rare: { by: t.key() } }"#;
+    let later = GAME
+        .replace(r#""poor", "unknown", "very-fine""#, variants)
+        .replace(r#"default("poor")"#, r#"default({ kind: "poor" })"#)
+        + "export const later = call(walker, {}, () => {});";
+    crate::types::publish(&cluster, &later).await;
+    eventually("the new game", async || game.0.call("later", json!({})).await.ok()).await;
+
+    let order = Order::Carry { load: vec![Option_ { item: Key(1), grade: Grade::VeryFine, wear: None }] };
+    let (crate_, hit_points, hit_points_, luck) = Default::default();
+    game.make(MakeArgs { type_: true, crate_, hit_points, hit_points_, luck, order: order.clone() })
+        .await
+        .unwrap();
+    assert_eq!(game.mine().await.unwrap().thing().rows().unwrap()[0].order, order);
+}
