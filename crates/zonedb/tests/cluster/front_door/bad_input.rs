@@ -148,7 +148,7 @@ async fn the_welcome_comes_before_the_refusal_of_json_that_was_sent_with_the_hel
 #[tokio::test]
 async fn a_connection_may_follow_only_so_many_rows() {
     let cluster = Cluster::start(Shape::default()).await;
-    for (credential, keys) in [(cluster.jwt(Key(1)), 1000), (String::new(), 30)] {
+    for (credential, keys) in [(cluster.jwt(Key(1)), 1000), (String::new(), 60)] {
         let (mut wire, _) = Wire::greet(&cluster.gateways[0], hello(credential)).await.unwrap();
         for id in 1..=5 {
             wire.send(subscribe(id, "follow", [Value::List((0..keys).map(Value::Int).collect())])).await;
