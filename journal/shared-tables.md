@@ -12,7 +12,7 @@ Every zone must read a catalogue of 50 MB or more without waiting, and designers
 | In every zone's log | 50 MB for each zone and replica, and no single order of versions |
 | **In a shard of their own** | Chosen. It has the log, checkpoints, feeds, call records and mirrors of any shard |
 
-The shared shard exchanges no envelopes, so it needs no zone and no zone needs it. Any of its positions is consistent with any frontier. That is why a stream can keep its
+The shared shard exchanges no envelopes, so it needs no zone, and a zone needs only the version that it has used ([queries-260](bugs/queries-260-zone-is-ahead-of-the-shared-table.md)). That is why a stream can keep its
 position there and go on while the shard is stopped. The price is that a call on a shared table cannot send messages. A zone reads the table in a tick instead.
 
 ## How a zone reads them
