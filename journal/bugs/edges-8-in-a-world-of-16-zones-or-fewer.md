@@ -19,6 +19,7 @@ A gateway that has been silent is named as a destination only 2 s after it has c
 ## Test
 
 `in_a_small_world_a_client_goes_to_the_gateway_that_its_edge_would_now_choose` in `crates/gateway/tests/gateway/rebalancing.rs`. `a_gateway_that_has_come_back_is_offered_others_clients_once_it_has_rested` and `an_edge_that_has_seen_a_silent_gateway_come_back_waits_longer_for_the_next` in `crates/edge/src/edge/tests/recovery.rs`.
+Its script on real processes needs a free core for each gateway. The crowd had caught up 10 s after the pause, with every client back on its gateway. On a machine with a load average of 100 the clients came back too, but the crowd stayed behind.
 
 ## Cost
 

@@ -19,6 +19,7 @@ It stays while its calls are being declined, while its socket is full, or while 
 ## Test
 
 `a_client_that_always_has_a_call_under_way_is_handed_over_with_every_answer` and `a_client_that_gets_no_frame_for_want_of_room_is_handed_over_all_the_same` in `crates/gateway/tests/gateway/rebalancing.rs`.
+Its script on real processes needs a free core for each gateway. Ten seconds after the pause the gateways had 62, 60 and 62 clients, and the crowd had caught up. On a machine with a load average of 100 the clients came back too, but the crowd stayed behind.
 
 ## Cost
 
