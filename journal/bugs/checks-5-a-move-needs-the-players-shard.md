@@ -12,7 +12,7 @@ A move between gateways ran `onAdmit` again and waited for its verdict. And a ga
 
 ## Fix
 
-A gateway that welcomes a client gives its edge an authenticated record of the admission. The next gateway asks for a new verdict as before. If that has not come after 200 ms, it welcomes the client on that record, and a later rejection ends the connection.
+A gateway that welcomes a client gives its edge an authenticated record of the admission. The next gateway asks for a new verdict as before. If that has not come after 50 ms, it welcomes the client on that record, and a later rejection ends the connection.
 It does so only if it has been sent no later kick of that player, and for that it remembers kicks for 15 s. The simulator now holds games with `onAdmit` to L4.
 
 A gateway that has been known to every node for less than 3 s still needs the player's shard. It may have missed a kick whose `Goodbye` was lost with the old gateway, and A3 comes first. Nodes could send such a gateway their recent kicks, which has not been tried.
@@ -25,4 +25,4 @@ For those gateways the simulator's `reaches_shard_of` still excuses more than th
 
 ## Cost
 
-Each `Welcome` costs one more short record between gateway and edge. An edge that has been taken over, and has a banned player's JWT and an old record, can have that player served while its shard takes over 200 ms to answer.
+Each `Welcome` costs one more short record between gateway and edge. An edge that has been taken over, and has a banned player's JWT and an old record, can have that player served while its shard takes over 50 ms to answer.

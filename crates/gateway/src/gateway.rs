@@ -735,6 +735,11 @@ impl Gateway {
         self.cx.is_known_to_nodes()
     }
 
+    /// Whether it has lately been sent a kick of this player. Only the player's shard may then let an earlier connection in.
+    pub fn remembers_kick_of(&self, player: Key) -> bool {
+        self.cx.recent_kicks.concern(player)
+    }
+
     /// Sends every client elsewhere, each once its calls are answered. Done when `is_finished`.
     pub fn begin_shutdown(&mut self, now: Moment) {
         self.stopping_since.get_or_insert(now);

@@ -37,6 +37,10 @@ impl RecentKicks {
         }
     }
 
+    pub fn concern(&self, player: Key) -> bool {
+        self.latest.contains_key(&player)
+    }
+
     /// Whether a client that has come here at `came` can have missed no kick since it was admitted.
     pub fn spare(&self, player: Key, admitted: Stamp, came: Moment) -> bool {
         self.complete_since.is_some_and(|since| since + GATEWAY_HOLD <= came)

@@ -20,7 +20,8 @@ use zonedb_model::{Stamp, TableId, codec, rare};
 use zonedb_protocol::{Error, ErrorCode};
 
 /// How long a client that was admitted elsewhere waits for a new verdict. Its calls wait too, and count this against C8.
-const VERDICT_WAIT: Duration = Duration::from_millis(200);
+/// With the wait for its turn, it must stay under the 200 ms after which an edge that is short of time tries another gateway.
+const VERDICT_WAIT: Duration = Duration::from_millis(50);
 
 pub struct Access {
     /// All that the credential says.

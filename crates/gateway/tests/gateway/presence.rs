@@ -595,3 +595,8 @@ fn a_lease_that_only_a_refused_call_can_have_opened_is_closed() {
     });
     assert_eq!(news_within(&mut rig, 10).iter().map(|news| news.online).collect::<Vec<_>>(), [false]);
 }
+
+#[test]
+fn an_admitted_player_is_welcomed_before_an_edge_that_is_short_of_time_moves_it_on() {
+    assert_eq!(welcomes(&mut moved(4, |_, _| {}), 180, Err(Decline::NotWriter(None))), 1);
+}
