@@ -90,6 +90,8 @@ pub struct Stream {
     is_unverified: bool,
     /// As of its last seal: the shards of the frontier that it could not leave without reading them.
     entangled: SmallVec<[ShardId; 4]>,
+    /// That token has turned out to be of transactions that the logs lack.
+    is_disowned: bool,
     /// The shards whose writers have been asked whether their logs reach to where the client says that it has been.
     doubts: BTreeMap<ShardId, verify::Doubt>,
     /// The frontier may have shards that no query needs any more.

@@ -49,17 +49,21 @@ impl Stream {
         self.doubts.remove(&shard);
     }
 
-    /// Takes the writer's answer. If the log is shorter than the client claimed, it drops the claim and returns true.
+    /// Takes the writer's answer, and returns whether that changes anything. A token that is ahead of the log is
+    /// disowned. Only then are the floors and answers that came with it given up too, since no other client may go back (S1).
     pub fn end_doubt(&mut self, shard: ShardId, head: Position) -> bool {
-        let Some(doubt) = self.doubts.get(&shard).filter(|doubt| doubt.seen > head) else { return false };
-        let (is_false, last) = (|it: Position| it > head && it <= doubt.seen, head.max(doubt.answered));
-        for claims in [&mut self.floors, &mut self.claimed, &mut self.answered] {
-            if claims.get(shard).is_some_and(is_false) {
-                claims.set(shard, last);
-            }
-        }
+        let Some(&Doubt { seen, answered }) = self.doubts.get(&shard) else { return false };
+        let is_false = |it: Position| it > head && it <= seen;
         if self.frontier.get(shard).is_some_and(is_false) {
             self.disown_token();
+        }
+        if !self.is_disowned {
+            return false;
+        }
+        for claims in [&mut self.floors, &mut self.claimed, &mut self.answered] {
+            if claims.get(shard).is_some_and(is_false) {
+                claims.set(shard, head.max(answered));
+            }
         }
         self.surveying = None;
         true
@@ -115,6 +119,7 @@ impl Stream {
     pub fn disown_token(&mut self) {
         rare!("gateway: a token is of transactions that the logs lack");
         (self.frontier, self.horizon) = (Frontier::default(), 0);
+        self.is_disowned = true;
         self.reset(Reset::BadToken);
     }
 }

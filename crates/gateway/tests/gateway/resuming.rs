@@ -576,8 +576,8 @@ fn a_floor_at_a_blank_shows_a_former_member_nothing_that_was_said_later() {
 
 /// The world is put back to a copy, and nobody else plays in it.
 #[test]
-fn a_token_or_a_floor_that_is_ahead_of_the_log_gets_a_snapshot() {
-    for has_token in [true, false] {
+fn a_token_that_is_ahead_of_the_log_gets_a_snapshot_whatever_its_floors() {
+    for has_floors in [true, false] {
         let mut world = watching(WEST, None, &["around"]);
         let copy = world.logs.clone();
         (250..260).for_each(|metres| step(&mut world, metres));
@@ -585,8 +585,8 @@ fn a_token_or_a_floor_that_is_ahead_of_the_log_gets_a_snapshot() {
         let token = world.token();
         world.logs = copy;
         world.answer = world.head(WEST);
-        let seal = if has_token { token.seal.clone() } else { Default::default() };
-        world.resume(zonedb_protocol::Token { seal, ..token.clone() }, token.frontier);
+        let floors = if has_floors { token.frontier.clone() } else { Frontier::default() };
+        world.resume(token, floors);
         world.pass(3);
         let frame = world.frames().next().expect("a frame has come");
         assert_eq!(
