@@ -25,39 +25,33 @@ on a machine that was busy with other work, and say so. The ones to quote are in
   and leaves out snapshots, founding and raft-rs itself ([membership-model.md](membership-model.md)).
 - Which of two processes with one id stops is decided by a 2 s probe, so a copy can replace a node that is only cut off. No call is lost by that.
   Two such copies at once count as two lost disks, and a shard with one replica has only the probe ([fencing.md](fencing.md#not-covered)).
-- In a game with `onAdmit`, L4 holds only while the player's row can be reached.
+- In a game with `onAdmit`, a move to a gateway that has just started needs the player's shard ([checks-5](bugs/checks-5-a-move-needs-the-players-shard.md)).
 - New faults change what the simulator's old seeds do, so a bug whose only test is its seed is weakly guarded.
   Few seeds reach a window that a row moves into. The simulator's disk has no files, so it does not purge.
 - Dead letters are kept until an operator clears them. A zone that has 64 MiB of them stops their senders, and has as much room again for new callers ([moves.md](moves.md#dead-letters-have-no-bound)).
 - Gifts from other zones can make a row own five times its limit, and a little more. It can always move and be deleted, in steps ([large-transactions.md](large-transactions.md#owners-that-gifts-have-made-too-large)).
-- Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md)).
-  Calls that always overlap inherit such a birth from each other, and are refused until there is a gap between them.
+- Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md), [calls-552](bugs/calls-552-overlapping-calls-keep-a-wrong-clock.md)).
 - Every limit on a payer is for one identity or one row, so many guests together get many shares ([who-pays.md](who-pays.md#not-covered)).
 - A disk that something other than the log fills waits for an operator ([log-and-sync.md](log-and-sync.md#a-full-disk)).
 - One run of a script can hold its node's thread for about 270 ms ([stopping-scripts.md](stopping-scripts.md#not-covered)).
 - A gateway shares its time among identities, but some work is still done in one go, such as copying one very large snapshot ([gateway-isolation.md](gateway-isolation.md#not-covered)).
 - A gateway that some node has never answered, or that has had no directory for 10 s, refuses the players whose own zone it cannot reach ([seeing-players-off.md](seeing-players-off.md#a-gateway-that-a-node-does-not-know)).
-- Messages go round a stopped home only once the directory has noticed the stop, after about 3 s. Those sent earlier, and rows given to an owner in another zone, wait for that home ([keys-and-homes.md](keys-and-homes.md#when-the-home-has-stopped)).
+- Messages go round a stopped home only once the directory or the sender's zone has noticed the stop, after about 3 s. Those sent earlier, and rows given to an owner in another zone, wait for that home ([keys-and-homes.md](keys-and-homes.md#when-the-home-has-stopped)).
 - `audit/run --short` once saw no `BadToken` reset for a token of another query. The audit's forger skipped frames that came in pieces, which would explain it, and it now joins them.
   The record does not show whether that was the cause ([independent-audit.md](independent-audit.md#four-checks-that-had-become-too-loose)).
 - The independent audit has not passed in one full run through edges: its runs so far were on a busy host, and some waits were too long. It does not reach load balancers, public keys, `stop-waiting` or clocks that are far ahead: see [its README](../audit/README.md).
   It meets a row that is full of leases only by chance.
 - An exchange of requests has no timeout, and a client is told *unknown* after 30 s. If a game's `.replied()` fails, the two sides can disagree until an operator acts on the dead letter ([requests-and-replies.md](requests-and-replies.md#not-covered)).
 - The C# client has not been run in Unity, Godot or .NET, and Mono's TLS makes garbage for it ([csharp-client.md](csharp-client.md#not-covered)).
-- `zonedb generate --lang csharp` writes code that does not compile if a type has the name of a generated member: an enum with fields called `Kind` or `Untyped`, a struct called `Create` or `Untyped`,
-  or an enum without fields called `ToValue`, or `ReadA` beside a type `A`. To see it, use `export const Kind = t.enum({ idle: {}, walk: { n: t.u8() } })` as a call's parameter, and compile the bindings.
-  `--namespace My-Game` is not refused, and does not compile either.
-- Some bindings compile with a warning: in C#, those of a game with no calls or no queries (CS0414), and in Rust, those of an enum with a variant called exactly `Unknown` (an unreachable pattern).
+- Some bindings compile with a warning: in C#, those of a game with no calls or no queries (CS0414), and in Rust, those of an enum that has fields and a variant called exactly `Unknown` (an unreachable pattern).
 - Arguments that follow a slider can make `useQuery` fail and recover by turns, since it does not debounce them.
-- The documents in the tarball and the Debian package link to files that only the repository has. In the tarball, 66 of 190 relative links lead nowhere, such as those to the units in `docs/operations.md`.
-- One zone without a writer makes a gap in the backup of the whole world, and a backup is not encrypted ([backup.md](backup.md#not-covered)).
+- One busy zone without a writer makes a gap in the backup of the whole world, and a backup is not encrypted ([backup.md](backup.md#not-covered)).
 
 ### Speed
 - No run of `world.toml --backup` has met its bounds on latency. All were on a busy host, at a small scale ([backup.md](backup.md#measurements)).
 - A zone of 10,000 NPCs at 10 Hz has met its bounds in ten of twelve runs, all on a busy host. With repeating timers in place of `everyRow` it misses 10 Hz ([ticks.md](ticks.md#ten-thousand-npcs)).
 - A gateway is still slower than at `1f32755` ([gateway-regression.md](gateway-regression.md)). `internet.toml`, `storm.toml --tls`, `peak_faults.toml` and `login_wave.toml` miss their bounds.
 - On a starved host, `peak_faults.toml`, `storm.toml --tls` and `internet.toml` have each fallen so far behind that they broke L1. Nothing damps a cascade of failovers between overloaded gateways ([gateway-regression.md](gateway-regression.md#overload-that-did-not-end)).
-- The test `a_json_script_is_redirected_by_a_gateway_unless_redirects_are_off` has failed once, with too few redirects. The cause is not known.
 - `hot_zone.toml` keeps every promise, but has met its bounds on no host so far. On a busy host its writer takes 7.0 to 7.7 µs a commit, where the bounds allow 5.7 ([hot-writer.md](hot-writer.md#still-missed)).
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md#what-is-missed).
 - `world.toml` has 15 to 48 ms of slack on a quiet host, and misses on a busy one, as does `overload.toml` once its flood is over. The newest commit has had only a busy one.
@@ -85,4 +79,4 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 ### Security
 - One JWT cannot be revoked before it expires, except by the game's `onAdmit` hook. Only a game that has that hook can ban a player ([kicks-and-bans.md](kicks-and-bans.md#not-covered)). Limits are for each gateway, not for the cluster.
 - Whoever has the cluster's secret can claim to be any node.
-- A new signing secret reaches resume tokens only when a gateway restarts, and then resets streams. After its leak, a forged guest cannot be told from a real one ([rotating-secrets.md](rotating-secrets.md#not-covered)).
+- After a leak of the signing secret, a forged guest cannot be told from a real one ([rotating-secrets.md](rotating-secrets.md#not-covered)).

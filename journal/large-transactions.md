@@ -63,7 +63,7 @@ The deletion was answered in 0.7 s and done within 6 s, with none. Each figure i
 
 ## Not covered
 
-- What a row can be given is still unbounded, like the number of rows in a zone. The transaction that moves or deletes it lists the ids of all its rows, and a writer's
+- Gifts can make a row own a little over 160 MiB. The transaction that moves or deletes it lists the ids of all its rows, and a writer's
   index of owners is built in one pass. Both take time in proportion to the number of rows. At 1,250,000 rows that can cost an election. The largest owners in the tests have 250,000 rows and 140 MB.
 - A run that calls `ownedBy` on such an owner can run out of time. Moving and deleting do not need that call.
 - Subscribers do not see the steps ([logic-131](bugs/logic-131-subscribers-see-a-large-owners-steps.md)), so a gateway that mirrors a deleted owner's rows drops them all at once, which also takes time in proportion to their number.

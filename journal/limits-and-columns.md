@@ -52,8 +52,8 @@ although rows had been inserted between its old rank and its new one. It now com
 ## Not covered
 
 - A newly named row has to be found before the frame that names it can be sent, and the connection's other results wait too: for one round trip to a writer, or for as long as
-  that row's zone is down. A column that names a new row more often than that starves its own client.
-- While a gateway cannot hear the aiming row's shard, its clients keep their access. Closing that gap would make one zone's readers wait for another zone.
+  that row's zone is down. A column that names new rows faster than its player may search for them makes its own client fall behind ([queries-12](bugs/queries-12-column-starves-stream.md)).
+- While a gateway cannot hear the aiming row's shard, its clients keep their access for 1 s. Then their streams wait for that shard ([queries-9](bugs/queries-9-expelled-member-reads-on.md)).
 - A filter other than `==`, on a column other than the ordering one, is tested row by row whenever the result changes. That is sliced and charged, but can be the whole table.
 - A query with a limit is evaluated for each client. Only the index is shared.
 - Keeping an index up to date is not charged to anyone. The same rows have at most 16 with groups (queries-7), and one that a publish has made useless stays until its place is wanted.

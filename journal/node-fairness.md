@@ -69,6 +69,5 @@ The first two items describe the runs of that time. [floods.md](floods.md) has t
 - `borders.toml` and `one_zone.toml` broke no promise at a load average of about 60, but missed their bounds on latency and on refused calls. `faults.toml`, `overload.toml` and the full
   `peak_faults.toml` have not been run since these changes.
 - A script cannot be interrupted and resumed. A caller who can make a run last its full 250 ms gets only a quarter of the thread, but each such run still delays the whole node by that long.
-- Timers and messages are charged to their zone, and not to the player who caused them.
 - The calls of a throttled caller can wait at the gateway for 10 s, since some of them keep getting through.
 - We did not reduce the nodes' processor time in `world.toml`. Its profile is flat: no function has over 5%, and the queues and ledgers take about 2%.

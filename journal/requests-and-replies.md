@@ -73,8 +73,7 @@ ignores predecessors in 2 of 40.
 
 ## Not covered
 
-- An exchange has no timeout. A gateway waits 30 s and then answers *unknown*, and no call asks for an outcome later.
-- Outcomes that no later call of the session settles in the same zone are kept for ten minutes, and only the limits on a caller's rate bound them.
+- An exchange has no timeout. A gateway waits 30 s and then answers *unknown*, and no call asks for an outcome later ([calls-430](bugs/calls-430-resent-call-can-be-unknown.md)).
+- Outcomes that no later call of the session settles in the same zone are kept for ten minutes, within their caller's quota ([who-pays.md](who-pays.md)).
 - If `.replied()` or `.returned()` fails, the two sides can disagree. The reply is then a dead letter, and nothing retries it.
-- A client that waits for an exchange is not handed over to another gateway meanwhile.
 - The checker does not judge how promptly a call that asked was answered while any shard was stopped.

@@ -36,7 +36,6 @@ Rotation has not been tried on a large cluster, where that many handshakes at on
 
 ## Not covered
 
-- Resume tokens and TLS tickets keep the key that their process started with. A query's fingerprint is keyed too, so accepting two keys would mean planning each resumed query twice.
+- TLS tickets keep the key that their process started with.
 - A guest's credential proves only knowledge of the signing secret. After that has leaked, no design can tell a real guest from a forged one.
-- A key that disappears from an OIDC provider's key set ends no open connection. Those end when their JWTs expire.
 - A gateway that is started with a new cluster secret and no signing secret has nothing to compare with, and refuses the old guests until it is given the old secret as its signing secret.

@@ -65,8 +65,7 @@ wrong: in seeds 71, 86, 181 and 196 a replica had moved, so it silenced a shard 
 
 ## Not covered
 
-- The copy is not on disk. After a restart of every node, no zone runs until the shared shard has a writer.
-- A subscriber sees a large change in steps, although zones see it whole.
+- The copy is not on disk. After a restart of every node, no zone runs until the shared shard has a writer ([calls-421](bugs/calls-421-zones-wait-for-the-shared-shard-after-a-restart.md)).
 - A gateway that serves one query of a shared table mirrors that whole table, once for each of its threads.
 - A publish that adds an index to a shared table builds it in one go on each node.
 - `zonedb share` gives up after losing eight races with calls on the tables that its file names.

@@ -39,4 +39,4 @@ So a field is numbered by its place of use, and a variant by its name alone, acr
 - A change to one field sends and logs the whole column.
 - A call cannot return a struct, because results have no declared type.
 - `zonedb log` shows the structs in a message's payload by field number, as it shows the payload's own parameters.
-- A list of structs whose fields are all absent takes 2 bytes an item, and much more as JavaScript or JSON. A run is bounded by its 32 MiB. A JSON frame is bounded only by what the game chose to store.
+- A list of structs whose fields are all absent takes 2 bytes an item, and much more as JavaScript or JSON. A run is bounded by its 32 MiB and its 250 ms. A JSON frame can be many times as long as its binary form, but is written a slice at a time.

@@ -40,3 +40,6 @@ Meeting another world costs a client one more connection. JSON clients and older
 
 An independent review found and fixed four more bugs: clients-250 to clients-253. It took the renumbering of calls, and then of subscriptions, out of the Rust and C# clients, and the scene failed each time.
 It found the two changed tests as strict as before, since the old ones expected the connection that carried the wrong ids to go on.
+
+Another ran the TypeScript libraries of releases 0.1 and 0.2, through an edge and straight to a gateway, and cut their connections twice right after the other history's `Welcome`. It published a game, and behind the edge killed a gateway, while the mark stood.
+The old call never ran, the old subscription failed, and calls were served after the first `Ping`, also on a new connection. This release's library ran the call with the right names. The older C# and Rust libraries were only read.

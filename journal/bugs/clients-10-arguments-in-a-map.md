@@ -21,3 +21,7 @@ In `clients/typescript/test/truth.test.ts`: "arguments in a Map or a FormData ar
 ## Cost
 
 None.
+
+## Review
+
+An independent review gave a `URLSearchParams`, a `Set`, a promise, a list, a string, a number and a `Map` inside a struct. Each was refused. A getter and an inherited member arrived with their values.

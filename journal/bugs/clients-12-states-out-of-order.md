@@ -21,3 +21,7 @@ In `clients/typescript/test/truth.test.ts`: "every listener hears the states in 
 ## Cost
 
 None.
+
+## Review
+
+An independent review had a listener go offline and online again, twice, on hearing "live". Both listeners heard the same states in the same order.

@@ -21,3 +21,7 @@ In `clients/typescript/test/truth.test.ts`: "React's result is loading while the
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the hooks' shared queries and reran the first reproduction, and found nothing more.

@@ -21,3 +21,7 @@ In `clients/typescript/test/truth.test.ts`: "a table, a column and a parameter m
 ## Cost
 
 None.
+
+## Review
+
+An independent review gave such names to a query, to fields and to variants, and all worked. A publish refuses a column, field, variant or parameter that is called `constructor`.

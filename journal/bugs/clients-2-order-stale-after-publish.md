@@ -21,3 +21,7 @@ The fingerprint has every order.
 ## Cost
 
 Such a publish resets the query's subscribers. A token of an earlier release with such a query gets one reset.
+
+## Review
+
+An independent review reversed the order while the client was offline. The resumed result had the new order.

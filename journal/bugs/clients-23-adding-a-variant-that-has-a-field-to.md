@@ -23,3 +23,7 @@ That scene used to demand that the bare name `idle` be refused. It now demands t
 ## Cost
 
 Only programs that are built with this release's bindings and library are protected.
+
+## Review
+
+An independent review sent bare names from TypeScript. A variant's defaults were filled in, and a name that is no variant was refused. The changed scene is as strict as the old one, since it still refuses a variant that needs a field.

@@ -21,3 +21,7 @@ Once an edge or a gateway has refused a call for its ids, it refuses every later
 ## Cost
 
 In the first 10 s in another world, an older library's calls without arguments may be refused too.
+
+## Review
+
+An independent review replaced a world under this release's TypeScript client and those of releases 0.1 and 0.2, and cut each connection twice right after the `Welcome`. No argument changed its name, and each client made four connections in all.

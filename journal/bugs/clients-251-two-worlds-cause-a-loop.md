@@ -21,3 +21,7 @@ The scene "a client backs off when two worlds take turns at one address" in `cli
 ## Cost
 
 None.
+
+## Review
+
+An independent review replaced a world under this release's TypeScript client and those of releases 0.1 and 0.2, and cut each connection twice right after the `Welcome`. No argument changed its name, and each client made four connections in all.

@@ -21,3 +21,7 @@ The generated property gives the default if the field is missing. What is sent i
 ## Cost
 
 Bindings must be generated again.
+
+## Review
+
+An independent review took the defaults out of the generated bindings, and the test failed.

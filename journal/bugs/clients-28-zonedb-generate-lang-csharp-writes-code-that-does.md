@@ -21,3 +21,7 @@ A name gets an underscore if it would clash, so a plain enum called `Kind` keeps
 ## Cost
 
 None.
+
+## Review
+
+An independent review saw the test fail with release 0.2's generator, for the namespaces and for the names. It then compiled structs and both kinds of enum under 37 names that could clash, such as `System`, `ZoneDb` and `ValueKind`, with no error.

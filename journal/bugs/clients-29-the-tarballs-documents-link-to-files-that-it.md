@@ -21,3 +21,7 @@ In the tarball and the Debian package, each such link becomes text that gives th
 ## Cost
 
 None.
+
+## Review
+
+An independent review packed a release without the rewriting of links, and the test failed.

@@ -21,3 +21,7 @@ The first 250 ms of every gap between updates count against the server, and only
 ## Cost
 
 A game that updates less often than once a second now takes four updates to notice a silence, where it took two.
+
+## Review
+
+An independent review read the clocks' arithmetic and reran the first reproduction, and found nothing more.

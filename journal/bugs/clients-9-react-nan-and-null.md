@@ -21,3 +21,7 @@ In `clients/typescript/test/truth.test.ts`: "React keeps apart arguments that JS
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the hooks' shared queries and reran the first reproduction, and found nothing more.

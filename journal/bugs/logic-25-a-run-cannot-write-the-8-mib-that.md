@@ -21,3 +21,8 @@ A row costs a step for every 16 bytes, and the reference says so.
 ## Cost
 
 A run that handles large rows can take up to four times as long, within the same 250 ms.
+
+## Review
+
+An independent review let one player keep 16 calls of an endless function waiting, on a busy host. A loop with nine branches took about 0.3 s a run, and a loop that reads a list of 20,000 empty structs reached the limit of 250 ms.
+None of the other players' calls was refused. Their median answer stayed under 15 ms, but the slowest took 0.4 to 2.5 s, and in one of two runs the zone changed its writer. Release 0.2 did no better: up to 3.6 s, and a new writer too.

@@ -399,6 +399,24 @@ fn no_call_is_born_before_one_that_may_yet_run() {
     }
 }
 
+/// calls-552, which is open. Each call is made before the one before it has been answered.
+#[test]
+#[should_panic(expected = "its calls are refused for an hour")]
+fn a_wrong_clock_is_left_behind_by_calls_that_overlap() {
+    let mut rig = Rig::watching();
+    rig.now = rig.now + Duration::from_secs(3600);
+    rig.call().unwrap();
+    rig.reconnect();
+    let mut answer = Answer::Committed { shard: ShardId(0), position: Position(11), value: Value::Null };
+    for number in 1..100 {
+        rig.call().unwrap();
+        rig.hear(ServerMessage::Answer { number, answer });
+        answer = Answer::Refused(Error::new(ErrorCode::Clock, "born ahead"));
+    }
+    let Some(ClientMessage::Call(last)) = rig.sent().pop() else { panic!("no call was sent") };
+    assert_eq!(last.born, Timestamp(5_000_000), "its calls are refused for an hour");
+}
+
 #[test]
 fn a_wrong_clock_is_left_behind_once_its_calls_are_answered() {
     let committed = Answer::Committed { shard: ShardId(0), position: Position(11), value: Value::Null };

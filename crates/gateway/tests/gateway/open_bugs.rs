@@ -103,3 +103,28 @@ fn a_member_hears_what_came_before_its_expulsion_if_a_joining_zone_forces_a_long
     let was_reset = world.frames().any(|frame| frame.reset.is_some());
     assert!(was_reset || world.heard() == ["far", "in time"], "it was skipped in silence");
 }
+
+/// backup-550, which is open. A staging world is refreshed with a newer copy of the live world, which filled the token's
+/// positions before the old copy did.
+#[test]
+#[should_panic(expected = "the token of another copy was taken")]
+fn a_token_of_an_earlier_copy_of_the_world_gets_a_reset() {
+    let mut world = watching(WEST, None, &[]);
+    let sign = |key, words| [("at", at(middle(WEST) + key)), ("text", text(words))];
+    let copy = world.logs.clone();
+    world.insert(WEST, world.row("sign", 7, &sign(7, "live")));
+    let live = std::mem::replace(&mut world.logs, copy);
+    world.insert(WEST, world.row("sign", 8, &sign(8, "staging")));
+    world.subscribe("near", [at(middle(WEST))]);
+    world.pass(1);
+    assert_eq!(world.heard(), ["staging"]);
+    let token = world.token();
+    world.logs = live;
+    world.resume(token, Frontier::default());
+    world.pass(1);
+    assert_eq!(
+        world.frames().next().unwrap().reset,
+        Some(Reset::BadToken),
+        "the token of another copy was taken"
+    );
+}

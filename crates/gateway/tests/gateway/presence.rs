@@ -600,3 +600,25 @@ fn a_lease_that_only_a_refused_call_can_have_opened_is_closed() {
 fn an_admitted_player_is_welcomed_before_an_edge_that_is_short_of_time_moves_it_on() {
     assert_eq!(welcomes(&mut moved(4, |_, _| {}), 180, Err(Decline::NotWriter(None))), 1);
 }
+
+/// hooks-551, which is open. The player was kicked, and its session dials again twice a second.
+#[test]
+#[should_panic(expected = "its lease is never closed")]
+fn connections_that_on_admit_refuses_do_not_keep_a_player_online() {
+    let mut rig = with_admitted_player();
+    rig.gateway.on_disconnect(rig.now, ConnectionId(1));
+    let mut is_closed = false;
+    for attempt in 2..60 {
+        rig.connection = attempt;
+        rig.connect_as(ConnectionId(attempt), 1, 1, None);
+        let told = rig.pass(Duration::from_millis(500), |ask| {
+            is_closed |= ask.arrival().is_none();
+            let outcome = Outcome::Rejected("banned".into());
+            let refusal = Answer::Done { shard: ShardId(0), position: Position(1), outcome };
+            Ok(if ask.arrival().is_some() { refusal } else { done() })
+        });
+        assert_eq!(goodbye(&told), Some(ErrorCode::Forbidden));
+        rig.gateway.on_disconnect(rig.now, ConnectionId(attempt));
+    }
+    assert!(is_closed, "its lease is never closed");
+}
