@@ -3,10 +3,11 @@
 //! This is stricter than a frontier that is consistent for clients. A sender forgets an envelope once it is
 //! acknowledged, and logs no dependency for that, so both ends of each queue are compared here.
 
+use crate::mail::Errand;
 use crate::state::Note;
 use crate::{Envelope, Shard};
 use zonedb_model::log::Batch;
-use zonedb_model::{FastMap, Position, Row, Seq, ShardId, Stamp, codec};
+use zonedb_model::{FastMap, FastSet, Position, Row, Seq, ShardId, Stamp, codec};
 
 /// How far another shard must have come, in any world that contains this shard's present state.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -62,6 +63,18 @@ impl Shard {
     /// Every row of a world, once. `shards` must be all its shards, in order, at a consistent cut. A row that is on its
     /// way between two of them has the value with which it departed.
     pub fn rows_at_cut(shards: &[Self]) -> impl Iterator<Item = Row> {
+        let errands = shards.iter().flat_map(|shard| shard.state().books.errands.after(Seq(0)));
+        let deleted: FastSet<_> = errands
+            .flat_map(|errand| match &**errand {
+                Errand::Purge { rows, .. } | Errand::Delete { rows, .. } => &rows[..],
+                _ => &[],
+            })
+            .collect();
+        Self::stored_at_cut(shards).filter(move |row| !deleted.contains(&row.id))
+    }
+
+    /// The same, and the rows of large owners that are deleted but still stored.
+    pub(crate) fn stored_at_cut(shards: &[Self]) -> impl Iterator<Item = Row> {
         shards.iter().map(Self::state).flat_map(|state| {
             let under_way = state.books.outbox.iter().flat_map(|(to, queue)| {
                 queue.after(shards.get(usize::from(to.0)).map_or(Seq(0), |to| to.state().received(state.id)))

@@ -42,7 +42,7 @@ impl Shard {
         });
         let mut ids = FastSet::default();
         let doubled: Vec<_> =
-            Self::rows_at_cut(shards).map(|row| row.id).filter(|id| !ids.insert(*id)).collect();
+            Self::stored_at_cut(shards).map(|row| row.id).filter(|id| !ids.insert(*id)).collect();
         let doubled = doubled.first().map(|first| {
             format!(
                 "{} rows, such as {first:?}, were in two shards, and the copies that were last in use count",

@@ -47,6 +47,12 @@ impl Parked {
         self.bytes
     }
 
+    /// Whether this row's messages take fewer bytes than these. It stops counting there.
+    fn has_less_for(&self, row: RowId, bytes: usize) -> bool {
+        let mut letters = self.letters.get(&row).into_iter().flatten();
+        letters.try_fold(bytes, |left, letter| left.checked_sub(weight(letter))).is_some_and(|left| left > 0)
+    }
+
     /// Adds a message at one end of its row's queue.
     pub fn put(&mut self, letter: Arc<Letter>, push: fn(&mut VecDeque<Arc<Letter>>, Arc<Letter>)) {
         self.bytes += weight(&letter);
@@ -169,13 +175,16 @@ impl Transaction<'_> {
         true
     }
 
-    /// Once the usual room is gone, there is more for the callers and handlers that have taken little of it.
+    /// Once the usual room is gone, there is more for the callers and handlers that have taken little of it. So there is
+    /// for rows that have, since the messages that fill it are for rows that no search finds.
     pub fn has_room_to_park(&self, letter: &Letter) -> bool {
         let (parked, limit) = (&self.state.books.parked, self.writer.limits.queue_bytes);
         let has_place =
             parked.letters.len() < PARKED_ROWS || parked.letters.contains_key(&letter.addressee());
         let room = limit.saturating_mul(4).saturating_sub(parked.bytes);
-        parked.bytes < limit && has_place || self.writer.detours.bytes_like(letter) < room / ROOM_DIVISOR
+        let row_share = limit.saturating_mul(2).saturating_sub(parked.bytes) / ROOM_DIVISOR;
+        has_place && (parked.bytes < limit || parked.has_less_for(letter.addressee(), row_share))
+            || self.writer.detours.bytes_like(letter) < room / ROOM_DIVISOR
     }
 
     fn keep_parked(&mut self, letter: &Letter) {

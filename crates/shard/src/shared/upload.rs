@@ -27,14 +27,16 @@ pub struct UploadProgress {
 
 /// When each shared table last changed, as far as this writer knows.
 pub struct TableChanges {
-    /// The version that it began with. Any table may have changed up to there.
+    /// The version that it began with, or its first position if that was between two. Any table may have changed up to there.
     first: Position,
     last: FastMap<TableId, Position>,
 }
 
 impl TableChanges {
     pub fn of(state: &State) -> Self {
-        Self { first: state.books.shared_version.position, last: FastMap::default() }
+        let first =
+            if state.is_applying_upload() { state.position } else { state.books.shared_version.position };
+        Self { first, last: FastMap::default() }
     }
 
     /// Records the changes of the transaction at `position`.

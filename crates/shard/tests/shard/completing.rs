@@ -418,3 +418,15 @@ fn no_search_finds_a_row_of_a_large_owner_whose_deletion_waits_for_that_of_anoth
         assert_eq!(world.ask(A, Ask::Locate(item)), Err(Decline::Early));
     }
 }
+
+/// Bug backup-510.
+#[test]
+fn an_export_has_no_row_of_a_large_owner_that_has_been_deleted() {
+    let mut world = world(limits(), "", "");
+    let (key, giver) = (world.join(A, A), world.join(B, B));
+    burden(&mut world, giver, key);
+    begin(&mut world, A, key, "quit", &[]).unwrap();
+    let shards = Vec::from_iter(world.zones.into_iter().map(|zone| zone.follower));
+    let exported = Vec::from_iter(zonedb_shard::Shard::rows_at_cut(&shards).map(|row| row.id));
+    assert_eq!(exported, [player(giver)]);
+}

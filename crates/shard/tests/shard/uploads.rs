@@ -12,23 +12,37 @@ export const clock = shared({ id: t.key(), minute: t.u32() });"#;
 
 /// Sets a row of the table, in an upload that was worked out at `base`. Returns whether it was taken.
 fn upload(world: &mut World, shard: &mut Shard, table: &str, base: Position) -> bool {
+    upload_rows(world, shard, &[(table, 1)], base)
+}
+
+/// The same for so many rows of each table. The shard then has one turn to apply them.
+fn upload_rows(world: &mut World, shard: &mut Shard, counts: &[(&str, u64)], base: Position) -> bool {
     let World { schema, logic, wall, .. } = world;
-    let (table, job) = (schema.table_named(table).unwrap(), shard.position().0);
-    let cells = Cells::new([(table.columns[0].id, Value::Int(job as i64))]);
-    let tables: [TableId; 1] = [table.id];
-    let part =
-        Upload::parts(job, base, &tables, vec![(RowId::new(table.id, Key(1)), Some(cells))], 1000).remove(0);
-    let request = Request { ticket: 0, shard: shard.id(), awaiting: None, ask: Ask::Upload(part) };
-    let mut context = Context { wall: *wall, game_version: 1, schema, logic: &mut **logic, shared: None };
-    let result = shard.request(&mut context, &request).result;
-    shard.tick(&mut context, &Reports::default());
-    while let Some(batch) = shard.seal() {
-        shard.commit(batch.last());
+    let (job, mut tables, mut edits) = (shard.position().0, Vec::<TableId>::new(), Vec::new());
+    for &(name, count) in counts {
+        let table = schema.table_named(name).unwrap();
+        let cells = Cells::new([(table.columns[0].id, Value::Int(job as i64))]);
+        tables.push(table.id);
+        edits.extend((1..=count).map(|key| (RowId::new(table.id, Key(key)), Some(cells.clone()))));
     }
-    match result {
+    let mut context = Context { wall: *wall, game_version: 1, schema, logic: &mut **logic, shared: None };
+    let send = |part| {
+        let request = Request { ticket: 0, shard: shard.id(), awaiting: None, ask: Ask::Upload(part) };
+        shard.request(&mut context, &request).result
+    };
+    let mut results = Vec::from_iter(Upload::parts(job, base, &tables, edits, 1000).into_iter().map(send));
+    take_turn(shard, &mut context);
+    match results.pop().unwrap() {
         Err(Decline::Early) => true,
         Ok(Answer::Done { outcome: Outcome::Rejected(why), .. }) if why == Upload::CONFLICT => false,
         other => panic!("{other:?}"),
+    }
+}
+
+fn take_turn(shard: &mut Shard, context: &mut Context) {
+    shard.tick(context, &Reports::default());
+    while let Some(batch) = shard.seal() {
+        shard.commit(batch.last());
     }
 }
 
@@ -48,5 +62,24 @@ fn an_upload_conflicts_only_with_changes_of_its_own_tables() {
     assert!(!upload(&mut world, &mut shard, "ware", base));
     let base = shard.shared_version();
     assert!(upload(&mut world, &mut shard, "clock", base));
+    assert!(upload(&mut world, &mut shard, "ware", base));
+}
+
+/// Bug logic-511.
+#[test]
+fn an_upload_conflicts_with_what_an_earlier_writer_has_applied_of_an_unfinished_one() {
+    let (mut world, mut shard) = (World::running(GAME), Shard::new(GRID.shared_shard(), GRID));
+    shard.lead(Limits::default(), 0);
+    assert!(upload(&mut world, &mut shard, "clock", Position(0)));
+    let base = shard.shared_version();
+    assert!(upload_rows(&mut world, &mut shard, &[("ware", 1), ("clock", 50_000)], base));
+    assert_eq!(shard.shared_version(), base, "one turn has applied it all");
+    shard.step_down();
+    shard.lead(Limits::default(), 0);
+    while shard.shared_version() == base {
+        world.lend(GRID.shards().next().unwrap(), |_, context| take_turn(&mut shard, context));
+    }
+    assert!(!upload(&mut world, &mut shard, "ware", base), "it was worked out from rows that have changed");
+    let base = shard.shared_version();
     assert!(upload(&mut world, &mut shard, "ware", base));
 }
