@@ -23,14 +23,19 @@ const ASK_WHEN_BEHIND: Duration = Duration::from_millis(50);
 /// A page that has not come by then is asked for again. After `PAGE_TRIES` the node looks for another source.
 const PAGE_WITHIN: Duration = Duration::from_millis(400);
 const PAGE_TRIES: u8 = 4;
+/// Once a node has been behind for this long, its zones no longer wait for the copy as a whole.
+const ZONES_WAIT_FOR: Duration = Duration::from_secs(3);
 
 /// All that a node keeps of the shared tables.
 #[derive(Default)]
 pub struct Shared {
     /// What its zones read. It is indexed for the node's game, and its version only rises.
     pub copy: Option<SharedTables>,
-    /// `copy` has changed since the node last looked.
+    /// `copy` or `is_overdue` has changed since the node last looked.
     pub has_advanced: bool,
+    behind_since: Option<Moment>,
+    /// It has long been behind, so a zone that needs a later copy runs what reads no shared table.
+    pub is_overdue: bool,
     /// The latest version that it knows to exist.
     wanted: Position,
     ask_at: Moment,
@@ -71,6 +76,12 @@ impl Shared {
     /// Notes that some zone has used this version.
     pub fn want(&mut self, version: Position) {
         self.wanted = self.wanted.max(version);
+    }
+
+    fn watch_delay(&mut self, now: Moment, is_needed: bool) {
+        self.behind_since = self.behind_since.or(Some(now)).filter(|_| is_needed && self.is_behind());
+        let is_overdue = self.behind_since.is_some_and(|since| now - since >= ZONES_WAIT_FOR);
+        self.has_advanced |= std::mem::replace(&mut self.is_overdue, is_overdue) != is_overdue;
     }
 }
 
@@ -128,6 +139,7 @@ impl Commons {
 
     /// Asks again for what has not come. It is called at every tick.
     pub fn tend_shared(&mut self) {
+        self.shared.watch_delay(self.now, self.needs_shared_tables());
         if !self.needs_shared_tables() {
             return;
         }

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::fencing::{CrashVector, Incarnation};
-use zonedb_model::{HistoryId, NodeId, Position, ReplicaId, ShardId, Stamp};
+use zonedb_model::shared::Version;
+use zonedb_model::{HistoryId, NodeId, ReplicaId, ShardId, Stamp};
 use zonedb_shard::{Ack, BorderUpdate, Envelope};
 
 /// How fit a node is to be a writer, best first.
@@ -119,7 +120,7 @@ pub enum Item {
         /// None of their rows, letters or timers was made by a later game.
         game_version: u64,
         /// None of them was made by a transaction that had seen a later version of the shared tables.
-        shared_version: Position,
+        shared_version: Version,
         /// The logical timestamp of the envelope before them, unless that has been acknowledged.
         previous: Option<Stamp>,
         envelopes: Vec<Envelope>,

@@ -101,7 +101,7 @@ impl Transaction<'_> {
         if context.schema.presence == Some(news.row.table())
             && let Err(reason) = self.run(context, Entry::Admit, &Cells::default(), scene)
         {
-            return Ok(Outcome::Rejected(reason));
+            return if self.is_unserved { Err(Decline::Early) } else { Ok(Outcome::Rejected(reason)) };
         }
         Ok(Outcome::Committed(Value::Int(self.txn.stamp.0 as i64)))
     }

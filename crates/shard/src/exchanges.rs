@@ -46,6 +46,9 @@ impl Transaction<'_> {
         let mut waiting = self.after_step(letter, waiting);
         waiting.requests.push(OpenRequest { from, to, handler, args });
         let run = self.run(context, Entry::Request(&letter.handler), &letter.args, Scene::of(letter));
+        if self.is_unserved && self.may_hold(letter) {
+            return self.hold(letter);
+        }
         match run.and_then(|run| self.step(context, run, letter, &waiting)) {
             Ok(Some(value)) => self.resolve(letter, waiting, Ok(value)),
             Ok(None) => {}

@@ -124,6 +124,9 @@ impl Transaction<'_> {
             self.record_held(letter);
             return Fate::Forwarded;
         }
+        if self.would_be_unserved(context, letter) && self.may_hold(letter) {
+            return self.hold(letter);
+        }
         // The entry is written first, so that it goes along if the handler moves or deletes its row.
         self.note(Note::Order(row, from, Some(Entry::Taken { last: letter.id })));
         self.release(row, Slot::After(letter.id));

@@ -98,7 +98,7 @@ pub struct Detours {
     /// The rows whose messages can go on, each with the shard in which it was found, if it was.
     ready: BTreeMap<RowId, Option<ShardId>>,
     last_review: Timestamp,
-    /// The rows for which a run has lately been swamped, and when.
+    /// The rows for which a run has lately been swamped or unserved, and when.
     resting: BTreeMap<RowId, Timestamp>,
     /// The bytes of the parked messages.
     by_source: BTreeMap<Source, usize>,
@@ -138,6 +138,12 @@ impl Detours {
     /// Has every parked message looked at again at once.
     pub fn review_soon(&mut self) {
         self.last_review = Timestamp(0);
+    }
+
+    /// The same, and those of the rows that rest.
+    pub fn end_rests(&mut self) {
+        self.resting.clear();
+        self.review_soon();
     }
 
     /// Takes the answer to a search.
@@ -203,7 +209,8 @@ impl Transaction<'_> {
     pub fn hold(&mut self, letter: &Letter) -> Fate {
         rare!("shard: message held in its row's shard");
         self.writer.detours.ready.remove(&letter.addressee());
-        self.writer.detours.resting.extend(self.is_swamped.then_some((letter.addressee(), self.wall)));
+        let rests = self.is_swamped || self.is_unserved;
+        self.writer.detours.resting.extend(rests.then_some((letter.addressee(), self.wall)));
         self.keep_parked(letter);
         self.record_held(letter);
         Fate::Forwarded

@@ -116,7 +116,8 @@ impl Transaction<'_> {
         }
         let hook = if connects { self.plan_hook(context, Entry::Connect, row) } else { None };
         if connects && hook.is_none() {
-            return self.reply(Err(Decline::Overloaded));
+            let decline = if self.is_unserved { Decline::Early } else { Decline::Overloaded };
+            return self.reply(Err(decline));
         }
         if is_new || connects {
             leases.held.push(lease);

@@ -117,6 +117,9 @@ impl Transaction<'_> {
         let keep_from = calls.keep_from(call, limits);
 
         let run = self.run_call(context, call);
+        if self.is_unserved {
+            return self.reply(Err(Decline::Early));
+        }
         if self.keeps_too_much(call, &run) {
             self.settle_exchanges(call, false);
             return self.reply(Err(Decline::Limit(Limit::UnsettledOutcomes)));

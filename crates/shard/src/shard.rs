@@ -33,6 +33,7 @@ use zonedb_model::logic::Logic;
 use zonedb_model::planted::Bug;
 use zonedb_model::request::{Answer, Decline, Presence, Request};
 use zonedb_model::schema::Schema;
+use zonedb_model::shared::Version;
 use zonedb_model::ticks::{TickCounts, TickTrouble};
 use zonedb_model::{GatewayId, Grid, Position, RowId, Seq, ShardId, Stamp, Timestamp, prefetch, rare};
 
@@ -92,6 +93,10 @@ pub struct Writer {
     pub lease_watch: LeaseWatch,
     pub detours: Detours,
     pub table_changes: TableChanges,
+    /// The latest version of the shared tables that the sender of the next envelopes has used.
+    pub senders_shared_version: Version,
+    /// Whether a run has been unserved since the zone last had a copy of them.
+    pub has_been_unserved: bool,
     pub last_pruned: Timestamp,
     pub age: Age,
     pub move_budgets: MoveBudgets,
@@ -167,7 +172,17 @@ impl Shard {
         self.state.books.shared_version.position
     }
 
-    /// Whether this is a zone that must wait for a later copy of the shared tables, or for the first that its game needs.
+    /// The same, with its logical timestamp.
+    pub fn stamped_shared_version(&self) -> Version {
+        self.state.books.shared_version
+    }
+
+    /// Whether a start hook has read shared tables without a copy, so that nothing can run until there is one.
+    pub fn cannot_start_without_shared(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.ticks.is_start_unserved)
+    }
+
+    /// Whether this is a zone that lacks a later copy of the shared tables, or the first that its game needs.
     #[inline]
     pub fn outruns(&self, copy: Option<&SharedTables>, schema: &Schema) -> bool {
         let is_behind = match copy {
@@ -290,6 +305,8 @@ impl Shard {
             lease_watch: LeaseWatch::new(&self.state),
             detours: Detours::of(&self.state),
             table_changes: TableChanges::of(&self.state),
+            senders_shared_version: Version::default(),
+            has_been_unserved: false,
             last_pruned: Timestamp(0),
             age: Age::default(),
             move_budgets: MoveBudgets::default(),
@@ -312,10 +329,20 @@ impl Shard {
         writer.tail.rewind(&mut self.state);
     }
 
-    /// Writer: lets a start hook that waits for the shared tables run, once they have been filled.
+    /// Writer: lets what waits for the shared tables run, once there is a copy and they have been filled.
     #[inline]
     pub fn follow_shared(&mut self, copy: Option<&SharedTables>) {
-        self.writing().1.ticks.follow_shared(copy);
+        let (state, writer) = self.writing();
+        writer.ticks.follow_shared(copy);
+        if writer.has_been_unserved && copy.is_some_and(|it| it.version() >= state.books.shared_version) {
+            writer.has_been_unserved = false;
+            writer.detours.end_rests();
+        }
+    }
+
+    /// Writer: the next envelopes come from a shard that has used this version of the shared tables.
+    pub fn set_senders_shared_version(&mut self, version: Version) {
+        self.writing().1.senders_shared_version = version;
     }
 
     /// Writer: takes up what this game has its zones do by themselves, which is to tick and to watch their borders.
@@ -576,6 +603,9 @@ impl Shard {
     fn enter_game(&mut self, context: &mut Context) -> bool {
         if context.is_behind(self.game_version()) {
             return false;
+        }
+        if self.outruns(context.shared, context.schema) {
+            context.shared = None;
         }
         self.meet_game(context.game_version);
         self.follow_game(context.game_version, context.schema);

@@ -33,6 +33,8 @@ use zonedb_model::{Cells, RowId, TableId, Timestamp, Value, prefetch, rare};
 
 /// A pass fetches this many rows from memory at once, so that it waits for them together.
 const ROWS_PREFETCHED: usize = 32;
+/// A pass whose run was unserved tries it again after this long.
+const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 /// The last run of a tick that changed something.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +56,8 @@ pub struct Ticks {
     has_failed: bool,
     /// That hook has read shared tables that have never been filled, and is tried again as soon as they are.
     awaits_shared: bool,
+    /// That hook's first try was unserved, so the whole zone waits for a copy of the shared tables.
+    pub is_start_unserved: bool,
     ticks: Vec<Tick>,
 }
 
@@ -66,6 +70,8 @@ struct Tick {
     period: Option<Timestamp>,
     pass: Pass,
     pace: Pace,
+    /// When a run was last unserved. The pass goes on from that row.
+    unserved_at: Option<Timestamp>,
 }
 
 /// One round of a tick over its rows.
@@ -92,7 +98,7 @@ impl Ticks {
     /// Makes the schedule for a game. The ticks that it has kept from the last one carry on.
     pub fn reschedule(&mut self, state: &State, schema: &Schema) {
         let mut before = std::mem::take(&mut self.ticks);
-        (self.starts, self.start_at, self.has_failed) = Default::default();
+        (self.starts, self.start_at, self.has_failed, self.is_start_unserved) = Default::default();
         let is_zone = usize::from(state.id.0) < state.grid.zone_count();
         for declared in schema.ticks().filter(|_| is_zone) {
             let name = declared.name.clone();
@@ -114,6 +120,7 @@ impl Ticks {
                 period: None,
                 pass: Pass::default(),
                 pace: Pace::default(),
+                unserved_at: None,
             }));
         }
     }
@@ -154,6 +161,9 @@ impl Tick {
     fn due(&self, wall: Timestamp) -> Timestamp {
         if let Some(until) = self.pace.resting_until(wall) {
             return until;
+        }
+        if let Some(at) = self.unserved_at.filter(|at| (*at..*at + RETRY_AFTER).contains(&wall)) {
+            return at + RETRY_AFTER;
         }
         let next = |ran| ran + self.interval.duration();
         match self.period {
@@ -284,8 +294,11 @@ pub fn run_start_hooks(state: &mut State, writer: &mut Writer, context: &mut Con
             rare!("shard: a start hook waits for its turn");
             return writer.ticks.has_failed;
         }
-        writer.ticks.has_failed =
-            !Transaction::new(state, writer, context.wall).run_start_hook(context, name);
+        let Some(has_run) = Transaction::new(state, writer, context.wall).run_start_hook(context, name)
+        else {
+            return false;
+        };
+        writer.ticks.has_failed = !has_run;
         if writer.ticks.has_failed {
             writer.ticks.start_at = context.wall + START_RETRY;
         } else {
@@ -308,29 +321,37 @@ pub fn run_ticks(state: &mut State, writer: &mut Writer, context: &mut Context) 
 }
 
 impl Transaction<'_> {
-    /// Returns whether the hook succeeded.
-    fn run_start_hook(mut self, context: &mut Context, name: String) -> bool {
+    /// Returns whether the hook succeeded, or `None` if it has yet to have its first try.
+    fn run_start_hook(mut self, context: &mut Context, name: String) -> Option<bool> {
         let scene = Scene { row: RowId::of_zone(self.state.id), ..Scene::default() };
         let mut result = self.run(context, Entry::Tick(&name), &Cells::default(), scene);
+        self.writer.ticks.is_start_unserved = self.is_unserved && !self.writer.ticks.has_failed;
+        if self.writer.ticks.is_start_unserved {
+            return None;
+        }
         // A game is published before its shared tables can be filled, and a hook has only one chance to see them.
         if self.shared_version == Some(Version::default()) {
             if !replace(&mut self.writer.ticks.awaits_shared, true) {
-                return false;
+                return Some(false);
             }
             result = Err("it reads shared tables, which have never been filled: run `zonedb share`".into());
         }
         let Some((_, plan)) = self.writer.tick_health.on_ended(&name, result, START_RETRY, self.wall) else {
-            return false;
+            return Some(false);
         };
         self.note(Note::ZoneStarted(name.clone()));
         self.carry_out(plan, context.schema);
         self.finish(Cause::ZoneStart { name });
-        true
+        Some(true)
     }
 
     fn run_tick(mut self, context: &mut Context, tick: &mut Tick, row: RowId) {
         let Tick { name, interval, pass, .. } = tick;
         let result = self.run(context, Entry::Tick(name), &pass.elapsed.1, Scene { row, ..Scene::default() });
+        if self.is_unserved {
+            pass.rows.push(row);
+            return tick.unserved_at = Some(context.wall);
+        }
         let plan = self
             .writer
             .tick_health

@@ -20,7 +20,7 @@ use zonedb_model::log::{Cause, Letter, Need, Receipt, Sent, Story, TimerRequest,
 use zonedb_model::logic::{Entry, OUT_OF_TIME, without_numbers};
 use zonedb_model::shared::Version;
 use zonedb_model::usage::Cost;
-use zonedb_model::{Cells, Frontier, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value};
+use zonedb_model::{Cells, Frontier, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value, rare};
 
 pub struct Transaction<'a> {
     pub state: &'a mut State,
@@ -45,6 +45,8 @@ pub struct Transaction<'a> {
     pub is_blocked: bool,
     /// Its run was a completing step, and went beyond the limits of a run after a large search.
     pub is_swamped: bool,
+    /// Its run has read a shared table, of which the zone has no copy. It is blocked too, and any kind of run then waits.
+    pub is_unserved: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -66,6 +68,7 @@ impl<'a> Transaction<'a> {
             payer: None,
             is_blocked: false,
             is_swamped: false,
+            is_unserved: false,
         }
     }
 
@@ -106,6 +109,11 @@ impl<'a> Transaction<'a> {
                 );
             }
             match result {
+                _ if self.is_unserved => {
+                    self.writer.lines.truncate(lines);
+                    self.writer.has_been_unserved = true;
+                    return result;
+                }
                 // An index is built when a run first needs it, and that time is not the run's own.
                 Err(why) if why.ends_with(OUT_OF_TIME) && self.writer.indexes.builds() > builds => {
                     self.writer.lines.truncate(lines)
@@ -129,7 +137,12 @@ impl<'a> Transaction<'a> {
         draft.shared = context.shared;
         draft.is_completing = scene.is_completing(entry);
         let value = context.logic.run(entry, args, &mut draft);
-        self.is_blocked = draft.is_blocked;
+        self.is_unserved = version.is_none() && draft.has_read_shared.get();
+        self.is_blocked = draft.is_blocked || self.is_unserved;
+        if self.is_unserved {
+            rare!("shard: a run waits for the shared tables");
+            return Err("it reads shared tables, of which this zone's node has no copy".into());
+        }
         self.is_swamped = draft.is_completing
             && value.as_ref().is_err_and(|reason| is_swamped(reason, draft.largest_search_bytes.get()));
         // A rejection, too, may rest on what the run has read.

@@ -181,8 +181,8 @@ impl Node {
             Item::Envelopes { from, to, game_version, shared_version, previous, envelopes }
                 if exist(from, to) =>
             {
-                if shared_version > Position(0) {
-                    self.commons.learn_of_shared(sender, shared_version);
+                if shared_version.position > Position(0) {
+                    self.commons.learn_of_shared(sender, shared_version.position);
                 }
                 self.on_envelopes(
                     sender,

@@ -81,7 +81,7 @@ impl Replica {
                     from: shard.id(),
                     to,
                     game_version: shard.game_version(),
-                    shared_version: shard.shared_version(),
+                    shared_version: shard.stamped_shared_version(),
                     previous: shard.stamp_before(&envelopes[0]),
                     envelopes,
                 },

@@ -11,20 +11,22 @@ use rand::Rng;
 use std::collections::VecDeque;
 use zonedb_model::planted::Bug;
 use zonedb_model::request::Decline;
-use zonedb_model::{Moment, Position, Stamp, rare};
+use zonedb_model::shared::Version;
+use zonedb_model::{Moment, Stamp, rare};
 use zonedb_shard::{Envelope, Reception};
 
 /// The latest game and the latest shared tables that the sender of some envelopes had met.
 #[derive(Clone, Copy)]
 pub struct Versions {
     pub game: u64,
-    pub shared: Position,
+    pub shared: Version,
 }
 
 impl Versions {
-    /// Whether the envelopes must wait for the node's copy of the shared tables.
-    fn outrun(self, node: &Commons) -> bool {
-        self.shared > node.shared.version().unwrap_or_default()
+    /// Whether the envelopes must wait for the node's copy of the shared tables. A zone that runs without it takes them.
+    fn outrun(self, node: &Commons, receiver: &Replica) -> bool {
+        self.shared.position > node.shared.version().unwrap_or_default()
+            && !receiver.awaits_shared_tables(node)
             && !Bug::ArriveAheadOfSharedTables.is_planted()
     }
 }
@@ -101,9 +103,10 @@ impl Replica {
         let retry_at = node.game.as_ref()?.scheduler.retry_at(self.machine.shard().id(), node.now);
         // A later game, or a later copy of the shared tables, will advance this replica.
         let met = self.machine.shard().game_version();
-        let may_run =
-            |it: &Deferred| it.versions.game.max(met) <= node.game_version() && !it.versions.outrun(node);
-        self.deferred().iter().any(may_run).then_some(retry_at)
+        let may_run = |it: &Deferred| {
+            it.versions.game.max(met) <= node.game_version() && !it.versions.outrun(node, self)
+        };
+        self.writer.as_ref()?.deferred.iter().any(may_run).then_some(retry_at)
     }
 
     /// If an envelope has to wait, returns how many came before it.
@@ -114,7 +117,7 @@ impl Replica {
         previous: Option<Stamp>,
         envelopes: &[Envelope],
     ) -> Option<usize> {
-        if versions.outrun(node) {
+        if versions.outrun(node, self) {
             rare!("node: envelopes waited for the shared tables");
             return Some(0);
         }
@@ -122,6 +125,7 @@ impl Replica {
         let shard = self.machine.shard();
         shard.doubt_clock(node.jumps.lead() + node.lead_over_peers);
         shard.set_clock(node.peers.stamp());
+        shard.set_senders_shared_version(versions.shared);
         let game = node.game.as_mut().expect("it was admitted");
         let mut context = game.context(node.wall, node.shared.copy.as_ref(), shard.id(), Work::Background);
         let (mut repeated, mut waiting, uncommitted) = (None, None, shard.uncommitted_bytes());

@@ -21,7 +21,7 @@ use zonedb_model::request::{Ask, Decline, Presence, Reply, Request};
 use zonedb_model::ticks::TickTrouble;
 use zonedb_model::usage::{Cost, Usage};
 use zonedb_model::{Key, Message, Moment, Peer, Position, RowId, ShardId, rare};
-use zonedb_shard::{Bill, Burden};
+use zonedb_shard::{Bill, Burden, Shard};
 
 /// A writer whose oldest entry has been uncommitted for this long cannot reach a majority's disks.
 const STALLED_AFTER: Duration = Duration::from_millis(1200);
@@ -116,7 +116,8 @@ impl Replica {
         if node.game.is_none() {
             return Err(Decline::Early);
         }
-        if self.awaits_shared_tables(node) {
+        let may_go_on = |shard: &Shard| node.shared.is_overdue && !shard.cannot_start_without_shared();
+        if self.awaits_shared_tables(node) && !self.shard().is_some_and(may_go_on) {
             rare!("node: a writer waited for the shared tables");
             return Err(Decline::Early);
         }

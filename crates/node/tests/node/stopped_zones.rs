@@ -164,9 +164,7 @@ fn a_message_that_was_sent_just_after_its_home_stopped_goes_round_it() {
     assert_eq!(story.greetings(), 1, "the message waits for the home");
 }
 
-/// The bug calls-421 is open.
 #[test]
-#[should_panic(expected = "the zone waits for the shared shard")]
 fn a_zone_runs_after_a_restart_of_all_nodes_while_the_shared_shard_stays_stopped() {
     let mut story = Story::new(
         r#"import { shared } from "zonedb"; export const price = shared({ id: t.key(), gold: t.u32() });"#,
@@ -177,4 +175,29 @@ fn a_zone_runs_after_a_restart_of_all_nodes_while_the_shared_shard_stays_stopped
     let result = story.call(story.here, "move", middle(story.here));
     assert_ne!(result, Err(Decline::Early), "the zone waits for the shared shard");
     result.unwrap();
+}
+
+#[test]
+fn a_row_leaves_a_zone_that_has_used_the_shared_tables_while_no_node_has_a_copy() {
+    let mut story = Story::new(
+        r#"import { shared } from "zonedb"; export const price = shared({ id: t.key(), gold: t.u32() });
+        export const browse = call(player, { id: t.key() }, (ctx, { id }) => { ctx.get(price, id); });"#,
+    );
+    let shard = story.map.shared_shard().unwrap();
+    let ask = Ask::Upload(shared::Upload::parts(1, Position(0), &[], Vec::new(), 1).remove(0));
+    let upload = Message::Request(Request { ticket: 0, shard, awaiting: None, ask });
+    story.rig.ask(story.map.placement(shard).writer.0 as usize, upload);
+    story.rig.run(ms(2000));
+    story.call(story.here, "browse", Value::Int(1)).unwrap();
+
+    (0..story.rig.hosts.len()).for_each(|node| story.rig.restart(node));
+    story.stop(|map| map.placement(shard));
+    story.rig.run(ms(10_000));
+    assert_eq!(story.call(story.here, "browse", Value::Int(1)), Err(Decline::Early));
+    story.call(story.here, "move", middle(story.there)).unwrap();
+    let (writer, here) = (story.map.placement(story.here).writer.0 as usize, story.here);
+    let departure = story.rig.replica(writer, here).unwrap().position;
+    story.rig.until("the move is released", ms(3000), |rig| {
+        rig.replica(writer, here).unwrap().position > departure
+    });
 }

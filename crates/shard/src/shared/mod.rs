@@ -1,8 +1,12 @@
 //! Shared tables: how a zone reads them, and how the shared shard makes their versions.
 //!
 //! A zone reads its node's copy, which changes only between transactions. Each transaction that reads it logs the
-//! version, and the zone's state keeps the latest that it has used. The node lets no writer run on an older copy, and
-//! holds back the envelopes of a zone that has used a later one.
+//! version, and the zone's state keeps the latest that it has used. No run reads an older copy, and the node holds back
+//! the envelopes of a zone that has used a later one.
+//!
+//! If its node can get no copy that is recent enough, a zone goes on without one. A run that reads a shared table is then
+//! *unserved*: it takes no effect, whatever its result, and is made again later. With each envelope, such a zone takes over
+//! the version of the sender.
 //!
 //! In the shared shard, each transaction that changes a row makes a version, unless it is a step in the middle of an
 //! upload. It logs that version as read, which is how nodes and auditors find the versions in its log.
@@ -15,9 +19,12 @@ mod upload;
 pub use copy::SharedTables;
 pub use upload::{TableChanges, UploadProgress};
 
-use crate::draft::Draft;
+use crate::draft::{Draft, Scene};
+use crate::shard::Context;
 use crate::state::{Note, State};
 use crate::transaction::Transaction;
+use zonedb_model::log::Letter;
+use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::shared::Version;
 use zonedb_model::{Key, ShardId, TableId};
@@ -40,9 +47,11 @@ impl<'a> Draft<'a> {
     /// The copy to read this table from, if it is shared and this is a zone.
     #[inline]
     pub(crate) fn copy_of(&self, table: TableId) -> Option<&'a SharedTables> {
-        let copy = self.shared.filter(|_| self.schema.is_shared(table) && !self.state.is_shared())?;
+        if !self.schema.is_shared(table) || self.state.is_shared() {
+            return None;
+        }
         self.has_read_shared.set(true);
-        Some(copy)
+        self.shared
     }
 
     /// Fails unless this shard may change rows of this table.
@@ -85,12 +94,22 @@ impl Transaction<'_> {
 
     /// For a transaction that takes an envelope, whose sender may have used any version up to the copy's.
     pub fn catch_up_with(&mut self, copy: Option<&SharedTables>) {
-        if let Some(version) =
-            copy.map(SharedTables::version).filter(|it| *it > self.state.books.shared_version)
-        {
+        let version = copy.map_or(self.writer.senders_shared_version, SharedTables::version);
+        if version > self.state.books.shared_version {
             self.follow(version.stamp);
             self.use_shared(version);
         }
+    }
+
+    /// Tries a message's handler if the zone has no copy, for a message that cannot wait once it has been taken.
+    pub fn would_be_unserved(&mut self, context: &mut Context, letter: &Letter) -> bool {
+        let lacks_copy = context.shared.is_none() && !context.schema.shared_tables().is_empty();
+        if lacks_copy && self.state.rows.contains_key(&letter.to) {
+            let lines = self.writer.lines.len();
+            _ = self.run(context, Entry::Handler(&letter.handler), &letter.args, Scene::of(letter));
+            self.writer.lines.truncate(lines);
+        }
+        self.is_unserved
     }
 
     /// Makes a version of the shared shard's rows as this transaction leaves them.

@@ -90,7 +90,7 @@ fn confirming_an_open_lease_again_takes_a_transaction() {
     assert_eq!((world.zone(A).writer.committed(), hooks(&world, key)), (before.next(), (1, 0)));
 }
 
-fn arrival(key: u64, session: u64, gateway: u64) -> Presence {
+pub fn arrival(key: u64, session: u64, gateway: u64) -> Presence {
     let (row, session, gateway) = (player(key), SessionId(session), GatewayId(gateway));
     Presence { row, session, connection: 1, gateway, online: true, game_version: 1, ..Presence::default() }
 }

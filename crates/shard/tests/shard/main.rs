@@ -17,6 +17,7 @@ mod sizes;
 mod ticks;
 mod trails;
 mod transactions;
+mod unserved;
 mod uploads;
 mod waiting;
 mod world;

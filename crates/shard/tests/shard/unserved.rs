@@ -1,0 +1,138 @@
+//! Zones whose nodes can get no copy of the shared tables (calls-421).
+
+use crate::game::{int, player};
+use crate::world::{SHARDS, World, key_at, middle};
+use zonedb_model::request::{Ask, Decline, Presence};
+use zonedb_model::shared::Version;
+use zonedb_model::{Cells, ColumnId, Key, Position, RowId, ShardId, Stamp, Value};
+use zonedb_shard::SharedTables;
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+
+const HEAD: &str = r#"
+import { call, everyRow, handler, onAdmit, onConnect, onZoneStart, request, shared, t, table } from "zonedb";
+export const player = table({ id: t.key(), at: t.position(), count: t.int().default(0) });
+export const price = shared({ id: t.key(), gold: t.u32() });
+const add = (ctx, more) => ctx.update(player, ctx.key, { count: ctx.get(player, ctx.key).count + more });
+const earn = (ctx) => add(ctx, ctx.get(price, 1)?.gold ?? 1000);
+export const join = call(player, { at: t.point() }, (ctx, { at }) => { ctx.insert(player, { id: ctx.key, at }); });
+export const move = call(player, { at: t.point() }, (ctx, { at }) => ctx.update(player, ctx.key, { at }));
+export const sell = call(player, {}, earn);
+"#;
+
+fn version(position: u64) -> Version {
+    Version { position: Position(position), stamp: Stamp(position) }
+}
+
+/// Every zone gets this version, in which the price is the version's position.
+fn share(world: &mut World, position: u64) {
+    let (table, mut copy) = (world.schema.table_named("price").unwrap(), SharedTables::empty(Position(0)));
+    let cells = Cells::new([(table.columns[0].id, Value::Int(position as i64))]);
+    copy.put(Position(position), RowId::new(table.id, Key(1)), Some(cells));
+    copy.complete(version(position));
+    world.zones.iter_mut().for_each(|zone| zone.writer.follow_shared(Some(&copy)));
+    world.shared = Some(copy);
+}
+
+fn count(world: &World, key: u64) -> i64 {
+    world.find(player(key)).unwrap().1.get(ColumnId(1)).map_or(0, |it| it.as_int().unwrap())
+}
+
+fn call(world: &mut World, zone: ShardId, key: u64, name: &str) -> Result<(), Decline> {
+    let call = world.new_call(key, name, &[]);
+    world.ask(zone, Ask::Call(call)).map(drop)
+}
+
+#[test]
+fn a_call_that_reads_a_shared_table_waits_for_a_copy_that_is_recent_enough() {
+    let mut world = World::running(HEAD);
+    let key = world.join(A, A);
+    assert_eq!(call(&mut world, A, key, "sell"), Err(Decline::Early));
+    share(&mut world, 5);
+    call(&mut world, A, key, "sell").unwrap();
+    share(&mut world, 4);
+    assert_eq!(call(&mut world, A, key, "sell"), Err(Decline::Early));
+
+    // The row takes the version along (D3).
+    world.zone(B).writer.set_senders_shared_version(version(5));
+    world.shared = None;
+    world.call(key, "move", &[middle(B)]).unwrap();
+    share(&mut world, 4);
+    assert_eq!(call(&mut world, B, key, "sell"), Err(Decline::Early));
+    share(&mut world, 6);
+    call(&mut world, B, key, "sell").unwrap();
+    assert_eq!(int(&world.find(player(key)).unwrap().1, ColumnId(1)), 11);
+}
+
+#[test]
+fn every_message_timer_and_tick_that_reads_a_shared_table_takes_effect_once_a_copy_has_come() {
+    let send = "ctx.send(player, to, it)";
+    let ask = "ctx.ask(player, to, it)";
+    for (declaration, begin) in [
+        ("handler({}, earn).returned((ctx) => add(ctx, 100))", send),
+        ("handler({}, earn).ordered().returned((ctx) => add(ctx, 100))", send),
+        ("handler({}, () => { throw new Error(); }).returned(earn)", send),
+        ("request({}, earn).replied(() => {}).returned((ctx) => { add(ctx, 100); })", ask),
+        ("request({}, () => {}).replied(earn)", ask),
+        ("handler({}, earn)", "ctx.setTimer(player, ctx.key, it, 1000)"),
+        ("everyRow(player, 3600000, (ctx) => { if (ctx.key === KEY) earn(ctx); })", ""),
+    ] {
+        let mut world = World::running(&format!(
+            "{HEAD} const KEY = {}; export const it = {declaration};
+            export const begin = call(player, {{ to: t.key() }}, (ctx, {{ to }}) => {{ {begin}; }});",
+            key_at(A, 0),
+        ));
+        let (key, other) = (world.join(A, A), world.join(B, B));
+        let begin = world.new_call(key, "begin", &[Value::Int(other as i64)]);
+        world.ask(A, Ask::Call(begin)).unwrap();
+        world.wait(5);
+        world.wall = world.wall + std::time::Duration::from_secs(3600);
+        world.fail_over(B);
+        world.wait(5);
+        assert_eq!([key, other].map(|key| count(&world, key)), [0, 0], "{declaration}");
+        share(&mut world, 7);
+        world.wait(2);
+        assert_eq!(count(&world, key) + count(&world, other), 7, "{declaration}");
+    }
+}
+
+#[test]
+fn messages_that_read_no_shared_table_are_taken_without_a_copy() {
+    let mut world = World::running(&format!(
+        "{HEAD} export const it = handler({{}}, (ctx) => add(ctx, 1)).ordered();
+        export const begin = call(player, {{ to: t.key() }}, (ctx, {{ to }}) => ctx.send(player, to, it));"
+    ));
+    let (key, other) = (world.join(A, A), world.join(B, B));
+    world.call(key, "begin", &[Value::Int(other as i64)]).unwrap();
+    assert_eq!(count(&world, other), 1);
+}
+
+#[test]
+fn a_hook_that_reads_a_shared_table_neither_fails_nor_is_skipped_without_a_copy() {
+    for hook in ["onAdmit(player, (ctx) => { ctx.get(price, 1).gold; })", "onConnect(player, earn)"] {
+        let mut world = World::running(&format!("{HEAD} export const it = {hook};"));
+        let key = world.join(A, A);
+        let arrival = Presence { needs_admission: true, ..crate::leases::arrival(key, 1, 1) };
+        assert_eq!(world.ask(A, Ask::Presence(arrival.clone())), Err(Decline::Early), "{hook}");
+        share(&mut world, 7);
+        let answer = world.ask(A, Ask::Presence(arrival)).unwrap();
+        assert!(format!("{answer:?}").contains("Committed"), "{answer:?}");
+    }
+}
+
+#[test]
+fn nothing_runs_before_a_start_hook_that_waits_for_a_copy() {
+    let mut world = World::running(HEAD);
+    let key = world.join(A, A);
+    world.replace_game(&format!(
+        "{HEAD} export const it = onZoneStart((ctx) => {{ ctx.get(price, 1).gold; }});"
+    ));
+    let mut step = world.new_call(key, "move", &[middle(A)]);
+    assert_eq!(world.ask(A, Ask::Call(step.clone())), Err(Decline::Early));
+    assert!(world.zone(A).writer.cannot_start_without_shared());
+    share(&mut world, 7);
+    step.id.number += 1;
+    world.ask(A, Ask::Call(step)).unwrap();
+    assert!(!world.zone(A).writer.cannot_start_without_shared());
+}
