@@ -68,7 +68,7 @@ A message in the queue to a stopped shard cannot be taken back or sent a second 
 | **The directory names the stopped shards in its answer to each node's report, and a writer parks messages that would go there** | Kept |
 
 A parked message is in the sender's replicated state. The sender's node searches as a gateway does, for at most 640 rows a second, and the writer forwards the message to the shard
-that answers, or by the usual way once the stopped shard is back. A shard parks at most 4 MiB for 4,096 rows, and then uses the queue as before.
+that answers, or by the usual way once the stopped shard is back. A shard parks at most 4 MiB for 4,096 rows, and more for the callers and rows that have little of that. Beyond it, the shard uses the queue as before.
 
 **What is left.** The directory needs 2.5 s of silence, and a node asks it once a second. Messages sent in that time, or while the directory is stopped as well, wait for the home.
 So does a row that is given to an owner in another zone. It could stay with the giver until the owner is found, but every stream would then have to follow a row that is apart from

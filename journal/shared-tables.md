@@ -24,6 +24,8 @@ from three replicas. The sender keeps nothing for its readers: rows are paged in
 A zone's state records the latest version that it has used. A writer does not run on an older copy (D2), and an envelope waits until the receiver's copy has
 the sender's version (D3). The alternative was to log "adopt version N" in each zone and read only that version. Nodes would then keep old versions for idle zones, and each change would write to every zone.
 
+A node that has been without a recent enough copy for 3 s lets its zones go on, and only the runs that read a shared table wait ([calls-421](bugs/calls-421-zones-wait-for-the-shared-shard-after-a-restart.md)).
+
 ## A large change
 
 One transaction of 50 MB would be over the limit, and would hold its node for a second. So `zonedb share` sends the differences in parts of 128 KiB, which the shard stages. It

@@ -23,3 +23,7 @@ An earlier attempt kept the pointer while its zone was known to have stopped. It
 ## Cost
 
 A new kind of envelope. Every 15 s a busy zone sends at most one of them to each home, which is never more than the notices of the same moves.
+
+## Review
+
+An independent review looked for old news that could turn a pointer to the wrong zone, such as that of a key which is deleted and loaded again, or of a restored world. Both are guarded against. Pointers expired in 152 of 500 new seeds, and all passed.

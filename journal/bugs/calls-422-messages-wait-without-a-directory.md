@@ -22,3 +22,7 @@ The rest of W5 is [hooks-14](hooks-14-stopped-directory-and-zone.md).
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix, and found that a wrong guess only parks a message until the next answer from that zone.

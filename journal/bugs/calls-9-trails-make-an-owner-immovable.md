@@ -21,3 +21,7 @@ An owner also moves and is deleted in steps if its rows' trails come to over 40 
 ## Cost
 
 The move or deletion of an owner measures each of its rows' trails once more.
+
+## Review
+
+An independent review read the fix. The changed test has its old bound, and now holds every envelope to it too.

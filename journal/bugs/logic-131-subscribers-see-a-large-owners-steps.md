@@ -29,3 +29,9 @@ In some seeds of the simulator's `--focus owners`, every player's items follow i
 
 The log has four new kinds of change, the books a new note and a new errand, and the feed a new part and a new field. A deletion logs about 10 more bytes for each row, and a gateway that mirrors those rows drops them all in one step.
 A new query of a moving owner's rows touches the zone that the owner has left, and waits if that has stopped.
+
+## Review
+
+An independent review read every reader of the new records: mirrors, pictures, key searches, checkpoints, restores, exports and `zonedb log`. Exports had the condemned rows, which is [backup-510](backup-510-export-has-rows-of-a-deleted-owner.md).
+Both gateway tests fail when the gateway forgets the source of a move, and the values of condemned rows. 500 new seeds of `--focus owners` passed. The new bound in `sizes.rs` is on bytes, which the old one stood for.
+Gateways were not tried with an owner of real size.

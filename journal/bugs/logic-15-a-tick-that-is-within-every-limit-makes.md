@@ -21,3 +21,7 @@ Once the log is half full, each tick may add a sixty-fourth of the remaining roo
 ## Cost
 
 With the default retention, a tick that logs between 16 and 33 MiB a second used to fit, and is now slowed.
+
+## Review
+
+An independent review read the fix, and found no fault at the default retention. Each tick may still add 256 KiB a second, so with a very long retention it fills the log. That is [hooks-17](hooks-17-long-retention-fills-the-log.md).

@@ -22,3 +22,7 @@ A tick of a zone looks up no row, and an event's addressee is not checked. The z
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the test, and how a start hook waits for the shared tables. It found no fault.

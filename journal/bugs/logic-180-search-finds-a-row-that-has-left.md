@@ -23,3 +23,7 @@ In `crates/shard/tests/shard/borders.rs`: `a_search_does_not_find_a_row_in_one_n
 ## Cost
 
 Each arrival, release and deletion of a visible row sends a few bytes to each of up to eight neighbours. Each of their writers keeps about 100 bytes for every such row that has ever changed zones, and border snapshots list those rows.
+
+## Review
+
+An independent review read the fix, and found the checker stricter than before. 500 new seeds of `--focus ticks` passed, and `audit/short` no longer excuses the bug.

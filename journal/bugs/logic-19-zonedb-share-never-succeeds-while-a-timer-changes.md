@@ -21,3 +21,7 @@ An upload names its tables, and is rejected only if one of those has changed sin
 ## Cost
 
 An operator's upload has a new field.
+
+## Review
+
+An independent review found that a failover in the middle of an upload hid a conflict. That is [logic-511](logic-511-upload-misses-a-conflict-after-a-failover.md), which is fixed.

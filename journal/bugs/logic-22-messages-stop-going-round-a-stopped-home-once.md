@@ -14,13 +14,16 @@ Ada and Bob stood in healthy zones, and a stopped zone was only the home of Bob'
 
 A message that would be parked does not count against the queue. Callers and handlers that have parked little may go beyond the allowance, which is the fix of [calls-10](calls-10-one-player-fills-the-parked-rows.md). So no player can stop another's messages.
 
-What remains: once one caller has itself filled the allowance with messages for rows in the stopped zone, its further messages of that handler no longer go round. Ticks count as one caller.
-The messages of rows that a search has not found could be moved to the queue, but a search never says for certain that a row is in the stopped zone. That has not been tried.
+A row for which little is parked may go beyond the allowance too, up to twice its size. What fills the allowance is for rows that no search finds, so the same caller or tick still reaches the rows in healthy zones.
+
+What remains: once messages wait for 4,096 different rows that are in the stopped zone or do not exist, the callers who sent many of them reach no further row. Ticks count as one caller.
+A sender cannot know before it commits whether a row will be found, so with any bound on what it parks, some message goes into the queue. A call could be refused until its row has been found, but a tick or a handler cannot.
 
 ## Test
 
-In `crates/shard/tests/shard/moves.rs`: `a_message_goes_round_a_stopped_home_although_the_queue_to_that_zone_is_full`, and `a_caller_whose_messages_wait_for_a_stopped_zone_can_still_send_round_it`, which is expected to fail.
+In `crates/shard/tests/shard/moves.rs`: `a_message_goes_round_a_stopped_home_although_the_queue_to_that_zone_is_full`, `a_caller_whose_messages_wait_for_a_stopped_zone_can_still_send_round_it` and `a_caller_who_keeps_sending_to_many_rows_in_a_stopped_zone_can_still_send_round_it`.
+`a_caller_whose_messages_wait_for_thousands_of_rows_can_still_send_round_a_stopped_zone` is expected to fail.
 
 ## Cost
 
-None.
+One caller can have 8 MiB parked in a zone, not 4 MiB.

@@ -21,3 +21,7 @@ What `onConnect` and `onDisconnect` send has the player as its origin, with the 
 ## Cost
 
 A handler of a message from one of these hooks now sees the player as `ctx.caller`, where it saw null.
+
+## Review
+
+An independent review read every use of a message's origin in a shard. None reads the session or the call number, so the made-up ones do no harm.

@@ -21,3 +21,7 @@ In `crates/shard/tests/shard/completing.rs`: `the_ordered_messages_that_wait_for
 ## Cost
 
 The log has a new note, `EarlyReleased`.
+
+## Review
+
+An independent review read the new note and its undoing, also in pictures of a writer with uncommitted transactions, and found no fault.

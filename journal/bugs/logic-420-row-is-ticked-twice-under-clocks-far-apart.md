@@ -24,3 +24,7 @@ W13 also said that a crossing row may miss a period. That breaks no promise, sin
 
 A row that comes from a zone whose clock is ahead waits out the periods that it has had there, however many they are. That is the wait of [hooks-203](hooks-203-ticks-wait-after-a-clock-is-set-back.md), for one row.
 A move logs up to about 130 bytes for each tick of the row's table.
+
+## Review
+
+An independent review read the fix, and 500 new seeds of `--focus ticks` passed with T1 checked under wrong clocks. One older test now expects a run more, in a period in which the row had not run, which T1 allows.
