@@ -12,10 +12,13 @@ With a retention of a day and a small limit on the log, six ordinary players had
 
 ## Fix
 
-None has been tried, because each of the two that were considered gives up something that is promised:
+One attempt had a replica keep only 60 s of a log that is over half full. It was not kept, for three reasons:
 
-- Trimming by size would reset streams that are within the retention, against S4 and S6.
-- Refusing a long retention would not help the clusters that have one, and any retention is too long for some load.
+- The test still failed, with a call refused for its caller's share of the log.
+- It resets streams that are within the retention, against S4 and S6.
+- A gateway's mirror is trimmed only by age too. Today the full log stops its growth. With the attempt, a day of a busy zone would have to fit in every gateway that reads it.
+
+Refusing a long retention would not help the clusters that have one, and any retention is too long for some load.
 
 The log is kept in memory, so a zone cannot keep both every change of a day and a bound on its size. Keeping both promises takes a log that is served from the disk, which is a new feature.
 
