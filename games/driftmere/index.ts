@@ -38,14 +38,21 @@ export const teleport = call(player, { to: t.point() }, (ctx, { to }) => {
 const LONGEST_TTL = 60;
 const CHAT_BYTES_EACH = 1 << 20;
 const LEAST_LINE_BYTES = 1 << 10;
+/** A player may always have this much chat in a zone, and more only while the zone's is under `CHAT_BYTES_A_ZONE`. */
+const CHAT_BYTES_FREE = 16 << 10;
+const CHAT_BYTES_A_ZONE = 3 << 19;
+
+const bytesOf = (lines: { payload: Uint8Array }[], least = 64) =>
+  lines.reduce((sum, { payload }) => sum + Math.max(payload.length, least), 0);
 
 /** Everybody nearby must download what is said, so a player's lines are limited in each zone, and all of them fade. */
 function limitChat(ctx: Context, payload: Uint8Array, ttl: number) {
   if (ttl > LONGEST_TTL) ctx.reject(`a line lasts at most ${LONGEST_TTL} seconds`);
-  let bytes = Math.max(payload.length, LEAST_LINE_BYTES);
-  for (const line of ctx.find(chat, "from", ctx.caller))
-    bytes += Math.max(line.payload.length, LEAST_LINE_BYTES);
-  if (bytes > CHAT_BYTES_EACH) ctx.reject("wait until some of your lines have faded");
+  const own = [{ payload }, ...ctx.find(chat, "from", ctx.caller)];
+  if (bytesOf(own, LEAST_LINE_BYTES) > CHAT_BYTES_EACH)
+    ctx.reject("wait until some of your lines have faded");
+  if (bytesOf(own) > CHAT_BYTES_FREE && bytesOf([{ payload }, ...ctx.all(chat)]) > CHAT_BYTES_A_ZONE)
+    ctx.reject("it is too loud here: say less");
 }
 
 export const say = call(

@@ -5,7 +5,7 @@
 
 import { call, handler, keyOf, query, request, t, table } from "zonedb";
 import type { Context, Key } from "zonedb";
-import { me, myName } from "./common.js";
+import { crowdedOut, me, myName } from "./common.js";
 import { player } from "./tables.js";
 
 const MEMBERS_MAX = 50;
@@ -26,7 +26,13 @@ export const line = table({
   name: t.string(),
   text: t.string(),
 });
-export const invitation = table({ id: t.key(), at: t.owner(player), guild: t.key(), name: t.string() });
+export const invitation = table({
+  id: t.key(),
+  at: t.owner(player),
+  guild: t.key(),
+  name: t.string(),
+  from: t.key().default(0),
+});
 
 const here = (ctx: Context) => ctx.get(guild, ctx.key) ?? ctx.reject("there is no such guild");
 const myGuild = (ctx: Context) => me(ctx).guild ?? ctx.reject("you are in no guild");
@@ -72,9 +78,16 @@ function mustLead(ctx: Context) {
 
 export const invite = call(guild, member, (ctx, { who }) => {
   mustLead(ctx);
-  const key = ctx.insert(invitation, { at: { owner: who }, guild: ctx.key, name: here(ctx).name });
-  ctx.setTimer(invitation, key, expire, INVITATIONS_LAST);
+  ctx.send(player, who, invited, { name: here(ctx).name, until: ctx.now + INVITATIONS_LAST });
 }).addressedTo("guild");
+
+export const invited = handler({ name: t.string(), until: t.float() }, (ctx, { name, until }) => {
+  if (until <= ctx.now) return;
+  const old = crowdedOut(ctx, ctx.ownedBy(invitation, ctx.key));
+  if (old) ctx.delete(invitation, old.id);
+  const key = ctx.insert(invitation, { at: { owner: ctx.key }, guild: ctx.sender!, name, from: ctx.caller });
+  ctx.setTimer(invitation, key, expire, until - ctx.now);
+}).returned(() => {}); // There is no such player.
 
 export const expire = handler({}, (ctx) => ctx.delete(invitation, ctx.key));
 
@@ -86,10 +99,10 @@ export const expel = call(guild, member, (ctx, { who }) => {
 
 /** Joins a guild, and leaves any other. */
 export const enrol = call(player, { invitation: t.key() }, (ctx, { invitation: key }) => {
-  const invited = ctx.get(invitation, key);
-  if (invited?.at.owner !== ctx.key) return ctx.reject("there is no such invitation");
+  const card = ctx.get(invitation, key);
+  if (card?.at.owner !== ctx.key) return ctx.reject("there is no such invitation");
   ctx.delete(invitation, key);
-  ctx.ask(guild, invited.guild, admit);
+  ctx.ask(guild, card.guild, admit);
 });
 
 export const admit = request({}, (ctx) => {

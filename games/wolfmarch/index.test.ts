@@ -178,6 +178,23 @@ test("one player can leave behind neither large offers nor guilds without member
   await bob.db.call("found", { name: "First" });
 });
 
+test("one player cannot bury another in offers or invitations", MARCH, async (world) => {
+  const [ada, bob] = await neighbours(world);
+  const eve = await enter(world, "Eve");
+  const terms = { to: bob.db.me, gives: { gold: 1, items: [] }, wants: { gold: 0, items: [] } };
+  const pester = async ({ db }: typeof eve, name: string) => {
+    const guild = (await db.call("found", { name })).value as number;
+    await db.call("propose", terms);
+    await db.call("invite", { guild, who: bob.db.me });
+  };
+  await pester(ada, "Friends");
+  for (const letter of "abcdefghijkl") await pester(eve, `Foes ${letter}`);
+  await ada.walk({ x: 45, y: 45 });
+  assert.equal([world.rows("offer").length, world.rows("invitation").length], [6, 6]);
+  const invitations = world.rows<Tables["invitation"]>("invitation");
+  assert.equal(invitations.filter(({ name }) => name === "Friends").length, 1);
+});
+
 test("only a game master bans, and the player stays out until pardoned", MARCH, async (world) => {
   const [ada, gm] = [await enter(world, "Ada"), await enter(world, "Gail", { roles: ["gm"] })];
   await assert.rejects(ada.db.call("ban", { who: gm.db.me, reason: "a coup" }), "gm");

@@ -3,7 +3,7 @@
 
 import { call, handler, query, request, t, table } from "zonedb";
 import type { Context, Infer, Key } from "zonedb";
-import { addGold, myItem, myName } from "./common.js";
+import { addGold, crowdedOut, myItem, myName } from "./common.js";
 import { item, player } from "./tables.js";
 
 const OFFERS_LAST = 60_000;
@@ -32,9 +32,15 @@ export const propose = call(player, { to: t.key(), ...terms }, (ctx, { to, gives
   if (to === ctx.key) ctx.reject("that is you");
   if (gives.items.length + wants.items.length > ITEMS_MAX)
     ctx.reject(`an offer names at most ${ITEMS_MAX} items`);
-  const key = ctx.insert(offer, { at: { owner: to }, from: ctx.key, name: myName(ctx), gives, wants });
-  ctx.setTimer(offer, key, lapse, OFFERS_LAST);
+  ctx.send(player, to, offered, { name: myName(ctx), gives, wants });
 });
+
+export const offered = handler({ name: t.string(), ...terms }, (ctx, { name, gives, wants }) => {
+  const old = crowdedOut(ctx, ctx.ownedBy(offer, ctx.key));
+  if (old) ctx.delete(offer, old.id);
+  const key = ctx.insert(offer, { at: { owner: ctx.key }, from: ctx.sender!, name, gives, wants });
+  ctx.setTimer(offer, key, lapse, OFFERS_LAST);
+}).returned(() => {}); // There is no such player.
 
 export const lapse = handler({}, (ctx) => ctx.delete(offer, ctx.key));
 

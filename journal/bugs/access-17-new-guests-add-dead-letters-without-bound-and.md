@@ -23,3 +23,7 @@ In `crates/shard/tests/shard/waiting.rs`: `new_callers_add_a_bounded_amount_of_d
 ## Cost
 
 In a zone that is full of a handler's dead letters, an honest run that sends it over 64 KiB fails too. Very many guests can shrink that to nothing, until an operator clears them. A zone cannot tell them from new players.
+
+## Review
+
+An independent review found two ways round the new limit, which are fixed as access-502.

@@ -23,3 +23,8 @@ In `crates/shard/tests/shard/waiting.rs`: `messages_and_timers_that_have_been_se
 ## Cost
 
 A message that is set aside takes one more transaction, and plain messages of different callers can overtake each other. Logs and checkpoints have two new records, and nodes have a new message.
+
+## Review
+
+An independent review kept 3,000 slow messages and timers set aside on real processes, and then moved their rows, killed a node, killed all the nodes and restored the backup. Each ran exactly once, in the restored world too, and the messages kept their order.
+A folder that `501c02f` left with 2,900 of them pending opened, and they all ran once. The review found access-503, access-504 and access-505, and that a promise of order is weaker (promises-506).

@@ -23,3 +23,7 @@ In `hashing.rs`, `keys_that_were_worked_out_for_the_former_hash_are_spread` and 
 ## Cost
 
 A hash takes a wider multiplication and one more load. The order of rows in a snapshot, which was never promised, now differs from one process to another.
+
+## Review
+
+An independent review checked that no table of a server uses the former hash, and that the seed is drawn before any server starts. It did not try to learn the seed from the order of rows in snapshots.

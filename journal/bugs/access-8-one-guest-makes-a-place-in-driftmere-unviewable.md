@@ -28,3 +28,8 @@ The cluster's tests make large and lasting rows by talking. So that their worklo
 ## Cost
 
 `say` reads the speaker's other lines in the zone, by a new index on `chat.from`. A workload's `chat_ttl` can no longer be over 60.
+
+## Review
+
+An independent review attacked each shipped game as a guest, on real processes. It found access-500 and access-501. No call took or changed what belongs to another player in Wolfmarch, Arena or Fireflies, and floods of calls there refused no bystander's.
+One guest can keep about 5,000 sparks in every Fireflies player's view. The harness's Driftmere without limits is as strict as before: the tests' workloads and assertions are unchanged, and it fails if the line that it removes is gone.

@@ -21,3 +21,7 @@ The same test, which passes with that pause as well.
 ## Cost
 
 None.
+
+## Review
+
+An independent review agrees that the test was wrong. The five tests keep their assertions, and a finding can now come only from the step that each one names, so they are stricter.

@@ -4,13 +4,14 @@
 //! stops them at their source: whoever already has a dead letter of some handler here can send no more to that
 //! handler from this shard. Other callers, and other handlers, carry on.
 //!
-//! Anyone can come back as a new guest. So there is only as much room again for those others, and one run may send such a
-//! handler only a small part of what is left of it.
+//! Anyone can come back as a new guest. So there is only as much room again for those others, and each may send such a
+//! handler only a small part of what is left of it in a period that is usually longer than a message takes to come back.
 
 use crate::state::State;
 use std::collections::BTreeMap;
+use std::time::Duration;
 use zonedb_model::log::{DeadLetter, Letter};
-use zonedb_model::{Cells, Key};
+use zonedb_model::{Cells, Key, Timestamp};
 
 /// A writer's count of its shard's dead letters.
 #[derive(Default)]
@@ -18,6 +19,9 @@ pub struct DeadLetterCounts {
     bytes: usize,
     by_source: BTreeMap<Source, usize>,
     by_handler: BTreeMap<String, usize>,
+    /// While the shard is full: what each caller has sent to those handlers since `period_began`.
+    sent: BTreeMap<Key, usize>,
+    period_began: Timestamp,
 }
 
 impl DeadLetterCounts {
@@ -39,18 +43,41 @@ impl DeadLetterCounts {
         count_down(&mut self.by_handler, dead.letter.handler.clone());
     }
 
-    /// Whether a message to `handler`, on behalf of `caller`, must not be sent. With it, its run has sent `sent_bytes`.
-    pub fn forbids(&self, caller: Option<Key>, handler: &str, sent_bytes: usize, limit_bytes: usize) -> bool {
-        if self.bytes < limit_bytes {
+    pub fn is_full(&self, limit_bytes: usize) -> bool {
+        self.bytes >= limit_bytes
+    }
+
+    /// Whether a message of so many `bytes` may be sent to `handler` on behalf of `caller`. If so, it is counted.
+    pub fn admit(
+        &mut self,
+        (caller, handler): (Option<Key>, &str),
+        bytes: usize,
+        limit_bytes: usize,
+    ) -> bool {
+        if !self.is_full(limit_bytes) || !self.by_handler.contains_key(handler) {
+            return true;
+        }
+        if self.by_source.contains_key(&(caller, handler.to_owned())) {
             return false;
         }
+        let Some(caller) = caller else { return true };
         let room = (2 * limit_bytes.max(ROOM_BYTES_MIN)).saturating_sub(self.bytes);
-        self.by_source.contains_key(&(caller, handler.to_owned()))
-            || caller.is_some() && sent_bytes > room / ROOM_DIVISOR && self.by_handler.contains_key(handler)
+        let sent = self.sent.entry(caller).or_default();
+        let fits = *sent + bytes <= room / ROOM_DIVISOR;
+        *sent += if fits { bytes } else { 0 };
+        fits
+    }
+
+    /// Lets every caller send again, if a period is over.
+    pub fn observe(&mut self, wall: Timestamp) {
+        if !(self.period_began..self.period_began + PERIOD).contains(&wall) {
+            (self.period_began, self.sent) = (wall, BTreeMap::new());
+        }
     }
 }
 
-/// One run may take this part of the room that is left.
+const PERIOD: Duration = Duration::from_secs(2);
+/// In each `PERIOD`, one caller may take this part of the room that is left.
 const ROOM_DIVISOR: usize = 1024;
 /// The room for other callers' dead letters is at least this much, however small the limit is.
 const ROOM_BYTES_MIN: usize = 1 << 20;

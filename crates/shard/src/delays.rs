@@ -149,19 +149,27 @@ impl Writer {
         if !letter.leg.runs_logic() || letter.event().is_some() || state.route(letter.addressee()).is_some() {
             return if context.logic.must_yield() { Turn::Later } else { Turn::Now };
         }
-        let has_room = state.books.delayed.bytes < self.limits.runaway_bytes();
-        self.turn(context, has_room.then(|| Payer::of_letter(letter)), &letter.handler)
+        let (payer, delayed) = (Payer::of_letter(letter), &state.books.delayed);
+        let has_room = delayed.bytes < self.limits.runaway_bytes();
+        if !has_room && delayed.bytes_of(payer) > 0 {
+            // It must not overtake those.
+            return Turn::Later;
+        }
+        self.turn(context, has_room.then_some(payer), &letter.handler)
     }
 
     /// Says what is to be done with the first of a row's timers, and sets it aside if that is the answer.
     pub fn take_turn_of_timer(&mut self, state: &State, context: &Context, row: RowId) -> Turn {
         let (first, rest) = self.agenda.timers(state, row).split_first().expect("a timer is due");
         let (payer, due) = (Payer::of_timer(state, row, first), first.due);
-        // A row's timers fire in order, so this one may wait only until another payer's is due.
-        let another = rest.iter().find(|timer| timer.payer != first.payer);
-        let until = another.map_or(Timestamp(u64::MAX), |timer| timer.due);
-        let turn = self.turn(context, (until > context.wall).then_some(payer), &first.handler);
+        let turn = self.turn(context, Some(payer), &first.handler);
         if turn == Turn::Aside {
+            // A row's timers fire in order. So once another payer's is due behind this one, the row gets a turn of its own.
+            let (payer, until) = match rest.iter().find(|timer| timer.payer != first.payer) {
+                Some(another) if another.due <= context.wall => (Payer::Row(row), Timestamp(u64::MAX)),
+                Some(another) => (payer, another.due),
+                None => (payer, Timestamp(u64::MAX)),
+            };
             self.agenda.set_aside(state, row, until);
             self.lines_aside.join(payer).timers.insert((due, row));
         }

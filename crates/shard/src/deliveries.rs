@@ -56,6 +56,10 @@ impl Transaction<'_> {
             Content::RowsFollowed(owner) => {
                 self.complete_rows(Expected { owner: *owner, from: envelope.from })
             }
+            Content::DeadLetter(letter, reason) => {
+                self.keep_dead(letter, reason.clone());
+                Cause::Upkeep
+            }
             Content::Came(owner) => {
                 self.stop_withholding(*owner);
                 Cause::Upkeep
@@ -173,17 +177,28 @@ impl Transaction<'_> {
         Fate::Returned { reason }
     }
 
-    /// Keeps a message as a dead letter.
+    /// Makes a dead letter of a message. Only the shard that sent it can refuse more like it, so one that is full has it kept there.
     pub fn bury(&mut self, letter: &Letter, reason: String) -> Fate {
         rare!("shard: dead letter");
         self.writer.log_details(
             self.wall,
             &format!("a `{}` message became a dead letter: {reason}", letter.handler),
         );
-        let dead = DeadLetter { letter: letter.clone(), reason: reason.clone(), position: self.position() };
+        // A reply is never refused, and has the id of the run that replied.
+        let is_reply = matches!(&letter.leg, Leg::Reply(_, result) if result.is_ok());
+        let is_full = self.writer.dead_letters.is_full(self.writer.limits.dead_letter_bytes);
+        if is_full && !is_reply && letter.id.shard != self.state.id {
+            self.post(letter.id.shard, Content::DeadLetter(letter.clone(), reason.clone()));
+        } else {
+            self.keep_dead(letter, reason.clone());
+        }
+        Fate::Dead { reason }
+    }
+
+    fn keep_dead(&mut self, letter: &Letter, reason: String) {
+        let dead = DeadLetter { letter: letter.clone(), reason, position: self.position() };
         self.writer.dead_letters.add(&dead);
         self.note(Note::Dead(Arc::new(dead)));
-        Fate::Dead { reason }
     }
 }
 

@@ -85,8 +85,6 @@ pub struct Draft<'a> {
     wall: Timestamp,
     scene: Scene,
     bytes: usize,
-    /// What its messages would take as dead letters.
-    sent_bytes: usize,
     /// How many of the writes only delete a row along with its owner. They do not count towards the limit.
     cascaded: usize,
     /// What the owners that it has deleted along with their rows had owned.
@@ -122,7 +120,6 @@ impl<'a> Draft<'a> {
             wall,
             scene,
             bytes: 0,
-            sent_bytes: 0,
             cascaded: 0,
             cascaded_bytes: 0,
             is_completing: false,
@@ -306,8 +303,7 @@ impl<'a> Draft<'a> {
         if index >= LETTERS_PER_TRANSACTION {
             return Err(format!("a transaction may send at most {LETTERS_PER_TRANSACTION} messages"));
         }
-        self.sent_bytes += dead_letters::bytes_for(handler, &args);
-        match self.check_room(to, handler, &leg) {
+        match self.check_room(to, handler, &args, &leg) {
             Err(_) if self.is_completing => self.is_blocked = true,
             result => result?,
         }
@@ -325,7 +321,7 @@ impl<'a> Draft<'a> {
     }
 
     /// Fails while earlier messages stand in this one's way.
-    fn check_room(&self, to: RowId, handler: &str, leg: &Leg) -> Result<(), String> {
+    fn check_room(&mut self, to: RowId, handler: &str, args: &Cells, leg: &Leg) -> Result<(), String> {
         if let Leg::Ordered { .. } = leg {
             self.state.check_ordered(self.scene.row, to)?;
         }
@@ -342,12 +338,9 @@ impl<'a> Draft<'a> {
         if self.state.books.delayed.bytes_of(payer) >= runaway / 2 {
             return Err("too many earlier messages with the same cause are waiting in this zone".into());
         }
-        if self.writer.dead_letters.forbids(
-            caller,
-            handler,
-            self.sent_bytes,
-            self.writer.limits.dead_letter_bytes,
-        ) {
+        let (bytes, limit) = (dead_letters::bytes_for(handler, args), self.writer.limits.dead_letter_bytes);
+        self.writer.dead_letters.observe(self.wall);
+        if !self.writer.dead_letters.admit((caller, handler), bytes, limit) {
             return Err(format!(
                 "this zone is full of dead letters, among them `{handler}` messages like this one: \
                  an operator must clear them with `zonedb dead-letters --clear`"

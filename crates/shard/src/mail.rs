@@ -49,6 +49,8 @@ pub enum Content {
     RowsFollow(RowId),
     /// They have all come.
     RowsFollowed(RowId),
+    /// To the shard that first sent it: this message has failed for this reason, in a shard that is full of dead letters.
+    DeadLetter(Letter, String),
 }
 
 impl Envelope {

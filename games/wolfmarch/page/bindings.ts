@@ -19,7 +19,7 @@ export interface Tables {
   listing: { id: zonedb.Key; at: zonedb.Owned; price: number; seller: zonedb.Key; name: string };
   guild: { id: zonedb.Key; name: string; members: zonedb.Key[]; lines: number };
   line: { id: zonedb.Key; at: zonedb.Owned; number: number; name: string; text: string };
-  invitation: { id: zonedb.Key; at: zonedb.Owned; guild: zonedb.Key; name: string };
+  invitation: { id: zonedb.Key; at: zonedb.Owned; guild: zonedb.Key; name: string; from: zonedb.Key };
 }
 
 export interface Events {

@@ -23,6 +23,15 @@ const EXTRAS: &str = r#"
     export const bombs = call(player, { ms: t.u32() }, (ctx, { ms }) => {
       for (let n = 0; n < 300; n++) ctx.setTimer(slab, lay(ctx), slow, 10, { ms });
     });
+    export const age = handler({}, () => {});
+    export const pets = call(player, { ms: t.u32() }, (ctx, { ms }) => {
+      for (let n = 0; n < 300; n++) {
+        const key = lay(ctx);
+        ctx.setTimer(slab, key, slow, 10, { ms });
+        ctx.setInterval(slab, key, age, 1000);
+      }
+    });
+    export const alarmLater = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, ring, 2000, {}));
     export const ring = handler({}, (ctx) => ctx.log("rang"));
     export const greet = call(player, { to: t.key() }, (ctx, { to }) => ctx.send(player, to, ring, {}));
     export const alarm = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, ring, 20, {}));
@@ -186,6 +195,20 @@ fn one_callers_slow_timers_do_not_hold_up_those_of_others() {
     world.must(honest, "alarm", &[]);
     world.until_logged("rang", 1);
     assert!(world.logged("ran") < 30, "the honest timer waited for {} runs", world.logged("ran"));
+    world.until_logged("ran", 300);
+    world.rig.run(ms(1000));
+    assert_eq!(world.logged("ran"), 300);
+}
+
+/// Bug access-503. Each row also has a repeating timer, which the row pays for.
+#[test]
+fn slow_timers_hold_up_no_others_when_another_payers_timer_is_due_on_their_rows() {
+    let mut world = World::new(|_| {});
+    let (abuser, honest) = (world.join(ZONE), world.join(ZONE));
+    world.must(abuser, "pets", &[Value::Int(20)]);
+    world.must(honest, "alarmLater", &[]);
+    world.until_logged("rang", 1);
+    assert!(world.logged("ran") < 60, "the honest timer waited for {} runs", world.logged("ran"));
     world.until_logged("ran", 300);
     world.rig.run(ms(1000));
     assert_eq!(world.logged("ran"), 300);

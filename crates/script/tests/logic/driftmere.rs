@@ -116,6 +116,38 @@ fn one_player_cannot_fill_a_place_with_chat() {
     assert_says(world.call("say", line(0, 1.0)), &["have faded"]);
 }
 
+/// The bytes of chat in a zone after so many players in turn have said all that they may.
+fn chat_of(players: u64) -> usize {
+    let (mut world, mut bytes) = (world(), 0);
+    for other in 0..players {
+        for size in [63_000, 4000] {
+            while world.call("say", [Value::Bytes(vec![0; size]), Value::Float(60.0)]).is_ok() {
+                bytes += size;
+            }
+        }
+        // Player 1 makes every call, so its lines become another player's.
+        for (_, line) in world.zone.rows.iter_mut().filter(|(id, _)| id.table() == TableId(4)) {
+            let payload = line.get(ColumnId(2)).unwrap();
+            *line = Cells::numbered([at(0), Value::Int(2 + other as i64), payload]);
+        }
+    }
+    world.call("say", [Value::Bytes(vec![0; 200]), Value::Float(10.0)]).unwrap();
+    bytes
+}
+
+/// Bug access-500. A guest's snapshot may take 16 MiB, and a view often overlaps nine zones.
+#[test]
+fn a_few_players_cannot_fill_a_place_with_chat_or_silence_others() {
+    assert!(9 * chat_of(20) < 16 << 20);
+}
+
+/// The rest of bug access-500, which is open. A view of a corner overlaps four zones.
+#[test]
+#[should_panic(expected = "too much chat")]
+fn hundreds_of_players_cannot_fill_a_place_with_chat() {
+    assert!(4 * chat_of(360) < 16 << 20, "too much chat");
+}
+
 #[test]
 fn only_the_inventory_shows_gold() {
     for query in zonedb_script::driftmere().schema.queries {

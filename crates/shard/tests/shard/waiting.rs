@@ -3,9 +3,9 @@
 use crate::completing::{begin, count, dead_letters, items_in, limits, number, world};
 use crate::game::player;
 use crate::leases::tell;
-use crate::world::{SHARDS, World, key_at};
+use crate::world::{SHARDS, World, key_at, middle};
 use std::time::Duration;
-use zonedb_model::request::Ask;
+use zonedb_model::request::{Ask, Outcome};
 use zonedb_model::{GatewayId, Position, ShardId, Value};
 use zonedb_shard::Limits;
 
@@ -226,7 +226,7 @@ fn a_hook_runs_however_many_rows_others_have_added_to_its_search() {
 fn a_large_move_does_not_close_its_border_to_small_ones() {
     let mut world = world(Limits::default(), "", BOOKS);
     let keys = [join_with_books(&mut world), world.join(A, A), join_with_books(&mut world)];
-    let moves = keys.map(|key| begin(&mut world, A, key, "move", &[crate::world::middle(B)]).is_ok());
+    let moves = keys.map(|key| begin(&mut world, A, key, "move", &[middle(B)]).is_ok());
     assert_eq!(moves, [true, true, false]);
 }
 
@@ -292,4 +292,90 @@ fn messages_and_timers_that_have_been_set_aside_run_once_after_a_failover_and_a_
     world.fail_over(A);
     world.wait(1);
     assert_eq!((count(&world, key), dead_letters(&world)), (105, 0));
+}
+
+const WRITE: &str =
+    "export const write = call(player, { to: t.key(), count: t.u32(), size: t.u32() }, (ctx, { to, count, size }) => {
+       const text = 'x'.repeat(size);
+       while (count-- > 0) ctx.send(player, to, nothing, { text });
+     });";
+
+/// Bug access-502. Each letter comes back to its sender in `A`, though only `B` could have refused it.
+#[test]
+fn a_caller_cannot_fill_one_zone_with_dead_letters_that_it_sends_from_another() {
+    let mut world = world(Limits { dead_letter_bytes: 1 << 20, ..Limits::default() }, "", WRITE);
+    let (honest, guest, nobody) = (world.join(A, A), world.join(A, B), key_at(D, 500));
+    let mut sent = 0;
+    for round in 0..16 {
+        let outcome = begin(&mut world, B, guest, "write", &[number(nobody), number(5), number(60_000)]);
+        sent += 5 * usize::from(matches!(outcome, Ok(Outcome::Committed(_))));
+        begin(&mut world, B, guest, "move", &[middle(A)]).unwrap();
+        world.settle();
+        world.fail_over([A, B][round % 2]);
+        world.call(guest, "move", &[middle(B)]).unwrap();
+    }
+    // Each of the two zones is full after four rounds.
+    assert!(sent <= 40, "{sent} letters were sent");
+    assert_eq!(dead_letters(&world), sent);
+    world.call(honest, "write", &[number(honest), number(1), number(200)]).unwrap();
+}
+
+/// Bug access-502. A caller has no dead letter until its first has come back.
+#[test]
+fn a_few_callers_cannot_take_all_the_room_for_dead_letters_by_sending_many_at_once() {
+    let mut world = world(Limits { dead_letter_bytes: 1 << 20, ..Limits::default() }, "", WRITE);
+    let (honest, first, nobody) = (world.join(A, A), world.join(A, A), key_at(D, 500));
+    world.call(first, "write", &[number(nobody), number(18), number(60_000)]).unwrap();
+    for _ in 0..5 {
+        let guest = world.join(A, A);
+        for _ in 0..300 {
+            begin(&mut world, A, guest, "write", &[number(nobody), number(1), number(200)]).unwrap();
+        }
+        world.settle();
+    }
+    for _ in 0..10 {
+        world.call(honest, "write", &[number(honest), number(1), number(200)]).unwrap();
+        world.wait(2);
+    }
+}
+
+/// Zone `A` has no room to set more messages aside. A player in `B` has sent the digits 1, 2 and 3 to the listener in `A`,
+/// who is returned. The first has run, the second is set aside, and the third is in the queue between the zones.
+fn world_without_room_aside() -> (World, u64) {
+    let more = format!(
+        "{WRITE} export const digit = handler({{ n: t.u8() }}, (ctx, {{ n }}) => add(ctx, 9 * ctx.get(player, ctx.key).count + n));
+         export const dial = call(player, {{ to: t.key(), n: t.u8() }}, (ctx, {{ to, n }}) => ctx.send(player, to, digit, {{ n }}));"
+    );
+    let mut world = world(Limits { queue_bytes: 1 << 20, ..Limits::default() }, "", &more);
+    let (dialler, listener) = (world.join(B, B), world.join(A, A));
+    let guests = [(); 20].map(|()| world.join(A, A));
+    world.zone(A).writer.set_log_share(1);
+    (1..=2).for_each(|n| _ = world.call(dialler, "dial", &[number(listener), number(n)]).unwrap());
+    for guest in guests {
+        world.call(guest, "write", &[number(guest), number(60), number(60_000)]).unwrap();
+    }
+    begin(&mut world, B, dialler, "dial", &[number(listener), number(3)]).unwrap();
+    (world, listener)
+}
+
+/// Bug access-504.
+#[test]
+fn a_callers_messages_keep_their_order_when_there_is_no_room_to_set_more_aside() {
+    let (mut world, listener) = world_without_room_aside();
+    world.carry(B, A);
+    world.zone(A).writer.set_log_share(usize::MAX);
+    world.wait(1);
+    assert_eq!(count(&world, listener), 123);
+}
+
+/// Bug access-505, which is open.
+#[test]
+#[should_panic(expected = "the border is closed")]
+fn callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border() {
+    let (mut world, _) = world_without_room_aside();
+    let honest = key_at(B, 70);
+    begin(&mut world, B, honest, "join", &[middle(A)]).unwrap();
+    world.carry(B, A);
+    world.commit(A);
+    assert_eq!(world.holder(player(honest)), Some(A), "the border is closed");
 }

@@ -1,0 +1,26 @@
+# access-500: A few guests make a place in Driftmere unviewable for as long as they talk
+
+**Status:** partly fixed
+
+## How it showed
+
+After the fix of access-8, twenty guests each said 1 MiB in each of the four zones at a corner, which took 10 s. A signed-in player's view there then failed with "the query's result is too large". A guest's view may take only 16 MiB, which five guests exceed.
+
+## Cause
+
+The limit was for each player and zone, and nothing limited the sum.
+
+## Fix
+
+A player may always have 16 KiB of chat in a zone. It may have more only while the whole zone has under 1.5 MiB. The same twenty guests now leave about 7 MB, and the view works.
+
+What is left: about 170 guests at a corner can still exceed a guest's 16 MiB with their 16 KiB each, and so can one guest for a view of over ten zones. A view with `nearest` or without chat is not affected.
+A limit on the zone's total for everybody was considered and not built. It would let the same guests silence every player, and each honest line would have to read all the others.
+
+## Test
+
+In `crates/script/tests/logic/driftmere.rs`: `a_few_players_cannot_fill_a_place_with_chat_or_silence_others`. `hundreds_of_players_cannot_fill_a_place_with_chat` is expected to fail.
+
+## Cost
+
+A line beyond a player's 16 KiB reads all the zone's lines, and can be rejected because of what others have said.
