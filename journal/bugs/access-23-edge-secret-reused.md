@@ -21,3 +21,7 @@ A gateway compares it with every other kind, at the start and at each change of 
 ## Cost
 
 None.
+
+## Review
+
+An independent review put the shared secret second in both lists of a secrets file, and the gateway refused to start. A config file uses only the first secret of a list, so a later one there opens nothing.

@@ -21,3 +21,7 @@ The edge chooses the gateway of a client without a credential by its address, un
 ## Cost
 
 Behind a balancer that sends no PROXY headers, all new guests have one address. They now share one limit, and begin on one gateway.
+
+## Review
+
+An independent review looked for a hello that has a credential and still makes a new guest, which would escape the choice by address. There is none.

@@ -21,3 +21,7 @@ Such a message now says only what was expected.
 ## Cost
 
 None.
+
+## Review
+
+An independent review gave a config file and a secrets file eight kinds of malformed secret. No message printed one.

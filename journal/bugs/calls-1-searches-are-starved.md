@@ -21,3 +21,7 @@ Half of each round now goes to the connections by turns, one row each. The other
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the choice of rows and ran the reproduction again, and found no fault.
