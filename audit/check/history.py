@@ -159,6 +159,9 @@ class History:
                 raise Broken("messages once", f"{shard}:{position} got {cause['message']}, but {sent} was sent")
             self.seen[f"messages {cause['fate']}"] += 1
             row, sender = row_of(sent["from" if sent["returning"] else "to"]), sent["id"]
+            is_passed_on = any(it["via"] != shard for it in transaction.get("sent", []))
+            if cause["fate"] == "forwarded" and row in self.shards[shard].held and is_passed_on:
+                raise Broken("whole", f"{shard}:{position} holds {row}, but passed its message to another shard")
             if cause["fate"] in ("returned", "dead") and row not in self.shards[shard].held:
                 sent_s = self.shards[sender["shard"]].times_s[sender["position"]]
                 self.given_up.append((row, sent_s, transaction["time"] / 1e6, f"{shard}:{position}"))
