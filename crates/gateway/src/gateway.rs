@@ -737,7 +737,7 @@ impl Gateway {
 
     /// Whether it has lately been sent a kick of this player. Only the player's shard may then let an earlier connection in.
     pub fn remembers_kick_of(&self, player: Key) -> bool {
-        self.cx.recent_kicks.concern(player)
+        self.cx.recent_kicks.concern(self.cx.now, player)
     }
 
     /// Sends every client elsewhere, each once its calls are answered. Done when `is_finished`.

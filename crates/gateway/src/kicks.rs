@@ -1,16 +1,21 @@
 //! The kicks that a gateway has lately been sent, for the sake of clients that were between two gateways then.
 //!
 //! A writer repeats a kick until every gateway has it. A client misses it only if its old gateway has acknowledged it
-//! and the `Goodbye` was lost, and its edge then brings it here within `EDGE_HOLD`.
+//! and the `Goodbye` was lost, and its edge then brings it here within `EDGE_HOLD`. An edge that has been taken over may bring
+//! it at any time, so a kick is kept until every record of an earlier admission has expired.
 
 use std::collections::VecDeque;
 use std::time::Duration;
+use zonedb_edge::CLOCKS_DIFFER_BY;
 use zonedb_model::access::KickId;
 use zonedb_model::map::{EDGE_HOLD, GATEWAY_HOLD, PARTITION_HOLD};
 use zonedb_model::{FastMap, Key, Moment, Stamp};
 
 /// The old gateway may have been cut off, and have served the client for some time after this one had the kick.
-const KEPT_FOR: Duration = PARTITION_HOLD.saturating_add(GATEWAY_HOLD).saturating_add(EDGE_HOLD);
+const MAY_BE_MISSED_FOR: Duration = PARTITION_HOLD.saturating_add(GATEWAY_HOLD).saturating_add(EDGE_HOLD);
+/// How long a gateway's record of an admission is good. It allows for a late renewal, and for clocks that differ.
+pub const ADMISSION_LASTS: Duration = Duration::from_secs(60);
+const KEPT_FOR: Duration = MAY_BE_MISSED_FOR.saturating_add(ADMISSION_LASTS).saturating_add(CLOCKS_DIFFER_BY);
 
 #[derive(Default)]
 pub struct RecentKicks {
@@ -37,8 +42,9 @@ impl RecentKicks {
         }
     }
 
-    pub fn concern(&self, player: Key) -> bool {
-        self.latest.contains_key(&player)
+    /// Whether a connection of this player may yet come that has missed a kick.
+    pub fn concern(&self, now: Moment, player: Key) -> bool {
+        self.latest.get(&player).is_some_and(|(_, came)| now - *came <= MAY_BE_MISSED_FOR)
     }
 
     /// Whether a client that has come here at `came` can have missed no kick since it was admitted.

@@ -127,6 +127,7 @@ impl Sim {
     /// A gateway that is healthy and ready, has the newest game, is on the map, and has a good link to this edge.
     /// One that some node may not know, must also be able to reach the player's own shard. With `onAdmit`, so must
     /// one for a client that `is_new` or was just kicked, and one that has been known for less than a `GATEWAY_HOLD`.
+    /// A gateway whose clock is far off takes a record of an admission for an expired one, and could not keep the client anyway.
     fn usable_gateway(&self, host: Host, edge: &Thread, player: Key, is_new: bool) -> Option<Host> {
         let all =
             || self.gateways.iter().flat_map(|server| &server.threads).flat_map(|it| it.gateway.as_deref());
@@ -139,6 +140,7 @@ impl Sim {
             let needs_verdict = gateway.fitness.has_admit_hook
                 && (is_new
                     || gateway.core.remembers_kick_of(player)
+                    || self.scenario.has_wrong_clocks()
                     || !self.is_over(gateway.fitness.unheard_at + GATEWAY_HOLD));
             self.is_over(gateway.fitness.unsettled_at)
                 && gateway.fitness.game_version == self.newest_game

@@ -29,6 +29,9 @@ pub struct Secrets {
     pub edge_secret: Vec<String>,
     #[serde(deserialize_with = "one_or_more")]
     pub signing_secret: Vec<String>,
+    /// Former signing secrets, which still let their guests in, but are not believed for anything else.
+    #[serde(deserialize_with = "one_or_more")]
+    pub leaked_signing_secret: Vec<String>,
     #[serde(deserialize_with = "one_or_more")]
     pub jwt_secret: Vec<String>,
     /// Each is the text of a key in PEM.
@@ -74,12 +77,13 @@ impl Secrets {
     }
 
     /// Each kind's name, with its secrets.
-    pub fn kinds(&self) -> [(&'static str, &[String]); 6] {
+    pub fn kinds(&self) -> [(&'static str, &[String]); 7] {
         [
             ("secret", &self.secret),
             ("admin-token", &self.admin_token),
             ("edge-secret", &self.edge_secret),
             ("signing-secret", &self.signing_secret),
+            ("leaked-signing-secret", &self.leaked_signing_secret),
             ("jwt-secret", &self.jwt_secret),
             ("jwt-public-key", &self.jwt_public_key),
         ]
@@ -88,7 +92,8 @@ impl Secrets {
     /// A file that is half written must not leave a server without a secret that it uses.
     fn check_follows(&self, earlier: &Self, uses: Uses) -> Result<()> {
         for ((name, now), (_, before)) in self.kinds().into_iter().zip(earlier.kinds()) {
-            let is_used = uses == Uses::All || ["secret", "admin-token"].contains(&name);
+            let is_used = uses == Uses::All && name != "leaked-signing-secret"
+                || ["secret", "admin-token"].contains(&name);
             ensure!(
                 !(is_used && now.is_empty()) || before.is_empty(),
                 "`{name}` is gone, which takes a restart"

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use zonedb_model::codec::{self, Malformed, put_varint, take_varint};
 use zonedb_model::edge::GatewayList;
 use zonedb_model::schema::Schema;
-use zonedb_model::{GatewayId, Stamp, TableId};
+use zonedb_model::{GatewayId, Stamp, TableId, Timestamp};
 use zonedb_protocol::{
     ClientMessage, Error, Frame, Hello, Ops, Section, ServerMessage, SubscriptionId, binary,
 };
@@ -80,6 +80,8 @@ pub struct Admission {
     pub table: Option<TableId>,
     /// The logical time there at which `onAdmit` accepted the session, or zero.
     pub stamp: Stamp,
+    /// When a gateway last said that the session had not been kicked.
+    pub at: Timestamp,
     /// Shows that a gateway has said so, of this player and this session.
     pub tag: u64,
 }

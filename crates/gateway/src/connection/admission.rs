@@ -5,10 +5,12 @@
 //!
 //! A move between gateways must not depend on the player's shard (L4). So an edge carries the last gateway's word for
 //! the admission, and the next one goes by that if the verdict is slow. A rejection that comes later still ends it.
+//! An edge could show that word again after a kick, so it lasts less long than gateways remember kicks, and is renewed.
 
 use super::{Connection, Farewell};
 use crate::context::Context;
 use crate::effects::Effect;
+use crate::kicks::ADMISSION_LASTS;
 use crate::stream::TokenKeys;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,12 +18,14 @@ use zonedb_edge::Admission;
 use zonedb_model::access::{Claims, Kick};
 use zonedb_model::planted::Bug;
 use zonedb_model::request::Outcome;
-use zonedb_model::{Stamp, TableId, codec, rare};
+use zonedb_model::{Stamp, TableId, Timestamp, codec, rare};
 use zonedb_protocol::{Error, ErrorCode};
 
 /// How long a client that was admitted elsewhere waits for a new verdict. Its calls wait too, and count this against C8.
 /// With the wait for its turn, it must stay under the 200 ms after which an edge that is short of time tries another gateway.
 const VERDICT_WAIT: Duration = Duration::from_millis(50);
+/// How often an edge is given a new record of the admission.
+const ATTEST_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Access {
     /// All that the credential says.
@@ -30,8 +34,10 @@ pub struct Access {
     pub readable: Option<Arc<Claims>>,
     /// When `onAdmit` let the connection in: zero if the game had no such hook, and `None` until it has answered.
     pub admitted: Option<Stamp>,
-    /// The table of the hooks when an earlier gateway let it in, and the logical time of that.
+    /// The table of the hooks when an earlier gateway let it in, and the logical time of that. A verdict clears it.
     earlier: Option<(Option<TableId>, Stamp)>,
+    /// When its edge was last given a record of the admission.
+    attested: Option<Timestamp>,
     /// The latest kick that came before that answer.
     early_kick: Option<Box<Kick>>,
 }
@@ -41,7 +47,14 @@ impl Access {
         let rules = cx.schema.access();
         let admitted =
             (!rules.has_admit_hook || Bug::WelcomeBeforeAdmission.is_planted()).then_some(Stamp(0));
-        Self { readable: rules.readable(&claims), claims, admitted, earlier: None, early_kick: None }
+        Self {
+            readable: rules.readable(&claims),
+            claims,
+            admitted,
+            earlier: None,
+            attested: None,
+            early_kick: None,
+        }
     }
 
     pub fn claims(&self) -> &Claims {
@@ -73,21 +86,39 @@ impl Connection {
         }
     }
 
-    fn admission_tag(&self, cx: &Context, keys: &TokenKeys, table: Option<TableId>, stamp: Stamp) -> u64 {
-        keys.tag_admission(&codec::encode(&(cx.map().world.history, self.caller, self.session, table, stamp)))
+    fn admission_tag(
+        &self,
+        cx: &Context,
+        keys: &TokenKeys,
+        says: (Option<TableId>, Stamp, Timestamp),
+    ) -> u64 {
+        keys.tag_admission(&codec::encode(&(cx.map().world.history, self.caller, self.session, says)))
     }
 
-    /// Gives its edge this gateway's word for its admission.
-    pub(super) fn attest(&self, cx: &mut Context) {
-        let (table, Some(stamp)) = (cx.schema.presence, self.access.admitted) else { return };
-        let tag = self.admission_tag(cx, &cx.token_keys, table, stamp);
-        cx.effects.0.push(Effect::Attest(self.id, Admission { table, stamp, tag }));
+    /// Gives its edge this gateway's word for its admission, if that is due. One that rests on an earlier word gets none
+    /// for a while, or an edge could renew its word for ever by connecting again before each verdict.
+    pub(super) fn attest_if_due(&mut self, cx: &mut Context) {
+        let (table, at, Some(stamp)) = (cx.schema.presence, self.client_time(cx.now), self.access.admitted)
+        else {
+            return;
+        };
+        let is_stale = |last| cx.schema.access().has_admit_hook && at - last >= ATTEST_EVERY;
+        let is_trusted = self.access.earlier.is_none() || cx.now - self.connected.0 >= ATTEST_EVERY;
+        if is_trusted && self.access.attested.is_none_or(is_stale) {
+            self.access.attested = Some(at);
+            let tag = self.admission_tag(cx, &cx.token_keys, (table, stamp, at));
+            cx.effects.0.push(Effect::Attest(self.id, Admission { table, stamp, at, tag }));
+        }
     }
 
     /// Takes what its edge says of its admission at an earlier gateway. An edge is not believed without the tag.
-    pub fn on_earlier_admission(&mut self, cx: &Context, Admission { table, stamp, tag }: Admission) {
+    pub fn on_earlier_admission(&mut self, cx: &Context, Admission { table, stamp, at, tag }: Admission) {
+        let now = self.client_time(cx.now);
         let mut keys = std::iter::once(&cx.token_keys).chain(&cx.other_token_keys);
-        if !self.access.is_admitted() && keys.any(|keys| self.admission_tag(cx, keys, table, stamp) == tag) {
+        if !self.access.is_admitted()
+            && (now - at).max(at - now) <= ADMISSION_LASTS
+            && keys.any(|keys| self.admission_tag(cx, keys, (table, stamp, at)) == tag)
+        {
             self.access.earlier = Some((table, stamp));
         }
     }
@@ -111,6 +142,7 @@ impl Connection {
             }
             Outcome::Pending => Err(self.forbid(cx, "`onAdmit` cannot ask".into())),
             Outcome::Committed(stamp) => {
+                self.access.earlier = None;
                 self.access.admitted.get_or_insert(Stamp(stamp.as_int().unwrap_or_default() as u64));
                 self.access.early_kick.take().map_or(Ok(()), |kick| self.on_kick(cx, &kick))
             }

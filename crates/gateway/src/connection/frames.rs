@@ -374,6 +374,7 @@ impl Connection {
         self.bill.zone = self.zone();
         self.settle(cx, services);
         self.note_whether_astray(cx);
+        self.attest_if_due(cx);
         let (now, feeds) = (cx.now, &mut services.feeds);
         self.pace.next_upkeep = now + UPKEEP_EVERY;
         cx.jumps

@@ -152,7 +152,7 @@ impl Connection {
             game_version: map.game_version,
             schema: Some(cx.schema.clone()),
         };
-        self.attest(cx);
+        self.attest_if_due(cx);
         cx.effects.tell(self.id, ServerMessage::Welcome(Box::new(welcome)));
         greeting.token.map_or(Ok(()), |token| self.resume(cx, services, token))?;
         // The token says where the client is. If it belongs elsewhere, it goes before any of its calls is started.

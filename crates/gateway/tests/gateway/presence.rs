@@ -622,3 +622,41 @@ fn connections_that_on_admit_refuses_do_not_keep_a_player_online() {
     }
     assert!(is_closed, "its lease is never closed");
 }
+
+/// Lets time pass, in which the node knows the gateway.
+fn stay_known(rig: &mut Rig, seconds: u64, result: Result<Answer, Decline>) {
+    rig.acks_as_directory = Some(true);
+    rig.pass(Duration::from_secs(seconds), |_| result.clone());
+}
+
+/// The bug edges-540: a record of an admission was good for ever, and a kick was forgotten after 15 s.
+#[test]
+fn an_edge_cannot_bring_a_kicked_player_back_with_an_old_admission() {
+    for (is_kick_heard, seconds) in [(true, 20), (true, 55), (true, 100), (false, 65)] {
+        let mut rig = moved(4, |rig, _| {
+            if is_kick_heard {
+                rig.hear(Message::Kicks(kick(2000)));
+            }
+            stay_known(rig, seconds, Ok(done()));
+        });
+        assert!(!is_served_without_writer(&mut rig), "after {seconds} s");
+    }
+    assert!(!is_served_without_writer(&mut moved(4, |rig, admission| {
+        stay_known(rig, 65, Ok(done()));
+        admission.at = Timestamp(rig.now.0);
+    })));
+}
+
+#[test]
+fn an_admission_is_renewed_while_its_connection_lasts_but_not_by_showing_it() {
+    let mut old = with_admitted_player();
+    stay_known(&mut old, 70, Ok(done()));
+    let mut rig = moved(4, |rig, admission| {
+        stay_known(rig, 70, Ok(done()));
+        *admission = old.admission.unwrap();
+    });
+    assert!(is_served_without_writer(&mut rig));
+    assert_eq!(rig.admission, None);
+    stay_known(&mut rig, 10, Err(Decline::NotWriter(None)));
+    assert!(rig.admission.is_some());
+}

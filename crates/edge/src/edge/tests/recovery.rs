@@ -148,7 +148,8 @@ fn a_gateway_ends_the_channels_of_edges_that_ignore_their_windows() {
 #[test]
 fn a_move_carries_the_last_gateways_word_for_the_admission() {
     let mut rig = Rig::new(2);
-    let admission = crate::Admission { table: None, stamp: zonedb_model::Stamp(7), tag: 8 };
+    let admission =
+        crate::Admission { table: None, stamp: zonedb_model::Stamp(7), at: Default::default(), tag: 8 };
     rig.links[rig.hellos[0].0].attest(rig.hellos[0].1, admission);
     rig.welcome();
     rig.pause(rig.gateway(), 500);

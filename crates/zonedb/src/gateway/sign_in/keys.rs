@@ -18,7 +18,7 @@ impl KeyId {
 pub struct Keys {
     /// Never empty. The first signs guests' credentials.
     pub guests: Vec<(KeyId, hmac::Key)>,
-    /// The keys of resume tokens, in the same order.
+    /// The keys of resume tokens, in the same order. Leaked secrets have none.
     pub seals: Vec<[u8; 16]>,
     pub jwt_secrets: Vec<(KeyId, DecodingKey)>,
     pub jwt_public_keys: Vec<(KeyId, DecodingKey)>,
@@ -26,7 +26,12 @@ pub struct Keys {
 
 impl Keys {
     /// `public_keys` are in PEM.
-    pub fn new(signing_secrets: &[String], jwt_secrets: &[String], public_keys: &[String]) -> Result<Self> {
+    pub fn new(
+        signing_secrets: &[String],
+        leaked: &[String],
+        jwt_secrets: &[String],
+        public_keys: &[String],
+    ) -> Result<Self> {
         let guest = |secret: &String| {
             (
                 KeyId::of(secret, "guest key id"),
@@ -41,7 +46,7 @@ impl Keys {
         let public =
             |pem: &String| Ok((KeyId::of(pem.trim(), "JWT key id"), read_public_key(pem.as_bytes())?));
         Ok(Self {
-            guests: signing_secrets.iter().map(guest).collect(),
+            guests: signing_secrets.iter().chain(leaked).map(guest).collect(),
             seals: signing_secrets.iter().map(seal).collect(),
             jwt_secrets: jwt_secrets.iter().filter(|secret| !secret.is_empty()).map(shared).collect(),
             jwt_public_keys: public_keys.iter().map(public).collect::<Result<_>>()?,

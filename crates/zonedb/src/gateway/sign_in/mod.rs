@@ -101,8 +101,14 @@ impl Args {
             std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
         };
         let public_key = self.jwt_public_key.as_ref().map(read).transpose()?;
+        let (signing, leaked) = (self.signing_secrets(file, cluster_secrets)?, &file.leaked_signing_secret);
+        ensure!(
+            !signing.iter().any(|secret| leaked.contains(secret)),
+            "a `leaked-signing-secret` is still in use for signing: list only others under `signing-secret`"
+        );
         Keys::new(
-            &self.signing_secrets(file, cluster_secrets)?,
+            &signing,
+            leaked,
             &or_flag(&file.jwt_secret, &self.jwt_secret),
             &or_flag(&file.jwt_public_key, &public_key),
         )
@@ -206,10 +212,11 @@ impl Authenticator {
     }
 
     /// The secrets that credentials may rest on, by the names of their flags, given what the secrets file holds.
-    pub fn secrets(&self, file: &Secrets) -> [(&'static str, Vec<String>); 2] {
+    pub fn secrets(&self, file: &Secrets) -> [(&'static str, Vec<String>); 3] {
         let Args { signing_secret, jwt_secret, .. } = &self.0.args;
         [
             ("signing-secret", or_flag(&file.signing_secret, signing_secret)),
+            ("leaked-signing-secret", file.leaked_signing_secret.clone()),
             ("jwt-secret", or_flag(&file.jwt_secret, jwt_secret)),
         ]
     }
@@ -409,6 +416,25 @@ mod tests {
         for subject in ["07", "+7", "7 ", "alice", &FIRST_HASHED.to_string(), &FIRST_GUEST.to_string()] {
             assert!((FIRST_HASHED..FIRST_GUEST).contains(&key_of_subject(subject).0), "{subject}");
         }
+    }
+
+    /// The bug edges-541: a leaked secret could not be kept for its guests without also opening forged resume tokens.
+    #[test]
+    fn a_leaked_signing_secret_lets_its_guests_in_and_opens_no_token() {
+        let start = |file: &str| {
+            let file = crate::secrets::parse_toml("file".as_ref(), file)?;
+            SignIn::new(Flags::parse_from([""]).args, &file, vec!["key".into()])
+        };
+        let admit = |sign_in: &mut SignIn, credential: &str| {
+            sign_in.admit(Moment(0), Timestamp(0), [127, 0, 0, 1].into(), credential).unwrap().admitted
+        };
+        let guest = admit(&mut start("signing-secret = 'old'").unwrap(), "");
+        let mut later = start("signing-secret = 'new'\nleaked-signing-secret = 'old'").unwrap();
+        let again = admit(&mut later, &guest.credential.unwrap());
+        let mut last = start("signing-secret = 'new'").unwrap();
+        assert_eq!(admit(&mut last, &again.credential.unwrap()).caller, guest.caller);
+        assert_eq!(later.seal_keys(), last.seal_keys());
+        assert!(start("signing-secret = ['new', 'old']\nleaked-signing-secret = 'old'").is_err());
     }
 
     #[test]
