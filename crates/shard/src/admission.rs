@@ -63,8 +63,9 @@ impl PendingKick {
     /// `None` once it can be forgotten. It outlasts its last repeat by long enough for an edge to move a client whose
     /// gateway has acknowledged the kick and then died.
     pub fn reviewed(mut self: Box<Self>, Review { steady, gateways, .. }: Review) -> Option<Box<Self>> {
-        self.age = match self.is_undelivered(gateways) {
-            true => self.age.at_most(LEASE - GATEWAY_HOLD, steady),
+        let most = LEASE - GATEWAY_HOLD;
+        self.age = match self.is_undelivered(gateways) && self.age.read(steady) >= most {
+            true => self.age.at_most(most, steady).stopped(steady),
             false => self.age.running(steady, LEASE),
         };
         (self.age.read(steady) < LEASE).then_some(self)

@@ -23,7 +23,7 @@ use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
-use zonedb_model::access::KickId;
+use zonedb_model::access::{Kick, KickId};
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
 use zonedb_model::map::GATEWAY_TIMEOUT;
@@ -245,13 +245,20 @@ pub struct LeaseWatch {
     next_scan: Timestamp,
     /// The rows to look at before the next scan of them all.
     due: VecDeque<RowId>,
+    /// Committed kicks that are to be sent again at once.
+    pub repeated: Vec<Kick>,
 }
 
 impl LeaseWatch {
     /// For a writer that begins to lead with this state.
     pub fn new(state: &State) -> Self {
         let steady = Reading { writer: (state.id, state.position), now: Moment(0) };
-        Self { looked_at: (steady, Timestamp(0)), next_scan: Timestamp(0), due: VecDeque::new() }
+        Self {
+            looked_at: (steady, Timestamp(0)),
+            next_scan: Timestamp(0),
+            due: VecDeque::new(),
+            repeated: Vec::new(),
+        }
     }
 
     /// About what the steady clock reads now. The wall clock stands in for it only until the next look is due.
@@ -298,6 +305,15 @@ impl Transaction<'_> {
         let kick = leases.kick.clone().and_then(|kick| kick.reviewed(review));
         if let Some(pending) = kick.as_ref().filter(|kick| kick.is_undelivered(review.gateways)) {
             rare!("shard: a kick is repeated");
+            // A dead gateway may be awaited for half a minute, and the log need not hear of each attempt.
+            let is_committed = self.state.position == self.writer.tail.committed();
+            if is_committed
+                && kick == leases.kick
+                && held == leases.held
+                && !(leases.online && held.is_empty())
+            {
+                return self.writer.lease_watch.repeated.push(pending.kick.clone());
+            }
             self.writer.tail.announce_kick(pending.kick.clone());
         }
         let (online, disconnects) = (leases.online && !held.is_empty(), leases.online && held.is_empty());

@@ -439,6 +439,11 @@ impl Shard {
         true
     }
 
+    /// Writer: the committed kicks that `tick` has found some gateway to lack.
+    pub fn take_repeated_kicks(&mut self) -> Vec<Kick> {
+        std::mem::take(&mut self.writing().1.lease_watch.repeated)
+    }
+
     /// Writer: limits what each tick adds to the log, or lifts the limit.
     pub fn set_tick_rate(&mut self, bytes_a_second: Option<usize>) {
         self.writing().1.ticks.set_rate(bytes_a_second);

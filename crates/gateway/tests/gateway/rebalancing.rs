@@ -93,3 +93,30 @@ fn a_client_that_came_while_the_shared_mirror_lacked_its_table_is_not_left_stall
     let last = second.told.iter().rfind(|it| matches!(it, ServerMessage::Stalled(_)));
     assert!(last.is_none_or(|it| *it == ServerMessage::Stalled(Vec::new())), "{last:?}");
 }
+
+#[test]
+fn calls_that_are_held_for_a_hand_over_run_once_and_in_order_if_it_is_called_off() {
+    let mut were_held = false;
+    for called_off_at in (150..200).step_by(5) {
+        let mut world = watching(WEST, None, &["around"]);
+        hear(&mut world, Input::Spread(EDGE, vec![GatewayId(2)]));
+        world.rig.latency = Duration::from_millis(300);
+        for number in 1..=200 {
+            if number == called_off_at {
+                were_held |= !has_left(&world) && world.rig.gateway.metrics().calls < number - 2;
+                hear(&mut world, Input::Spread(EDGE, vec![GatewayId(1)]));
+            }
+            let (name, args, born) = ("act".into(), Cells::default(), Timestamp(world.rig.now.0));
+            world.send(ClientMessage::Call(Call { number, name, args, settled_below: 1, born }));
+            world.pass_briefly(2);
+        }
+        world.pass(1);
+        let committed = world.told.iter().filter_map(|message| match message {
+            ServerMessage::Answer { number, answer: Answer::Committed { .. } } => Some(*number),
+            _ => None,
+        });
+        let taken_up = if has_left(&world) { world.rig.gateway.metrics().calls } else { 200 };
+        assert!(committed.eq(1..=taken_up), "called off at {called_off_at}");
+    }
+    assert!(were_held);
+}

@@ -88,7 +88,7 @@ impl Commons {
     /// Sends a shard's kicks to the gateways that lack them. A gateway that goes on serving players for long hears a
     /// majority of each zone's replicas, so one of the others can reach it.
     pub(crate) fn send_kicks(&mut self, shard: ShardId, kicks: &[Kick]) {
-        let Some(map) = self.atlas.map() else { return };
+        let Some(map) = self.atlas.map().filter(|_| !kicks.is_empty()) else { return };
         let node = self.me();
         let others: Vec<_> = map.placement(shard).nodes().filter(|other| *other != node).collect();
         for (gateway, kicks) in self.gateways.address_kicks(self.now, map, kicks) {

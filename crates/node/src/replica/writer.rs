@@ -289,6 +289,7 @@ impl Replica {
             self.machine.shard().doubt_clock(node.jumps.lead() + node.lead_over_peers);
             let has_ticked = self.machine.shard().tick(&mut context, &gateways);
             drop(gateways);
+            node.send_kicks(id, &self.machine.shard().take_repeated_kicks());
             self.charge_zone(node, uncommitted);
             if !has_ticked {
                 return None;
@@ -342,9 +343,7 @@ impl Replica {
             node.metrics.answer_time += node.now - taken;
             node.send(to, Message::Reply(reply));
         }
-        if !news.kicks.is_empty() {
-            node.send_kicks(self.machine.shard().id(), &news.kicks);
-        }
+        node.send_kicks(self.machine.shard().id(), &news.kicks);
         // These go first, so that a neighbour has seen a row arrive here before it releases that row.
         self.send_border_updates(node, false);
         news.acks.into_iter().for_each(|ack| Self::send_ack(node, ack));

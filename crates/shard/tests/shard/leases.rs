@@ -228,6 +228,26 @@ fn no_kicked_session_resumes_for_ten_seconds_however_many_there_are_and_whatever
     }
 }
 
+/// The bug edges-542: each repeat took a transaction.
+#[test]
+fn a_kick_that_a_dead_gateway_lacks_is_repeated_every_second_while_the_log_rests() {
+    let (mut world, key) = guarded("");
+    assert!(is_admitted(&mut world, arrival(key, 1, 1)));
+    world.gateways_ignore_kicks = true;
+    world.call(key, "kick", &[]).unwrap();
+    world.wait(10);
+    world.zone(A).writer.take_repeated_kicks();
+    let before = world.zone(A).writer.committed();
+    world.wait(20);
+    let writer = &mut world.zone(A).writer;
+    assert_eq!((writer.committed(), writer.take_repeated_kicks().len()), (before, 20));
+    world.gateways_ignore_kicks = false;
+    world.wait(3);
+    assert!(!is_admitted(&mut world, arrival(key, 1, 2)));
+    world.wait(2);
+    assert!(is_admitted(&mut world, arrival(key, 1, 2)));
+}
+
 /// Its gateway may not be one that the kick is sent to.
 #[test]
 fn a_connection_that_was_admitted_before_a_kick_is_not_confirmed_after_it() {

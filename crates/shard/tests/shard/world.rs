@@ -55,6 +55,7 @@ pub struct Reports {
     now: zonedb_model::Moment,
     running: Vec<GatewayId>,
     declined: Vec<Presence>,
+    ignore_kicks: bool,
 }
 
 impl Gateways for Reports {
@@ -63,7 +64,7 @@ impl Gateways for Reports {
     }
 
     fn have_all_acknowledged(&self, _: zonedb_model::access::KickId) -> bool {
-        true
+        !self.ignore_kicks
     }
 
     fn is_heard(&self, gateway: GatewayId) -> bool {
@@ -95,6 +96,7 @@ pub struct World {
     /// How far `wall` has jumped ahead of the steady clock.
     pub clock_error: Duration,
     pub gateways: Vec<GatewayId>,
+    pub gateways_ignore_kicks: bool,
     /// That of whichever writer is given an input next.
     pub game_version: u64,
     /// The openings of leases that were declined, and have not been answered since.
@@ -115,6 +117,7 @@ impl World {
         });
         let wall = Timestamp(1 << 50);
         Self {
+            gateways_ignore_kicks: false,
             zones: zones.into(),
             wall,
             clock_error: Duration::ZERO,
@@ -344,7 +347,12 @@ impl World {
 
     pub fn tick(&mut self, shard: ShardId) {
         let now = zonedb_model::Moment(self.wall.0 - self.clock_error.as_micros() as u64);
-        let gateways = Reports { now, running: self.gateways.clone(), declined: self.declined.clone() };
+        let gateways = Reports {
+            now,
+            running: self.gateways.clone(),
+            declined: self.declined.clone(),
+            ignore_kicks: self.gateways_ignore_kicks,
+        };
         self.lend(shard, |writer, context| {
             writer.follow_game(context.game_version, context.schema);
             if writer.next_deadline(context.wall).is_some_and(|due| due <= context.wall) {
