@@ -24,7 +24,7 @@ lease is kept only for a session's highest number. So a client could hold connec
 
 A kick therefore goes to every gateway process, and means "end this player's connections that were admitted before this logical timestamp". Admissions and kicks are
 transactions on one row, so the comparison is exact in whichever order the messages arrive, and a repeat never hits a player who has since come back.
-The kick is kept with the row's leases, and is repeated every second until all gateways have acknowledged it. The sessions that it found cannot resume for ten seconds, so a client
+The kick is kept with the row's leases, and is repeated every second until all gateways have acknowledged it. A repeat [takes no transaction](bugs/edges-542-repeated-kick-keeps-the-log-busy.md). The sessions that it found cannot resume for ten seconds, so a client
 that an edge was just moving does not miss a kick that comes with no ban.
 
 Each gateway now has [its own lease of a session](bugs/access-10-offline-while-playing.md). A kick [goes round a broken link](bugs/hooks-7-kick-never-arrives.md), and a gateway that no kick can reach stops serving after 10 s.

@@ -13,7 +13,7 @@ A move between gateways ran `onAdmit` again and waited for its verdict. And a ga
 ## Fix
 
 A gateway that welcomes a client gives its edge an authenticated record of the admission. The next gateway asks for a new verdict as before. If that has not come after 50 ms, it welcomes the client on that record, and a later rejection ends the connection.
-It does so only if it has been sent no later kick of that player, and for that it remembers kicks for 15 s. The simulator now holds games with `onAdmit` to L4.
+It does so only if it has been sent no later kick of that player, and for that it remembers kicks for 95 s. The record lasts for 60 s, and is renewed (edges-540). The simulator now holds games with `onAdmit` to L4.
 
 A gateway that has been known to every node for less than 3 s still needs the player's shard. It may have missed a kick whose `Goodbye` was lost with the old gateway, and A3 comes first. Nodes could send such a gateway their recent kicks, which has not been tried.
 For those gateways the simulator's `reaches_shard_of` still excuses more than the guarantees do: it asks for all of a shard's replicas, and not for a majority. The other exceptions to L4 also remain: clocks that differ by 20 s, and a client that every gateway turns away.
@@ -25,4 +25,8 @@ For those gateways the simulator's `reaches_shard_of` still excuses more than th
 
 ## Cost
 
-Each `Welcome` costs one more short record between gateway and edge. An edge that has been taken over, and has a banned player's JWT and an old record, can have that player served while its shard takes over 50 ms to answer.
+Each `Welcome` costs one more short record between gateway and edge. [edges-540](edges-540-edge-replays-an-admission.md) has what an edge that has been taken over can do with it.
+
+## Review
+
+An independent review found that an edge could replay the record for ever (edges-540, fixed). It found no order of a kick, a verdict and a readmission in which a kicked player stays: a gateway notes a kick before it acknowledges it, and a readmitted connection keeps its old logical time.

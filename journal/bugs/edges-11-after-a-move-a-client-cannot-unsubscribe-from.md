@@ -24,3 +24,7 @@ The bit errs on the safe side: it is also set for a zone with over 16 rows in tr
 ## Cost
 
 A seal is a byte longer for every eight shards of its frontier, and making it looks at up to 16 rows in transit in each. Older tokens still work.
+
+## Review
+
+An independent review read the conditions for leaving a zone, and ran new seeds of the simulator that take this path. It found no wrong result.

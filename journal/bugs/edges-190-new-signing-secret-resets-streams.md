@@ -20,5 +20,9 @@ A gateway seals with the secret that is first in its file now, and opens a token
 
 ## Cost
 
-A leaked signing secret can forge tokens for as long as it is listed, as it can forge guests. A restart used to end that sooner. A gateway holds a token's followed rows and aiming columns against the logs, so a forged one cannot aim a view elsewhere, but gateways have not been tested against every malformed one.
+A leaked signing secret can forge tokens until it is moved to `leaked-signing-secret` ([edges-541](edges-541-leaked-secret-forges-tokens.md)). A gateway holds a token's followed rows and aiming columns against the logs, so a forged one cannot aim a view elsewhere, but gateways have not been tested against every malformed one.
 Each subscription takes about 100 bytes more, and more if it names many keys. After a change of the first secret, sealing hashes those bytes for each frame until the gateway is restarted.
+
+## Review
+
+An independent review found that guests could no longer be kept after a leak without also accepting forged tokens (edges-541, fixed).

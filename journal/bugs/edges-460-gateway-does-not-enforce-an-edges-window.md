@@ -21,3 +21,7 @@ A gateway ends a channel on which 32 MiB have come that it has not read, which i
 ## Cost
 
 None.
+
+## Review
+
+An independent review worked out that an honest edge has about 8 MiB unread at most, so that only one which ignores its window loses its channel.

@@ -24,3 +24,7 @@ Its script on real processes needs a free core for each gateway. The crowd had c
 ## Cost
 
 The clients of a gateway that freezes within 10 s of another's return wait 500 ms longer. Small worlds have hand-overs when a gateway starts or returns, and one for most new guests. Each runs `onAdmit` again. Edges send gateways a new record.
+
+## Review
+
+An independent review ran the tests of the bench, of the TypeScript client and of real edges on a busy machine, and none was upset by the new hand-overs.

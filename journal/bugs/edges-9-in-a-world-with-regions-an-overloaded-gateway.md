@@ -24,3 +24,7 @@ Its script on real processes needs a free core for each gateway. Ten seconds aft
 ## Cost
 
 Such a client's calls can wait 400 ms, once. A frame that was being written for it is begun again.
+
+## Review
+
+An independent review called hand-overs off at each moment of their wait, in `calls_that_are_held_for_a_hand_over_run_once_and_in_order_if_it_is_called_off`. Each call ran once and in order, or was left for the next gateway.
