@@ -36,6 +36,6 @@ Rotation has not been tried on a large cluster, where that many handshakes at on
 
 ## Not covered
 
-- TLS tickets keep the key that their process started with.
+- TLS tickets keep the key that their process started with. Resume tokens [follow the list](bugs/edges-190-new-signing-secret-resets-streams.md), and a [leaked secret](bugs/edges-541-leaked-secret-forges-tokens.md) can be kept for guests alone.
 - A guest's credential proves only knowledge of the signing secret. After that has leaked, no design can tell a real guest from a forged one.
 - A gateway that is started with a new cluster secret and no signing secret has nothing to compare with, and refuses the old guests until it is given the old secret as its signing secret.
