@@ -5,6 +5,7 @@
 ## How it showed
 
 Four of 350 seeds of `--focus kicks` had not come to rest 28 s after the last fault (L1). In the two that were traced, a node had been destroyed, so the directory kept a dead gateway on the map for about 20 s after the last fault. Until 8 s after that, each kicked player's zone logged an empty transaction every second.
+Those transactions are this bug. That the simulator then missed a picture of the shard may be a fault of its own auditor as well (checks-571).
 
 ## Cause
 
