@@ -1,6 +1,6 @@
 # backup-550: A client that outlives the refresh of a staging world keeps rows of the old copy
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -12,20 +12,20 @@ It needs a refresh that keeps the staging world's signing secret, and a client t
 ## Cause
 
 Copied folders keep the id of their history, so both copies take the same tokens. [access-13](access-13-stale-token-kills-gateways.md) refuses a token whose positions were filled after it was sealed, but the live world filled these before.
-By reading, the client also keeps its schema if the two copies have different games under one version number.
 
 ## Fix
 
-None has been built. Two were weighed:
+A seal names the cluster's [branch](../fencing.md), unless that is the first. A gateway resets a token of another branch that has been through as many moves as its own, or more. So a live cluster that moves as a whole keeps its streams.
+Sealing the exact logical timestamps was rejected, because a gateway knows only a lower bound for a transaction that its feed leaves out.
 
-- A seal could hold the exact logical timestamps of its positions. But a gateway knows only a lower bound for a transaction that its feed leaves out, so it would reset honest clients (S6).
-- The history that clients see could include the cluster's [branch](../fencing.md), which would cover the schema too. But a live cluster that moves to new addresses also begins a branch, and its clients must not be reset.
-  The nodes would have to record that the secret changed with the branch, and gateways would have to wait for the branch before they serve.
+**What is left:** a client also remembers its game by the history and the version. If the old copy had more publishes than the new one, the client is turned away until it is reloaded. By reading, it keeps the wrong schema if the copies have different games under one number.
+And the token is still taken if the live world has itself moved as a whole between the two copies. Closing these needs a copy to show clients a history of its own, for which the nodes would have to record that the secret changed with the branch.
 
 ## Test
 
-`a_token_of_an_earlier_copy_of_the_world_gets_a_reset`, in `crates/gateway/tests/gateway/open_bugs.rs`, is expected to fail.
+`a_token_of_an_earlier_copy_of_the_world_gets_a_reset` and `a_token_outlasts_the_moves_of_its_whole_cluster`, in `crates/gateway/tests/gateway/resuming.rs`.
+`a_client_of_an_earlier_copy_of_the_world_is_welcomed_although_it_knows_a_later_game`, in `open_bugs.rs` there, is expected to fail.
 
 ## Cost
 
-None.
+In a cluster that is a copy or has moved as a whole, each frame's seal is about 6 bytes longer.

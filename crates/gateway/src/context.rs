@@ -15,6 +15,7 @@ use crate::presences::{LeaseHolders, Warnings};
 use crate::router::Router;
 use crate::stream::{TokenKeys, Workbench};
 use std::sync::Arc;
+use zonedb_model::fencing::Branch;
 use zonedb_model::map::{GATEWAY_HOLD, Map};
 use zonedb_model::request::NodeClock;
 use zonedb_model::schema::Schema;
@@ -31,6 +32,7 @@ pub struct Context {
     /// They seal tokens. The others only open them, while the signing secret is being changed.
     pub token_keys: TokenKeys,
     pub other_token_keys: Vec<TokenKeys>,
+    pub branch: Branch,
     pub cluster: Cluster,
     /// Until then this gateway may serve any player without that player's shard, since every node waits for it.
     pub may_serve_until: Moment,
@@ -60,6 +62,7 @@ impl Context {
             jumps: None,
             token_keys: TokenKeys::new(&config.seal_key, &config.seal_key),
             other_token_keys: Vec::new(),
+            branch: Branch::default(),
             config,
             cluster,
             may_serve_until: Moment(0),

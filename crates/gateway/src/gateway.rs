@@ -230,6 +230,11 @@ impl Gateway {
         self.cx.jumps.get_or_insert(zonedb_model::JumpWatch::new(now, wall)).observe(now, wall);
     }
 
+    /// Resume tokens name the branch, since copies of a cluster's folders have one history's id but other logs.
+    pub fn set_branch(&mut self, branch: zonedb_model::fencing::Branch) {
+        self.cx.branch = branch;
+    }
+
     /// From now on the first of these seals resume tokens, and any of them opens one.
     pub fn set_seal_keys(&mut self, secrets: &[[u8; 16]]) {
         let Context { token_keys, other_token_keys, config, .. } = &mut self.cx;

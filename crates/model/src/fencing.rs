@@ -44,6 +44,11 @@ impl Branch {
     pub fn next(self, nonce: u32) -> Self {
         Self { generation: self.generation.saturating_add(1), nonce }
     }
+
+    /// Whether `other` is certainly neither this branch nor one that it has grown from.
+    pub fn has_parted_from(self, other: Self) -> bool {
+        self != Self::default() && self != other && other.generation >= self.generation
+    }
 }
 
 /// The greatest incarnation that the sender knows of each node. The literature calls it a crash vector.

@@ -132,6 +132,11 @@ impl Net {
         }
     }
 
+    /// For a gateway: the branch that the nodes have named, or the default one.
+    pub fn branch(&self) -> Branch {
+        self.identity.branch
+    }
+
     /// For a node: the branch that it names in handshakes. Gateways that were told another must dial again.
     pub fn set_branch(&mut self, branch: Branch) {
         if std::mem::replace(&mut self.identity.branch, branch) != branch {

@@ -200,8 +200,12 @@ impl Connection {
             if !is_possible || reset_waits {
                 continue;
             }
-            let sealer =
-                Sealer { keys: &cx.token_keys, history: services.feeds.world().history, caller: self.caller };
+            let sealer = Sealer {
+                keys: &cx.token_keys,
+                history: services.feeds.world().history,
+                branch: cx.branch,
+                caller: self.caller,
+            };
             let request = Request {
                 feeds: &services.feeds,
                 limits: cx.config.limits_of(self.is_guest),
@@ -449,7 +453,12 @@ impl Connection {
         let request = Request {
             feeds,
             limits: cx.config.limits_of(self.is_guest),
-            sealer: Sealer { keys: &cx.token_keys, history: feeds.world().history, caller: self.caller },
+            sealer: Sealer {
+                keys: &cx.token_keys,
+                history: feeds.world().history,
+                branch: cx.branch,
+                caller: self.caller,
+            },
             slice: cx.config.slice,
             longest_slice: cx.config.slice,
             with_snapshots: false,

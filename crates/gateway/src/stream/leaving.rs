@@ -55,11 +55,12 @@ impl Stream {
         }
     }
 
-    /// The seals of earlier releases have no such bits, so any of their shards may be entangled.
-    pub(super) fn read_entangled(&mut self, bits: &[u8]) {
+    /// The seals of earlier releases have no such bits, so any of their shards may be entangled. Returns what follows.
+    pub(super) fn read_entangled<'a>(&mut self, bits: &'a [u8]) -> &'a [u8] {
         let is_set = |index: usize| bits.get(index / 8).is_none_or(|byte| byte >> (index % 8) & 1 == 1);
         let shards = self.frontier.shards().enumerate().filter(|(index, _)| is_set(*index));
         self.entangled = shards.map(|(_, shard)| shard).collect();
+        bits.get(self.frontier.len().div_ceil(8)..).unwrap_or_default()
     }
 
     /// Returns a frame that changes no result and drops the stopped zones that nothing needs, if there are any.

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::{SipHasher13, SipHasher24};
 use smallvec::SmallVec;
 use std::hash::Hasher;
+use zonedb_model::fencing::Branch;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, HistoryId, Key, Point, RowId, Seq, ShardId, Stamp, codec, rare};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
@@ -163,6 +164,7 @@ impl From<SealedAnchor> for Anchor {
 pub struct Sealer<'a> {
     pub keys: &'a TokenKeys,
     pub history: HistoryId,
+    pub branch: Branch,
     pub caller: Key,
 }
 
@@ -185,6 +187,9 @@ impl Sealer<'_> {
         stream.live.iter().for_each(|query| append_aim_of(&query.plan, scratch));
         scratch.extend_from_slice(&stream.horizon.to_le_bytes());
         stream.append_entangled(scratch);
+        if self.branch != Branch::default() {
+            codec::append(&self.branch, scratch);
+        }
         let tag = self.tag(&self.keys.authentication, &stream.frontier, scratch);
         self.apply_keystream(tag, scratch);
         scratch.extend_from_slice(&tag.to_le_bytes());
@@ -301,7 +306,11 @@ impl Stream {
                 && queries.iter_mut().all(|(_, plan)| take_aim_of(plan, &mut rest).is_ok());
             // The seals of earlier releases have no horizon.
             horizon = rest.first_chunk().map_or(u32::MAX, |bytes| u32::from_le_bytes(*bytes));
-            self.read_entangled(rest.get(size_of::<u32>()..).unwrap_or_default());
+            let mut rest = self.read_entangled(rest.get(size_of::<u32>()..).unwrap_or_default());
+            if codec::take(&mut rest).is_ok_and(|branch| sealer.branch.has_parted_from(branch)) {
+                // None of these logs' transactions is under it, so the token fails when it is verified.
+                horizon = 0;
+            }
             is_for_these && aim.has_anchors_of(&queries)
         });
         let Some((Aim { anchors, reaches, .. }, ..)) = aim else {
@@ -354,6 +363,7 @@ mod tests {
             let sealer = Sealer {
                 keys: &TokenKeys::new(&[key; 16], &[key; 16]),
                 history: HistoryId(1),
+                branch: Branch::default(),
                 caller: Key(1),
             };
             sealer.digest(&sealer.keys.authentication, [(SubscriptionId(id), 7)].into_iter())

@@ -4,6 +4,7 @@ use crate::logs::{at, text};
 use crate::resuming::*;
 use std::time::Duration;
 use zonedb_model::Frontier;
+use zonedb_model::fencing::Branch;
 use zonedb_protocol::Reset;
 
 /// queries-150, which is open. The zones' nodes have not been in touch since the whole cluster started.
@@ -104,27 +105,19 @@ fn a_member_hears_what_came_before_its_expulsion_if_a_joining_zone_forces_a_long
     assert!(was_reset || world.heard() == ["far", "in time"], "it was skipped in silence");
 }
 
-/// backup-550, which is open. A staging world is refreshed with a newer copy of the live world, which filled the token's
-/// positions before the old copy did.
+/// What is left of backup-550. The earlier copy of the world had two publishes that this one lacks.
 #[test]
-#[should_panic(expected = "the token of another copy was taken")]
-fn a_token_of_an_earlier_copy_of_the_world_gets_a_reset() {
+#[should_panic(expected = "it is turned away")]
+fn a_client_of_an_earlier_copy_of_the_world_is_welcomed_although_it_knows_a_later_game() {
     let mut world = watching(WEST, None, &[]);
-    let sign = |key, words| [("at", at(middle(WEST) + key)), ("text", text(words))];
-    let copy = world.logs.clone();
-    world.insert(WEST, world.row("sign", 7, &sign(7, "live")));
-    let live = std::mem::replace(&mut world.logs, copy);
-    world.insert(WEST, world.row("sign", 8, &sign(8, "staging")));
+    world.rig.gateway.set_branch(Branch::default().next(1));
     world.subscribe("near", [at(middle(WEST))]);
     world.pass(1);
-    assert_eq!(world.heard(), ["staging"]);
     let token = world.token();
-    world.logs = live;
-    world.resume(token, Frontier::default());
+    world.resume(token.clone(), Frontier::default());
+    world.rig.gateway.set_branch(Branch::default().next(2));
+    world.rig.token = Some(token);
+    world.rig.connect_session(1, 2, Some(3));
     world.pass(1);
-    assert_eq!(
-        world.frames().next().unwrap().reset,
-        Some(Reset::BadToken),
-        "the token of another copy was taken"
-    );
+    assert_eq!(crate::rig::goodbye(&world.told), None, "it is turned away");
 }

@@ -2,6 +2,7 @@
 
 use crate::logs::{World, ZONES, at, text};
 use std::time::Duration;
+use zonedb_model::fencing::Branch;
 use zonedb_model::{Cells, Frontier, Key, Position, ShardId, Timestamp, Value};
 use zonedb_protocol::{Call, ClientMessage, Reset, ServerMessage, SubscriptionId};
 
@@ -212,6 +213,39 @@ fn a_token_of_transactions_that_the_logs_have_lost_gets_a_reset() {
         world.resume(token, Frontier::default());
         world.pass(1);
         assert_eq!(world.frames().next().unwrap().reset, Some(Reset::BadToken));
+    }
+}
+
+/// A staging world is refreshed from the live one, which filled the token's positions before the old copy did.
+#[test]
+fn a_token_of_an_earlier_copy_of_the_world_gets_a_reset() {
+    let mut world = watching(WEST, None, &[]);
+    let sign = |words| [("at", at(middle(WEST))), ("text", text(words))];
+    let copy = world.logs.clone();
+    world.insert(WEST, world.row("sign", 7, &sign("live")));
+    let live = std::mem::replace(&mut world.logs, copy);
+    world.rig.gateway.set_branch(Branch::default().next(1));
+    world.insert(WEST, world.row("sign", 8, &sign("staging")));
+    world.subscribe("near", [at(middle(WEST))]);
+    world.pass(1);
+    let token = world.token();
+    (world.logs, world.branch) = (live, Branch::default().next(2));
+    world.resume(token, Frontier::default());
+    world.pass(1);
+    assert_eq!(world.frames().next().unwrap().reset, Some(Reset::BadToken));
+    assert_eq!(world.heard(), ["live"]);
+}
+
+#[test]
+fn a_token_outlasts_the_moves_of_its_whole_cluster() {
+    let (unmoved, moved) = (Branch::default(), Branch::default().next(9));
+    for (before, after) in [(unmoved, moved), (moved, moved), (moved, moved.next(1)), (moved, unmoved)] {
+        let mut world = watching(WEST, None, &[]);
+        world.rig.gateway.set_branch(before);
+        world.subscribe("around", []);
+        world.pass(1);
+        world.branch = after;
+        assert_eq!(missed(world, |world| shout(world, 256, "meanwhile")), ["meanwhile"]);
     }
 }
 

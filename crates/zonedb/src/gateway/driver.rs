@@ -146,6 +146,7 @@ impl Driver {
                 self.dismiss(id, Error::new(ErrorCode::Limit, "this identity has too many connections"))
             }
             Down::HttpCall(request) => self.http_calls.start(now, &mut self.core, *request),
+            Down::Branch(branch) => self.core.set_branch(branch),
             Down::Drops => self.core.on_drops(),
             Down::Stop => {
                 self.exit.request(now);

@@ -14,6 +14,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use zonedb_gateway::ConnectionId;
 use zonedb_gateway::hub::{BACKLOG_BYTES, Hub, News, Output};
+use zonedb_model::fencing::Branch;
 use zonedb_model::{Message, Moment, NodeId, Peer};
 use zonedb_net::{Event, Net, Refusal};
 
@@ -41,6 +42,8 @@ pub enum Down {
     Evict(ConnectionId),
     /// A backend service's call.
     HttpCall(Box<http_calls::Request>),
+    /// The nodes have named their branch.
+    Branch(Branch),
     /// The machine has lately dropped packets of its own.
     Drops,
     /// The process has been asked to stop.
@@ -58,6 +61,7 @@ pub struct Links {
     http_calls: mpsc::Receiver<Box<http_calls::Request>>,
     events: Vec<Event>,
     map_version: u64,
+    branch: Branch,
     stop: Stop,
     switches: Switches,
     metrics: Metrics,
@@ -84,6 +88,7 @@ impl Links {
             http_calls,
             events: Vec::new(),
             map_version: 0,
+            branch: Branch::default(),
             stop,
             switches,
             metrics,
@@ -103,6 +108,9 @@ impl Links {
         let now = self.clock.now();
         for worker in (0..workers.len()).filter(|worker| workers.is_caught_up(*worker)) {
             self.hub.on_caught_up(worker);
+        }
+        if std::mem::replace(&mut self.branch, self.net.branch()) != self.branch {
+            workers.broadcast(|| Down::Branch(self.branch));
         }
         for event in self.events.drain(..) {
             match event {
