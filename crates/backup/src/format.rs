@@ -34,10 +34,10 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use zonedb_model::backup::{Gap, Tip};
 use zonedb_model::map::World;
-use zonedb_model::{HistoryId, Position, ShardId, Timestamp, codec};
+use zonedb_model::{HistoryId, Position, ShardId, Stamp, Timestamp, codec};
 
-/// The version of the format that this release writes.
-pub const VERSION: u32 = 1;
+/// The version of the format that this release writes. It reads the earlier ones too.
+pub const VERSION: u32 = 2;
 const MAGIC: &[u8] = b"ZDBK";
 const FRAME_BYTES: usize = 28;
 /// LZ4 cannot compress by more than this factor.
@@ -78,6 +78,16 @@ pub struct Segment {
     pub point: Option<Point>,
     /// Runs of encoded `Batch`es. Those of one shard are in order.
     pub logs: Vec<(ShardId, Bytes)>,
+    /// By shard: how far the cut of `point` may go. Format 1 has none.
+    pub limits: Vec<Limit>,
+}
+
+/// A shard's last committed transaction at a point's second survey, which begins when the first has ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Limit {
+    pub position: Position,
+    /// A shard that loses transactions gives their positions to others, whose logical timestamps are later.
+    pub stamp: Stamp,
 }
 
 /// All that an agent needs in order to continue a backup, and that a reader needs in order to search it.
@@ -126,7 +136,7 @@ impl Base {
 /// A moment to which the world can be restored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Point {
-    /// When its survey ended.
+    /// When its last survey ended.
     pub time: Timestamp,
     /// The first segment that may have a batch which was committed after the survey began.
     pub surveyed_in: u64,
@@ -178,7 +188,7 @@ pub enum Defect {
     Damaged,
     #[error("is of another cluster ({0})")]
     Foreign(HistoryId),
-    #[error("is in format {0}, and this release reads only format {VERSION}: use a newer zonedb")]
+    #[error("is in format {0}, and this release reads only up to format {VERSION}: use a newer zonedb")]
     Newer(u32),
 }
 
@@ -213,13 +223,17 @@ pub fn unframe(name: &str, object: &[u8]) -> Result<(HistoryId, Vec<u8>), Defect
         return Err(Defect::Damaged);
     }
     let (version, cluster, length) = (rest.get_u32_le(), HistoryId(rest.get_u64_le()), rest.get_u64_le());
-    if version != VERSION {
+    if !(1..=VERSION).contains(&version) {
         return Err(Defect::Newer(version));
     }
     if length > rest.len() as u64 * COMPRESSION_MAX {
         return Err(Defect::Damaged);
     }
-    Ok((cluster, lz4_flex::decompress(rest, length as usize).map_err(|_| Defect::Damaged)?))
+    let mut body = lz4_flex::decompress(rest, length as usize).map_err(|_| Defect::Damaged)?;
+    if version == 1 && name.starts_with(LOG) {
+        codec::append(&Vec::<Limit>::new(), &mut body);
+    }
+    Ok((cluster, body))
 }
 
 #[cfg(test)]
@@ -256,9 +270,9 @@ mod tests {
     #[test]
     fn a_later_format_is_told_from_damage() {
         let mut object = encode("a", HistoryId(7), &()).to_vec();
-        object[8] = 2;
+        object[8] = VERSION as u8 + 1;
         let sum = checksum("a", &object[8..]);
         object[4..8].copy_from_slice(&sum.to_le_bytes());
-        assert_eq!(decode::<()>("a", &object), Err(Defect::Newer(2)));
+        assert_eq!(decode::<()>("a", &object), Err(Defect::Newer(VERSION + 1)));
     }
 }

@@ -1,6 +1,6 @@
 //! Rebuilding shards from a base and the segments after it, and bringing them to a consistent cut.
 
-use crate::format::{Base, Defect, GameRef, Landmark, Point, Segment, segment_name};
+use crate::format::{Base, Defect, GameRef, Landmark, Limit, Point, Segment, segment_name};
 use crate::store::in_parallel;
 use crate::{Backup, Error};
 use bytes::Bytes;
@@ -79,14 +79,14 @@ impl Backup<'_> {
         let ids: Vec<_> = (0..base.shard_count).map(ShardId).collect();
         let shards: Vec<Shard> = in_parallel(threads, &ids, load).into_iter().collect::<Attempt<_>>()?;
         let queues = shards.iter().map(|_| VecDeque::new()).collect();
-        let mut replay =
-            Replay { grid, shards, queues, segment: 0, recent_from: 0, reads: Frontier::default() };
+        let (limits, reads) = (Vec::new(), Frontier::default());
+        let mut replay = Replay { grid, shards, queues, segment: 0, limits, recent_from: 0, reads };
         let numbers: Vec<_> = (base.first_segment..=last).collect();
         for numbers in numbers.chunks(threads) {
             for (number, segment) in numbers.iter().zip(in_parallel(threads, numbers, |it| self.segment(*it)))
             {
-                let Segment { point, logs, catalog } = segment?;
-                replay.segment = *number;
+                let Segment { point, logs, catalog, limits } = segment?;
+                (replay.segment, replay.limits) = (*number, limits);
                 logs.into_iter().try_for_each(|(shard, batches)| replay.queue(shard, &batches))?;
                 visit(&mut replay, point.zip(catalog.newest))?;
             }
@@ -108,8 +108,9 @@ pub struct Replay {
     pub shards: Vec<Shard>,
     /// By shard. Each batch is with the number of its segment.
     queues: Vec<VecDeque<(u64, Batch)>>,
-    /// The segment that was read last.
+    /// The segment that was read last, and the limits of its point.
     segment: u64,
+    limits: Vec<Limit>,
     /// What the batches of earlier segments read in other shards is taken to be in the cut already.
     pub recent_from: u64,
     /// The positions of other shards that transactions have read, and that the cut may still lack.
@@ -167,6 +168,11 @@ impl Replay {
         Ok(())
     }
 
+    /// Whether a batch of this shard may have been committed after the point's time.
+    fn is_late(&self, index: usize, batch: &Batch) -> bool {
+        self.limits.get(index).is_some_and(|limit| batch.last() > limit.position || batch.stamp > limit.stamp)
+    }
+
     /// Applies the queued batches that were copied before the point's survey began.
     pub fn advance(&mut self, point: &Point) -> Attempt<()> {
         for (index, position) in point.positions.iter().enumerate().take(self.shards.len()) {
@@ -185,7 +191,12 @@ impl Replay {
         self.advance(point)?;
         let mut lost = Vec::from_iter(self.shards.iter().flat_map(wanted_by));
         for (shard, position) in (0..).map(ShardId).zip(&point.positions) {
-            self.roll_forward(shard, shard, Dependency::Reached(*position))?;
+            let index = self.index_of(shard);
+            while self.shards[index].position() < *position
+                && !self.queues[index].front().is_some_and(|(_, batch)| self.is_late(index, batch))
+            {
+                self.step(index)?;
+            }
         }
         let shards = &self.shards;
         lost.retain(|&(of, on, what)| shards.get(usize::from(on.0)).is_some_and(|it| !it.meets(of, what)));
@@ -194,9 +205,9 @@ impl Replay {
 
     /// Brings the shards to the earliest consistent cut that is at the point's positions or beyond.
     ///
-    /// The queued logs reach past a state that the world really had. So a dependency which they do not meet was not met
-    /// in the world either, because a shard had lost transactions. It is passed over, and false is returned. So is one on
-    /// a lost transaction whose position or number a later one has taken.
+    /// The logs up to the point's limits reach past a state that the world really had. So a dependency which they do not meet
+    /// was not met in the world either, because a shard had lost transactions. It is passed over, and false is returned.
+    /// So is one on a lost transaction whose position or number a later one has taken.
     pub fn settle(&mut self, point: &Point) -> Attempt<bool> {
         let (lost, mut is_consistent) = (self.reach(point)?, true);
         // Each pass looks again at the shards that the one before has moved.
@@ -227,8 +238,9 @@ impl Replay {
 
     fn can_meet(&mut self, dependent: ShardId, shard: ShardId, dependency: Dependency) -> bool {
         let index = self.index_of(shard);
+        let mut timely = self.queues[index].iter().take_while(|(_, batch)| !self.is_late(index, batch));
         self.shards[index].meets(dependent, dependency)
-            || self.queues[index].iter().any(|(_, batch)| dependency.is_met_by(dependent, batch))
+            || timely.any(|(_, batch)| dependency.is_met_by(dependent, batch))
     }
 
     /// Applies batches to `shard` until it meets a dependency. Returns whether that took any.

@@ -20,10 +20,14 @@ fn load(folder: &Path, prefix: &str, store: &MemoryStore) {
     }
 }
 
-fn golden() -> MemoryStore {
+fn of_format(version: u32) -> MemoryStore {
     let store = MemoryStore::default();
-    load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/format-1"), "", &store);
+    load(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/golden/format-{version}")), "", &store);
     store
+}
+
+fn golden() -> MemoryStore {
+    of_format(1)
 }
 
 fn restore(store: &MemoryStore, target: Target) -> Result<Restored, Error> {
@@ -47,7 +51,15 @@ fn purses(restored: &Restored) -> Vec<(u64, i64)> {
 
 #[test]
 fn format_1_is_restored() {
-    let store = golden();
+    check_contents(of_format(1));
+}
+
+#[test]
+fn format_2_is_restored() {
+    check_contents(of_format(2));
+}
+
+fn check_contents(store: MemoryStore) {
     let verified = Backup::open(&store).unwrap().verify().unwrap();
     assert_eq!((verified.rows, verified.gaps.len()), (4, 0));
     let latest = restore(&store, Target::Latest).unwrap();

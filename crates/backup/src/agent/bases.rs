@@ -186,6 +186,8 @@ impl Agent {
             self.catalog.tips[usize::from(shard.0)] = Some(tip);
             transfer.wanted.at_least = tip.position;
         }
+        let is_ahead = self.catalog.tips[usize::from(shard.0)].is_some_and(|it| it.position < tip.position);
+        self.sources[usize::from(shard.0)].snapshot = is_ahead.then_some(tip);
         if transfer.image.len() as u64 >= piece.total {
             let image = new.transfers.swap_remove(index).image;
             new.base.bytes += image.len() as u64;
@@ -198,7 +200,14 @@ impl Agent {
     pub(super) fn on_snapshot_stored(&mut self, id: u32) {
         let Some(new) = self.new_base.as_mut().filter(|new| new.base.id == id) else { return };
         new.unstored -= 1;
-        if new.unstored == 0 {
+        self.complete_base();
+    }
+
+    /// A base counts once it is stored, and the copied log has passed through each of its snapshots. Until then a shard
+    /// could lose transactions that its snapshot has, and go on with others.
+    pub(super) fn complete_base(&mut self) {
+        let Some(new) = self.new_base.as_ref().filter(|new| new.unstored == 0) else { return };
+        if self.sources.iter().all(|source| source.snapshot.is_none()) {
             rare!("backup: a base was stored");
             tracing::info!(
                 shards = new.base.shard_count,

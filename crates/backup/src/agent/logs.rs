@@ -3,7 +3,8 @@
 use super::{ANSWER_WITHIN, Agent, RETRY_AFTER};
 use std::collections::BTreeMap;
 use zonedb_model::backup::{BackupOrder, LogPage, Tip};
-use zonedb_model::{Moment, NodeId, ShardId, rare};
+use zonedb_model::log::Batch;
+use zonedb_model::{Moment, NodeId, ShardId, codec, rare};
 
 /// Where one shard is read from.
 #[derive(Default)]
@@ -12,6 +13,8 @@ pub struct Source {
     pub holders: Vec<NodeId>,
     /// How far they had committed.
     pub committed: Tip,
+    /// Where the new base's snapshot is, until the copied log has passed through there.
+    pub snapshot: Option<Tip>,
     /// How often a node has had nothing to give since the copy was last up to date.
     pub misses: usize,
     /// The shard is not asked for again before this time.
@@ -32,6 +35,11 @@ impl Source {
     fn miss(&mut self, now: Moment) {
         (self.misses, self.rest_until) = (self.misses + 1, now + RETRY_AFTER);
     }
+}
+
+fn passes_through(batches: &[u8], tip: Tip) -> bool {
+    let mut batches = codec::each::<Batch>(batches).map_while(Result::ok);
+    batches.any(|batch| batch.count > 0 && Tip::new(batch.last(), batch.stamp) == tip)
 }
 
 impl Agent {
@@ -79,6 +87,11 @@ impl Agent {
             let source = &mut self.sources[usize::from(shard.0)];
             match page {
                 LogPage::Batches { batches, tip } => {
+                    let reached = source.snapshot.take_if(|it| it.position <= tip.position);
+                    if reached.is_some_and(|it| it != tip && !passes_through(&batches, it)) {
+                        return self
+                            .start_over(format!("shard {shard} has lost transactions of its snapshot"));
+                    }
                     source.lost_at.clear();
                     if tip.position >= source.committed.position {
                         source.misses = 0;

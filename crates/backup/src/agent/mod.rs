@@ -13,7 +13,7 @@ mod upload;
 pub use upload::Upload;
 
 use crate::Resumption;
-use crate::format::{Base, Catalog, GameRef, Landmark, Point, Segment};
+use crate::format::{Base, Catalog, GameRef, Landmark, Limit, Point, Segment};
 use bases::NewBase;
 use bytes::Bytes;
 use logs::{LogRead, Source};
@@ -38,7 +38,7 @@ const SURVEY_WITHIN: Duration = Duration::from_secs(1);
 /// Two restore points that are further apart than this, and than three intervals, have a gap between them.
 const GAP_MIN: Duration = Duration::from_secs(10);
 const GAPS_LISTED: usize = 16;
-/// So many surveys are kept while a shard has no writer. Each may become a segment, for which newer ones then wait.
+/// So many moments are kept while a shard has no writer. Each may become a segment, for which newer ones then wait.
 const DOUBTFUL_MAX: usize = 600;
 /// A segment is stored early once it is this large.
 const SEGMENT_BYTES: usize = 32 << 20;
@@ -81,13 +81,16 @@ pub enum Effect {
     Upload(Upload),
 }
 
-/// A survey that heard from every shard's writer. It becomes a restore point once the next one's logs are copied.
-struct Confirmed {
+/// What a moment's surveys have found. It becomes a restore point once it has no doubts, and the next one's logs are copied.
+pub struct Confirmed {
     time: Timestamp,
     segment: u64,
     positions: Vec<Position>,
+    limits: Vec<Limit>,
     bases: Vec<Base>,
     game_version: u64,
+    /// The shards whose writers were not heard from.
+    doubts: Vec<usize>,
 }
 
 /// Copies one cluster to one store, continuously.
@@ -105,8 +108,8 @@ pub struct Agent {
     survey: Option<OpenSurvey>,
     next_survey: Moment,
     confirmed: VecDeque<Confirmed>,
-    /// The latest surveys since then, each with the shards that it could not confirm.
-    doubtful: VecDeque<(Confirmed, Vec<usize>)>,
+    /// The latest moments since then.
+    doubtful: VecDeque<Confirmed>,
     /// A shard that the last survey could not confirm.
     unconfirmed: Option<ShardId>,
     /// By shard.
@@ -253,6 +256,7 @@ impl Agent {
     /// Does what is due, and returns when it next has something to do. Call it after any input.
     pub fn poll(&mut self, now: Moment, wall: Timestamp) -> Moment {
         (self.now, self.wall) = (now, wall);
+        self.complete_base();
         self.conclude_survey();
         self.seal_points();
         let is_survey_due = self.survey.is_none() && now >= self.next_survey;
@@ -262,7 +266,8 @@ impl Agent {
             self.seal(None);
         }
         if is_survey_due {
-            self.begin_survey();
+            self.next_survey = now + self.settings.interval;
+            self.begin_survey(None);
         }
         self.read_snapshots();
         let is_busy = self.read_logs() || self.new_base.is_some();
@@ -372,15 +377,15 @@ impl Agent {
         }
     }
 
-    fn begin_survey(&mut self) {
+    fn begin_survey(&mut self, first: Option<Confirmed>) {
         let status = self.settings.location.is_some().then(|| self.status());
         let (ticket, order) = (self.next_ticket(), Order::Backup(BackupOrder::Survey(status)));
         for node in self.map.nodes.keys() {
             self.effects.push(Effect::Send(*node, Message::Order { ticket, order: order.clone() }));
         }
-        self.next_survey = self.now + self.settings.interval;
-        let known =
-            |(copied, source): (&Option<Tip>, &Source)| [copied.unwrap_or_default(), source.committed];
+        let known = |(copied, source): (&Option<Tip>, &Source)| {
+            [copied.unwrap_or_default(), source.committed, source.snapshot.unwrap_or(source.committed)]
+        };
         self.survey = Some(OpenSurvey {
             ticket,
             deadline: self.now + SURVEY_WITHIN,
@@ -389,6 +394,7 @@ impl Agent {
             known: self.catalog.tips.iter().zip(&self.sources).map(known).collect(),
             answers: BTreeMap::new(),
             has_news: false,
+            first,
         });
     }
 
@@ -416,50 +422,71 @@ impl Agent {
             return self.start_over("the cluster has gone back to before its shared shard".into());
         }
         let ends: Vec<_> = findings.iter().map(|finding| finding.committed).collect();
+        let limits: Vec<_> = findings.iter().map(|finding| finding.limit).collect();
         let doubts = Vec::from_iter((0..findings.len()).filter(|index| !findings[*index].is_confirmed));
         // Replicas that are cut off from the rest may lack a log that the rest still have.
         for (source, finding) in self.sources.iter_mut().zip(findings).filter(|(_, it)| it.is_confirmed) {
             (source.holders, source.committed) = (finding.holders, finding.committed);
         }
         if unconfirmed.is_some() {
-            return self.keep_doubtful(survey, &ends, doubts);
+            return self.keep_doubtful(survey, &ends, &limits, doubts);
         }
         if let Some(index) = ends.iter().zip(&survey.known).position(|(now, known)| is_undone(now, known)) {
             return self.start_over(format!("shard {index} has lost transactions that it had committed"));
         }
         self.consider_base();
-        // A shard that is confirmed where it was in doubt has committed nothing else meanwhile. The nodes that did not
-        // answer may also have known of more shards, or of a later game.
         let game_version = survey.greatest(|it| it.game_version);
-        let stayed = |(earlier, doubts): &(Confirmed, Vec<usize>)| {
-            (earlier.positions.len(), earlier.game_version) == (ends.len(), game_version)
-                && doubts.iter().all(|index| earlier.positions[*index] == ends[*index].position)
-        };
-        self.confirmed.extend(self.doubtful.drain(..).filter(stayed).map(|(earlier, _)| earlier));
-        let moment = self.moment_of(survey, &ends);
-        self.confirmed.extend(moment);
+        self.note_findings(survey, &ends, &limits, doubts);
+        self.resolve_doubts(&limits, game_version);
     }
 
-    fn keep_doubtful(&mut self, survey: OpenSurvey, ends: &[Tip], doubts: Vec<usize>) {
+    /// A shard that is confirmed where it was in doubt has committed nothing else meanwhile. The nodes that did not
+    /// answer may also have known of more shards, or of a later game.
+    fn resolve_doubts(&mut self, ends: &[Limit], game_version: u64) {
+        for mut moment in self.doubtful.drain(..) {
+            let is_same_world = (moment.positions.len(), moment.game_version) == (ends.len(), game_version);
+            let has_stayed =
+                |&index: &usize| is_same_world && moment.positions[index] == ends[index].position;
+            if moment.doubts.iter().all(has_stayed) {
+                moment.doubts.drain(..).for_each(|index| moment.limits[index] = ends[index]);
+                self.confirmed.push_back(moment);
+            }
+        }
+    }
+
+    fn keep_doubtful(&mut self, survey: OpenSurvey, ends: &[Tip], limits: &[Limit], doubts: Vec<usize>) {
         let mut known = ends.to_vec();
         for &index in &doubts {
             known[index] =
                 std::cmp::max_by_key(ends[index], self.sources[index].committed, |tip| tip.position);
         }
         let has_gone_back = known.iter().zip(&survey.known).any(|(now, before)| is_undone(now, before));
-        let moment = self.moment_of(survey, &known).filter(|_| !has_gone_back && doubts.len() < known.len());
-        self.doubtful.extend(moment.map(|moment| (moment, doubts)));
+        if !has_gone_back && doubts.len() < known.len() {
+            self.note_findings(survey, &known, limits, doubts);
+        }
         self.doubtful.drain(..self.doubtful.len().saturating_sub(DOUBTFUL_MAX));
     }
 
-    fn moment_of(&self, survey: OpenSurvey, ends: &[Tip]) -> Option<Confirmed> {
-        (self.has_room() && !survey.bases.is_empty()).then(|| Confirmed {
-            time: Timestamp(self.wall.0.next_multiple_of(1000)),
-            segment: survey.segment,
-            positions: ends.iter().map(|end| end.position).collect(),
-            game_version: survey.greatest(|it| it.game_version),
-            bases: survey.bases,
-        })
+    /// A first survey is followed by a second, and that completes a moment.
+    fn note_findings(&mut self, mut survey: OpenSurvey, ends: &[Tip], limits: &[Limit], doubts: Vec<usize>) {
+        let (time, limits) = (Timestamp(self.wall.0.next_multiple_of(1000)), limits.to_vec());
+        if let Some(mut first) = survey.first.take() {
+            first.doubts.extend(doubts);
+            self.doubtful.push_back(Confirmed { time, limits, ..first });
+        } else if self.has_room() && !survey.bases.is_empty() {
+            let positions = ends.iter().map(|end| end.position).collect();
+            let (segment, game_version) = (survey.segment, survey.greatest(|it| it.game_version));
+            let bases = survey.bases;
+            self.begin_survey(Some(Confirmed {
+                time,
+                segment,
+                positions,
+                limits,
+                bases,
+                game_version,
+                doubts,
+            }));
+        }
     }
 
     fn ask_for_map(&mut self, survey: &OpenSurvey) {
@@ -499,18 +526,21 @@ impl Agent {
             }
             let games = versions.map(|version| self.games.get(&version).copied());
             let (true, [Some((first, true)), Some((second, true))]) = (is_copied, games) else { return };
-            let Confirmed { time, segment, positions, bases, .. } =
+            let Confirmed { time, segment, positions, limits, bases, .. } =
                 self.confirmed.pop_front().expect("it is there");
-            self.seal(Some(Point { time, surveyed_in: segment, positions, bases, games: [first, second] }));
+            let point = Point { time, surveyed_in: segment, positions, bases, games: [first, second] };
+            self.seal(Some((point, limits)));
         }
     }
 
     /// Ends the segment that is being filled.
-    fn seal(&mut self, point: Option<Point>) {
+    fn seal(&mut self, point: Option<(Point, Vec<Limit>)>) {
+        let (point, limits) = point.unzip();
         if let Some(point) = &point {
             self.note_point(point);
         }
-        let segment = Segment { catalog: self.catalog.clone(), point, logs: std::mem::take(&mut self.logs) };
+        let (logs, limits) = (std::mem::take(&mut self.logs), limits.unwrap_or_default());
+        let segment = Segment { catalog: self.catalog.clone(), point, logs, limits };
         self.upload(Object::Segment(self.next_segment, Arc::new(segment)));
         (self.next_segment, self.log_bytes) = (self.next_segment + 1, 0);
     }
@@ -559,6 +589,6 @@ impl Agent {
 }
 
 /// Whether a log that ends at `now` has lost any of the tips that are known of it.
-fn is_undone(now: &Tip, known: &[Tip; 2]) -> bool {
+fn is_undone(now: &Tip, known: &[Tip; 3]) -> bool {
     known.iter().any(|known| now.position <= known.position && now != known)
 }

@@ -3,8 +3,12 @@
 //! An idle shard and a shard whose replica is cut off both have nothing new to say. This tells them apart as Raft's
 //! ReadIndex does: a writer's position counts only if a majority of its voters, asked afresh, are in no later term.
 //! No later writer can then have committed anything before the survey began.
+//!
+//! A moment takes two surveys, one directly after the other. The first says what its cut must have. All that this depends
+//! on had been committed when the second began, so the second says what the cut may have.
 
-use crate::format::Base;
+use super::Confirmed;
+use crate::format::{Base, Limit};
 use std::collections::BTreeMap;
 use zonedb_model::backup::{ReplicaSurvey, Survey, Tip};
 use zonedb_model::{Moment, NodeId, ShardId};
@@ -17,11 +21,13 @@ pub struct OpenSurvey {
     pub segment: u64,
     /// The bases that were complete by then.
     pub bases: Vec<Base>,
-    /// By shard: how much of the log had been copied by then, and how much an earlier survey had found.
-    pub known: Vec<[Tip; 2]>,
+    /// By shard: how much of the log had been copied by then, and how much an earlier survey and a snapshot had found.
+    pub known: Vec<[Tip; 3]>,
     pub answers: BTreeMap<NodeId, Survey>,
     /// An answer has come since the answers were last looked at.
     pub has_news: bool,
+    /// What the first survey found, if this is the second.
+    pub first: Option<Confirmed>,
 }
 
 /// What the answers so far say of one shard.
@@ -31,6 +37,8 @@ pub struct Finding {
     pub holders: Vec<NodeId>,
     /// The furthest that any of them has committed.
     pub committed: Tip,
+    /// The same, with its whole logical timestamp.
+    pub limit: Limit,
     /// Nothing beyond `committed` was committed before the survey began.
     pub is_confirmed: bool,
 }
@@ -81,6 +89,7 @@ fn judge(shard: usize, mut replicas: Vec<(NodeId, &ReplicaSurvey)>) -> Finding {
     Finding {
         holders: replicas.iter().map(|(node, _)| *node).collect(),
         committed: furthest.map(|it| Tip::new(it.committed, it.stamp)).unwrap_or_default(),
+        limit: furthest.map(|it| Limit { position: it.committed, stamp: it.stamp }).unwrap_or_default(),
         is_confirmed: replicas.iter().any(|(_, replica)| is_confirmed(replica)),
     }
 }

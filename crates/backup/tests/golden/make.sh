@@ -17,11 +17,11 @@ cp "$driftmere/index.ts" .
 "$zonedb" backup run --to "$backup" --interval 500ms --snapshot-every 2s &
 sleep 1
 "$zonedb" call --as 1 give '{"to": 2, "amount": 10}'
-"$zonedb" call --as 1 say '{"payload": "", "ttl": 1000000000}'
+"$zonedb" call --as 1 say '{"payload": "", "ttl": 60}'
 sleep 2
 echo 'export const wave = call(player, {}, () => {});' >> index.ts
 "$zonedb" publish
 "$zonedb" call --as 1 give '{"to": 2, "amount": 20}'
 "$zonedb" call --as 1 move '{"to": {"x": 150, "y": 10}}'
-"$zonedb" call --as 2 say '{"payload": "", "ttl": 1000000000}'
+"$zonedb" call --as 2 say '{"payload": "", "ttl": 60}'
 sleep 2

@@ -318,6 +318,78 @@ fn no_moment_has_later_transactions_of_a_zone_that_has_gone_back() {
     assert!(!keys(&restored).contains(&key_at(0, 1)), "a row from after the moment");
 }
 
+/// The agent was away, and first copies what depends on the loss after a moment's survey.
+#[test]
+fn the_first_moment_after_an_unseen_loss_has_no_later_transactions() {
+    let mut rig = Rig::new();
+    rig.plant(key_at(0, 0), 1);
+    rig.carry(0, 1);
+    rig.go_back(0, 0);
+    rig.restart(30);
+    (0..50).for_each(|_| rig.step());
+    let earlier = rig.wall;
+    rig.plant(key_at(0, 1), 0);
+    rig.run(4);
+    let restored = rig.restore(Target::At(earlier)).unwrap();
+    assert!(!keys(&restored).contains(&key_at(0, 1)), "a row from after the moment");
+}
+
+/// The zone loses a transaction that a survey has found, and gives its position to another before the agent copies it.
+#[test]
+fn the_last_moment_before_an_unseen_loss_has_no_later_transactions() {
+    let mut rig = Rig::new();
+    rig.settings.snapshot_every = 3600 * SECOND;
+    rig.restart(0);
+    rig.withholds_logs = true;
+    rig.plant(key_at(0, 0), 0);
+    rig.run(2);
+    let earlier = rig.wall;
+    rig.go_back(0, 0);
+    (1..3).for_each(|n| rig.plant(key_at(0, n), 0));
+    rig.withholds_logs = false;
+    rig.run(4);
+    assert_eq!(keys(&rig.restore(Target::At(earlier)).unwrap()), [], "a row from after the moment");
+    assert_eq!(keys(&check(&rig)), [key_at(0, 1), key_at(0, 2)]);
+}
+
+#[test]
+fn a_snapshot_with_lost_transactions_is_not_continued_by_the_log_that_replaced_them() {
+    for is_restarted in [false, true] {
+        let mut rig = Rig::new();
+        rig.withholds_logs = true;
+        rig.plant(key_at(0, 0), 0);
+        rig.run(3);
+        assert_eq!(rig.names("bases").len(), 2);
+        rig.go_back(0, 0);
+        (1..3).for_each(|n| rig.plant(key_at(0, n), 0));
+        rig.withholds_logs = false;
+        if is_restarted {
+            rig.restart(0);
+        }
+        rig.run(4);
+        assert_eq!(keys(&check(&rig)), [key_at(0, 1), key_at(0, 2)]);
+    }
+}
+
+/// Rows cross the border in every step, so some do between the two surveys of each moment.
+#[test]
+fn each_moment_of_a_busy_world_has_all_from_before_the_last_and_nothing_from_after_its_time() {
+    let (mut rig, mut planted) = (Rig::new(), Vec::new());
+    for n in 0..400 {
+        rig.plant(key_at(0, n), 1);
+        planted.push(rig.wall);
+        rig.carry(0, 1);
+        rig.step();
+    }
+    rig.run(3);
+    let verified = rig.backup().verify().unwrap();
+    assert_eq!(verified.warnings, [""; 0]);
+    for pair in verified.moments.windows(2) {
+        let [least, most] = [pair[0], pair[1]].map(|time| planted.partition_point(|it| *it <= time));
+        assert!((least..=most).contains(&keys(&rig.restore(Target::At(pair[1])).unwrap()).len()));
+    }
+}
+
 #[test]
 fn a_damaged_object_is_noticed_by_the_agent() {
     for folder in ["log/000000000", "bases", "games"] {

@@ -2,7 +2,7 @@
 
 use crate::rig::{Rig, SECOND, key_at, keys};
 use crate::{before, restore_with_keys};
-use zonedb_backup::Target;
+use zonedb_backup::{Origin, Target};
 use zonedb_model::ShardId;
 
 /// Zone 1 has no writer for so many seconds, in the first of which zone 0 makes a row. Returns whether the last of those
@@ -39,21 +39,12 @@ fn a_short_period_without_moments_is_reported() {
     assert_ne!(outage(8, true), (false, false), "neither restored nor reported");
 }
 
-/// backup-3 is open in this part: the agent was away, and first copies what depends on the loss after a moment's survey.
+/// backup-11 is open in this part: a backup of an earlier release has no `origin`, like this one, which nobody has claimed.
 #[test]
-#[should_panic(expected = "a row from after the moment")]
-fn the_first_moment_after_an_unseen_loss_has_no_later_transactions() {
-    let mut rig = Rig::new();
-    rig.plant(key_at(0, 0), 1);
-    rig.carry(0, 1);
-    rig.go_back(0, 0);
-    rig.restart(30);
-    (0..50).for_each(|_| rig.step());
-    let earlier = rig.wall;
-    rig.plant(key_at(0, 1), 0);
-    rig.run(4);
-    let restored = rig.restore(Target::At(earlier)).unwrap();
-    assert!(!keys(&restored).contains(&key_at(0, 1)), "a row from after the moment");
+#[should_panic(expected = "the copy has taken the backup")]
+fn a_copy_of_the_world_cannot_claim_a_backup_that_an_earlier_release_wrote() {
+    let copy = Origin { tokens: [2].into(), nodes: ["staging".to_owned()].into() };
+    assert!(Rig::new().backup().claim(&copy, &mut None).is_err(), "the copy has taken the backup");
 }
 
 /// backup-10 is open in this part: a line of restores that has used up its range goes on in that of another world.

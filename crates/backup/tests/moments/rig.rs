@@ -64,6 +64,8 @@ pub struct Rig {
     pub shards: Vec<(Shard, Vec<Batch>)>,
     /// No replica of this shard says that it is the writer.
     pub without_writer: Option<ShardId>,
+    /// The node answers surveys, but gives out no log.
+    pub withholds_logs: bool,
 }
 
 impl Rig {
@@ -92,8 +94,17 @@ impl Rig {
         let resumption = Backup::resume(&store, &map.world).unwrap();
         let agent = Agent::new(settings.clone(), map.clone(), resumption, now, 0);
         let shards = shards.into_iter().map(|shard| (shard, Vec::new())).collect();
-        let mut rig =
-            Self { agent, store, map, settings, now, wall: Timestamp(1 << 50), shards, without_writer: None };
+        let mut rig = Self {
+            agent,
+            store,
+            map,
+            settings,
+            now,
+            wall: Timestamp(1 << 50),
+            shards,
+            without_writer: None,
+            withholds_logs: false,
+        };
         rig.shards.iter_mut().for_each(|(shard, _)| shard.lead(Limits::default(), 0));
         rig.run(4);
         rig
@@ -246,7 +257,7 @@ impl Rig {
     fn read_log(&self, shard: ShardId, tip: Tip) -> LogPage {
         let (log, end) = (&self.shards[usize::from(shard.0)].1, |it: &Batch| Tip::new(it.last(), it.stamp));
         let (before, after) = log.split_at(log.partition_point(|batch| batch.last() <= tip.position));
-        let Some(last) = after.last() else { return LogPage::Nothing };
+        let Some(last) = after.last().filter(|_| !self.withholds_logs) else { return LogPage::Nothing };
         if before.last().is_some_and(|batch| end(batch) != tip) {
             return LogPage::Lost;
         }
