@@ -29,6 +29,8 @@ But the true state at any instant is one, because a transaction depends only on 
 and therefore before the next survey's answers. A restore finds it by comparing states, not logs: while a shard has taken an envelope that another has not sent, or has dropped one that
 another has not taken, the other applies one more batch. Rolling *back* would have needed every note decoded and undone, and rolling forward needs neither.
 
+Each moment has a second survey, directly after the first, and a restore never goes beyond its answers. A sound world never needs to, and one that has lost transactions would otherwise take in later ones ([backup-3](bugs/backup-3-moments-after-lost-transactions.md)).
+
 **An idle shard and a lagging one** both have nothing new. A heartbeat transaction would tell them apart, at 2,000 commits a second in an empty world. The survey uses Raft's ReadIndex rule instead:
 a writer's position counts if a majority of its voters answer the same survey in no later term. The cost is that a shard without a writer makes a gap for the whole world. The gap is reported.
 

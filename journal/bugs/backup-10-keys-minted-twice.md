@@ -35,3 +35,5 @@ The simulator leaves an unused shared shard out of the checker, and now requires
 No division of keys can avoid that. A restore reads only its own backup, so it cannot know what a world with another backup has minted or will mint, and must keep within a range that was set aside for it.
 Ranges are finite, and each restore must give up part of its own, because the old world may have minted keys that the backup never saw. So some line of restores runs out, and can then only stop or overlap.
 Skipping fewer keys would put that off, but would risk the keys of the old world itself, whose rows the new one holds. Both cases follow a warning. Refusing the restore, or the game's next insert, would be worse than the repeated key. `a_long_line_of_restores_keeps_out_of_the_range_of_another_world` is expected to fail.
+
+A second review reran the first case, which holds, and checked the argument. It is sound for restores that do not know of each other. What it leaves is a choice between stopping and overlapping, so the status stays.

@@ -1,6 +1,6 @@
 # backup-11: The agent of a staging world took over the live world's backup
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -31,3 +31,9 @@ The backup has one more object, which earlier releases ignore. If the admin toke
 ## Review
 
 An independent review of the first fix found the copies that it accepted.
+
+A second review reran the first case, which holds, and agrees that a copy with the same token at the same addresses cannot be told from the world.
+
+**Still open:** a backup of an earlier release goes to the first agent of this release, and a staging copy is a likely place to run that release first. Such a backup holds no address and no token.
+Refusing every first claim would stop the backup of every world at its upgrade, and refusing one whose logs are behind would refuse a world that has gone back. So start the live world's new agent first.
+`a_copy_of_the_world_cannot_claim_a_backup_that_an_earlier_release_wrote` is expected to fail.

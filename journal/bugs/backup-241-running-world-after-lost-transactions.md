@@ -29,3 +29,10 @@ In `crates/shard/tests/shard/mending.rs`: `a_running_world_delivers_messages_to_
 ## Cost
 
 Each message of envelopes between nodes has one more timestamp.
+
+## Review
+
+An independent review sent envelopes and acknowledgements again at random later times, under clocks that jumped both ways (`a_sound_world_takes_each_envelope_once_and_in_order_whatever_its_clocks_read`). Each was taken once and in order.
+Release 0.1 also made every taking later than its envelope, so its queues fit the new rule. Worlds of release 0.1 and of commit 501c02f, with one replica and with three, were killed while gold and players crossed a border, and went on with all their gold.
+
+By reading, one more case is open. A restore compares only the numbers at the two ends of a queue. If a moment's survey finds the receiver just before it takes a number that is used again, and the sender just after, that moment lacks the message. Its restore warns of lost messages.

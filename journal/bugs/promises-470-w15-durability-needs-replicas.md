@@ -25,3 +25,7 @@ Only the first is an exception to C3, and no fix is possible. C3's own row now s
 ## Cost
 
 None.
+
+## Review
+
+An independent review agrees. No system can keep a call whose only disk is gone, and the other three exceptions lose no committed call with one machine.

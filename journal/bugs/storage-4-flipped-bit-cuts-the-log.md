@@ -37,9 +37,12 @@ In `crates/zonedb/src/disk/fault_tests`:
 ## Cost
 
 Each batch is 25 bytes longer. Release 0.2.0 ignores the seal. A node with such damage copies all its replicas from other nodes, where it used to catch up from the cut. With one replica, as in `zonedb dev`, each commit takes two syncs instead of one.
+A copy of such a node's folder that is made while it writes may have a later mark than log. At the same address it is then taken for damaged, and opens only once `log/synced` is deleted.
 
 ## Review
 
 An independent review left one of three nodes behind, killed the other two, and damaged the last batches of one of them with a flipped bit, with zeros and with random bytes. That node and the one behind refused calls until the third was back, and no call was lost, in 5 rounds of 5. A node whose log was cut therefore does not vote with less than it acknowledged.
 
 Power cuts of three nodes in mid-write, with pages or sectors lost at random, were never taken for damage. One that showed a deleted file's bytes was: see storage-220. By reading, a player's bytes can still pass for a later batch in a file of an earlier release. That takes a power cut during that player's write, followed directly by the upgrade, and the log is then set aside whole.
+
+A second review copied the folder of a one-replica node with `cp` under load, and started it in the original's place. One copy of eight was set aside, because its mark was ahead of its log. It does lack acknowledged calls, and the guide asks for a frozen node, so the guide now says how to open it. That was tried, and gave a whole world.

@@ -9,6 +9,8 @@ use crate::sim::{EPOCH, NEVER, Sim, trace};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_backup::{Agent, Backup, Effect, Error, MemoryStore, Settings, Upload};
+use zonedb_model::backup::BackupOrder;
+use zonedb_model::operator::Order;
 use zonedb_model::{Message, Moment, Peer, Timestamp};
 
 pub const AGENT: Peer = Peer::Operator(3);
@@ -31,6 +33,19 @@ pub struct SimBackup {
     /// The agent and this node cannot reach each other until then.
     cut_off: (Moment, usize),
     keep: Duration,
+    /// When each survey began.
+    surveys: Vec<Timestamp>,
+}
+
+impl SimBackup {
+    /// When the first of the two surveys of this moment began. A moment's time is rounded up to the millisecond.
+    pub fn beginning_of(&self, time: Timestamp) -> Timestamp {
+        self.surveys[self.surveys.partition_point(|began| *began + millis(1) <= time).saturating_sub(2)]
+    }
+}
+
+fn is_survey(effect: &Effect) -> bool {
+    matches!(effect, Effect::Send(_, Message::Order { order: Order::Backup(BackupOrder::Survey(_)), .. }))
 }
 
 impl Sim {
@@ -141,8 +156,11 @@ impl Sim {
 
     fn poll_agent(&mut self) {
         let Some(agent) = &mut self.backup.agent else { return self.backup.wake = NEVER };
-        let next = agent.poll(self.now, Timestamp(EPOCH.0 + self.now.0));
-        for effect in agent.effects().collect::<Vec<_>>() {
+        let wall = Timestamp(EPOCH.0 + self.now.0);
+        let next = agent.poll(self.now, wall);
+        let effects = Vec::from_iter(agent.effects());
+        self.backup.surveys.extend(effects.iter().any(is_survey).then_some(wall));
+        for effect in effects {
             match effect {
                 Effect::Send(node, _) if self.is_cut_off_from(Peer::Node(node)) => {}
                 Effect::Send(node, message) => self.send((Host::Operator, AGENT), Peer::Node(node), message),

@@ -28,8 +28,8 @@ pub const RESTORER: Peer = Peer::Operator(4);
 /// How many moments of a backup are held against the logs, and how many of those are then run.
 const MOMENTS_CHECKED: usize = 20;
 const MOMENTS_RUN: usize = 2;
-/// A survey ends within this time.
-const SURVEY_WITHIN: Duration = Duration::from_millis(1_002);
+/// A moment's two surveys end within this time.
+const SURVEYS_WITHIN: Duration = Duration::from_millis(2_002);
 const PIECE_BYTES: usize = 4_000;
 
 /// The replicas that the new nodes have yet to store, by ticket: the node, the next piece and the whole.
@@ -66,17 +66,17 @@ impl Sim {
         Ok(runs)
     }
 
-    /// The cut has all that was committed before its survey began, and nothing that was made after its time.
+    /// The cut has all that was committed before its first survey began, and nothing that was made after its time.
     fn check_moment(&self, restored: &Restored, time: Timestamp, logs: &[ShardLog]) -> Result<(), String> {
         if restored.time != time {
             return Err(format!("the world is as of {:?}", restored.time));
         }
+        let began = self.backup.beginning_of(time);
+        let is_owed = |at: Timestamp| at < began || at + SURVEYS_WITHIN < time;
         for (shard, log) in restored.shards.iter().zip(logs) {
             let (id, cut) = (shard.id(), shard.position());
             let mut lacking = log.commit_times.iter().filter(|(position, _)| *position > cut);
-            if let Some((position, _)) =
-                lacking.find(|(_, at)| Timestamp(EPOCH.0 + at.0) + SURVEY_WITHIN < time)
-            {
+            if let Some((position, _)) = lacking.find(|(_, at)| is_owed(Timestamp(EPOCH.0 + at.0))) {
                 return Err(format!("the cut lacks {id}@{position}"));
             }
             let last =

@@ -2,9 +2,12 @@
 
 use crate::game::{GOLD, ITEM, MARKS, STARTING_GOLD, int, player};
 use crate::world::{SHARDS, World, key_at, middle};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use zonedb_model::leg::CallSite;
 use zonedb_model::request::{Answer, Ask, Decline};
-use zonedb_model::{ColumnId, Seq, ShardId, Value};
+use zonedb_model::{ColumnId, Seq, ShardId, Timestamp, Value};
 use zonedb_shard::Limits;
 
 const A: ShardId = SHARDS[0];
@@ -182,6 +185,33 @@ fn a_running_world_takes_what_is_sent_under_used_numbers_once_and_in_order() {
     }
     world.settle();
     assert_eq!(read(&world, listener, MARKS), 12345);
+}
+
+/// Every packet may come again at any later time.
+#[test]
+fn a_sound_world_takes_each_envelope_once_and_in_order_whatever_its_clocks_read() {
+    for seed in 0..100 {
+        let ((mut world, speaker, listener), mut random) = (pair(), SmallRng::seed_from_u64(seed));
+        let (mut packets, mut acks, start) = (Vec::new(), Vec::new(), world.wall);
+        for digit in 1..=9 {
+            world.wall = Timestamp(start.0 + random.random_range(0..3) * 1_000_000);
+            begin(&mut world, A, speaker, "say", &to(listener, digit)).unwrap();
+            let sender = &world.zone(A).writer;
+            packets.extend(sender.envelopes(B, Seq(0)).map(|it| (sender.stamp_before(it), it.clone())));
+            for _ in 0..random.random_range(0..12) {
+                world.wall = Timestamp(start.0 + random.random_range(0..3) * 1_000_000);
+                let (previous, envelope) = packets.choose(&mut random).unwrap();
+                world.lend(B, |writer, context| _ = writer.receive(context, *previous, envelope, 1));
+                world.commit(B);
+                acks.extend(world.zone(B).writer.ack(A));
+                if let Some(ack) = acks.choose(&mut random) {
+                    world.lend(A, |writer, context| writer.acknowledge(context.wall, *ack));
+                }
+            }
+        }
+        world.settle();
+        assert_eq!(read(&world, listener, MARKS), 123456789, "seed {seed}");
+    }
 }
 
 /// backup-241 is open in this part: a row waits at the door of a zone that has its double, and so does all behind it.

@@ -5,7 +5,7 @@
 //! this mark after each sync, and acknowledges the batch only once the mark is durable too.
 //!
 //! The mark is written in place. One that is torn, missing or from another run says nothing. Nor does one in a copy of the
-//! folder, which may have been made of a running node, and have a later mark than log.
+//! folder at another address, which may have been made of a running node, and have a later mark than log.
 
 use super::Medium;
 use super::label::Owner;
