@@ -21,3 +21,7 @@ If every other shard is confirmed, and no node that answers has the last shard o
 ## Cost
 
 None.
+
+## Review
+
+An independent review reran the first case on real processes, and it held. It tried no variant.

@@ -21,3 +21,7 @@ Every command that reaches the cluster follows the secrets file. A tail fails on
 ## Cost
 
 None.
+
+## Review
+
+An independent review reran the first case on real processes, and it held. It tried no variant.

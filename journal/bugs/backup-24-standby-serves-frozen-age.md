@@ -21,3 +21,7 @@ The agent does not serve the gauge while it stands by, looks for the cluster or 
 ## Cost
 
 None.
+
+## Review
+
+An independent review reran the first case on real processes, and it held. It tried no variant.

@@ -21,3 +21,7 @@ Two catalogs show whether the time rose steadily between them, because the time 
 ## Cost
 
 `--at` reads about 80 more segments for each gap in a backup of a week.
+
+## Review
+
+An independent review reran the first case on real processes, and it held. It tried no variant.

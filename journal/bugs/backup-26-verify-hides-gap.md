@@ -21,3 +21,7 @@ Each point's own reach is used.
 ## Cost
 
 None.
+
+## Review
+
+An independent review reran the first case on real processes, and it held. It tried no variant.

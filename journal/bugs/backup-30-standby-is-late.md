@@ -21,3 +21,7 @@ It looks every interval, and takes over once the backup has not grown for four.
 ## Cost
 
 A standby agent reads from the store four times as often.
+
+## Review
+
+An independent review reran the first case on real processes, and it held. It tried no variant.

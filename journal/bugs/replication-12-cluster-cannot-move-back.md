@@ -21,3 +21,7 @@ A node that starts at the address which it had left drops that list. A node that
 ## Cost
 
 None.
+
+## Review
+
+An independent review reran the first case on real processes, and it held. It tried no variant.

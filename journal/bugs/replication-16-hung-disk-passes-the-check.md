@@ -21,3 +21,7 @@ A disk with a write that has waited for 5 s is reported as `DISK HUNG`. It fails
 ## Cost
 
 `zonedb status` has a new state for nodes.
+
+## Review
+
+An independent review reran the first case on real processes, and it held. It tried no variant.

@@ -21,3 +21,7 @@ Such addresses now count until the map has been corrected, though they are still
 ## Cost
 
 After such a move, nodes serve no gateway until the map has their new addresses, as after any other. The stored table of incarnations has a list of those addresses at its end.
+
+## Review
+
+An independent review reran the first case on real processes, and it held. It tried no variant.

@@ -21,3 +21,7 @@ One order names all the nodes, and one version of the map marks them all. A lost
 ## Cost
 
 There is a new order. A drain that only a lost node could complete is now refused.
+
+## Review
+
+An independent review reran the first case on real processes, and it held. It tried no variant.

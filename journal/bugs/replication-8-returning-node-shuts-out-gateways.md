@@ -23,3 +23,7 @@ reported for 3 s, so the others have normally learnt by then. Nodes that are alr
 ## Cost
 
 There are two new messages between nodes. One is sent each second while a node that missed a move stays away.
+
+## Review
+
+An independent review reran the first case on real processes, and it held. It tried no variant.

@@ -21,3 +21,7 @@ A follower is level if it is within 64 entries of the commit index, or if the ol
 ## Cost
 
 A handover may now begin with an heir that is up to 500 ms behind, and calls wait while it catches up.
+
+## Review
+
+An independent review reran the first case on real processes, and it held. It tried no variant.

@@ -21,3 +21,7 @@ The switch fails the medium first, and the scrubber already ignores the files of
 ## Cost
 
 None.
+
+## Review
+
+An independent review took the fix out, and saw the test fail with two false alarms.

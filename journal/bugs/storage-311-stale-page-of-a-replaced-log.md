@@ -25,3 +25,7 @@ Going on from the old log's numbers was rejected: a node that has lost its log d
 ## Cost
 
 The manifest is 12 bytes longer, and the first write after a start also writes it. Earlier manifests are still read.
+
+## Review
+
+An independent review read the fix, and found no way round it. Folders that release 0.1 and commit 501c02f had been killed on under load opened, and did so again after another kill, with all their data.
