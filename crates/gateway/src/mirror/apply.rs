@@ -1,6 +1,6 @@
 //! Takes a shard's transactions into its mirror.
 
-use super::{Buckets, Event, Kind, Mirror, NEVER, Packed, Version, key_of};
+use super::{Buckets, Event, Kind, Mirror, NEVER, Packed, Version, key_of, owner_of};
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::log::{Batch, Change, LoneUpdate, Receipt, Transit, Txn};
 use zonedb_model::sifting::take_blanks;
@@ -137,14 +137,23 @@ impl Mirror {
     }
 
     pub(super) fn depart(&mut self, transit: Transit, position: Position) {
+        self.departed_by_owner.insert((owner_of(&transit), key_of(&transit)));
         let earlier = self.departed.insert(key_of(&transit), (transit, position));
         assert!(earlier.is_none(), "an envelope has a row only once");
     }
 
+    /// Returns it, with the position of its departure.
+    pub(super) fn end_transit(&mut self, transit: &Transit) -> (Transit, Position) {
+        let (transit, since) = self.departed.remove(&key_of(transit)).expect("the row is in transit");
+        self.departed_by_owner.remove(&(owner_of(&transit), key_of(&transit)));
+        (transit, since)
+    }
+
     fn release(&mut self, transit: &Transit, position: Position) {
-        let (transit, since) =
-            self.departed.remove(&key_of(transit)).expect("only a row in transit is released");
-        self.release_numbers.insert(key_of(&transit), self.trimmed_releases + self.released.len());
+        let (transit, since) = self.end_transit(transit);
+        let number = self.trimmed_releases + self.released.len();
+        self.release_numbers.insert(key_of(&transit), number);
+        self.released_by_owner.insert((owner_of(&transit), number));
         self.released.push_back((transit, since, position));
     }
 

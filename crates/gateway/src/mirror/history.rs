@@ -7,6 +7,7 @@ use super::Litter;
 use super::index::{BLOCK, Block, Clue, Stripes};
 use super::losses::Losses;
 use super::reel::Reel;
+use crate::work::{Step, Work};
 use smallvec::SmallVec;
 use std::num::NonZeroU8;
 use std::ops::Range;
@@ -63,6 +64,12 @@ impl Packed {
 impl Event {
     pub fn old(&self) -> Option<&Cells> {
         self.old.as_ref().map(|version| &version.cells)
+    }
+
+    /// The value that it overwrote, if the row had that at an earlier `position`.
+    #[inline]
+    pub fn lost_from(&self, position: Position) -> Option<&Cells> {
+        self.old.as_ref().filter(|old| old.since <= position).map(|old| &old.cells)
     }
 
     pub fn is_arrival(&self) -> bool {
@@ -227,19 +234,7 @@ impl History {
         litter.extend(self.events.take_front(self.events.len()));
     }
 
-    /// The events after `after`, up to and including `upto`, whose marks are wanted. All such fit the clue.
-    #[inline]
-    pub fn events(
-        &self,
-        after: Position,
-        upto: Position,
-        clue: Clue,
-        wanted: impl Fn(&Mark) -> bool,
-    ) -> impl Iterator<Item = &Event> {
-        self.marks(after, upto, clue).filter(move |(mark, _)| wanted(mark)).map(|(_, event)| event)
-    }
-
-    /// The events of that span that may fit the clue, each with its mark.
+    /// The events after `after`, up to and including `upto`, that may fit the clue, each with its mark.
     #[inline]
     pub fn marks(
         &self,
@@ -255,6 +250,22 @@ impl History {
     pub fn marks_of_losses(&self, position: Position, clue: Clue) -> impl Iterator<Item = (&Mark, &Event)> {
         let span = self.span(position, self.head());
         self.marks_in_blocks(span, clue, move |block| self.losses.next(block, position))
+    }
+
+    /// The same, and counts the work.
+    #[inline]
+    pub fn counted_losses(
+        &self,
+        position: Position,
+        clue: Clue,
+        work: &Work,
+    ) -> impl Iterator<Item = (&Mark, &Event)> {
+        let next = move |block| {
+            work.add(Step::Change, 1);
+            self.losses.next(block, position)
+        };
+        self.marks_in_blocks(self.span(position, self.head()), clue, next)
+            .inspect(|_| work.add(Step::Point, 2))
     }
 
     /// `wanted` gives the first block to look in, from a block on.

@@ -20,6 +20,7 @@ pub use index::Clue;
 pub use picture::{Development, Picture};
 pub use sorted::{Extent, SortedBy};
 
+use crate::work::Work;
 use buckets::Buckets;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -27,12 +28,14 @@ use std::time::Duration;
 use timeline::Timeline;
 use zonedb_model::log::{Expected, Transit};
 use zonedb_model::{
-    Cells, FastMap, Moment, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp, TableId,
+    Cells, FastMap, FastSet, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp, TableId,
 };
 use zonedb_protocol::At;
 
 /// Stands for any position that is yet to come.
 const NEVER: Position = Position(u64::MAX);
+/// Up to this many rows are looked for in the past one by one. For more, one pass over it is quicker.
+const LOOKED_FOR_SINGLY: usize = 8;
 
 pub struct Mirror {
     pub shard: ShardId,
@@ -57,6 +60,9 @@ pub struct Mirror {
     /// For each of those, how many had been released before it. `trimmed_releases` of them are gone.
     release_numbers: BTreeMap<TransitKey, usize>,
     trimmed_releases: usize,
+    /// The keys of `departed` and the numbers of `released`, each after its row's owner. One owner may have very many.
+    departed_by_owner: BTreeSet<(Option<RowId>, TransitKey)>,
+    released_by_owner: BTreeSet<(Option<RowId>, usize)>,
     /// The deletions in other shards that it has heard of as the keys' home: when, of which row and from where.
     obituaries: VecDeque<(Position, RowId, ShardId)>,
     /// How old the past was that came with its picture. See `Part::Ages`.
@@ -70,6 +76,10 @@ type TransitKey = (RowId, ShardId, Seq);
 
 fn key_of(transit: &Transit) -> TransitKey {
     (transit.row.id, transit.to, transit.seq)
+}
+
+fn owner_of(transit: &Transit) -> Option<RowId> {
+    if let Place::With(owner) = transit.row.cells.place() { Some(owner) } else { None }
 }
 
 /// Changes that no mirror has any more. Freeing millions takes long, so that is done a list at a time.
@@ -110,6 +120,8 @@ impl Mirror {
             expected: Vec::new(),
             release_numbers: BTreeMap::new(),
             trimmed_releases: 0,
+            departed_by_owner: BTreeSet::new(),
+            released_by_owner: BTreeSet::new(),
             obituaries: VecDeque::new(),
             ages: Vec::new(),
             needs: Timeline::default(),
@@ -141,6 +153,7 @@ impl Mirror {
         self.received.trim(position);
         while let Some((transit, ..)) = self.released.pop_front_if(|(_, _, release)| *release <= position) {
             self.release_numbers.remove(&key_of(&transit));
+            self.released_by_owner.remove(&(owner_of(&transit), self.trimmed_releases));
             self.trimmed_releases += 1;
         }
         while self.obituaries.pop_front_if(|(heard, ..)| *heard <= position).is_some() {}
@@ -154,9 +167,9 @@ impl Mirror {
         wanted: impl Fn(&Mark) -> bool,
     ) -> impl Iterator<Item = (RowId, &Cells)> {
         let marks = self.history.marks_of_losses(position, clue);
-        marks.filter(move |(mark, _)| wanted(mark)).filter_map(move |(_, event)| {
-            event.old.as_ref().filter(|old| old.since <= position).map(|old| (event.id, &old.cells))
-        })
+        marks
+            .filter(move |(mark, _)| wanted(mark))
+            .filter_map(move |(_, event)| Some((event.id, event.lost_from(position)?)))
     }
 
     /// About how many changes a read at `position` passes over.
@@ -166,13 +179,25 @@ impl Mirror {
         changes.min(2 * self.rows.len() + changes / 64)
     }
 
-    pub fn row_at(&self, position: Position, id: RowId) -> Option<&Cells> {
-        match self.rows.get(&id) {
-            Some(version) if version.since <= position => Some(&version.cells),
-            _ => {
-                self.overwritten(position, Clue::Row(id), |mark| mark.id == id).next().map(|(_, cells)| cells)
-            }
+    pub fn row_at(&self, position: Position, id: RowId, work: &Work) -> Option<&Cells> {
+        self.unchanged_since(position, id).or_else(|| {
+            let marks = self.history.counted_losses(position, Clue::Row(id), work);
+            marks.filter(|(mark, _)| mark.id == id).find_map(|(_, event)| event.lost_from(position))
+        })
+    }
+
+    /// The values that these rows had at `position`, if they have changed since. It reads the past about once.
+    pub fn lost_values(&self, position: Position, ids: &FastSet<RowId>, work: &Work) -> Vec<(RowId, &Cells)> {
+        if ids.len() <= LOOKED_FOR_SINGLY {
+            return ids.iter().filter_map(|id| Some((*id, self.row_at(position, *id, work)?))).collect();
         }
+        let tables = Vec::from_iter(BTreeSet::from_iter(ids.iter().map(|id| id.table())));
+        let marks = self.history.counted_losses(position, Clue::Tables(&tables), work);
+        let wanted = marks.filter(|(mark, _)| ids.contains(&mark.id));
+        wanted
+            .filter_map(|(mark, event)| Some((mark.id, event.lost_from(position)?)))
+            .take(ids.len())
+            .collect()
     }
 
     /// The rows of one table that have this owner now, in order, beginning with `first`.
@@ -255,6 +280,23 @@ impl Mirror {
     pub fn transits_at(&self, position: Position) -> impl Iterator<Item = &Transit> {
         let released = self.released.iter().rev().take_while(move |(_, _, release)| *release > position);
         let all = self.departed.values().map(|(transit, since)| (transit, since));
+        let all = all.chain(released.map(|(transit, since, _)| (transit, since)));
+        all.filter(move |(_, since)| **since <= position).map(|(transit, _)| transit)
+    }
+
+    /// Those of them that have this owner, or that have none.
+    pub fn transits_with(&self, position: Position, owner: Option<RowId>) -> impl Iterator<Item = &Transit> {
+        let first = (RowId::default(), ShardId(0), Seq(0));
+        let keys = self.departed_by_owner.range((owner, first)..).take_while(move |(it, _)| *it == owner);
+        let all = keys.map(|(_, key)| &self.departed[key]).map(|(transit, since)| (transit, since));
+        let is_any_later = self.released.back().is_some_and(|(_, _, release)| *release > position);
+        let numbers = is_any_later.then(|| self.released_by_owner.range((owner, 0)..=(owner, usize::MAX)));
+        let released = numbers
+            .into_iter()
+            .flatten()
+            .rev()
+            .map(|(_, number)| &self.released[number - self.trimmed_releases]);
+        let released = released.take_while(move |(_, _, release)| *release > position);
         let all = all.chain(released.map(|(transit, since, _)| (transit, since)));
         all.filter(move |(_, since)| **since <= position).map(|(transit, _)| transit)
     }

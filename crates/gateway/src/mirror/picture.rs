@@ -4,7 +4,7 @@
 //! then applied again, so that a cold mirror's history is made by the same code as a live one's.
 //! A busy zone's past has millions of them, so this is done a batch at a time.
 
-use super::{History, Mirror, NEVER, Version, key_of};
+use super::{History, Mirror, NEVER, Version};
 use crate::work::time_to_apply;
 use std::collections::VecDeque;
 use std::mem::take;
@@ -172,7 +172,7 @@ impl Mirror {
                 self.put(id, Some(row.cells.view().replace(new.view().columns(), old.view())));
             }
             Change::Depart { transit, old } => {
-                self.departed.remove(&key_of(&transit)).expect("a departed row is in transit");
+                self.end_transit(&transit);
                 self.put(transit.row.id, old);
             }
             Change::Purge(row) => _ = condemned.insert(row.id, row.cells),

@@ -217,7 +217,8 @@ pub fn search<'a>(
     }
     cut.work.add(Step::Change, cut.frontier.len());
     for source in cut.frontier.shards() {
-        for row in cut.transits_from(source).map(|transit| &transit.row).filter(|row| selection.reads(row.id))
+        for row in
+            cut.transits_with(source, None).map(|transit| &transit.row).filter(|row| selection.reads(row.id))
         {
             if let Some(point) = point_of(Some(&row.cells)).filter(|point| wanted(*point)) {
                 filter(Found::new(row.id, point, &row.cells), source);

@@ -5,11 +5,14 @@ use crate::feeds::Feeds;
 use crate::mirror::{Clue, Event, History, Mark, Mirror};
 use crate::work::{Step, Work};
 use smallvec::SmallVec;
+use std::time::Duration;
 use zonedb_model::log::Transit;
 use zonedb_model::{Frontier, Position, RowId, ShardId, Sieve, Stamp};
 
 /// Among this many shards, checking every pair is quicker than finding out which pairs need it.
 const FEW_SHARDS: usize = 4;
+/// The work of one row's pass over 640,000 changes.
+const LOOKAHEAD_MAX: Duration = Duration::from_micros(250);
 
 /// A consistent frontier, with each shard's mirror at hand.
 pub struct Cut<'a> {
@@ -152,6 +155,12 @@ impl<'a> Cut<'a> {
         mirror.transits_at(position).filter(move |transit| self.awaits(source, transit))
     }
 
+    /// Those of them that have this owner, or that have none.
+    pub fn transits_with(&self, source: ShardId, owner: Option<RowId>) -> impl Iterator<Item = &'a Transit> {
+        let (mirror, position) = self.at(source);
+        mirror.transits_with(position, owner).filter(move |transit| self.awaits(source, transit))
+    }
+
     /// The one of those that is this row, if there is one.
     pub fn transit_of(&self, source: ShardId, row: RowId) -> Option<&'a Transit> {
         let (mirror, position) = self.at(source);
@@ -194,6 +203,12 @@ fn step_back_over_blanks(mirrors: &[&Mirror], lowest: &[Position], ends: &mut [P
             ends[x] = needs.fold(certain, Position::max).min(ends[x]);
         }
     }
+}
+
+/// Tells whether a look ahead that begins now may go on. It only saves round trips later, so it can stop anywhere.
+pub fn lookahead(work: &Work) -> impl Fn() -> bool {
+    let end = work.spent() + LOOKAHEAD_MAX;
+    move || work.spent() < end
 }
 
 /// Like `History::marks`, and counts the work.

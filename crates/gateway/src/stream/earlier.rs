@@ -4,7 +4,7 @@
 //! to name as they were then, which for a client that is catching up may be a minute ago.
 
 use super::Lack;
-use super::cut::Cut;
+use super::cut::{Cut, counted_marks};
 use super::follow::{Anchor, Whereabouts, point_of};
 use crate::feeds::Want;
 use crate::mirror::{Clue, Kind};
@@ -32,7 +32,7 @@ pub fn anchor_before(
             is_complete = false;
             continue;
         };
-        if let Some(cells) = mirror.row_at(reached, row) {
+        if let Some(cells) = mirror.row_at(reached, row, end.work) {
             return Ok(Some(anchor(Whereabouts::Held(shard), Some(cells))));
         }
         if let Some(transit) = end.transit_of(shard, row) {
@@ -49,7 +49,8 @@ pub fn anchor_before(
         };
         // A row that left before the cut is on its way, or in the shard that it left for.
         mirror.transits_of(reached, row).for_each(|it| lead(it.to, reached));
-        let first = mirror.history.events(reached, mirror.head(), Clue::Row(row), |it| it.id == row).next();
+        let mut later = counted_marks(&mirror.history, reached, mirror.head(), Clue::Row(row), end.work);
+        let first = later.find(|(mark, _)| mark.id == row).map(|(_, event)| event);
         let is_first = |(heard, _): &(Position, _)| first.is_none_or(|event| *heard < event.at.position);
         let obituary = mirror.obituary_after(reached, row).filter(is_first);
         match (obituary, first.map(|event| (event.kind, event.at.position))) {

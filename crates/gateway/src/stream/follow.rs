@@ -4,10 +4,13 @@ use super::Lack;
 use super::cut::Cut;
 use crate::feeds::Want;
 use crate::mirror::{Clue, Event, Kind, Mirror};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Cells, Frontier, Grid, Place, Point, Position, RowId, Seq, ShardId, Sieve, Stamp, rare};
+use zonedb_model::{
+    Cells, FastMap, FastSet, Frontier, Grid, Place, Point, Position, RowId, Seq, ShardId, Sieve, Stamp, rare,
+};
 use zonedb_protocol::At;
 
 /// A row whose whereabouts decide which shards a stream reads.
@@ -75,13 +78,39 @@ impl Whereabouts {
     pub fn find<'a>(self, row: RowId, cut: &Cut<'a>) -> Option<&'a Cells> {
         match self {
             Self::Gone(_) => None,
-            Self::Held(shard) => cut.get(shard).and_then(|(mirror, position)| mirror.row_at(position, row)),
+            Self::Held(shard) => {
+                cut.get(shard).and_then(|(mirror, position)| mirror.row_at(position, row, cut.work))
+            }
             Self::Moving { from, to, seq } => {
                 let transit = cut.transit_of(from, row).filter(|it| (it.to, it.seq) == (to, seq));
                 transit.map(|found| &found.row.cells)
             }
         }
     }
+}
+
+/// The values of those rows that are at these whereabouts at `cut`. It reads each shard's past about once for them all.
+pub fn find_all<'a>(
+    rows: impl Iterator<Item = (RowId, Whereabouts)>,
+    cut: &Cut<'a>,
+) -> FastMap<RowId, &'a Cells> {
+    let (mut found, mut changed) = (FastMap::default(), BTreeMap::<ShardId, FastSet<RowId>>::new());
+    for (row, whereabouts) in rows {
+        if let Whereabouts::Held(shard) = whereabouts
+            && let Some((mirror, position)) = cut.get(shard)
+            && position < mirror.head()
+            && mirror.unchanged_since(position, row).is_none()
+        {
+            changed.entry(shard).or_default().insert(row);
+        } else {
+            found.extend(whereabouts.find(row, cut).map(|cells| (row, cells)));
+        }
+    }
+    for (shard, ids) in changed {
+        let (mirror, position) = cut.at(shard);
+        found.extend(mirror.lost_values(position, &ids, cut.work));
+    }
+    found
 }
 
 pub fn point_of(cells: Option<&Cells>) -> Option<Point> {

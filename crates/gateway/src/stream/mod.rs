@@ -17,6 +17,7 @@
 
 mod area;
 mod bounds;
+mod by_row;
 mod cap;
 mod cut;
 mod draft;

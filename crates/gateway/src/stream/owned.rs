@@ -6,6 +6,7 @@
 //! cost does not depend on how many the owner has.
 
 use super::Lack;
+use super::by_row::ChangesByRow;
 use super::cut::{Cut, counted_marks};
 use super::follow::{Trace, Whereabouts};
 use crate::mirror::{Clue, Event, Kind, Mark, Mirror, Spot};
@@ -15,7 +16,6 @@ use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::{ControlFlow, RangeBounds};
-use std::rc::Rc;
 use zonedb_model::log::Transit;
 use zonedb_model::{Cells, FastSet, Grid, Place, Position, RowId, ShardId, Stamp, TableId};
 
@@ -34,50 +34,6 @@ impl Belongings<'_> {
     /// Everywhere that the owner has a row at the frame's end.
     pub fn whereabouts(&self) -> impl Iterator<Item = Whereabouts> {
         self.followed.values().copied().chain(self.at_rest_in.iter().copied().map(Whereabouts::Held))
-    }
-}
-
-/// The changes of one owner's rows, sorted by row, so that following them all takes one pass over each history.
-struct ChangesByRow<'s, 'a> {
-    owner: &'s Owner<'s>,
-    end: &'s Cut<'a>,
-    /// Each shard that has been asked about, with its changes from some position to the end.
-    shards: SmallVec<[(ShardId, Position, SortedChanges<'a>); 2]>,
-}
-
-type SortedChanges<'a> = Rc<[((RowId, Position), &'a Event)]>;
-
-impl<'a> ChangesByRow<'_, 'a> {
-    /// The changes of a row that is the owner's at `after`, at least until it no longer is.
-    fn of(
-        &mut self,
-        row: RowId,
-        shard: ShardId,
-        after: Position,
-    ) -> impl Iterator<Item = &'a Event> + use<'a> {
-        let known = self.shards.iter().find(|(other, from, _)| *other == shard && *from <= after);
-        let changes = known.map(|(.., changes)| changes.clone()).unwrap_or_else(|| self.read(shard, after));
-        let first = changes.partition_point(|(key, _)| *key <= (row, after));
-        (first..).map_while(move |index| changes.get(index).filter(|((id, _), _)| *id == row).map(|it| it.1))
-    }
-
-    fn read(&mut self, shard: ShardId, mut from: Position) -> SortedChanges<'a> {
-        let (mirror, upto) = self.end.at(shard);
-        // Each further reading goes at least twice as far back, so that all together cost no more than two of the last.
-        if let Some(index) = self.shards.iter().position(|(other, ..)| *other == shard) {
-            let had = self.shards.swap_remove(index).1.0;
-            let further = Position(had.saturating_sub(upto.0.saturating_sub(had)));
-            from = from.min(further.max(mirror.history.oldest()));
-        }
-        let spot = Spot::with(self.owner.row);
-        let marks = self.end.marks(shard, from, Clue::Tables(&self.owner.selection.tables));
-        let owned = marks.filter(|(mark, _)| mark.from == spot || mark.to == spot);
-        let mut changes: Vec<_> = owned.map(|(mark, event)| ((mark.id, event.at.position), event)).collect();
-        self.end.work.add(Step::Change, changes.len());
-        changes.sort_by_key(|(key, _)| *key);
-        let changes: Rc<[_]> = changes.into();
-        self.shards.push((shard, from, changes.clone()));
-        changes
     }
 }
 
@@ -131,8 +87,8 @@ impl Owner<'_> {
 
     /// The owner's rows that are in transit at `cut`, each with the shard that it left.
     fn transits<'a>(&self, cut: &Cut<'a>) -> impl Iterator<Item = (ShardId, &'a Transit)> {
-        let all = cut.frontier.shards().flat_map(|from| cut.transits_from(from).map(move |it| (from, it)));
-        all.filter(|(_, transit)| self.owns(&transit.row.cells) && self.selection.reads(transit.row.id))
+        let of_shard = |from| cut.transits_with(from, Some(self.row)).map(move |it| (from, it));
+        cut.frontier.shards().flat_map(of_shard).filter(|(_, transit)| self.selection.reads(transit.row.id))
     }
 
     /// The rows that the client lacks after the frontier has gained shards, which may bring a row that is chasing
@@ -179,11 +135,12 @@ impl Owner<'_> {
         let is_notable = |id: RowId| notable.as_ref().is_none_or(|ids| ids.contains(&id));
         let (changes, followed, at_rest_in) = Default::default();
         let mut belongings = Belongings { owner: self.row, changes, followed, at_rest_in };
-        let mut by_row = ChangesByRow { owner: self, end, shards: SmallVec::new() };
+        let spot = Spot::with(self.row);
+        let is_owned = |mark: &Mark| mark.from == spot || mark.to == spot;
+        let mut by_row = ChangesByRow::new(&self.selection.tables, &is_owned, end);
         let moving =
             |(from, it): (_, &Transit)| (it.row.id, Whereabouts::Moving { from, to: it.to, seq: it.seq });
         let mut stirring: BTreeMap<_, _> = self.transits(start).map(moving).collect();
-        let spot = Spot::with(self.row);
         for (mirror, after) in start.iter() {
             let changes = end.marks(mirror.shard, after, Clue::Tables(&self.selection.tables));
             for (mark, event) in changes

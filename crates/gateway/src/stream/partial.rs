@@ -6,12 +6,13 @@
 use super::Lack;
 use super::bounds::BoundSearch;
 use super::cap::Capping;
+use super::cut::Cut;
 use super::follow::{Anchor, Whereabouts};
 use crate::feeds::Want;
 use crate::work::{Step, Work};
 use smallvec::SmallVec;
 use std::time::Duration;
-use zonedb_model::{Frontier, RowId, ShardId, Sieve, Stamp, rare};
+use zonedb_model::{FastMap, Frontier, RowId, ShardId, Sieve, Stamp, rare};
 
 /// A survey that may not be finished.
 #[derive(Default)]
@@ -72,11 +73,27 @@ pub struct Attempt {
     pub missing: Vec<Want>,
     /// The same anchors as they were before references changed them, if they have.
     pub unresolved: Option<SmallVec<[Anchor; 1]>>,
+    /// The rows that columns have come to name, as far as they have been traced to the end.
+    pub traced: FastMap<RowId, Anchor>,
     pub owners: Owners,
     /// The stream's next frontier, and whether that may shrink.
     pub chosen: Option<(Frontier, bool)>,
     /// What the frame reads in each shard of the end.
     pub sieves: Option<SmallVec<[Sieve; 4]>>,
+    /// What each of those mirrors had in earlier turns. Nothing that was learned through too narrow a one may be kept.
+    pub earlier_sieves: Vec<SmallVec<[Sieve; 1]>>,
+}
+
+impl Attempt {
+    /// Call when a turn ends before the survey does.
+    pub fn note_sieves(&mut self, end: &Cut) {
+        self.earlier_sieves.resize(end.frontier.len(), SmallVec::new());
+        for ((mirror, _), earlier) in end.iter().zip(&mut self.earlier_sieves) {
+            if mirror.sieve != Sieve::ALL && earlier.last() != Some(&mirror.sieve) {
+                earlier.push(mirror.sieve);
+            }
+        }
+    }
 }
 
 /// What has been learned of the selections by owner.

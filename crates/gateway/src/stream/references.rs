@@ -5,20 +5,20 @@
 //! column (`pivots`), so a client gets a guild's changes from just the times when its column named that guild, however
 //! old a token it brings.
 
-use super::cut::{Cut, counted_marks};
+use super::cut::{Cut, counted_marks, lookahead};
 use super::earlier::anchor_before;
-use super::follow::{Anchor, Whereabouts};
+use super::follow::{Anchor, Whereabouts, find_all};
 use super::section::Section;
 use super::survey::{Survey, anchor_from, index_of};
-use super::{Lack, Query, Search, Stream};
-use crate::Limits;
+use super::{Lack, Query, Request, Search, Stream};
 use crate::feeds::{Feeds, Want};
 use crate::mirror::Clue;
 use crate::plan::{Plan, Reference, Resolved, Scope, Selection};
 use crate::work::Step;
+use std::time::Duration;
 use zonedb_model::feed::Since;
 use zonedb_model::order::Rank;
-use zonedb_model::{Cells, FastSet, Grid, Key, RowId, ShardId, Sieve, rare};
+use zonedb_model::{Cells, FastMap, FastSet, Grid, Key, RowId, ShardId, Sieve, rare};
 use zonedb_protocol::SubscriptionId;
 
 /// The plans that a frame changes, as they will be at its end.
@@ -35,14 +35,16 @@ impl NextPlans {
 
 impl Stream {
     /// Resolves the references of `queries` at the survey's end, and brings its anchors into line with what they name.
+    /// After `Lack::Time` it may be called again with the same end, anchors and `traced`.
     pub(super) fn resolve_references<'q>(
         &self,
         queries: impl Iterator<Item = &'q Query> + Clone,
         survey: &mut Survey,
-        limits: &Limits,
-        grid: &Grid,
+        traced: &mut FastMap<RowId, Anchor>,
+        request: &Request,
     ) -> Result<NextPlans, Lack> {
-        let mut finder = Finder { stream: self, survey, grid, new: Vec::new(), mirrors: Vec::new() };
+        let (limits, grid) = (request.limits, &request.feeds.world().grid);
+        let mut finder = Finder::new(self, survey, grid, traced, request.longest_slice);
         let mut next = NextPlans::default();
         for query in queries.clone().filter(|query| query.plan.has_references) {
             let (id, mut plan) = (query.subscription.id, None);
@@ -117,8 +119,9 @@ impl Stream {
     /// Up to `most` of the rows that columns name after the frontier. Each change of a column ends a frame, so a stream
     /// that searched for them one change at a time could fall ever further behind.
     pub fn rows_named_later(&self, feeds: &Feeds, most: usize) -> Vec<RowId> {
-        let mut rows = Vec::new();
-        for selection in self.live.iter().flat_map(|query| &query.plan.selections) {
+        let (mut rows, has_time) = (Vec::new(), lookahead(&feeds.work));
+        for selection in self.live.iter().flat_map(|query| &query.plan.selections).take_while(|_| has_time())
+        {
             let Some(reference) = &selection.reference else { continue };
             for (level, (&row, (_, column))) in
                 reference.found.through.iter().zip(&reference.columns).enumerate()
@@ -171,9 +174,24 @@ struct Finder<'f, 'a> {
     /// The rows that were not anchors yet.
     new: Vec<RowId>,
     mirrors: Vec<Want>,
+    traced: &'f mut FastMap<RowId, Anchor>,
+    /// How much longer it may trace rows in this turn. Each can take a pass over a shard's whole history.
+    time_left: Option<Duration>,
+    has_left_some: bool,
 }
 
-impl<'a> Finder<'_, 'a> {
+impl<'f, 'a> Finder<'f, 'a> {
+    fn new(
+        stream: &'f Stream,
+        survey: &'f mut Survey<'a>,
+        grid: &'f Grid,
+        traced: &'f mut FastMap<RowId, Anchor>,
+        slice: Duration,
+    ) -> Self {
+        let (new, mirrors) = Default::default();
+        Self { stream, survey, grid, new, mirrors, traced, time_left: Some(slice), has_left_some: false }
+    }
+
     /// A row's cells at the survey's end. The error is `None` if something is lacking that `finish` will report.
     fn read(&mut self, row: RowId) -> Result<Option<&'a Cells>, Option<Lack>> {
         let whereabouts = self.anchor(row)?.ok_or(None)?;
@@ -211,14 +229,22 @@ impl<'a> Finder<'_, 'a> {
             });
             return Ok(None);
         };
-        let anchor = if reached >= position {
+        let before = end.work.spent();
+        let anchor = if let Some(anchor) = self.traced.get(&row) {
+            Some(*anchor)
+        } else if self.time_left.is_none() {
+            self.has_left_some = true;
+            None
+        } else if reached >= position {
             anchor_from(row, (shard, position, exists), end, self.grid, &mut self.mirrors)?
         } else if cap.is_some() {
             anchor_before(row, (shard, position), end, self.grid, &mut self.mirrors)?
         } else {
             return Err(Lack::Progress(end.held_by.unwrap_or(shard)));
         };
+        self.time_left = self.time_left.and_then(|left| left.checked_sub(end.work.spent() - before));
         anchor.inspect(|anchor| anchors.insert(index, *anchor));
+        self.traced.extend(anchor.map(|anchor| (row, anchor)));
         Ok(anchor.map(|anchor| anchor.whereabouts))
     }
 
@@ -229,7 +255,10 @@ impl<'a> Finder<'_, 'a> {
             self.new.dedup();
             return Err(Lack::Rows(self.new));
         }
-        if self.mirrors.is_empty() { Ok(()) } else { Err(Lack::Shards(self.mirrors)) }
+        if !self.mirrors.is_empty() {
+            return Err(Lack::Shards(self.mirrors));
+        }
+        if self.has_left_some { Err(Lack::Time) } else { Ok(()) }
     }
 }
 
@@ -247,25 +276,29 @@ impl<'k, 'a> Keyed<'k, 'a> {
         if let Scope::Keys(rows) = &self.selection.scope { rows } else { &[] }
     }
 
-    fn cells(&self, id: RowId) -> Option<&'a Cells> {
-        self.cut.work.add(Step::Lookup, 1);
-        self.anchors[index_of(self.anchors, id)].whereabouts.cells(id, self.cut)
+    /// Those of these rows that exist, in the same order.
+    fn rows(&self, ids: &[RowId]) -> Vec<(RowId, &'a Cells)> {
+        self.cut.work.add(Step::Lookup, ids.len());
+        let places = ids.iter().map(|id| (*id, self.anchors[index_of(self.anchors, *id)].whereabouts));
+        let existing: Vec<_> = places.filter(|(_, at)| !matches!(at, Whereabouts::Gone(_))).collect();
+        let found = find_all(existing.iter().copied(), self.cut);
+        let cells = |id| *found.get(id).expect("a row is where its changes have led");
+        existing.iter().map(|(id, _)| (*id, cells(id))).collect()
     }
 
     /// Writes the rows that enter and leave the result, and returns its cutoff. `old` is the selection at the frame's
     /// start, or `None` for a snapshot.
     pub fn write(&self, old: Option<Keyed<'_, 'a>>, section: &mut Section) -> Option<Rank> {
         let selection = self.selection;
-        let rows = self.ids().iter().filter_map(|id| Some((*id, self.cells(*id)?)));
-        let mut rows: Vec<_> = rows.filter(|(id, cells)| selection.passes_filters(*id, cells)).collect();
+        let mut rows = self.rows(self.ids());
+        rows.retain(|(id, cells)| selection.passes_filters(*id, cells));
         let mut had = Vec::new();
         if let Some(old) = old {
             // The client has had the changes of the rows that both name, and none of the others.
             let is_kept = |id: &RowId| self.ids().binary_search(id).is_ok() && !selection.has_lapsed(*id);
             let kept =
                 rows.iter().copied().filter(|(id, _)| old.ids().binary_search(id).is_ok() && is_kept(id));
-            let dropped =
-                old.ids().iter().filter(|id| !is_kept(id)).filter_map(|id| Some((*id, old.cells(*id)?)));
+            let dropped = old.rows(&Vec::from_iter(old.ids().iter().copied().filter(|id| !is_kept(id))));
             had.extend(
                 kept.chain(dropped).filter(|(id, cells)| old.selection.passes(*id, cells)).map(|row| row.0),
             );
@@ -308,7 +341,8 @@ mod tests {
         let mut survey = Survey::to(Cut::exactly(&feeds, &frontier).unwrap(), &frontier, None);
         survey.anchors.push(Anchor { row, whereabouts: Whereabouts::Held(shard), point: None });
         let (stream, grid) = (&Stream::default(), &feeds.world().grid);
-        let mut finder = Finder { stream, survey: &mut survey, grid, new: Vec::new(), mirrors: Vec::new() };
+        let mut traced = FastMap::default();
+        let mut finder = Finder::new(stream, &mut survey, grid, &mut traced, Duration::MAX);
         assert!(matches!(finder.read(row), Err(None)));
         assert!(matches!(finder.finish(), Err(Lack::Shards(wants)) if wants[0].sieve.passes(row)));
     }

@@ -1,6 +1,7 @@
 //! Works out where a frame ends, where the anchors are by then, and which shards the queries touch there.
 
 use super::area::Lens;
+use super::by_row::ChangesByRow;
 use super::cut::Cut;
 use super::follow::{Anchor, Trace, Whereabouts, point_of};
 use super::owned::{Belongings, Owner};
@@ -9,14 +10,17 @@ use super::references::NextPlans;
 use super::wants::Reads;
 use super::{Lack, Query, Request, Search, Stream};
 use crate::feeds::{Feeds, Want};
-use crate::mirror::Event;
+use crate::mirror::{Event, Mark};
 use crate::plan::{Plan, Selection};
 use crate::work::Step;
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Frontier, Grid, Place, Position, RowId, ShardId, Sieve, Stamp, rare};
+use zonedb_model::{FastSet, Frontier, Grid, Place, Position, RowId, ShardId, Sieve, Stamp, rare};
+
+/// Up to this many anchors' changes are looked for one anchor at a time. For more, one pass over the frame is quicker.
+const FOLLOWED_SINGLY: usize = 8;
 
 /// An anchor's changes within a frame.
 type Path<'a> = SmallVec<[&'a Event; 2]>;
@@ -124,6 +128,7 @@ impl Stream {
                     *attempt = None;
                 }
                 Err(lack) => {
+                    this.note_sieves(&survey.end);
                     this.end = (survey.end.frontier, survey.end.held_by);
                     this.anchors = this.unresolved.take().unwrap_or(survey.anchors);
                     this.reach = reach(lowest);
@@ -215,7 +220,7 @@ impl Stream {
         with_snapshots: bool,
         request: &Request,
     ) -> Result<(), Lack> {
-        let (limits, grid) = (request.limits, &request.feeds.world().grid);
+        let grid = &request.feeds.world().grid;
         let followed_earlier = attempt.followed;
         self.follow_anchors(survey, attempt, clock, grid)?;
         if with_snapshots && !attempt.has_searches {
@@ -229,10 +234,10 @@ impl Stream {
         }
         let queries = self.live.iter().chain(if with_snapshots { &self.starting[..] } else { &[] });
         if queries.clone().any(|query| query.plan.has_references) {
-            // A later turn would have to do this again, so only the rows of owners are worth one.
+            // A later turn would have to do this again, so only the tracing of rows and the rows of owners are worth one.
             clock.slice = None;
-            attempt.unresolved = (self.live.len() > 1).then(|| survey.anchors.clone());
-            survey.next = self.resolve_references(queries.clone(), survey, limits, grid)?;
+            attempt.unresolved = Some(survey.anchors.clone());
+            survey.next = self.resolve_references(queries.clone(), survey, &mut attempt.traced, request)?;
         }
         let next = std::mem::take(&mut survey.next);
         self.follow_owners(survey, &next, &mut attempt.owners, request)?;
@@ -252,7 +257,8 @@ impl Stream {
         }
         // What the shared shard's mirror has was checked before the turn began.
         let is_zone = |shard| shard != grid.shared_shard();
-        if survey.end.iter().any(|(mirror, _)| mirror.sieve != Sieve::ALL && is_zone(mirror.shard)) {
+        let was_sifted = attempt.earlier_sieves.iter().any(|earlier| !earlier.is_empty());
+        if was_sifted || survey.end.iter().any(|(it, _)| it.sieve != Sieve::ALL && is_zone(it.shard)) {
             attempt.chosen = Some((survey.frontier.clone(), survey.may_shrink));
             if attempt.sieves.is_none() {
                 clock.admit(work, size)?;
@@ -265,13 +271,12 @@ impl Stream {
             // The mirrors are checked in the turn that begins to read them, since one may have been replaced meanwhile.
             clock.admit(work, 1)?;
             let read = survey.end.iter().zip(attempt.sieves.iter().flatten());
-            let lacking =
-                read.filter(|((mirror, _), sieve)| is_zone(mirror.shard) && !mirror.sieve.includes(**sieve));
-            attempt.missing.extend(lacking.map(|((it, _), &sieve)| Want {
-                shard: it.shard,
-                since: None,
-                sieve,
-            }));
+            for (index, ((mirror, _), &sieve)) in read.enumerate() {
+                let mut had = attempt.earlier_sieves.get(index).into_iter().flatten().chain([&mirror.sieve]);
+                if is_zone(mirror.shard) && !had.all(|it| it.includes(sieve)) {
+                    attempt.missing.push(Want { shard: mirror.shard, since: None, sieve });
+                }
+            }
         }
         survey.next = next;
         if attempt.missing.is_empty() {
@@ -385,10 +390,24 @@ impl Stream {
     ) -> Result<(), Lack> {
         survey.end.work.add(Step::Point, count);
         survey.paths.insert_many(0, std::iter::repeat_n(Path::new(), count));
-        for &index in changed.iter().take_while(|index| **index < count) {
-            let mut anchor = self.anchors[index];
-            let trace = Trace::from(&self.frontier, anchor.row, anchor.whereabouts, grid);
-            survey.paths[index] = advance(&mut anchor, trace, &survey.end, grid)?;
+        let changed = &changed[..changed.partition_point(|index| *index < count)];
+        let rows: FastSet<_> = changed.iter().map(|index| self.anchors[*index].row).collect();
+        let mut tables: Vec<_> = changed.iter().map(|index| self.anchors[*index].row.table()).collect();
+        tables.dedup();
+        let is_wanted = |mark: &Mark| rows.contains(&mark.id);
+        let mut by_row = ChangesByRow::new(&tables, &is_wanted, &survey.end);
+        for &index in changed {
+            let (Anchor { row, whereabouts, .. }, path) = (self.anchors[index], &mut survey.paths[index]);
+            let trace = Trace::from(&self.frontier, row, whereabouts, grid);
+            let visit = |event| {
+                path.push(event);
+                ControlFlow::Continue(())
+            };
+            if changed.len() <= FOLLOWED_SINGLY {
+                trace.follow(&survey.end, grid, visit)?;
+            } else {
+                trace.follow_among(|shard, after| by_row.of(row, shard, after), &survey.end, grid, visit)?;
+            }
         }
         Ok(())
     }
@@ -434,7 +453,7 @@ pub fn anchor_from(
         return Err(Lack::Search(row));
     }
     let whereabouts = if exists { Whereabouts::Held(shard) } else { Whereabouts::Gone(shard) };
-    let mut anchor = Anchor { row, whereabouts, point: point_of(mirror.row_at(position, row)) };
+    let mut anchor = Anchor { row, whereabouts, point: point_of(mirror.row_at(position, row, end.work)) };
     let trace = Trace::from(&[(shard, position)].into_iter().collect(), row, whereabouts, grid);
     let path = advance(&mut anchor, trace, end, grid).map_err(|lack| match lack {
         Lack::Past(..) => Lack::Search(row),
@@ -560,8 +579,11 @@ impl<'a> Survey<'a> {
                 lenses.iter().any(|lens| lens.sees(row.id, &row.cells))
                     || sources.contains(&source) && plans.clone().flat_map(|plan| &plan.selections).any(owns)
             };
-            if !needed.contains(source) && self.end.transits_from(source).any(|transit| is_seen(&transit.row))
-            {
+            let has_one_in_view = || match sources.contains(&source) {
+                true => self.end.transits_from(source).any(|transit| is_seen(&transit.row)),
+                false => self.end.transits_with(source, None).any(|transit| is_seen(&transit.row)),
+            };
+            if !needed.contains(source) && has_one_in_view() {
                 rare!("gateway: a shard is kept for a row in transit");
                 need(&mut needed, source);
             }

@@ -202,7 +202,8 @@ impl Cursor {
             mirror.changed_since(position, range.by.table).map(|(id, cells)| (id, cells, mirror.shard))
         });
         let moving = cut.frontier.shards().flat_map(|source| {
-            cut.transits_from(source).map(move |transit| (transit.row.id, &transit.row.cells, source))
+            let transits = cut.transits_with(source, selection.owner());
+            transits.map(move |transit| (transit.row.id, &transit.row.cells, source))
         });
         for (id, cells, shard) in changed.chain(moving).filter(|(id, ..)| selection.reads(*id)) {
             cut.work.add(Step::Change, 2);

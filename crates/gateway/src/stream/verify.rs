@@ -5,8 +5,7 @@
 //! Until it has, only a shard's writer can tell a position that is ahead of its log from one that is ahead of a mirror.
 
 use super::cut::Cut;
-use super::follow::{Anchor, Whereabouts, point_of};
-use super::survey::index_of;
+use super::follow::{Anchor, Whereabouts, find_all, point_of};
 use super::{Lack, Stream};
 use crate::feeds::{Feeds, Want};
 use crate::work::Step;
@@ -99,14 +98,18 @@ impl Stream {
     }
 
     fn agrees_with(&self, start: &Cut) -> bool {
-        let is_as_sealed = |anchor: &Anchor| match anchor.whereabouts {
-            Whereabouts::Gone(shard) => Whereabouts::Held(shard).find(anchor.row, start).is_none(),
-            at => at.find(anchor.row, start).is_some_and(|cells| point_of(Some(cells)) == anchor.point),
+        let place = |anchor: &Anchor| match anchor.whereabouts {
+            Whereabouts::Gone(shard) => (anchor.row, Whereabouts::Held(shard)),
+            at => (anchor.row, at),
+        };
+        let values = find_all(self.anchors.iter().map(place), start);
+        let is_as_sealed = |anchor: &Anchor| match (anchor.whereabouts, values.get(&anchor.row)) {
+            (Whereabouts::Gone(_), cells) => cells.is_none(),
+            (_, cells) => cells.is_some_and(|cells| point_of(Some(cells)) == anchor.point),
         };
         let read = |row| -> Result<Option<&Cells>, ()> {
-            let is_anchor = self.anchors.binary_search_by_key(&row, |anchor| anchor.row).is_ok();
-            let whereabouts = is_anchor.then(|| self.anchors[index_of(&self.anchors, row)].whereabouts);
-            Ok(whereabouts.ok_or(())?.find(row, start))
+            self.anchors.binary_search_by_key(&row, |anchor| anchor.row).map_err(|_| ())?;
+            Ok(values.get(&row).copied())
         };
         let selections = self.live.iter().flat_map(|query| &query.plan.selections);
         let mut references = selections.filter_map(|selection| selection.reference.as_deref());

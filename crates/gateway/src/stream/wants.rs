@@ -2,6 +2,7 @@
 
 use super::Stream;
 use super::area::Lens;
+use super::cut::{counted_marks, lookahead};
 use super::follow::{Anchor, Whereabouts, point_of};
 use super::survey::index_of;
 use crate::feeds::{Feeds, Want};
@@ -34,12 +35,13 @@ impl Stream {
     /// time, and after a teleport would wait for each in turn.
     pub fn wants_on_arrival(&self, feeds: &Feeds) -> Vec<Want> {
         let (grid, mut anchors, mut arrivals) = (&feeds.world().grid, self.anchors.clone(), Vec::new());
-        for anchor in &mut anchors {
+        let has_time = lookahead(&feeds.work);
+        for anchor in anchors.iter_mut().take_while(|_| has_time()) {
             let (row, shard) = (anchor.row, anchor.whereabouts.shard());
             let Some((mirror, after)) = feeds.mirror(shard).zip(self.frontier.get(shard)) else { continue };
             let after = after.max(mirror.history.oldest());
-            let mut events =
-                mirror.history.events(after, mirror.head(), Clue::Row(row), |mark| mark.id == row);
+            let marks = counted_marks(&mirror.history, after, mirror.head(), Clue::Row(row), &feeds.work);
+            let mut events = marks.filter(|(mark, _)| mark.id == row).map(|(_, event)| event);
             if let Some(departure) = events.find(|event| matches!(event.kind, Kind::Depart { .. })) {
                 (anchor.whereabouts, anchor.point) =
                     (Whereabouts::after(departure), point_of(departure.new.as_ref()));

@@ -26,6 +26,8 @@ pub struct World {
     pub positions: BTreeMap<ShardId, u64>,
     /// Whether the keys that are searched for have rows. Those are at their homes.
     pub keys_exist: bool,
+    /// Whether searches are answered at the heads of their shards, and not at the beginning.
+    pub searches_at_head: bool,
     /// Whether every zone depends on every other.
     is_entangled: bool,
     zones: u16,
@@ -54,6 +56,7 @@ impl World {
             worst,
             zones,
             keys_exist: false,
+            searches_at_head: false,
             is_entangled: false,
             unseen_changes: 0,
             most_searches_a_poll: 0,
@@ -102,7 +105,9 @@ impl World {
         let told = self.rig.pass(Duration::from_millis(1), |ask| {
             let Ask::Locate(row) = ask else { return Err(Decline::Early) };
             searches += 1;
-            Ok(Answer::Done { shard: grid.home(row.key()), position: Position(0), outcome: outcome.clone() })
+            let shard = grid.home(row.key());
+            let head = self.positions.get(&shard).filter(|_| self.searches_at_head);
+            Ok(Answer::Done { shard, position: Position(*head.unwrap_or(&0)), outcome: outcome.clone() })
         });
         self.most_searches_a_poll = self.most_searches_a_poll.max(searches);
         for request in std::mem::take(&mut self.rig.feed_requests) {
@@ -166,7 +171,7 @@ pub fn sections(told: &[ServerMessage]) -> impl Iterator<Item = &zonedb_protocol
         .flat_map(|message| if let ServerMessage::Frame(frame) = message { &frame.sections[..] } else { &[] })
 }
 
-fn city(id: u32, zone: i32) -> Subscription {
+pub fn city(id: u32, zone: i32) -> Subscription {
     let corners = [Point { x: zone * 512_000, y: 0 }, Point { x: (zone + 1) * 512_000, y: 512_000 }];
     Subscription {
         id: SubscriptionId(id),

@@ -4,7 +4,7 @@
 use crate::isolation::{World, row, sections};
 use std::time::Duration;
 use zonedb_gateway::ConnectionId;
-use zonedb_model::feed::{FeedEvent, FeedRequest, Outline, Part};
+use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
 use zonedb_model::log::{Batch, Change, Need, Receipt, Transit, Txn};
 use zonedb_model::*;
 use zonedb_protocol::{Reset, ServerMessage, Subscription, SubscriptionId, Token};
@@ -19,6 +19,9 @@ const FILTERS = ["a", "b", "c", "d", "e", "f"], each = (value) => Object.fromEnt
 export const listing = table({ id: t.key(), at: t.owner(player), ...each(() => t.u8()) });
 export const city = query({ min: t.point(), max: t.point() }, (q, { min, max }) => q.from(player).inside(min, max));
 export const follow = query({ players: t.list(t.key()) }, (q, { players }) => q.from(player).keys(players));
+export const club = table({ id: t.key(), at: t.position(), members: t.list(t.key()) });
+export const town = query({}, (q) => q.from(player, club).within(200).of(player, q.caller));
+export const roster = query({}, (q) => q.from(player).keys(q.row(club, q.caller).members));
 export const pen = query({}, (q) => q.from(sheep).within(3).of(player, q.caller));
 export const flock = query({}, (q) => q.from(sheep).where("colour", "==", 1).within(200).of(player, q.caller).nearest(5));
 export const herd = query({}, (q) => q.from(sheep).within(200).of(player, q.caller).nearest(200));
@@ -107,6 +110,48 @@ impl Scene {
         }
     }
 
+    /// The first 63 sheep take this many steps, and with each one other sheep takes its first. So any part of the
+    /// history may have the value that some row had before it.
+    fn straggle(&mut self, steps: usize) {
+        let step =
+            |Row { id, cells }: &Row| Change::Update { id: *id, old: cells.clone(), new: cells.clone() };
+        let (restless, others) = self.world.rows[&ZONE].split_at(63);
+        let txns: Vec<_> =
+            others[..steps].iter().map(|it| txn(restless.iter().chain([it]).map(step))).collect();
+        self.commit(ZONE, txns);
+    }
+
+    /// Polls at this interval until the gateway asks for a picture, which it is not sent yet.
+    fn await_opening(&mut self, interval: Duration) -> (FeedId, Sieve) {
+        let rig = &mut self.world.rig;
+        for _ in 0..10_000 {
+            rig.now = rig.now + interval;
+            self.world.told.extend(rig.pass(Duration::from_millis(1), |_| unreachable!()));
+            if let Some(FeedRequest::Open { feed, sieve, .. }) = rig.feed_requests.pop() {
+                return (feed, sieve);
+            }
+        }
+        panic!("no picture was asked for");
+    }
+
+    /// Sends a picture of `ZONE` with its whole past.
+    fn send_picture(&mut self, feed: FeedId) {
+        let past = self.log.clone();
+        let (position, stamp) = past.last().map(|it| (it.last(), it.stamp)).unwrap_or_default();
+        let outline = Outline { position, stamp, ..Outline::default() };
+        let parts = [Part::Rows(self.world.rows[&ZONE].clone()), Part::Past(past), Part::End(outline)];
+        for (index, part) in (0..).zip(parts) {
+            self.world.rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index, part, game_version: 1 }));
+        }
+        self.world.feeds.insert(ZONE, feed);
+    }
+
+    /// Keys of no row, whose home is `ZONE`.
+    fn absent_keys(&self, count: usize) -> Vec<u64> {
+        let grid = self.world.rig.gateway.map().unwrap().world.grid;
+        (1000..).filter(|key| grid.home(Key(*key)) == ZONE).take(count).collect()
+    }
+
     /// The frames that the abuser has been sent.
     fn frames(&self) -> impl Iterator<Item = &zonedb_protocol::Frame> {
         let frames = self.world.told.iter().filter_map(|it| match it {
@@ -132,6 +177,12 @@ impl Scene {
                 .retain(|it| !matches!(it, ServerMessage::Frame(it) if it.frontier.contains(ShardId(0))));
         }
         panic!("it did not catch up");
+    }
+
+    /// For scenes whose longest step is a pass over a whole frame of 65,536 or 80,000 changes, which cannot be split.
+    fn assert_no_poll_took_more_than_a_pass(&self) {
+        let (unseen, longest_poll) = self.world.worst;
+        assert!(unseen <= 5 && longest_poll < Duration::from_millis(3), "{unseen} and {longest_poll:?}");
     }
 
     /// The abuser stops reading while the sheep wander. Returns the work of catching up afterwards.
@@ -223,8 +274,7 @@ fn a_slow_readers_nearest_rows_are_found_in_slices() {
     let changed: FastSet<_> = sections(&scene.world.told).map(|section| section.subscription.0).collect();
     assert!((1..=64).all(|id| changed.contains(&id)));
     // One pass over a frame's index for each query's centre is the longest step.
-    let (unseen, longest_poll) = scene.world.worst;
-    assert!(unseen <= 5 && longest_poll < Duration::from_millis(5), "{unseen} and {longest_poll:?}");
+    scene.assert_no_poll_took_more_than_a_pass();
 }
 
 #[test]
@@ -238,34 +288,37 @@ fn catching_up_costs_the_same_for_each_change_however_far_behind() {
     assert!(far < near * 10, "{near:?} and {far:?}");
 }
 
+/// The abuser carries its pebbles into the next zone. Returns the work of the arrival, and of the longest poll.
+fn crossing(pebbles: u64, queries: u32) -> (Duration, Duration) {
+    let mut scene =
+        Scene::new(|it| (0..pebbles).map(|key| row(it.id("pebble", key), Value::Row(it.player))).collect());
+    scene.subscribe(queries, "bag");
+    let (next, mut rows) = (ShardId(2), scene.world.rows[&ZONE].clone());
+    let old: Vec<_> = rows.iter().map(|row| row.cells.clone()).collect();
+    *rows.last_mut().unwrap() = row(scene.player, Value::Point(Point { x: 1_280_000, y: 0 }));
+    let transits: Vec<_> =
+        rows.iter().map(|row| Transit { row: row.clone(), to: next, seq: Seq(1) }).collect();
+    let departures =
+        transits.iter().cloned().zip(old).map(|(transit, old)| Change::Depart { transit, old: Some(old) });
+    scene.commit(ZONE, [txn(departures)]);
+    scene.catch_up(ZONE);
+    let needs = |shard| [Need { shard, was: Position(0), now: Position(1) }].into_iter().collect();
+    let received = Some(Receipt { from: ZONE, seq: Seq(1) });
+    scene.commit(next, [Txn { needs: needs(ZONE), received, ..txn(rows.into_iter().map(Change::Arrive)) }]);
+    scene.commit(ZONE, [Txn { needs: needs(next), ..txn(transits.into_iter().map(Change::Release)) }]);
+    (scene.catch_up(next), scene.world.worst.1)
+}
+
+/// The bug queries-5 is open in part: one query's pass over an owner's moving rows is not sliced.
+#[test]
+#[should_panic(expected = "one poll followed all the rows")]
+fn the_rows_that_an_owner_carries_over_a_border_are_followed_in_slices() {
+    let (_, longest_poll) = crossing(60_000, 1);
+    assert!(longest_poll < Duration::from_millis(3), "one poll followed all the rows, in {longest_poll:?}");
+}
+
 #[test]
 fn the_rows_that_an_owner_carries_over_a_border_are_followed_in_linear_time_and_a_query_at_a_time() {
-    let crossing = |pebbles: u64, queries| {
-        let mut scene = Scene::new(|it| {
-            (0..pebbles).map(|key| row(it.id("pebble", key), Value::Row(it.player))).collect()
-        });
-        scene.subscribe(queries, "bag");
-        let (next, mut rows) = (ShardId(2), scene.world.rows[&ZONE].clone());
-        let old: Vec<_> = rows.iter().map(|row| row.cells.clone()).collect();
-        *rows.last_mut().unwrap() = row(scene.player, Value::Point(Point { x: 1_280_000, y: 0 }));
-        let transits: Vec<_> =
-            rows.iter().map(|row| Transit { row: row.clone(), to: next, seq: Seq(1) }).collect();
-        let departures = transits
-            .iter()
-            .cloned()
-            .zip(old)
-            .map(|(transit, old)| Change::Depart { transit, old: Some(old) });
-        scene.commit(ZONE, [txn(departures)]);
-        scene.catch_up(ZONE);
-        let needs = |shard| [Need { shard, was: Position(0), now: Position(1) }].into_iter().collect();
-        let received = Some(Receipt { from: ZONE, seq: Seq(1) });
-        scene.commit(
-            next,
-            [Txn { needs: needs(ZONE), received, ..txn(rows.into_iter().map(Change::Arrive)) }],
-        );
-        scene.commit(ZONE, [Txn { needs: needs(next), ..txn(transits.into_iter().map(Change::Release)) }]);
-        (scene.catch_up(next), scene.world.worst.1)
-    };
     let [(few, _), (many, longest_poll), (_, longest_of_several)] =
         [crossing(2000, 1), crossing(16_000, 1), crossing(16_000, 16)];
     assert!(many < few * 10, "{few:?} and {many:?}");
@@ -355,6 +408,152 @@ fn a_client_in_a_crowd_catches_up_in_far_fewer_frames_than_it_would_have_had() {
     // That is 20 s, at ten steps a second.
     scene.fall_behind(200);
     assert!(scene.frames().count() <= 30, "{} frames", scene.frames().count());
+    scene.assert_no_poll_took_more_than_a_pass();
+}
+
+#[test]
+fn the_keys_of_an_old_token_are_looked_for_in_one_pass_over_the_past() {
+    let mut scene = Scene::with_sheep(4000);
+    scene.subscribe(1, "pen");
+    scene.world.keys_exist = false;
+    let follow = crate::isolation::follow(2, scene.absent_keys(1000).into_iter());
+    scene.world.subscribe(scene.client, follow.clone());
+    scene.world.play_until_snapshot(2);
+    let zonedb_protocol::Frame { frontier, seal, .. } = scene.frames().last().unwrap().clone();
+    scene.world.rig.gateway.on_disconnect(scene.world.rig.now, scene.client);
+    scene.straggle(3000);
+
+    scene.world.rig.token =
+        Some(Token { subscriptions: vec![subscription(1, "pen"), follow], frontier, seal });
+    scene.world.rig.connect(scene.player.key().0, Some(1));
+    scene.catch_up(ZONE);
+    assert!(scene.frames().all(|frame| frame.reset.is_none()));
+    scene.world.assert_honest_client_was_served();
+}
+
+#[test]
+fn a_stream_that_waits_for_a_mirror_does_not_read_the_past_for_each_of_its_keys() {
+    let mut scene = Scene::with_sheep(4000);
+    scene.world.keys_exist = false;
+    scene.world.subscribe(scene.client, crate::isolation::follow(1, scene.absent_keys(1000).into_iter()));
+    scene.world.play_until_snapshot(1);
+    scene.world.rig.gateway.on_blocked(scene.client);
+    scene.straggle(500);
+    scene.world.subscribe(scene.client, crate::isolation::city(2, 2));
+    scene.world.rig.gateway.on_drained(scene.world.rig.now, scene.client);
+    scene.world.play_until_snapshot(2);
+    scene.world.assert_honest_client_was_served();
+}
+
+#[test]
+fn the_rows_that_a_column_comes_to_name_are_traced_back_in_slices() {
+    let members = |keys: &[u64]| {
+        let keys = Value::List(keys.iter().map(|key| Value::Int(*key as i64)).collect());
+        Cells::numbered([Value::Point(MIDDLE), keys])
+    };
+    let mut scene = Scene::with_sheep(4000);
+    let id = scene.id("club", scene.player.key().0);
+    scene.world.rows.get_mut(&ZONE).unwrap().push(Row { id, cells: members(&[]) });
+    // This has both tables mirrored whole, since the scene cannot widen a mirror later.
+    scene.world.subscribe(scene.client, subscription(100, "town"));
+    scene.subscribe(16, "roster");
+    (scene.world.keys_exist, scene.world.searches_at_head) = (false, true);
+
+    scene.world.rig.gateway.on_blocked(scene.client);
+    let mut keys = scene.absent_keys(50);
+    keys.push(scene.player.key().0);
+    scene.commit(ZONE, [txn([Change::Update { id, old: members(&[]), new: members(&keys) }])]);
+    scene.straggle(3900);
+    scene.world.rig.gateway.on_drained(scene.world.rig.now, scene.client);
+    while !scene.frames().flat_map(|frame| &frame.sections).any(|it| !it.fresh && it.subscription.0 == 16) {
+        scene.world.play(1);
+        assert!(scene.world.rig.now < Moment(10_000_000), "the one member who exists did not enter");
+    }
+    scene.catch_up(ZONE);
+    // One turn may resolve all the columns, look ahead and begin its searches.
     let (unseen, longest_poll) = scene.world.worst;
-    assert!(unseen <= 5 && longest_poll < Duration::from_millis(5), "{unseen} and {longest_poll:?}");
+    assert!(unseen <= 5 && longest_poll < Duration::from_millis(2), "{unseen} and {longest_poll:?}");
+}
+
+#[test]
+fn the_rows_that_one_owner_has_in_transit_cost_the_searches_of_others_nothing() {
+    let snapshots = |pebbles: u64| {
+        let mut scene = Scene::new(|_| Vec::new());
+        scene.subscribe(1, "pen");
+        let pebble = |key| row(scene.id("pebble", key), Value::Row(scene.id("player", 666)));
+        let transits = (0..pebbles).map(|key| Transit { row: pebble(key), to: ShardId(2), seq: Seq(1) });
+        let departures: Vec<_> = transits.map(|transit| Change::Depart { transit, old: None }).collect();
+        scene.commit(ZONE, [txn(departures)]);
+        scene.catch_up(ZONE);
+        let before = scene.world.work();
+        for (id, query) in [(2, "pen"), (3, "bag"), (4, "flock")] {
+            scene.world.subscribe(scene.client, subscription(id, query));
+        }
+        scene.world.play(100);
+        assert!(sections(&scene.world.told).any(|it| it.subscription.0 == 4));
+        scene.world.work() - before
+    };
+    let (few, many) = (snapshots(1), snapshots(60_000));
+    assert!(many < few * 2, "{few:?} and {many:?}");
+}
+
+#[test]
+fn the_changes_of_many_followed_rows_are_found_in_one_pass() {
+    let mut scene = Scene::with_sheep(4000);
+    let keys = scene.absent_keys(1000);
+    let players: Vec<_> =
+        keys.iter().map(|key| row(scene.id("player", *key), Value::Point(MIDDLE))).collect();
+    scene.world.rows.get_mut(&ZONE).unwrap().splice(..0, players);
+    scene.world.subscribe(scene.client, crate::isolation::follow(1, keys.into_iter()));
+    scene.world.play_until_snapshot(1);
+    scene.fall_behind(12);
+    let changes = scene.frames().flat_map(|frame| &frame.sections).map(|it| it.ops.iter().count());
+    assert_eq!(changes.sum::<usize>(), 12 * 1000);
+    scene.assert_no_poll_took_more_than_a_pass();
+}
+
+/// A mirror loses a table just after a resume, and gets it back between any two turns of a long survey.
+#[test]
+fn a_survey_that_began_with_a_narrower_mirror_misses_no_change() {
+    for turns in 0..16 {
+        let mut scene = Scene::new(|_| Vec::new());
+        let watcher = scene.world.rig.connect(666, None);
+        scene.world.subscribe(watcher, crate::isolation::city(100, 1));
+        scene.subscribe(1, "bag");
+        scene.world.keys_exist = false;
+        let mut subscriptions = vec![subscription(1, "bag")];
+        for (id, keys) in (2..).zip(scene.absent_keys(2000).chunks(1000)) {
+            subscriptions.push(crate::isolation::follow(id, keys.iter().copied()));
+            scene.world.subscribe(scene.client, subscriptions.last().unwrap().clone());
+            scene.world.play_until_snapshot(id);
+        }
+        scene.commit(ZONE, [txn([])]);
+        scene.world.play(1500);
+        let zonedb_protocol::Frame { frontier, seal, .. } = scene.frames().last().unwrap().clone();
+        scene.world.rig.gateway.on_disconnect(scene.world.rig.now, scene.client);
+
+        let (narrow, sieve) = scene.await_opening(Duration::from_millis(20));
+        let pebble = row(scene.id("pebble", 1), Value::Row(scene.player));
+        assert!(!sieve.passes(pebble.id));
+        scene.world.rig.token = Some(Token { subscriptions, frontier, seal });
+        scene.world.rig.connect(scene.player.key().0, Some(1));
+        scene.world.told.clear();
+        scene.world.play(50);
+        scene.send_picture(narrow);
+
+        // The narrow feed has only a blank for the pebble.
+        scene.commit(ZONE, [txn([])]);
+        let (wide, _) = scene.await_opening(Duration::ZERO);
+        scene.world.play(turns);
+        scene.world.feeds.remove(&ZONE);
+        scene.log.pop();
+        scene.world.positions.insert(ZONE, 1);
+        scene.commit(ZONE, [txn([Change::Insert(pebble.clone())])]);
+        scene.world.rows.get_mut(&ZONE).unwrap().push(pebble);
+        scene.send_picture(wide);
+        scene.world.play(100);
+        assert!(scene.frames().all(|frame| frame.reset.is_none()));
+        let has_come = sections(&scene.world.told).any(|it| it.subscription.0 == 1);
+        assert!(has_come, "the pebble was missed after {turns} turns");
+    }
 }
