@@ -26,3 +26,7 @@ The edge does not try to tell which client made a gateway fall silent, since all
 ## Cost
 
 On a busy gateway a new mirror is ready somewhat later, because frames are made in between. A resume over more than 400,000 changes on a gateway without the mirror takes one more picture. `zonedb_gateway_work_microseconds_total` now includes the building of mirrors.
+
+## Review
+
+An independent review read how pictures are developed and replaced, and ran 400 new simulator seeds and three runs of the fuzzer without a failure. An old token could still cause a long turn through its keys (queries-581, fixed). By reading, a resume that needs more of the past than the mirror has waits until another client's longer past is developed, which serves both. Live streams do not wait for it.

@@ -24,3 +24,7 @@ The first version lost the empty frame that tells a client its new frontier, if 
 ## Cost
 
 A frame of over 250 µs of work may wait for further turns.
+
+## Review
+
+An independent review measured the test's longest poll at 2.3 ms, which is one pass over the frame for each query's centre, and lowered the test's limit from 5 ms to 3 ms. It found two more steps that were not sliced (queries-581 and queries-582, both fixed).

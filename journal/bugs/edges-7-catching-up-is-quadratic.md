@@ -25,3 +25,7 @@ The fix of queries-261 at first ended a crowd's frames every 100 ms, which broug
 ## Cost
 
 Two comparisons for each change that is mirrored. A client that is far behind in a busy zone gets more, shorter frames.
+
+## Review
+
+An independent review found that a read at an old position is cheap only if rows lose their old values close together, and that a stream made one for each of its keys (queries-581, fixed). The crowd's longest poll in the test is 1.2 ms, and the limit was lowered from 5 ms to 3 ms.

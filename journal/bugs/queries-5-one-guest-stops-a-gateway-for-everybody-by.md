@@ -1,6 +1,6 @@
 # queries-5: One guest stops a gateway for everybody by carrying many small rows over a border
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -13,7 +13,9 @@ A stream searched the frame's history once for each moving row and each subscrip
 ## Fix
 
 An owner's changes are read once and sorted by row (`ChangesByRow` in `stream/owned.rs`). A survey stops between queries, and so does a draft. A mirror indexes its rows in transit, and those that it has released.
-The bystander then waited 0.2 s. One query's pass over one owner's moving rows is still done in one turn. It is linear, and an owner's rows are limited.
+The bystander then waited 0.2 s.
+
+What is left: one query's pass over one owner's moving rows is still done in one turn. It is linear, and takes 27 ms of counted work for 60,000 rows, near the most that an owner may add itself. Its findings refer to the mirrors, so they cannot be kept for a later turn, and slicing it has not been tried. `the_rows_that_an_owner_carries_over_a_border_are_followed_in_slices` shows this, and is expected to fail.
 
 ## Test
 
@@ -22,3 +24,7 @@ The bystander then waited 0.2 s. One query's pass over one owner's moving rows i
 ## Cost
 
 An entry in a sorted map for each row that has left a zone within the retention. A frame whose survey takes several turns follows its owners' rows twice.
+
+## Review
+
+An independent review found that this fix could lose an owner's changes (queries-580), and that other players' searches still passed over the rows in transit (queries-584). Both are fixed.

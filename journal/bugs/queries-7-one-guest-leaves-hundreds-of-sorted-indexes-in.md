@@ -22,3 +22,7 @@ The gateway then kept 39 MiB more, and the bystander was not held up. The upkeep
 ## Cost
 
 While more than 16 combinations of filters are in use on the same rows, the latest ones are slower.
+
+## Review
+
+An independent review read the choice of a coarser index, and found that a scan's cursor stays valid if that choice changes between turns. A client that keeps 16 indexes in use makes others' further filters read more rows, but in slices, so no turn gets longer.
