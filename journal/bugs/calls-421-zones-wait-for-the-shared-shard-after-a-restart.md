@@ -32,5 +32,10 @@ With the wait set to nothing, 500 new seeds of `--focus shared` passed, and runs
 
 ## Cost
 
-Envelopes between nodes carry the version's timestamp too. While a zone has no copy, the handler of an ordered message runs once more, without effect.
+Envelopes between nodes carry the version's timestamp too.
 If the zone is full of waiting messages, further ones that read a shared table are sent back or become dead letters, as other waiting messages do.
+
+## Review
+
+An independent review read every caller of `Transaction::run`, every read of a shared table and the versions that envelopes carry. It found [calls-590](calls-590-ordered-message-sent-back-without-a-copy.md), which is fixed.
+200 seeds of the new `--focus stale-copies` then passed. They hold back the nodes' copies for up to 6 s, and runs waited in 26 of them.

@@ -27,3 +27,7 @@ In `crates/shard/tests/shard/moves.rs`: `a_message_goes_round_a_stopped_home_alt
 ## Cost
 
 One caller can have 8 MiB parked in a zone, not 4 MiB.
+
+## Review
+
+An independent review read the sharing of room by row, and found that it stays within twice the usual room and adds no rows. It made no runs of its own.

@@ -22,3 +22,7 @@ A writer that begins in the middle of an upload takes every table to have change
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix, and found nothing. It made no runs of its own.

@@ -61,8 +61,8 @@ impl Transaction<'_> {
         self.is_crowded_by(letter).then(|| Err(why.into()))
     }
 
-    /// An ordered message counts as taken once its handler has been tried.
+    /// An ordered message counts as taken once its handler has been tried, unless that lacked the shared tables.
     fn may_hold_again(&self, letter: &Letter) -> bool {
-        !matches!(letter.leg, Leg::Ordered { .. }) && self.may_hold(letter)
+        (self.is_unserved || !matches!(letter.leg, Leg::Ordered { .. })) && self.may_hold(letter)
     }
 }

@@ -6,6 +6,7 @@ use crate::delays::Turn;
 use crate::draft::Scene;
 use crate::index::owner_of;
 use crate::mail::{Ack, Content, Envelope, Errand};
+use crate::moves::Plan;
 use crate::papers::{Papers, Pointer};
 use crate::payers::Payer;
 use crate::shard::{Context, Writer};
@@ -150,6 +151,14 @@ impl Transaction<'_> {
 
     /// Runs a message's handler, or the handler's `.returned()` if the message has come back.
     pub fn take_message(&mut self, context: &mut Context, letter: &Letter) -> Fate {
+        match self.plan_message(context, letter) {
+            Some(plan) => self.end_message(context, letter, plan),
+            None => self.hold(letter),
+        }
+    }
+
+    /// The run of `take_message`, which takes no effect yet. Returns `None` if the message has to wait instead.
+    pub fn plan_message(&mut self, context: &mut Context, letter: &Letter) -> Option<Result<Plan, String>> {
         let entry = match &letter.leg {
             Leg::Returned { reason } => Entry::Returned(&letter.handler, reason),
             Leg::ReturnedWithoutReason => Entry::Returned(&letter.handler, ""),
@@ -158,12 +167,16 @@ impl Transaction<'_> {
         let scene = Scene::of(letter);
         // What a zone's tick has sent comes back to that zone, where no row stands for it.
         if !(self.state.rows.contains_key(&scene.row) || letter.is_returning() && scene.row.is_zone()) {
-            return self.send_back(letter, format!("there is no row with the key {}", scene.row.key()));
+            return Some(Err(format!("there is no row with the key {}", scene.row.key())));
         }
-        match self.run_for(context, entry, letter) {
-            None => return self.hold(letter),
-            Some(Ok((_, plan))) => self.carry_out(plan, context.schema),
-            Some(Err(reason)) => return self.send_back(letter, reason),
+        Some(self.run_for(context, entry, letter)?.map(|(_, plan)| plan))
+    }
+
+    /// Carries out what a message's run has planned, or sends the message back.
+    pub fn end_message(&mut self, context: &Context, letter: &Letter, plan: Result<Plan, String>) -> Fate {
+        match plan {
+            Ok(plan) => self.carry_out(plan, context.schema),
+            Err(reason) => return self.send_back(letter, reason),
         }
         Fate::Handled
     }

@@ -124,13 +124,11 @@ impl Transaction<'_> {
             self.record_held(letter);
             return Fate::Forwarded;
         }
-        if self.would_be_unserved(context, letter) && self.may_hold(letter) {
-            return self.hold(letter);
-        }
+        let Some(plan) = self.plan_message(context, letter) else { return self.hold(letter) };
         // The entry is written first, so that it goes along if the handler moves or deletes its row.
         self.note(Note::Order(row, from, Some(Entry::Taken { last: letter.id })));
         self.release(row, Slot::After(letter.id));
-        let fate = self.take_message(context, letter);
+        let fate = self.end_message(context, letter, plan);
         let via = self.state.first_hop(letter.from, self.wall);
         self.send(self.follow_up(letter, Leg::OrderedTaken), via);
         fate

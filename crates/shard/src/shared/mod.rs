@@ -19,12 +19,9 @@ mod upload;
 pub use copy::SharedTables;
 pub use upload::{TableChanges, UploadProgress};
 
-use crate::draft::{Draft, Scene};
-use crate::shard::Context;
+use crate::draft::Draft;
 use crate::state::{Note, State};
 use crate::transaction::Transaction;
-use zonedb_model::log::Letter;
-use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::shared::Version;
 use zonedb_model::{Key, ShardId, TableId};
@@ -99,17 +96,6 @@ impl Transaction<'_> {
             self.follow(version.stamp);
             self.use_shared(version);
         }
-    }
-
-    /// Tries a message's handler if the zone has no copy, for a message that cannot wait once it has been taken.
-    pub fn would_be_unserved(&mut self, context: &mut Context, letter: &Letter) -> bool {
-        let lacks_copy = context.shared.is_none() && !context.schema.shared_tables().is_empty();
-        if lacks_copy && self.state.rows.contains_key(&letter.to) {
-            let lines = self.writer.lines.len();
-            _ = self.run(context, Entry::Handler(&letter.handler), &letter.args, Scene::of(letter));
-            self.writer.lines.truncate(lines);
-        }
-        self.is_unserved
     }
 
     /// Makes a version of the shared shard's rows as this transaction leaves them.

@@ -136,3 +136,21 @@ fn nothing_runs_before_a_start_hook_that_waits_for_a_copy() {
     world.ask(A, Ask::Call(step)).unwrap();
     assert!(!world.zone(A).writer.cannot_start_without_shared());
 }
+
+/// The bug calls-590.
+#[test]
+fn an_ordered_message_that_reads_a_shared_table_only_by_chance_is_not_sent_back() {
+    let mut world = World::running(&format!(
+        "{HEAD} const loot = (ctx) => add(ctx, ctx.random() < 0.5 ? 1 : ctx.get(price, 1).gold);
+        export const it = handler({{}}, loot).ordered().returned((ctx) => add(ctx, 1));
+        export const begin = call(player, {{ to: t.key() }}, (ctx, {{ to }}) => ctx.send(player, to, it));"
+    ));
+    let (key, other) = (world.join(A, A), world.join(B, B));
+    for _ in 0..60 {
+        world.call(key, "begin", &[Value::Int(other as i64)]).unwrap();
+        world.wait(30);
+    }
+    share(&mut world, 1);
+    world.wait(2);
+    assert_eq!([key, other].map(|key| count(&world, key)), [0, 60], "returned and handled");
+}
