@@ -54,6 +54,10 @@ stops the shared shard and restarts every gateway, so that streams resume withou
 replica soon provides a mirror, and that a client's reconnection restarts the checker's clock. Holding back the shard's batches as well did not raise the rate. The first version of that hold was
 wrong: in seeds 71, 86, 181 and 196 a replica had moved, so it silenced a shard that was running, and L3 rightly failed. The hold now applies only if the shard has lost its majority.
 
+That rate later fell to about one seed in 600, so `--focus lone-shared-outage` takes away what excused the wait. The surviving replica's pictures are held back too, the prices are only filled,
+the world is small, the outage spares as many zones as it can, retention outlasts it, and clients seldom reconnect. It finds the bug in 16 of 40 seeds, with the checker unchanged.
+`--focus stale-copies` does the same for D2, whose planted bug was first found in seed 156. It holds back the nodes' copies and then restarts a node, and finds that bug in 3 of 40 seeds.
+
 ## What a review of the checks changed
 
 - **C8.** Seeds 1 and 1354 of `--focus shared` reported acknowledgements from a shard without a majority, and for a time the scenario was changed so that no replica moved.

@@ -89,7 +89,7 @@ nothing checked it, while the independent audit found one bug in leases after an
 | Two processes with one node id | `twins.rs` |
 | Ticks, repeating timers, start hooks and searches over borders ([ticks.md](ticks.md)) | `ticking.rs`, only with `--focus ticks` |
 | Owners that are over the limits, and move or are deleted in steps while replies are under way ([large-transactions.md](large-transactions.md)) | `hoarding.rs`, only with `--focus owners` |
-| Shared tables, and streams that resume while their shard is stopped ([shared-tables.md](shared-tables.md)) | `sharing.rs` and `outages.rs`, with `--focus shared` and `--focus shared-outage` |
+| Shared tables, and streams that resume while their shard is stopped ([shared-tables.md](shared-tables.md)) | `sharing.rs` and `outages.rs`, with `--focus shared`, `stale-copies`, `shared-outage` and `lone-shared-outage` |
 | Disks that hang or fill up as a move commits, and power cuts after it ([changing-members.md](changing-members.md)) | `ambush.rs`, only with `--focus power-cuts` |
 | Late arrivals, old reports, jumps of the clock and first hooks, lined up with the ends of leases | `episodes.rs`, only with `--focus leases` |
 | More sessions of one player than a row has leases | `--focus sessions` |

@@ -130,6 +130,8 @@ pub enum What {
     /// The connection between an edge and a gateway is reset.
     BreakLink(Host, Host),
     HoldFeed(ShardId),
+    /// What other nodes send these nodes of the shared tables comes when the fault ends.
+    HoldCopies(Vec<usize>),
     /// The envelopes or acknowledgements that this shard sends are lost.
     LoseMail(ShardId),
     /// What other replicas of its groups tell this node is lost.
@@ -261,6 +263,7 @@ impl Sim {
                 self.divide(&one, &other)
             }
             Kind::StallLink => What::Stall(vec![(Host::Node(node), host)]),
+            Kind::HoldFeed if self.scenario.has_stale_copies => self.draw_stale_copies(node),
             Kind::HoldFeed => What::HoldFeed(shard),
             Kind::LoseMail => What::LoseMail(shard),
             Kind::SlowLink => What::Slow(links(&[host], &others), dice.span(5, 400)),
@@ -305,6 +308,15 @@ impl Sim {
             self.schedule(after, What::Client(client, Mishap::Flood), Duration::ZERO);
         }
         What::Overload(host, self.dice.pick(&[100, 400, 1_500, 4_000]))
+    }
+
+    /// All other nodes' copies of the shared tables fall behind, and then they must take over this node's zones.
+    fn draw_stale_copies(&mut self, node: usize) -> What {
+        let others = (0..self.nodes.len()).filter(|other| *other != node).collect();
+        let (after, lasts) = (self.dice.span(300, 1_000), self.dice.span(2_000, 6_000));
+        self.schedule(Duration::ZERO, What::HoldCopies(others), lasts);
+        self.schedule(after, What::Restart(Host::Node(node)), lasts);
+        What::HoldFeed(self.scenario.grid.shared_shard())
     }
 
     fn draw_usurpation(&mut self, node: usize) -> What {

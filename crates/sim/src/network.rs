@@ -27,12 +27,15 @@ pub struct Network {
     /// Until when the links between edges and gateways have weather of their own, and what it is.
     pub edge_weather: (Moment, Weather),
     pub feeds_held_until: FastMap<ShardId, Moment>,
+    /// A feed that is held back does not bring a gateway its picture either.
+    pub holds_pictures: bool,
     /// Until when, and from which shard.
     pub mail_lost: (Moment, ShardId),
     pub reports_lost_until: Moment,
     pub notes_lost_until: FastMap<Host, Moment>,
     pub entries_lost_until: FastMap<Host, Moment>,
     pub maps_held_until: FastMap<Host, Moment>,
+    pub copies_held_until: FastMap<Host, Moment>,
 }
 
 /// One way.
@@ -92,11 +95,18 @@ impl Network {
         let (lost_until, unlucky) = self.mail_lost;
         let loses_notes = self.notes_lost_until.get(&to).is_some_and(|&until| now < until);
         let lags = self.entries_lost_until.get(&to).is_some_and(|&until| now < until);
+        let held = |shard| self.feeds_held_until.get(&shard).map_or(at, |&until| at.max(until));
         match &message {
-            Message::FeedEvent(FeedEvent::Batch { feed, .. }) => {
-                (self.feeds_held_until.get(&feed.shard).map_or(at, |&until| at.max(until)), message)
+            Message::FeedEvent(FeedEvent::Batch { feed, .. }) => (held(feed.shard), message),
+            Message::FeedEvent(FeedEvent::Part { feed, .. })
+                if self.holds_pictures && matches!(to, Host::Gateway(_)) =>
+            {
+                (held(feed.shard), message)
             }
             Message::Map(_) => (self.maps_held_until.get(&to).map_or(at, |&until| at.max(until)), message),
+            Message::Shared(_) => {
+                (self.copies_held_until.get(&to).map_or(at, |&until| at.max(until)), message)
+            }
             Message::Replication(packet) if now < lost_until || loses_notes || lags => {
                 let is_lost = |item: &Item| match *item {
                     Item::Envelopes { from, .. } | Item::Ack(Ack { from, .. }) => {

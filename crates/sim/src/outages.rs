@@ -81,8 +81,17 @@ impl Sim {
     fn draw_outage_of_shared_shard(&mut self) {
         let map = self.newest_map().expect("the world has been founded");
         let shard = self.scenario.grid.shared_shard();
-        let holders = &map.placement(shard).replicas;
-        let machines = [0, 1].map(|index| self.scenario.machines[node_index(holders[index].1)]);
+        let machines_of = |shard| {
+            let holders = map.placement(shard).replicas.iter();
+            Vec::from_iter(holders.map(|holder| self.scenario.machines[node_index(holder.1)]))
+        };
+        let holders = machines_of(shard);
+        let pairs = [[0, 1], [0, 2], [1, 2]].map(|pair| pair.map(|index| holders[index]));
+        let shards_stopped = |pair: &[usize; 2]| {
+            self.scenario.shards().filter(|it| pair.iter().all(|one| machines_of(*it).contains(one))).count()
+        };
+        let mildest = pairs.into_iter().min_by_key(shards_stopped).filter(|_| self.scenario.spares_zones);
+        let machines = mildest.unwrap_or(pairs[0]);
         let after = self.dice.span(1_000, 2_000);
         self.schedule(after, What::Outage { machines }, millis(9_000));
         let hosts = (0..self.scenario.gateways).map(Host::Gateway).collect();
@@ -111,6 +120,7 @@ impl Sim {
         let shared = self.scenario.grid.shared_shard();
         if self.scenario.stops_shared_shard && self.outages.record.iter().any(|it| it.shard == Some(shared)) {
             self.network.feeds_held_until.insert(shared, until);
+            self.network.holds_pictures = self.scenario.spares_zones;
         }
         for index in nodes {
             match self.dice.roll(0..3) {

@@ -43,8 +43,12 @@ pub enum Focus {
     TimedKicks,
     /// The game has a shared table, which calls and an operator change all the time.
     Shared,
+    /// The same, where zones often pass to nodes whose copies of that table are old or missing. No seed draws this.
+    StaleCopies,
     /// The shared shard stops in a timed run, and streams resume on gateways that have never read it.
     SharedOutage,
+    /// The same, where its surviving replica serves no gateway, its tables have long been unchanged, and few zones stop.
+    LoneSharedOutage,
     /// Each of the frequent publishes also adds a table, a column and a variant, and may read another claim.
     Growth,
     /// Replicas are always on the move. Disks hang or fill up just as a step commits, and then all power fails.
@@ -94,6 +98,10 @@ pub struct Scenario {
     pub is_timed: bool,
     /// That outage is aimed at the shared shard, and the gateways restart while their clients are away.
     pub stops_shared_shard: bool,
+    /// That outage spares as many zones as it can, and lets no gateway get a mirror. The shared tables are only filled.
+    pub spares_zones: bool,
+    /// Nodes' copies of the shared tables are held back along with feeds.
+    pub has_stale_copies: bool,
     /// The world was restored from a backup.
     pub is_restored: bool,
     /// For this long from the start, faults strike the founding too.
@@ -132,7 +140,9 @@ impl Scenario {
             Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Owners) => Edition::Hoarding,
             Some(Focus::Kicks | Focus::TimedKicks) => Edition::Guarded,
-            Some(Focus::Shared | Focus::SharedOutage) => Edition::Sharing,
+            Some(Focus::Shared | Focus::StaleCopies | Focus::SharedOutage | Focus::LoneSharedOutage) => {
+                Edition::Sharing
+            }
             Some(Focus::PowerCuts) => Edition::Driftmere,
             Some(Focus::Moves) if dice.chance(0.3) => Edition::Driftmere,
             Some(Focus::Backup) if dice.chance(0.2) => Edition::Ticking,
@@ -168,6 +178,8 @@ impl Scenario {
             stormy_founding: millis(if dice.chance(0.15) { 2_000 } else { 0 }),
             is_timed: false,
             stops_shared_shard: false,
+            spares_zones: focus == Some(Focus::LoneSharedOutage),
+            has_stale_copies: focus == Some(Focus::StaleCopies),
             is_restored: false,
             has_keeper: replicas == 3
                 && machines[..founders].starts_with(&[0, 1, 2, 3, 4])
@@ -264,10 +276,20 @@ impl Scenario {
                 let more = [(Kind::HoldFeed, 3), (Kind::Crash, 5), (Kind::Client, 3), (Kind::Publish, 8)];
                 self.faults.extend(more.map(|(kind, share)| (kind, all_faults / share + 1)));
             }
+            // With six machines, half of the nodes have no replica of the shared shard to make their copies from.
+            Focus::StaleCopies => {
+                (self.machines, self.founders, self.replicas) = ((0..6).collect(), 6, 3);
+                self.faults.push((Kind::HoldFeed, all_faults / 2 + 1));
+            }
             // With six machines, most zones keep their majorities.
-            Focus::SharedOutage => {
+            Focus::SharedOutage | Focus::LoneSharedOutage => {
                 (self.machines, self.founders, self.replicas) = ((0..6).collect(), 6, 3);
                 (self.stops_shared_shard, self.stormy_for) = (true, millis(12_000));
+                if self.spares_zones {
+                    // A reset or a reconnection would excuse a stream's wait, and so would a stopped zone.
+                    (self.retention, self.fault_gap) = (millis(60_000), self.stormy_for);
+                    self.grid = Grid { columns: dice.pick(&[2, 3]), rows: 1, ..self.grid };
+                }
                 return self.into_timed();
             }
             Focus::Sessions => {

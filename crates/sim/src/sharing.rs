@@ -56,6 +56,7 @@ pub fn call(scenario: &Scenario, dice: &mut Dice) -> Option<(&'static str, Vec<V
         return None;
     }
     match dice.roll(0..100) {
+        0..2 if scenario.spares_zones => None,
         0..2 => Some(("reprice", [dice.roll(1..10), dice.roll(0..100)].map(Value::Int).into())),
         2..15 => Some(("appraise", vec![Value::Point(anywhere(scenario.grid, dice))])),
         15..30 => Some(("appraise", vec![])),
@@ -81,7 +82,9 @@ impl Sim {
             return;
         }
         let is_stormy = matches!(self.phase, Phase::Stormy { .. });
-        if is_stormy && self.dice.chance(if self.operator.parts.is_empty() { 0.5 } else { 0.05 }) {
+        let is_done = self.scenario.spares_zones && !self.auditor.prices.sums.is_empty();
+        if is_stormy && !is_done && self.dice.chance(if self.operator.parts.is_empty() { 0.5 } else { 0.05 })
+        {
             let schema = &self.scenario.edition.game(1).schema;
             let table = schema.table_named("price").expect("the game has prices").id;
             let cells = Cells::new([(VALUE, Value::Int(self.dice.roll(0..100)))]);

@@ -69,6 +69,9 @@ impl Sim {
                 has_struck = std::mem::replace(&mut self.process(host).skew_micros, skew) != skew
             }
             What::HoldFeed(shard) => _ = self.network.feeds_held_until.insert(shard, until),
+            What::HoldCopies(nodes) => {
+                self.network.copies_held_until.extend(nodes.into_iter().map(|node| (Host::Node(node), until)))
+            }
             What::LoseMail(shard) => self.network.mail_lost = (until, shard),
             What::LoseNotes(node) => {
                 let end = self.network.notes_lost_until.entry(Host::Node(node)).or_default();

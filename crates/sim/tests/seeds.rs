@@ -123,6 +123,17 @@ fn streams_resume_while_the_shared_shard_is_stopped() {
 }
 
 #[test]
+fn streams_resume_on_gateways_that_can_get_no_mirror_of_the_shared_shard() {
+    let summary = all_pass_with(Some(Focus::LoneSharedOutage), &Vec::from_iter(1..=15));
+    assert!(summary.rare["gateway: a stream goes on without the shared shard"].0 > 0, "{summary}");
+}
+
+#[test]
+fn zones_that_pass_to_nodes_with_old_shared_tables_pass() {
+    all_pass_with(Some(Focus::StaleCopies), &Vec::from_iter(1..=30));
+}
+
+#[test]
 fn games_that_grow_at_each_publish_pass() {
     let summary = all_pass_with(Some(Focus::Growth), &Vec::from_iter(1..=100));
     for path in
@@ -189,6 +200,7 @@ fn is_found_with(focus: Option<Focus>, bug: Bug, promises: &[&str]) {
     let options = Options { planted: Some(bug), focus, ..Options::default() };
     let summary = run_seeds(&Vec::from_iter(1..=2000), threads().min(4), options, stop_when_found);
     let (&seed, _) = summary.failures.iter().find(|(_, why)| shows(why)).expect("the bug was not found");
+    println!("{bug:?} was found in seed {seed}");
     all_pass_with(focus, &[seed]);
 }
 
@@ -395,7 +407,7 @@ fn it_finds_half_a_change_to_the_shared_tables() {
 
 #[test]
 fn it_finds_a_zone_whose_shared_tables_go_back() {
-    is_found_with(Some(Focus::Shared), Bug::WriteWithOlderSharedTables, &["went back from version"]);
+    is_found_with(Some(Focus::StaleCopies), Bug::WriteWithOlderSharedTables, &["went back from version"]);
 }
 
 #[test]
@@ -405,7 +417,7 @@ fn it_finds_a_row_that_arrives_ahead_of_the_shared_tables() {
 
 #[test]
 fn it_finds_a_stream_that_waits_for_the_shared_shard() {
-    is_found_with(Some(Focus::SharedOutage), Bug::WaitForSharedShard, &["a change took"]);
+    is_found_with(Some(Focus::LoneSharedOutage), Bug::WaitForSharedShard, &["a change took"]);
 }
 
 #[test]
