@@ -234,7 +234,7 @@ impl<'h> Stream<'h> {
         let (cut, (watch, aims)) = (self.cut.as_ref()?, self.watches.get(&id)?);
         let mut debt = Debt::default();
         for (index, (lens, aim)) in watch.lenses().iter().zip(aims).enumerate() {
-            debt.add(lens, aim, next.get(index), cut, end);
+            debt.add(lens, aim, next.get(index).map(|next| (next, &self.seen)), cut, end);
         }
         Some(debt)
     }

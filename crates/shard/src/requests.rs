@@ -97,7 +97,8 @@ impl Transaction<'_> {
             return self.reply(result);
         }
         if call.name.starts_with(INQUIRY) {
-            return self.reply(Err(Decline::NotRun));
+            // Only a commit shows that no later writer has run the call.
+            return Held { until: self.finish(Cause::Upkeep), result: Err(Decline::NotRun) };
         }
         if self.state.is_withheld(call.row) {
             return self.reply(Err(Decline::Early));

@@ -11,9 +11,10 @@ use crate::sim::Sim;
 use std::time::Duration;
 use zonedb_checker::ShardLog;
 use zonedb_gateway::Gateway;
+use zonedb_model::access::KickId;
 use zonedb_model::log::Change;
 use zonedb_model::map::{GATEWAY_HOLD, Map};
-use zonedb_model::{FastMap, GatewayId, Key, Moment, NodeId};
+use zonedb_model::{FastMap, GatewayId, Key, Message, Moment, NodeId, ShardId, Stamp};
 use zonedb_protocol::{ErrorCode, ServerMessage};
 
 /// A process or a link counts as healthy once its last fault has been over for this long.
@@ -71,6 +72,26 @@ impl Fitness {
     }
 }
 
+/// Each player's latest kick, and when a writer first sent it, which is after its commit.
+#[derive(Default)]
+pub struct SentKicks(FastMap<Key, (Stamp, Moment)>);
+
+impl SentKicks {
+    pub fn overhear(&mut self, now: Moment, message: &Message) {
+        let Message::Kicks(kicks) = message else { return };
+        for KickId { player, stamp } in kicks.iter().map(|kick| kick.id) {
+            if self.0.get(&player).is_none_or(|(latest, _)| *latest < stamp) {
+                self.0.insert(player, (stamp, now));
+            }
+        }
+    }
+
+    /// Whether a kick can have come after the admission of a connection that was dialled then.
+    fn may_end(&self, player: Key, dialled_at: Moment) -> bool {
+        self.0.get(&player).is_some_and(|(_, sent)| dialled_at <= *sent)
+    }
+}
+
 impl Sim {
     /// Call it when an edge closes a connection, with the last message.
     pub fn check_closing(&mut self, id: usize, message: &ServerMessage) {
@@ -84,8 +105,10 @@ impl Sim {
             return;
         }
         let (caller, is_new) = (self.connections[id].caller, !self.absences.is_welcomed(id));
-        if let Some(gateway) =
-            self.healthy_edge_of(id).and_then(|edge| self.usable_gateway(host, edge, caller, is_new))
+        let was_kicked = self.sent_kicks.may_end(caller, self.connections[id].dialled_at);
+        if let Some(gateway) = self
+            .healthy_edge_of(id)
+            .and_then(|edge| self.usable_gateway(host, edge, caller, is_new, was_kicked))
         {
             self.fail(format!(
                 "{host:?} sent client {caller} away, though it could use {gateway:?}: {message:?} (L4)"
@@ -126,9 +149,17 @@ impl Sim {
 
     /// A gateway that is healthy and ready, has the newest game, is on the map, and has a good link to this edge.
     /// One that some node may not know, must also be able to reach the player's own shard. With `onAdmit`, so must
-    /// one for a client that `is_new` or was just kicked, and one that has been known for less than a `GATEWAY_HOLD`.
+    /// one for a client that `is_new`, one that remembers a kick if the connection `was_kicked`, and one that has been known
+    /// for less than a `GATEWAY_HOLD`.
     /// A gateway whose clock is far off takes a record of an admission for an expired one, and could not keep the client anyway.
-    fn usable_gateway(&self, host: Host, edge: &Thread, player: Key, is_new: bool) -> Option<Host> {
+    fn usable_gateway(
+        &self,
+        host: Host,
+        edge: &Thread,
+        player: Key,
+        is_new: bool,
+        was_kicked: bool,
+    ) -> Option<Host> {
         let all =
             || self.gateways.iter().flat_map(|server| &server.threads).flat_map(|it| it.gateway.as_deref());
         // An edge learns of gateways from the maps of those that it is in touch with.
@@ -139,7 +170,7 @@ impl Sim {
             };
             let needs_verdict = gateway.fitness.has_admit_hook
                 && (is_new
-                    || gateway.core.remembers_kick_of(player)
+                    || was_kicked && gateway.core.remembers_kick_of(player)
                     || self.scenario.has_wrong_clocks()
                     || !self.is_over(gateway.fitness.unheard_at + GATEWAY_HOLD));
             self.is_over(gateway.fitness.unsettled_at)
@@ -196,7 +227,13 @@ impl Sim {
             .logs
             .iter()
             .filter(|log| log.shard == map.world.grid.home(player) || has_had_row(log));
-        logs.all(|log| is_committing(log) && map.placement(log.shard).nodes().all(is_reachable))
+        let has_twin_led =
+            |shard: ShardId| self.twin_led_at.get(&shard.into()).is_some_and(|at| !is_calm(*at));
+        logs.all(|log| {
+            is_committing(log)
+                && !has_twin_led(log.shard)
+                && map.placement(log.shard).nodes().all(is_reachable)
+        })
     }
 
     /// Whether a move of the player's row has lately been held up. Meanwhile no shard could confirm a connection of it.
@@ -218,5 +255,22 @@ impl Sim {
         steps.iter().zip(ends).any(|(&(_, start, departs), end)| {
             departs && end - start >= SETTLED_AFTER && self.now - end < GATEWAY_HOLD
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_model::access::Kick;
+
+    #[test]
+    fn a_kick_excuses_no_connection_that_was_dialled_after_it_however_often_it_is_repeated() {
+        let (mut sent, player) = (SentKicks::default(), Key(1));
+        let kick = Kick { id: KickId { player, stamp: Stamp(7) }, reason: String::new() };
+        for now in [100, 300] {
+            sent.overhear(Moment(now), &Message::Kicks(vec![kick.clone()]));
+        }
+        assert_eq!([50, 200].map(|dialled_at| sent.may_end(player, Moment(dialled_at))), [true, false]);
+        assert!(!sent.may_end(Key(2), Moment(50)));
     }
 }

@@ -145,6 +145,7 @@ pub fn node_index(id: NodeId) -> usize {
 impl Sim {
     pub fn send(&mut self, (sender, from): (Host, Peer), addressee: Peer, message: Message) {
         self.auditor.overhear(self.now, &message);
+        self.sent_kicks.overhear(self.now, &message);
         self.copy_to_twin((sender, from), addressee, &message);
         let Some(to) = self.host_of(addressee) else { return };
         let weather = self.network.weather_for(self.now, &message);

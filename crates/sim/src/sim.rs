@@ -65,6 +65,9 @@ pub struct Sim {
     pub nodes: Vec<SimNode>,
     /// A second process with one of the nodes' ids.
     pub twin: Option<Twin>,
+    /// When a twin that was awake last led each group. No gateway could reach that writer.
+    pub twin_led_at: zonedb_model::FastMap<zonedb_node::GroupId, Moment>,
+    pub sent_kicks: crate::continuity::SentKicks,
     pub gateways: Vec<Server>,
     pub edges: Vec<Server>,
     pub connections: Vec<Connection>,
@@ -157,6 +160,8 @@ impl Sim {
             gateways: (0..scenario.gateways).map(|_| Server::default()).collect(),
             edges: (0..scenario.edges.processes).map(|_| Server::default()).collect(),
             twin: None,
+            twin_led_at: Default::default(),
+            sent_kicks: Default::default(),
             connections: Vec::new(),
             clients: Vec::new(),
             transcripts: Vec::new(),

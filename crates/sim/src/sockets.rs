@@ -19,6 +19,7 @@ pub struct Connection {
     pub socket: SocketId,
     pub server: Host,
     pub caller: Key,
+    pub dialled_at: Moment,
     /// The life of the process that accepted it.
     pub accepted: Option<u64>,
     latency: Duration,
@@ -110,6 +111,7 @@ impl Sim {
             socket,
             server: server.expect("it is an address for clients"),
             caller,
+            dialled_at: self.now,
             accepted: None,
             latency: self.dice.span(1, 40),
             up_at: self.now,

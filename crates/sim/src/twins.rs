@@ -125,9 +125,7 @@ impl Sim {
         let Some(twin) = &mut self.twin else { return };
         twin.core.take_if(|core| self.now >= twin.killed_at || core.fenced().is_some());
         let Some(core) = &mut twin.core else { return trace!(self, "the twin has stopped") };
-        // It may be a shard's writer, which no gateway can then reach.
-        let troubled_until = &mut self.nodes[twin.node].process.troubled_until;
-        *troubled_until = self.now.max(*troubled_until);
+        self.twin_led_at.extend(core.logs().filter(|log| log.is_leader).map(|log| (log.group, self.now)));
         let now = twin.process.steady(self.now);
         twin.unsynced.take().into_iter().for_each(|write| core.on_synced(now, write));
         twin.inbox.drain(..).for_each(|(from, message)| core.on_message(now, from, message));
@@ -184,28 +182,32 @@ mod tests {
     use super::*;
     use crate::{Focus, Options};
 
-    /// The twin may be a shard's writer, which no gateway could then reach. So the check of L4 must not count on it.
+    /// No gateway can reach a twin. So the check of L4 must not count on the shards that it writes, but must on all others.
     #[test]
-    fn a_node_counts_as_troubled_for_as_long_as_its_twin_runs() {
-        let mut sim = Sim::new(1, Options { focus: Some(Focus::Kicks), ..Options::default() });
-        sim.start_node(0);
-        let core = sim.nodes[0].core.take().unwrap();
+    fn only_the_groups_that_a_twin_leads_count_as_troubled_and_only_while_it_runs() {
+        let mut sim = Sim::new(1, Options { focus: Some(Focus::TimedKicks), ..Options::default() });
+        sim.run();
+        let led = |core: &Node| Vec::from_iter(core.logs().filter(|log| log.is_leader).map(|log| log.group));
+        let node =
+            sim.nodes.iter().position(|it| it.core.as_deref().is_some_and(|it| !led(it).is_empty())).unwrap();
+        let (core, woke) = (sim.nodes[node].core.take().unwrap(), sim.now);
+        let (groups, troubled_until) = (led(&core), sim.nodes[node].process.troubled_until);
         sim.twin = Some(Twin {
-            node: 0,
+            node,
             incarnation: core.incarnation(),
             core: Some(core),
-            process: Process { origin: sim.nodes[0].process.origin, ..Process::default() },
-            wakes_at: Moment(0),
-            killed_at: Moment(8_000_000),
+            process: Process { origin: sim.nodes[node].process.origin, ..Process::default() },
+            wakes_at: woke,
+            killed_at: woke + millis(500),
             reaches: Vec::new(),
             inbox: Vec::new(),
             unsynced: None,
         });
-        let troubled_until = [5_000_000, 9_000_000].map(|now| {
-            sim.now = Moment(now);
+        for now in [woke, woke + millis(1_000)] {
+            sim.now = now;
             sim.wake_twin();
-            sim.nodes[0].process.troubled_until
-        });
-        assert_eq!(troubled_until, [Moment(5_000_000); 2]);
+        }
+        assert_eq!(sim.twin_led_at, groups.into_iter().map(|group| (group, woke)).collect());
+        assert_eq!(sim.nodes[node].process.troubled_until, troubled_until);
     }
 }

@@ -2,7 +2,7 @@
 
 use super::timeline::Edit;
 use super::{Aim, Cut, Held, Kind, Lens, Shape, Timeline, Version};
-use zonedb_model::{ColumnSet, Frontier, Key, Place, Point, Position, RowId, ShardId, Value};
+use zonedb_model::{ColumnSet, Frontier, Key, Place, Point, Position, RowId, ShardId, Stamp, Value};
 use zonedb_protocol::At;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,15 +49,23 @@ pub struct Debt<'a> {
 }
 
 impl<'a> Debt<'a> {
-    /// `next` is the aim at the frame's frontier, if there is a frame. What a column no longer names there, or stopped
-    /// naming on the way, is owed nothing.
-    pub fn add(&mut self, lens: &Lens, aim: &Aim, next: Option<&Aim>, from: &Cut<'a>, end: &Frontier) {
+    /// `next` is the aim at the frame's frontier, if there is a frame, and what its client had seen. What a column no
+    /// longer names there is owed nothing. Nor is what it stopped naming at a change that the frame may be forced past.
+    pub fn add(
+        &mut self,
+        lens: &Lens,
+        aim: &Aim,
+        next: Option<(&Aim, &Frontier)>,
+        from: &Cut<'a>,
+        end: &Frontier,
+    ) {
+        let (next, seen) = next.unzip();
         let is_named = |id: &RowId| match lens.shape(next.filter(|_| lens.reads_a_column()).unwrap_or(aim)) {
             Shape::Rows(ids) => ids.binary_search(id).is_ok(),
             shape => matches!(shape, Shape::OwnedBy(owner) if owner == id),
         };
         let mut reckoning = Reckoning { debt: self, lens, aim, from, end, passed: Vec::new() };
-        let passing = if next.is_some() { reckoning.passing_values() } else { Vec::new() };
+        let passing = seen.map_or(Vec::new(), |seen| reckoning.passing_values(seen));
         let is_kept = |id: &RowId| {
             is_named(id) && passing.iter().all(|(needed, value)| names(value, needed.unwrap_or(id.key())))
         };
@@ -100,22 +108,32 @@ impl<'a> Reckoning<'a, '_> {
         self.from.shards().iter().map(span).collect()
     }
 
-    /// The values that the aiming columns took within the frame, before their rows' last edits. There are some only if a
-    /// joining shard has forced the frame past a pivot. Each comes with the key of the next row that was read, if any.
-    fn passing_values(&self) -> Vec<(Option<Key>, Value)> {
+    /// The latest timestamp of what the client had. Neither a floor nor a need can force a frame beyond it.
+    fn forced_through(&self, seen: &Frontier) -> Stamp {
+        let had = seen.iter().chain(self.from.frontier.iter());
+        let stamps =
+            had.filter_map(|(shard, position)| Some(self.from.history.timeline(shard)?.stamp(position)));
+        stamps.max().unwrap_or_default()
+    }
+
+    /// The values that the aiming columns took within the frame, before their rows' last edits, as far as the frame may
+    /// have been forced past them. Each comes with the key of the next row that was read, if any.
+    fn passing_values(&self, seen: &Frontier) -> Vec<(Option<Key>, Value)> {
         let read: Vec<_> = self.lens.columns_read(self.aim).collect();
         let mut passing = Vec::new();
         for (level, &(id, column)) in read.iter().enumerate() {
             let (mut values, mut last) = (Vec::new(), self.from.row(id));
             while let Some((timeline, edit)) = last.and_then(|held| self.next(held)) {
                 last = timeline.edit(edit).after().map(|it| Held { timeline, version: timeline.version(it) });
-                values.push(last.map_or(Value::Null, |held| column.read(&held.version.cells)));
+                let value = last.map_or(Value::Null, |held| column.read(&held.version.cells));
+                values.push((timeline.stamp(timeline.edit(edit).position), value));
             }
             if last.is_some() || self.births(id).is_empty() {
                 values.pop();
             }
             let needed = read.get(level + 1).map(|(next, _)| next.key());
-            passing.extend(values.into_iter().map(|value| (needed, value)));
+            let forced = values.into_iter().filter(|(stamp, _)| *stamp <= self.forced_through(seen));
+            passing.extend(forced.map(|(_, value)| (needed, value)));
         }
         passing
     }

@@ -3,7 +3,8 @@
 use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
 use zonedb_model::map::GatewayReport;
 use zonedb_model::operator::Role;
-use zonedb_model::{Message, Peer};
+use zonedb_model::request::{Ask, Call, Decline, INQUIRY, Request};
+use zonedb_model::{CallId, Cells, Key, Message, Peer, RowId, SessionId, TableId, Timestamp};
 
 fn many_zones(seed: u64) -> Rig {
     Rig::new(Shape { seed, columns: 30, ..Shape::default() })
@@ -230,4 +231,47 @@ fn idle_groups_send_nothing_of_their_own() {
     };
     // Only a line in the nodes' reports to the directory: under ten bytes a replica a second.
     assert!(idle_bytes(103) < idle_bytes(3) + 100 * 2 * 10 * 10);
+}
+
+#[test]
+fn a_writer_that_has_been_replaced_does_not_say_that_a_call_has_not_run() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    rig.players.active = false;
+    rig.run(ms(500));
+    let ask = |rig: &mut Rig, node: usize, name: &str| {
+        let call = Call {
+            id: CallId { caller: Key(1000), session: SessionId(1), number: 1 },
+            row: RowId::new(TableId(0), Key(1000)),
+            name: name.into(),
+            args: Cells::default(),
+            after: None,
+            arrival: None,
+            settled_below: 1,
+            born: Timestamp(1_800_000_000_000_000),
+            searched: None,
+            game_version: 1,
+            claims: None,
+        };
+        let request = Request { ticket: 0, shard: ZONE, awaiting: None, ask: Ask::Call(call) };
+        rig.hosts[node].inbox.push((GATEWAY, Message::Request(request)));
+        rig.run(ms(100));
+        std::mem::take(&mut rig.received).into_iter().find_map(|message| match message {
+            Message::Reply(reply) => Some(reply.result),
+            _ => None,
+        })
+    };
+    let ([old, ..], inquiry) = (rig.cast(), format!("{INQUIRY}move"));
+    assert_eq!(ask(&mut rig, old, &inquiry), Some(Err(Decline::NotRun)));
+
+    rig.hosts[old].paused = true;
+    rig.until("it is replaced", ms(2000), |rig| !rig.nodes_that_are(Role::Writer).is_empty());
+    let new = rig.nodes_that_are(Role::Writer)[0];
+    let first = ask(&mut rig, new, "move");
+    assert!(matches!(first, Some(Ok(_))));
+
+    // It wakes, and the inquiry is the first that it hears.
+    rig.hosts[old].inbox.clear();
+    rig.hosts[old].paused = false;
+    assert_ne!(ask(&mut rig, old, &inquiry), Some(Err(Decline::NotRun)), "the call has run");
+    assert_eq!(ask(&mut rig, new, &inquiry), first);
 }
