@@ -24,6 +24,11 @@ fn carry_forward((then, wall): Reading, now: Moment) -> Timestamp {
     wall + (now - then)
 }
 
+fn agree(reading: Reading, (now, wall): Reading) -> bool {
+    let expected = carry_forward(reading, now);
+    (wall - expected).max(expected - wall) <= TOLERANCE
+}
+
 impl JumpWatch {
     /// The first reading is believed.
     pub fn new(now: Moment, wall: Timestamp) -> Self {
@@ -32,10 +37,7 @@ impl JumpWatch {
 
     #[inline]
     pub fn observe(&mut self, now: Moment, wall: Timestamp) {
-        let agrees = |reading| {
-            let expected = carry_forward(reading, now);
-            (wall - expected).max(expected - wall) <= TOLERANCE
-        };
+        let agrees = |reading| agree(reading, (now, wall));
         match self.doubted.filter(|reading| agrees(*reading)) {
             _ if agrees(self.believed) => self.doubted = None,
             Some((since, _)) if now - since >= BELIEVED_AFTER => *self = Self::new(now, wall),
@@ -47,6 +49,19 @@ impl JumpWatch {
     /// The time, unless the wall clock is in doubt.
     pub fn undisputed_time(&self, now: Moment) -> Option<Timestamp> {
         self.doubted.is_none().then(|| carry_forward(self.believed, now))
+    }
+
+    /// The time as it was before the jump, if the wall clock is in doubt and most of these other clocks have kept that
+    /// time. Each is given by its last reading, or `None` if it is in doubt itself.
+    #[inline]
+    pub fn time_kept_by(
+        &self,
+        now: Moment,
+        others: impl Iterator<Item = Option<Reading>>,
+    ) -> Option<Timestamp> {
+        self.doubted?;
+        let votes = others.map(|other| if other.is_some_and(|it| agree(self.believed, it)) { 1 } else { -1 });
+        (votes.sum::<i64>() > 0).then(|| carry_forward(self.believed, now))
     }
 
     /// How far the wall clock has jumped ahead of the believed time.

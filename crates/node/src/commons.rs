@@ -76,7 +76,9 @@ pub struct Commons {
     pub now: Moment,
     pub wall: Timestamp,
     pub random: SmallRng,
-    pub jumps: zonedb_model::JumpWatch,
+    jumps: zonedb_model::JumpWatch,
+    /// How far `wall` is ahead by a jump that is still in doubt.
+    pub lead_by_jump: std::time::Duration,
     /// `Peers::clock_lead`, as of the last tick.
     pub lead_over_peers: std::time::Duration,
     pub atlas: Atlas,
@@ -129,6 +131,7 @@ impl Commons {
             atlas,
             map_reshaped: false,
             jumps: zonedb_model::JumpWatch::new(now, wall),
+            lead_by_jump: Default::default(),
             lead_over_peers: Default::default(),
             gateways: GatewayReports::new(now, wall),
             search: Search::default(),
@@ -150,6 +153,17 @@ impl Commons {
             fetching: FastSet::default(),
             metrics: Metrics::default(),
         }
+    }
+
+    /// Takes a reading of the wall clock. A jump that most other nodes have not made is a fault, and is left out.
+    pub fn set_wall(&mut self, reading: Timestamp) {
+        self.jumps.observe(self.now, reading);
+        (self.wall, self.lead_by_jump) = match self.jumps.time_kept_by(self.now, self.peers.readings()) {
+            Some(kept) => (kept, Default::default()),
+            None => (reading, self.jumps.lead()),
+        };
+        self.peers.badge.time = Timestamp(self.wall.0.saturating_sub(self.lead_by_jump.as_micros() as u64));
+        self.peers.badge.has_jumped = self.jumps.undisputed_time(self.now).is_none();
     }
 
     /// The wall clock is carried forward until the next poll reads it again.

@@ -57,6 +57,8 @@ struct Link {
     incarnation: Incarnation,
     /// How far its wall clock was behind this node's in its last header.
     lag: Option<Duration>,
+    /// When that header came and what that clock read, unless it had jumped.
+    reading: Option<(Moment, zonedb_model::Timestamp)>,
     grace: Duration,
     grace_until: Moment,
     silent: bool,
@@ -67,6 +69,7 @@ struct Link {
 #[derive(Clone, Copy, Default)]
 pub struct Badge {
     pub time: zonedb_model::Timestamp,
+    pub has_jumped: bool,
     pub history: HistoryId,
     pub incarnation: Incarnation,
     pub map_version: u64,
@@ -134,6 +137,7 @@ impl Peers {
         }
         link.mutual = link.mutual.max(Moment(now.0.saturating_sub(header.silence.as_micros() as u64)));
         link.lag = Some(self.badge.time - header.time);
+        link.reading = (!header.has_jumped).then_some((self.last_input, header.time));
         link.health = header.health;
         self.changed |= std::mem::replace(&mut link.is_blocked, header.is_blocked) != header.is_blocked;
         if header.health != Health::Well {
@@ -160,6 +164,11 @@ impl Peers {
             self.links.values().filter_map(|link| link.lag).chain([Duration::ZERO]).collect();
         lags.sort_unstable();
         lags[lags.len() / 2]
+    }
+
+    /// The last reading of each wall clock that it has heard, or `None` for one that had jumped.
+    pub fn readings(&self) -> impl Iterator<Item = Option<(Moment, zonedb_model::Timestamp)>> {
+        self.links.values().filter(|link| link.lag.is_some()).map(|link| link.reading)
     }
 
     /// A node that is not watched counts as up.
@@ -303,12 +312,23 @@ impl Link {
     }
 
     fn send(&mut self, to: NodeId, badge: Badge, now: Moment, clock: Stamp) -> Effect {
-        let Badge { time, history, incarnation, map_version, health, is_blocked } = badge;
+        let Badge { time, has_jumped, history, incarnation, map_version, health, is_blocked } = badge;
         let mut packet = std::mem::take(&mut self.packet);
         packet.resize(packet.len().max(Header::BYTES), 0);
         let (silence, shares) = (now - self.heard, self.shared_until.max(self.keeps_time_until) > now);
-        Header { time, history, incarnation, map_version, silence, health, shares, is_blocked, clock }
-            .write(&mut packet);
+        Header {
+            time,
+            has_jumped,
+            history,
+            incarnation,
+            map_version,
+            silence,
+            health,
+            shares,
+            is_blocked,
+            clock,
+        }
+        .write(&mut packet);
         (self.sent, self.urgent) = (now, false);
         Effect::Send(Peer::Node(to), Message::Replication(packet.into()))
     }

@@ -37,6 +37,8 @@ pub struct Header {
     pub map_version: u64,
     /// The sender's wall clock, less any jump ahead that it doubts.
     pub time: zonedb_model::Timestamp,
+    /// That clock has jumped, so it is no witness against another that has.
+    pub has_jumped: bool,
     /// How long the sender has not heard from the receiver. It is how a one-way cut is seen from both ends.
     pub silence: Duration,
     pub health: Health,
@@ -63,7 +65,7 @@ impl Header {
         out.put_u64_le(self.time.0);
         out.put_u16_le(self.silence.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u8(self.health as u8);
-        out.put_u8(u8::from(self.shares) | u8::from(self.is_blocked) << 1);
+        out.put_u8(u8::from(self.shares) | u8::from(self.is_blocked) << 1 | u8::from(self.has_jumped) << 2);
     }
 
     /// Returns the items too.
@@ -85,6 +87,7 @@ impl Header {
             health: *healths.get(usize::from(head.get_u8())).ok_or(Malformed)?,
             shares: head[0] & 1 != 0,
             is_blocked: head[0] & 2 != 0,
+            has_jumped: head[0] & 4 != 0,
         };
         Ok((header, items))
     }

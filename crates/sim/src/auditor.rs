@@ -156,7 +156,7 @@ impl Auditor {
             FeedEvent::Part { part: Part::Rows(rows), .. } => {
                 feed.picture.get_or_insert_default().rows.extend(rows)
             }
-            FeedEvent::Part { part: Part::Condemned(_), .. } => {}
+            FeedEvent::Part { part: Part::Condemned(_) | Part::Ages(_), .. } => {}
             FeedEvent::Part { part: Part::End(outline), .. } => {
                 feed.pictured_up_to = Some(outline.position);
                 let picture = Picture { outline, ..feed.picture.take().unwrap_or_default() };
@@ -240,5 +240,17 @@ mod tests {
         (1..=3).for_each(|first| auditor.record(Moment(24), feed.shard, batch(first)).unwrap());
         let times: Vec<_> = auditor.logs[0].commit_times.iter().map(|(_, time)| time.0).collect();
         assert_eq!(times, [7, 7, 24]);
+    }
+
+    #[test]
+    fn the_ages_of_a_picture_s_past_do_not_end_its_feed() {
+        let scenario = Scenario::draw(&mut Dice::new(1), false, None);
+        let (mut auditor, shard) = (Auditor::new(&scenario), ShardId(0));
+        auditor.wants_pictures = true;
+        let Some(FeedRequest::Open { feed, .. }) = auditor.open(0, shard) else { panic!("no feed") };
+        for (index, part) in (0..).zip([Part::Ages(Vec::new()), Part::End(Default::default())]) {
+            auditor.on_event(Moment(0), 0, FeedEvent::Part { feed, index, part, game_version: 0 }).unwrap();
+        }
+        assert!(auditor.has_whole_picture(0, shard));
     }
 }

@@ -249,11 +249,8 @@ impl Node {
     /// Does what is due, and returns when it next has something to do.
     pub fn poll(&mut self, now: Moment, wall: Timestamp) -> Moment {
         self.commons.set_time(now);
-        self.commons.wall = wall;
-        self.commons.jumps.observe(now, wall);
+        self.commons.set_wall(wall);
         self.commons.peers.clock.settle(now);
-        self.commons.peers.badge.time =
-            Timestamp(wall.0.saturating_sub(self.commons.jumps.lead().as_micros() as u64));
         self.refill_budgets();
         self.commons.game.iter_mut().for_each(|game| game.scheduler.begin_poll(now));
         if now >= self.tick_at {

@@ -183,7 +183,7 @@ impl Replica {
         }
         let shard = self.machine.shard();
         shard.set_burdens(&node.burdens.all);
-        shard.doubt_clock(node.jumps.lead() + node.lead_over_peers);
+        shard.doubt_clock(node.lead_by_jump + node.lead_over_peers);
         shard.set_clock(node.peers.stamp());
         let held = shard.request(
             &mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, Work::Request(usage)),
@@ -286,7 +286,7 @@ impl Replica {
             let mut context =
                 node.game.as_mut()?.context(node.wall, node.shared.copy.as_ref(), id, Work::Background);
             let uncommitted = self.machine.shard().uncommitted_bytes();
-            self.machine.shard().doubt_clock(node.jumps.lead() + node.lead_over_peers);
+            self.machine.shard().doubt_clock(node.lead_by_jump + node.lead_over_peers);
             let has_ticked = self.machine.shard().tick(&mut context, &gateways);
             drop(gateways);
             node.send_kicks(id, &self.machine.shard().take_repeated_kicks());

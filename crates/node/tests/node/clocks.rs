@@ -97,3 +97,79 @@ fn so_does_one_whose_nodes_have_all_started_with_such_a_clock() {
     world.live_with(YEAR);
     world.check_that_new_players_are_served();
 }
+
+/// A cluster of one zone, whose tick takes effect every 100 ms.
+fn ticking() -> Rig {
+    let source = format!(
+        r#"{}
+        import {{ everyRow, onZoneStart }} from "zonedb";
+        export const drum = table({{ id: t.key(), at: t.position(), beats: t.int(0) }});
+        export const begin = onZoneStart((ctx) => void ctx.insert(drum, {{ at: ctx.zone.centre, beats: 0 }}));
+        export const beat = everyRow(drum, 100, (ctx, {{ id, beats }}) => void ctx.update(drum, id, {{ beats: beats + 1 }}));"#,
+        zonedb_script::DRIFTMERE
+    );
+    let game = zonedb_script::compile(&zonedb_script::Sources::single(&source), None).unwrap();
+    let mut rig = Rig::with_game(Shape { columns: 1, ..Shape::default() }, game.into());
+    rig.players.active = false;
+    assert_eq!(beats(&mut rig), 20);
+    rig
+}
+
+/// How often the tick runs in the next two seconds.
+fn beats(rig: &mut Rig) -> u64 {
+    // A period in which it waits counts as a failed run.
+    let so_far = |rig: &Rig| rig.total(|metrics| metrics.ticks.runs - metrics.ticks.failed);
+    let before = so_far(rig);
+    rig.run(ms(2000));
+    so_far(rig) - before
+}
+
+#[test]
+fn a_tick_carries_on_after_its_writer_s_clock_alone_has_been_fast_for_long() {
+    let mut rig = ticking();
+    let [writer, ..] = rig.cast();
+    rig.hosts[writer].clock_error = ms(15_000);
+    rig.run(ms(20_000));
+    rig.hosts[writer].clock_error = Duration::ZERO;
+    assert_eq!(beats(&mut rig), 20, "the tick waits");
+}
+
+#[test]
+fn a_tick_carries_on_while_its_writer_s_clock_alone_is_set_back() {
+    let mut rig = ticking();
+    set_clocks(&mut rig, [15_000; 3]);
+    rig.hosts.iter_mut().for_each(|host| host.crash());
+    (0..3).for_each(|host| rig.restart(host));
+    rig.run(ms(20_000));
+    let [writer, ..] = rig.cast();
+    rig.hosts[writer].clock_error = Duration::ZERO;
+    assert_eq!(beats(&mut rig), 20, "the tick waits");
+}
+
+/// Puts the clocks of the zone's writer and followers so many milliseconds ahead. Returns how far ahead the writer then
+/// takes the time to be, in seconds.
+fn set_clocks(rig: &mut Rig, errors: [u64; 3]) -> u64 {
+    let cast = rig.cast();
+    cast.into_iter().zip(errors).for_each(|(host, error)| rig.hosts[host].clock_error = ms(error));
+    rig.run(ms(500));
+    let answers = rig.ask_as(GATEWAY, cast[0], Message::PresenceReport(Default::default()));
+    let Some(Message::PresenceAck(ack)) = answers.last() else { panic!("no answer") };
+    (ack.node_time - Timestamp(1_800_000_000_000_000 + rig.now.0)).as_secs()
+}
+
+#[test]
+fn a_node_follows_a_jump_of_its_clock_unless_most_others_have_kept_its_old_time() {
+    let mut rig = ticking();
+    let jumps = [[60_000, 0, 0], [60_000, 60_000, 0], [60_000; 3], [0; 3], [5000, 0, 0], [0; 3]];
+    assert_eq!(jumps.map(|errors| set_clocks(&mut rig, errors)), [0, 60, 60, 0, 5, 0]);
+
+    // The others start with the right time, and then this one's clock is corrected.
+    let [_, others @ ..] = rig.cast();
+    for other in others {
+        rig.hosts[other].clock_error = ms(60_000);
+        rig.hosts[other].crash();
+        rig.restart(other);
+        rig.until("it is ready", ms(10_000), Rig::is_ready);
+    }
+    assert_eq!(set_clocks(&mut rig, [60_000; 3]), 60);
+}

@@ -182,6 +182,7 @@ impl Rig {
             health: Health::Well,
             shares: true,
             is_blocked: false,
+            has_jumped: false,
             clock: zonedb_model::Stamp(0),
         }
         .write(&mut packet);
