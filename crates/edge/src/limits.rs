@@ -84,6 +84,9 @@ pub const HELD_REFUSALS_MAX: usize = 64;
 /// A gateway that has turned a client away is asked to take it at most once in this time. It is the time for which
 /// a gateway must have been healthy to count as usable (L4).
 pub const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// Refusals wait for a `Welcome` for at most this long after the client came to the gateway that made them. With a late
+/// check and the client's link, that must stay under two seconds (C8).
+pub const REFUSALS_WAIT_MAX: Duration = Duration::from_millis(1750);
 /// A player that has waited for a gateway's welcome until this long before the end of its `EDGE_HOLD` is tried elsewhere.
 pub const LAST_CHANCE: Duration = Duration::from_millis(400);
 /// A client goes back to such gateways this often at most before its stream advances. One whose positions no gateway

@@ -106,6 +106,8 @@ pub struct Edge {
     to_credit: Vec<Slot>,
     /// In a game with hooks: the moves of welcomed clients that their new gateway may not have answered yet.
     awaiting_welcome: Vec<(Slot, GatewayId, Route)>,
+    /// The sessions that have been given a `last_try`. Some may have closed.
+    last_tries: Vec<Slot>,
     /// The sessions that have begun to hold refusals back since those were last released.
     holding_refusals: Vec<Slot>,
     /// The sessions whose credentials are stale. Some may have closed.
@@ -142,6 +144,7 @@ impl Edge {
             detached: Vec::new(),
             to_credit: Vec::new(),
             awaiting_welcome: Vec::new(),
+            last_tries: Vec::new(),
             holding_refusals: Vec::new(),
             renewing: FastSet::default(),
             unanswered_bytes: 0,
@@ -446,6 +449,7 @@ impl Edge {
         self.gateways.check((self.busy * 100.0) as u8);
         self.shed_memory();
         self.move_unwelcomed();
+        self.end_last_tries();
         self.renew_credentials();
         self.checks = self.checks.wrapping_add(1);
         if self.checks.is_multiple_of(HELD_REFUSALS_CHECKS) {

@@ -5,7 +5,7 @@
 
 use super::Edge;
 use super::table::Slot;
-use crate::limits::{ASK_AGAIN_AFTER, CHECK_EVERY, LAST_CHANCE, RETURNS_MAX};
+use crate::limits::{ASK_AGAIN_AFTER, CHECK_EVERY, LAST_CHANCE, REFUSALS_WAIT_MAX, RETURNS_MAX};
 use crate::link::Up;
 use zonedb_model::map::WELCOME_WAIT_MAX;
 use zonedb_model::planted::Bug;
@@ -135,6 +135,27 @@ impl Edge {
         [(false, false), (false, true), (true, false)].into_iter().find_map(pick)
     }
 
+    /// Picks a gateway for a client whose refusals wait for a `Welcome`, in a game with `onAdmit`. The edge cannot tell
+    /// whether the player's zone has stopped (C8) or only the `slow` gateway cannot reach it (L4), so it tries briefly.
+    fn pick_last_try(&mut self, slot: Slot, slow: GatewayId, error: &Error) -> Option<GatewayId> {
+        let has_admit_hook = self.gateways.get(slow)?.schema.access().has_admit_hook;
+        let session = self.sessions.get(slot).filter(|it| has_admit_hook && it.has_early_replies())?;
+        let first_end = session.attached_at + REFUSALS_WAIT_MAX;
+        let (end, _) = **session.last_try.get_or_insert_with(|| Box::new((first_end, error.clone())));
+        self.last_tries.push(slot);
+        (self.now + CHECK_EVERY <= end).then(|| self.pick_last_chance(slot, slow)).flatten()
+    }
+
+    pub(super) fn end_last_tries(&mut self) {
+        for slot in std::mem::take(&mut self.last_tries) {
+            match self.sessions.get(slot).and_then(|session| session.last_try.as_deref().cloned()) {
+                Some((end, error)) if end <= self.now => self.close(slot, ServerMessage::Goodbye(error)),
+                Some(_) => self.last_tries.push(slot),
+                None => {}
+            }
+        }
+    }
+
     /// Takes a client off its gateway, which has not seen any call above `last_call`, and returns that gateway.
     pub(super) fn detach(&mut self, slot: Slot, last_call: u64) -> Option<GatewayId> {
         self.end_route(slot, last_call, false)
@@ -198,7 +219,8 @@ impl Edge {
             Err(error) => {
                 session.note_declined(from);
                 let forwards = !self.config.redirects && !Bug::EdgeDropsDeclinedClient.is_planted();
-                match self.pick_gateway(slot).or_else(|| self.pick_again(slot)).filter(|_| forwards) {
+                let other = self.pick_gateway(slot).or_else(|| self.pick_again(slot)).filter(|_| forwards);
+                match other.or_else(|| self.pick_last_try(slot, from, &error).filter(|_| forwards)) {
                     Some(other) => {
                         rare!("edge: a client is moved off a gateway that cannot serve it");
                         self.metrics.hand_overs += 1;

@@ -406,8 +406,8 @@ fn a_call_that_is_refused_after_a_failover_still_gets_its_first_answer() {
     assert_eq!(rig.answers, [first]);
 }
 
-#[test]
-fn refusals_do_not_wait_while_a_second_gateway_tries_to_run_on_admit() {
+/// A client's first call has been refused, after 1.5 s, by a gateway that could not run `onAdmit`. Returns that refusal too.
+fn turned_away_unadmitted() -> (Rig, Answer) {
     let mut rig = Rig::new(2);
     let rules = zonedb_model::access::Rules { has_admit_hook: true, ..Default::default() };
     let extensions = vec![zonedb_model::schema::Extension::Access(rules)];
@@ -419,7 +419,25 @@ fn refusals_do_not_wait_while_a_second_gateway_tries_to_run_on_admit() {
         (rig.hellos[0], Answer::Refused(unavailable("the player's zone has stopped")));
     rig.links[gateway].tell(id, ServerMessage::Answer { number: 1, answer: answer.clone() });
     rig.hand_over(Err(unavailable("it cannot welcome the client")));
-    assert_eq!(rig.answers, [answer]);
+    (rig, answer)
+}
+
+#[test]
+fn refusals_do_not_wait_while_a_second_gateway_tries_to_run_on_admit() {
+    let (mut rig, answer) = turned_away_unadmitted();
+    rig.call(2, Cells::default());
+    rig.run(Duration::from_millis(300));
+    assert_eq!(rig.answers, [answer, Answer::Refused(unavailable("it cannot welcome the client"))]);
+    assert!(rig.closed.is_some());
+}
+
+#[test]
+fn a_client_whose_calls_were_refused_keeps_its_connection_if_a_second_gateway_admits_it() {
+    let (mut rig, answer) = turned_away_unadmitted();
+    assert!(rig.closed.is_none(), "it was closed, though another gateway is usable");
+    rig.welcome();
+    rig.run(Duration::from_secs(1));
+    assert_eq!((&rig.answers[..], rig.hellos.len(), rig.closed.is_none()), (&[answer][..], 2, true));
 }
 
 #[test]

@@ -65,6 +65,13 @@ impl Calls {
         self.unanswered.range(self.unanswered.len() - unsent..).map(|it| &it.call)
     }
 
+    /// The numbers of the calls that no gateway can have run.
+    pub fn untried(&self) -> impl Iterator<Item = u64> {
+        let untried =
+            self.unanswered.iter().filter(|it| !it.may_have_run && it.call.number > self.sent_through);
+        untried.map(|it| it.call.number)
+    }
+
     /// A call has been refused. Returns it if the gateway is now to be asked for its first answer.
     pub fn inquire_after(&mut self, number: u64) -> Option<Call> {
         let index = self.unanswered.binary_search_by_key(&number, |it| it.call.number).ok()?;

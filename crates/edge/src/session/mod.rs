@@ -71,6 +71,9 @@ pub struct Session {
     pub is_credential_stale: bool,
     /// In a game with hooks: when the gateway that last welcomed it may begin to count it as away.
     pub may_be_served_until: Option<Moment>,
+    /// A gateway has refused its calls and turned it away. It is closed at this time and with this error, unless another has
+    /// welcomed it. Its further calls stay here meanwhile, so that they can be refused too.
+    pub last_try: Option<Box<(Moment, Error)>>,
     /// What the last gateway that welcomed it has said of its admission.
     pub admission: Option<Admission>,
     client: Client,
@@ -138,6 +141,7 @@ impl Session {
             asked_to_leave: None,
             is_credential_stale: false,
             may_be_served_until: None,
+            last_try: None,
             admission: None,
             client,
             credential,
@@ -395,6 +399,9 @@ impl Session {
         self.release_held_refusals(effects);
         let answers = self.early_replies.drain(..).filter(|it| matches!(it, ServerMessage::Answer { .. }));
         effects.extend(answers.map(|answer| Effect::Tell(self.id, answer)));
+        let Some((_, error)) = self.last_try.as_deref() else { return };
+        let refusal = |number| ServerMessage::Answer { number, answer: Answer::Refused(error.clone()) };
+        effects.extend(self.calls.untried().map(|number| Effect::Tell(self.id, refusal(number))));
     }
 
     /// How many refusals are waiting to share a write with another message.
@@ -422,7 +429,7 @@ impl Session {
         let (Some(Attachment { route, .. }), Some(sender)) = (&self.attachment, &mut out.sender) else {
             return;
         };
-        if !self.credential.is_empty() || self.welcomed.is_some() {
+        if (!self.credential.is_empty() || self.welcomed.is_some()) && self.last_try.is_none() {
             for call in self.calls.take_unsent() {
                 sender.send_in_turn(*route, &Up::Message(*route, ClientMessage::Call(call.clone())));
             }
@@ -537,7 +544,7 @@ impl Session {
         let is_trusted = |shard: ShardId| is_same_history && shard <= welcome.grid.shared_shard();
         self.stream.keep_floors(is_trusted);
         self.calls.keep_positions(is_trusted);
-        self.welcomed = Some((out.now, welcome.time));
+        (self.welcomed, self.last_try) = (Some((out.now, welcome.time)), None);
         welcome.credential.iter().for_each(|credential| self.credential.clone_from(credential));
         let has_foreign_ids = before.is_some_and(|before| before.has_foreign_ids(known.history));
         self.marked_game =
