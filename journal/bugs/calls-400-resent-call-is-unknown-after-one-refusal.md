@@ -27,3 +27,7 @@ and tries for ten seconds, as it does for any call that may have run. A call tha
 ## Cost
 
 Such a call is answered up to ten seconds later while its zone is stopped. Protocol between servers: one new record from edge to gateway.
+
+## Review
+
+An independent review found [calls-570](calls-570-deposed-writer-denies-a-call.md). The edge still turns every refusal of a call that may have run into *unknown*, so an inquiry cannot make a client say *refused* wrongly.

@@ -24,4 +24,9 @@ A schema keeps the address of each call that has been removed. Calls in JSON and
 
 ## Cost
 
-Such a refusal takes a round trip to the row's shard, but no transaction, and is `Unavailable` while that shard is stopped. Format: the stored schema lists removed calls, which clients are not sent. Protocol between servers: one new decline.
+Such a refusal takes a round trip to the row's shard, and a small transaction, and is `Unavailable` while that shard is stopped. Format: the stored schema lists removed calls, which clients are not sent. Protocol between servers: one new decline.
+
+## Review
+
+An independent review showed that a replaced writer could deny a call that had run ([calls-570](calls-570-deposed-writer-denies-a-call.md)). A guest may send a name that starts with `?:`, but it finds only its own session's answers, runs nothing,
+and is charged as for any call. A gateway that has not yet heard of a publish cannot look up a call which that publish added, and refuses it as unknown to the game.

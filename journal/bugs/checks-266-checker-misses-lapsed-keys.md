@@ -28,5 +28,6 @@ None.
 An independent review traced the seed and came to the same cause. The client's own badge lost its leader at 1@94 and had one again at 0@80, and those are the two changes that the checker demanded.
 Each changes the column itself, so R7 withholds them from a connected client too, however its frames are cut. The old check was therefore wrong. The simulator still finds all its planted bugs with the new one.
 
-One gap remains, found by reading. The new check excuses a lapsed key whether or not the frame was forced, and `promises/pivots.rs` judges only a column's first change in a frame.
+One gap was found by reading. The new check excused a lapsed key whether or not the frame was forced, and `promises/pivots.rs` judges only a column's first change in a frame.
 A frame that wrongly passed three changes of one column, and dropped a key only at the second, could go unnoticed.
+A lapse is now excused only if its logical timestamp is no later than that of something which the client already had, since nothing else can force a frame past it. No test forges such a frame.

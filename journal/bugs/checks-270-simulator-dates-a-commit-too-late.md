@@ -26,3 +26,7 @@ The checks themselves have not changed.
 ## Cost
 
 None.
+
+## Review
+
+An independent review agrees by reading. Only committed batches are fed, so the new time is never before the commit.

@@ -12,16 +12,16 @@ The simulator lets no gateway reach a twin, but did not count the twin's node as
 
 ## Fix
 
-A node counts as troubled while its twin runs. The simulator still never lets a gateway reach a twin.
+A shard counts as out of reach while a twin leads it. The simulator still never lets a gateway reach a twin.
 
 ## Test
 
-`a_node_counts_as_troubled_for_as_long_as_its_twin_runs`.
+`only_the_groups_that_a_twin_leads_count_as_troubled_and_only_while_it_runs`.
 
 ## Cost
 
-For the shards of that node, L4 is not judged meanwhile in the cases that need the player's own shard, even if the twin is not their writer.
+None.
 
 ## Review
 
-An independent review found the check weaker than L4 in just the case under Cost, which comes from the simulator's model of a twin. It is unchanged for every other node and time.
+An independent review found the first fix weaker than L4, because it excused every shard of the twin's node. It now excuses only those that the twin leads.

@@ -23,3 +23,7 @@ The players of `news_that_cannot_be_delivered_is_bounded_and_none_is_lost` now g
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the counting of openings. A request is uncounted only if every attempt was declined, and none as early, so no open lease is left unclosed. The changed test is as strict.

@@ -14,7 +14,11 @@ The gateway cannot tell this from a partition in which the directory and that zo
 
 None has been made. For the gateway to go on serving, the other side would have to wait for it without limit. But that side cannot tell the partition from the loss of a machine with a gateway and a node, whose players must go offline. So when the gateway hears no replica of the directory, one of L3, the absence before `onDisconnect`, and the hook's running at all must give.
 
-One case is left to try. A gateway that hears a majority of the directory's replicas could be kept by their promise not to declare it dead.
+That covers the script, in which the gateway hears one node of three. Two narrower cases are left to try:
+
+- A gateway that hears a majority of the directory's replicas could be kept by their promise not to declare it dead.
+- A gateway that hears a majority of *all* nodes could go on, if the directory gave up no gateway while it heard no such majority itself. The loss of one machine would then delay no hook.
+  It is safe only if every node tells the directory which gateways it hears, and if the directory changes the set of nodes only with that majority's knowledge. Neither has been built.
 
 ## Test
 
@@ -25,3 +29,7 @@ One case is left to try. A gateway that hears a majority of the directory's repl
 ## Cost
 
 None.
+
+## Review
+
+An independent review agrees with the argument for the script's cluster, and found the second case above, which the argument does not cover. It built neither.

@@ -21,3 +21,7 @@ A session that was born over a minute ahead of the writer's clock is left out of
 ## Cost
 
 Format: the log has one new kind of record. A move carries up to 1 MiB more, which is about 7,000 such sessions. If one row has more, they are archived as before.
+
+## Review
+
+An independent review read the move of misdated sessions, and found that each is either carried whole or archived, so none is lost. After a correction of all clocks by over a minute forward, every new session counts as misdated for a day, and a move may carry the full 1 MiB.

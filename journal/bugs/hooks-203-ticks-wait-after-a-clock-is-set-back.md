@@ -1,6 +1,6 @@
 # hooks-203: After a clock has been set back, ticks wait for as long as it went back
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -12,16 +12,23 @@ The fix of [hooks-4](hooks-4-clock-jump-repeats-a-period.md) skips every period 
 
 ## Fix
 
-None is possible that keeps T1. Every period that the corrected clock shows has had its run. A further run must therefore repeat a period, or come before its period begins, or be given a `ctx.now` from the past, by which its timers would fire early.
+A node ignores a jump of its wall clock by over 10 s, forward or back, while most of the other nodes that it hears have kept its old time. It carries that time forward by its steady clock.
+So one wrong machine no longer makes ticks wait, and no longer moves `ctx.now` or fires timers early.
+
+**What is left** is a jump that no majority contradicts, as in a cluster on one machine, a node that starts with a wrong clock or keeps it for over a day, and a jump of up to 10 s.
+Once a zone has run ticks under such a clock, no fix is possible that keeps T1. Every period that the corrected clock shows has had its run. A further run must therefore repeat a period, or come before its period begins, or be given a `ctx.now` from the past, by which its timers would fire early.
 A zone also cannot tell a corrected clock from one that has just gone wrong. A wait is the least harm, since a repeated period pays out twice, so the fix of hooks-4 stays.
 
 The wait covers only the periods that have run, and `zonedb status` lists it. Publishing the tick under a new name ends it at once.
-If only the writer's clock is behind, handing the zone to another replica would end it too. That has not been built.
+Handing the zone to another replica would help a node that starts with a wrong clock. That has not been built.
 
 ## Test
+
+In the node's tests: `a_tick_carries_on_after_its_writer_s_clock_alone_has_been_fast_for_long`, `a_tick_carries_on_while_its_writer_s_clock_alone_is_set_back` and `a_node_follows_a_jump_of_its_clock_unless_most_others_have_kept_its_old_time`.
 
 In `crates/shard/tests/shard/ticks.rs`: `a_tick_carries_on_after_a_clock_that_was_fast_for_long_has_been_corrected`, which is expected to fail, and `a_tick_waits_only_for_the_periods_that_it_has_run_and_not_at_all_under_a_new_name`.
 
 ## Cost
 
-None.
+If every node's clock is wrong by over 10 s, a correction takes effect only once half of the other nodes have had it too. Protocol between servers: one more flag in each packet between nodes.
+A fault test that makes one node's clock jump now reaches a zone's logic only if other nodes' clocks are wrong too.

@@ -30,3 +30,7 @@ An earlier review held that no fix was possible unless every welcome waited for 
 Availability: a player who returns just as it is being seen off waits for one commit, or for at most 1.5 s if its zone stops just then.
 A row that changes nodes more often than once a second goes offline only when it stays longer, or returns to a node within ten seconds.
 Protocol between servers: a report has one more time, and its answer has up to ten bytes for each player who is about to be seen off.
+
+## Review
+
+An independent review read the exchange of warnings for overtaken and withdrawn answers, and ran new seeds with leases, kicks and sessions under the stricter check of absences. It found no hook that ran after a return.

@@ -12,7 +12,7 @@ The gateway refused those calls after 1.5 s. The edge keeps refusals until the `
 
 ## Fix
 
-In a game with `onAdmit`, the edge takes every gateway for such a one once it holds refusals. It then passes the refusals on and closes the connection.
+In a game with `onAdmit`, the edge takes every gateway for such a one once it holds refusals. It then passes the refusals on and closes the connection, after the brief try of [hooks-570](hooks-570-edge-gives-up-after-one-slow-gateway.md).
 
 ## Test
 
@@ -20,4 +20,8 @@ In a game with `onAdmit`, the edge takes every gateway for such a one once it ho
 
 ## Cost
 
-Such a client reconnects by itself, where its edge used to try the next gateway.
+Such a client reconnects by itself, unless the next gateway admits it at once.
+
+## Review
+
+An independent review ran new seeds, and found that closing the connection at once broke L4 (hooks-570).

@@ -12,7 +12,7 @@ A gateway waited 200 ms for a verdict before it went by the client's earlier adm
 
 ## Fix
 
-The gateway waits 50 ms. In a third seed the check was wrong: the player had just been kicked, so no gateway could go by its earlier admission (A3). The check of L4 now excuses a player whose kick the gateway remembers.
+The gateway waits 50 ms. In a third seed the check was wrong: the player had just been kicked, so no gateway could go by its earlier admission (A3). The check of L4 now excuses a connection whose player has been kicked since it was dialled, at a gateway that remembers the kick.
 
 ## Test
 
@@ -21,3 +21,7 @@ The gateway waits 50 ms. In a third seed the check was wrong: the player had jus
 ## Cost
 
 A moved client is more often welcomed before the new verdict of `onAdmit`. A rejection still ends its connection.
+
+## Review
+
+An independent review found the excuse right but too wide. It covered connections that were dialled after the kick, and rested on the gateway's word alone. The simulator now notes for itself when each kick is first sent. 600 new seeds of `--focus kicks` broke no L4.

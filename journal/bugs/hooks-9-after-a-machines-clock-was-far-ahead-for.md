@@ -27,3 +27,7 @@ In the node's tests, `a_zone_serves_new_players_after_its_clock_has_jumped_a_yea
 
 Memory: after a node's clock has been put forward by over 10 s, it keeps sessions longer by that much, for a day or until it restarts. It also does while half of the nodes that it hears are behind it.
 Protocol between servers: each packet between nodes has 8 bytes more.
+
+## Review
+
+An independent review looked for a call that runs twice after a jump, and found none. Doubting a clock only delays forgetting, and a row still runs no call that was born before what it has forgotten.

@@ -430,7 +430,7 @@ fn after_a_correction(source: &str) -> World {
 
 const BEAT: &str = "export const beat = everyRow(thing, 1000, (ctx, { id }) => add(ctx, id, 1));";
 
-/// Bug hooks-203 is open. Every period that such a clock shows has had its run, so T1 allows no other.
+/// Bug hooks-203 is open for a clock that its node believes. Every period that such a clock shows has had its run, so T1 allows no other.
 #[test]
 #[should_panic(expected = "the tick waits")]
 fn a_tick_carries_on_after_a_clock_that_was_fast_for_long_has_been_corrected() {
