@@ -21,3 +21,7 @@ The record of the failed run fails the old check and passes the new one. The pro
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the new check against P1. It allows only refusals before a `Goodbye`, and rejects a `Welcome` after them, so it is as strict as the promise.

@@ -23,3 +23,7 @@ A gateway also sends its report through another node, whenever a node has missed
 ## Cost
 
 Each gateway sends two more messages a second for each node that does not answer it. Messages between servers have changed.
+
+## Review
+
+An independent review read the relaying of reports and closings, and ran 100 new seeds of `--focus leases`. It found no fault in this fix.

@@ -21,3 +21,7 @@ A node that has been drained and has held nothing for 10 s no longer counts. In 
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the case of a gateway that is cut off with a node before that node is emptied. The directory counts the node for ten more seconds, which outlasts the gateway's hold.
