@@ -43,6 +43,15 @@ impl Leg {
         !matches!(self, Self::Conclusion(..) | Self::OrderedTaken | Self::OrderedClosed { .. })
     }
 
+    /// Who waits, if it is a request or a reply.
+    pub fn waiting(&self) -> Option<&Waiting> {
+        if let Self::Request(waiting) | Self::Reply(waiting, _) = self { Some(waiting) } else { None }
+    }
+
+    pub fn waiting_mut(&mut self) -> Option<&mut Waiting> {
+        if let Self::Request(waiting) | Self::Reply(waiting, _) = self { Some(waiting) } else { None }
+    }
+
     /// The leg by which a message of this kind goes back after it has failed, or `None` if it cannot go back.
     pub fn after_failure(&self, reason: &str) -> Option<Self> {
         match self {
@@ -73,6 +82,9 @@ pub struct Waiting {
     /// If there is a call: the exchange's last transaction in each shard that it has left. The transaction that takes a
     /// reply needs them all, so a frontier that has the call's answer has every step (S5).
     pub steps: Frontier,
+    /// If there is a call: the shards to which the step that sent this message has sent rows. The message stays where
+    /// that step ran until they have arrived, and their arrivals then join `steps`.
+    pub rows_to: Vec<ShardId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,15 +95,15 @@ struct StoredWaiting(StoredCall, Vec<OpenRequest>);
 enum StoredCall {
     None,
     Some(CallSite),
-    WithSteps(CallSite, Frontier),
+    WithSteps(CallSite, Frontier, Vec<ShardId>),
 }
 
 impl From<Waiting> for StoredWaiting {
-    fn from(Waiting { call, requests, steps }: Waiting) -> Self {
+    fn from(Waiting { call, requests, steps, rows_to }: Waiting) -> Self {
         let call = match call {
             None => StoredCall::None,
-            Some(site) if steps.is_empty() => StoredCall::Some(site),
-            Some(site) => StoredCall::WithSteps(site, steps),
+            Some(site) if steps.is_empty() && rows_to.is_empty() => StoredCall::Some(site),
+            Some(site) => StoredCall::WithSteps(site, steps, rows_to),
         };
         Self(call, requests)
     }
@@ -99,12 +111,13 @@ impl From<Waiting> for StoredWaiting {
 
 impl From<StoredWaiting> for Waiting {
     fn from(StoredWaiting(call, requests): StoredWaiting) -> Self {
-        let (call, steps) = match call {
-            StoredCall::None => (None, Frontier::default()),
-            StoredCall::Some(site) => (Some(site), Frontier::default()),
-            StoredCall::WithSteps(site, steps) => (Some(site), steps),
-        };
-        Self { call, requests, steps }
+        match call {
+            StoredCall::None => Self { requests, ..Self::default() },
+            StoredCall::Some(site) => Self { call: Some(site), requests, ..Self::default() },
+            StoredCall::WithSteps(site, steps, rows_to) => {
+                Self { call: Some(site), requests, steps, rows_to }
+            }
+        }
     }
 }
 
@@ -138,7 +151,7 @@ mod tests {
             assert_eq!(codec::decode(&old), Ok(waiting));
         }
         let steps = [(ShardId(1), Position(4))].into_iter().collect();
-        let waiting = Waiting { call: Some(site), requests: Vec::new(), steps };
+        let waiting = Waiting { call: Some(site), requests: Vec::new(), steps, rows_to: vec![ShardId(2)] };
         assert_eq!(codec::decode(&codec::encode(&waiting)), Ok(waiting));
     }
 }

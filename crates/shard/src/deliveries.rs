@@ -233,4 +233,5 @@ pub fn acknowledge(state: &mut State, writer: &mut Writer, wall: Timestamp, ack:
             release.finish(Cause::Release);
         }
     }
+    writer.detours.on_acknowledged(state, ack.from);
 }

@@ -15,6 +15,7 @@
 mod admission;
 mod age;
 mod archives;
+mod arrivals;
 mod borders;
 mod calls;
 mod chores;

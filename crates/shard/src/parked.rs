@@ -9,7 +9,9 @@
 //!
 //! A message also waits here while its row is withheld (see `large_owners`) or its run is blocked (see `completing`),
 //! and between its rounds if it is going to and fro between two shards that do not know where its row is.
+//! One of a call's exchange waits here for the rows that were sent with it (see `arrivals`).
 
+use crate::arrivals::{after_rows, is_behind_rows, rows_to};
 use crate::dead_letters::{Source, source};
 use crate::delays::Turn;
 use crate::large_owners::release_detained;
@@ -53,8 +55,8 @@ impl Parked {
         letters.try_fold(bytes, |left, letter| left.checked_sub(weight(letter))).is_some_and(|left| left > 0)
     }
 
-    /// Adds a message at one end of its row's queue.
-    pub fn put(&mut self, letter: Arc<Letter>, push: fn(&mut VecDeque<Arc<Letter>>, Arc<Letter>)) {
+    /// Adds a message to its row's queue.
+    pub fn put(&mut self, letter: Arc<Letter>, push: impl FnOnce(&mut VecDeque<Arc<Letter>>, Arc<Letter>)) {
         self.bytes += weight(&letter);
         push(self.letters.entry(letter.addressee()).or_default(), letter);
     }
@@ -64,11 +66,11 @@ impl Parked {
         all.filter(|letter| keep(letter)).for_each(|letter| self.put(letter, VecDeque::push_back));
     }
 
-    /// Takes the message from one end of a row's queue.
+    /// Takes a message from a row's queue.
     pub fn take(
         &mut self,
         row: RowId,
-        pop: fn(&mut VecDeque<Arc<Letter>>) -> Option<Arc<Letter>>,
+        pop: impl FnOnce(&mut VecDeque<Arc<Letter>>) -> Option<Arc<Letter>>,
     ) -> Option<Arc<Letter>> {
         let queue = self.letters.get_mut(&row)?;
         let letter = pop(queue)?;
@@ -102,6 +104,8 @@ pub struct Detours {
     resting: BTreeMap<RowId, Timestamp>,
     /// The bytes of the parked messages.
     by_source: BTreeMap<Source, usize>,
+    /// For each shard, the addressees of the messages that wait for rows to arrive there, with how many each has.
+    behind_rows: BTreeMap<ShardId, BTreeMap<RowId, usize>>,
 }
 
 impl Detours {
@@ -113,12 +117,20 @@ impl Detours {
 
     fn count(&mut self, letter: &Letter) {
         *self.by_source.entry(source(letter)).or_default() += weight(letter);
+        for &to in rows_to(letter) {
+            *self.behind_rows.entry(to).or_default().entry(letter.addressee()).or_default() += 1;
+        }
     }
 
     fn uncount(&mut self, letter: &Letter) {
         let source = source(letter);
         let bytes = self.by_source.remove(&source).expect("the letter was counted") - weight(letter);
         self.by_source.extend((bytes > 0).then_some((source, bytes)));
+        for &to in rows_to(letter) {
+            let (rows, row) = (self.behind_rows.entry(to).or_default(), letter.addressee());
+            let count = rows.remove(&row).expect("the letter was counted") - 1;
+            rows.extend((count > 0).then_some((row, count)));
+        }
     }
 
     /// The bytes of the parked messages that have this one's caller and handler.
@@ -131,8 +143,25 @@ impl Detours {
         self.wanted_first.extend((self.bytes_like(letter) <= FEW_BYTES).then(|| letter.addressee()));
     }
 
-    fn is_stopped(&self, shard: ShardId) -> bool {
+    pub fn is_stopped(&self, shard: ShardId) -> bool {
         self.stopped.binary_search(&shard).is_ok()
+    }
+
+    /// Whether a row's messages can go on without a search.
+    fn has_way(&self, state: &State, row: RowId) -> bool {
+        match state.route(row) {
+            Some(via) => !self.is_stopped(via),
+            None => !state.is_withheld(row) && !self.resting.contains_key(&row),
+        }
+    }
+
+    /// Has the messages looked at again that wait for rows to arrive in this shard.
+    pub fn on_acknowledged(&mut self, state: &State, by: ShardId) {
+        for &row in self.behind_rows.get(&by).into_iter().flat_map(BTreeMap::keys) {
+            if self.has_way(state, row) {
+                self.ready.entry(row).or_default();
+            }
+        }
     }
 
     /// Has every parked message looked at again at once.
@@ -193,7 +222,7 @@ impl Transaction<'_> {
             || self.writer.detours.bytes_like(letter) < room / ROOM_DIVISOR
     }
 
-    fn keep_parked(&mut self, letter: &Letter) {
+    pub fn keep_parked(&mut self, letter: &Letter) {
         self.writer.detours.count(letter);
         self.note(Note::Parked(Arc::new(letter.clone())));
     }
@@ -216,16 +245,22 @@ impl Transaction<'_> {
         Fate::Forwarded
     }
 
-    /// Sends a row's oldest parked message to the shard in which the row was found, or else the usual way.
-    fn unpark(mut self, context: &mut Context, letter: &Letter, found_in: Option<ShardId>, turn: Turn) {
+    /// Sends one of a row's parked messages to the shard in which the row was found, or else the usual way.
+    fn unpark(
+        mut self,
+        context: &mut Context,
+        (index, letter): (usize, &Letter),
+        found_in: Option<ShardId>,
+        turn: Turn,
+    ) {
         let row = letter.addressee();
         self.writer.detours.uncount(letter);
-        self.note(Note::Unparked(row));
-        let cause = match self.state.route(row) {
+        self.note(if index == 0 { Note::Unparked(row) } else { Note::UnparkedAt(row, index) });
+        let cause = match next_hop(self.state, letter) {
             None => self.deliver_in(turn, context, letter),
             Some(usual) => {
                 self.send_via(
-                    letter.clone(),
+                    after_rows(self.state, letter),
                     found_in.filter(|shard| *shard != self.state.id).unwrap_or(usual),
                 );
                 Cause::Message { letter: letter.clone(), fate: Fate::Forwarded }
@@ -233,6 +268,11 @@ impl Transaction<'_> {
         };
         self.finish(cause);
     }
+}
+
+/// Where a parked message goes next, unless it is to be taken at once.
+fn next_hop(state: &State, letter: &Letter) -> Option<ShardId> {
+    state.route(letter.addressee()).or((!rows_to(letter).is_empty()).then_some(state.id))
 }
 
 /// Sends on a bounded number of the parked messages that have a way, and asks again for the rows of the rest.
@@ -246,8 +286,8 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
         for (&row, letters) in &state.books.parked.letters {
             match state.route(row) {
                 Some(via) if detours.is_stopped(via) => detours.want(&letters[0]),
-                None if state.is_withheld(row) || detours.resting.contains_key(&row) => {}
-                _ => _ = detours.ready.entry(row).or_default(),
+                _ if detours.has_way(state, row) => _ = detours.ready.entry(row).or_default(),
+                _ => {}
             }
         }
         release_detained(state, writer, wall);
@@ -257,8 +297,12 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
         let Some(queue) = state.books.parked.letters.get(&row) else {
             unreachable!("a ready row has messages")
         };
-        let letter = queue[0].clone();
-        let turn = if state.route(row).is_some() {
+        let Some(index) = queue.iter().position(|it| !is_behind_rows(state, &writer.detours, it)) else {
+            writer.detours.ready.remove(&row);
+            continue;
+        };
+        let letter = queue[index].clone();
+        let turn = if next_hop(state, &letter).is_some() {
             Turn::Now
         } else {
             writer.turn_of_letter(state, context, &letter)
@@ -269,6 +313,6 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
         if queue.len() == 1 {
             writer.detours.ready.remove(&row);
         }
-        Transaction::new(state, writer, wall).unpark(context, &letter, found_in, turn);
+        Transaction::new(state, writer, wall).unpark(context, (index, &letter), found_in, turn);
     }
 }

@@ -188,6 +188,8 @@ pub enum Note {
     /// The sessions with a call that was born after this time leave the row's record, to travel with the row.
     CallsCarried(RowId, Timestamp),
     Expected(Expected, Option<()>),
+    /// The parked message to this row that has this many older ones.
+    UnparkedAt(RowId, usize),
 }
 
 /// How to take back one step. They are applied last first.
@@ -214,7 +216,7 @@ pub enum Undo {
     Dead,
     DeadCleared(Arc<DeadLetter>),
     Parked(RowId),
-    Unparked(Arc<Letter>),
+    Unparked(Arc<Letter>, usize),
     Delayed(Payer),
     Resumed(Arc<Letter>),
     CallsArchived(RowId),
@@ -379,7 +381,7 @@ impl State {
             Undo::Loaded => _ = books.loads.pop_back(),
             Undo::LoadForgotten(index, loaded) => books.loads.insert(index, loaded),
             Undo::Parked(row) => _ = books.parked.take(row, VecDeque::pop_back),
-            Undo::Unparked(letter) => books.parked.put(letter, VecDeque::push_front),
+            Undo::Unparked(letter, index) => books.parked.put(letter, |queue, it| queue.insert(index, it)),
             Undo::Delayed(payer) => _ = books.delayed.take(payer, VecDeque::pop_back),
             Undo::Resumed(letter) => books.delayed.put(letter, VecDeque::push_front),
             Undo::ZoneStarted => _ = books.started.pop(),
@@ -480,7 +482,10 @@ impl Books {
                 Undo::Parked(row)
             }
             Note::Unparked(row) => {
-                Undo::Unparked(self.parked.take(row, VecDeque::pop_front).ok_or(Malformed)?)
+                Undo::Unparked(self.parked.take(row, VecDeque::pop_front).ok_or(Malformed)?, 0)
+            }
+            Note::UnparkedAt(row, index) => {
+                Undo::Unparked(self.parked.take(row, |queue| queue.remove(index)).ok_or(Malformed)?, index)
             }
             Note::Delayed(letter) => {
                 let payer = Payer::of_letter(&letter);

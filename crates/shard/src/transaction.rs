@@ -273,7 +273,10 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn send(&mut self, letter: Letter, via: ShardId) {
-        if self.park(&letter, via) {
+        if let Some(letter) = self.behind_rows(&letter) {
+            self.keep_parked(&letter);
+            self.record_held(&letter);
+        } else if self.park(&letter, via) {
             self.record_held(&letter);
         } else {
             self.send_via(letter, via);

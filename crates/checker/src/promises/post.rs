@@ -125,7 +125,7 @@ fn enter_letters(transaction: &Transaction, verdict: &mut Verdict) -> i64 {
         under_way -= gold_in(letter);
         match fate {
             Fate::Handled => {}
-            Fate::Forwarded => to_pass_on = Some(letter.clone()),
+            Fate::Forwarded => to_pass_on = Some(as_forwarded(letter, passed_on.first().copied())),
             Fate::Returned { reason } => {
                 to_pass_on = letter.leg.after_failure(reason).map(|leg| Letter { leg, ..letter.clone() });
             }
@@ -140,6 +140,19 @@ fn enter_letters(transaction: &Transaction, verdict: &mut Verdict) -> i64 {
     verdict.gold.under_way += under_way;
     verdict.gold.in_dead_letters += dead;
     under_way + dead
+}
+
+/// A message that has waited for rows goes on with a step in each shard that they went to. Nothing else of it may change.
+fn as_forwarded(taken: &Letter, passed_on: Option<&Letter>) -> Letter {
+    let mut letter = taken.clone();
+    if let Some((waiting, passed_on)) =
+        letter.leg.waiting_mut().zip(passed_on.and_then(|it| it.leg.waiting()))
+    {
+        for to in std::mem::take(&mut waiting.rows_to) {
+            passed_on.steps.get(to).into_iter().for_each(|position| waiting.steps.raise(to, position));
+        }
+    }
+    letter
 }
 
 fn enter(transaction: &Transaction, consignment: Consignment, count: i32, verdict: &mut Verdict) {

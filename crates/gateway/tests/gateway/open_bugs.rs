@@ -36,7 +36,8 @@ fn no_snapshot_lacks_a_row_that_its_clients_call_has_sent_from_a_zone_that_then_
     assert!(!has_snapshot || world.heard() == ["mine"], "the snapshot lacks the write");
 }
 
-/// calls-440, which is open. The call's request ran in the middle, and built a sign in the east.
+/// calls-440, which is open. The call's request ran in the middle, and built a sign in the east while that had stopped.
+/// So the reply did not wait for the sign. The east is back, and has yet to get it.
 #[test]
 #[should_panic(expected = "the snapshot lacks the write")]
 fn a_snapshot_has_a_row_that_a_request_of_its_clients_call_has_sent_on_its_way() {

@@ -163,3 +163,72 @@ fn the_transaction_of_an_answer_needs_every_step_of_nested_requests() {
     let (outline, ..) = world.zone(A).writer.picture(zonedb_model::Sieve::ALL);
     assert_eq!(outline.needs.get(C), Some(zonedb_model::Position(rung)));
 }
+
+/// A caller in A, and a builder in B who can be asked to put up a sign anywhere.
+fn builders() -> (World, u64, u64) {
+    let mut world = World::running(
+        r#"import { call, request, t, table } from "zonedb";
+        export const player = table({ id: t.key(), at: t.position() });
+        export const sign = table({ id: t.key(), at: t.position() });
+        export const join = call(player, { at: t.point() }, (ctx, { at }) => void ctx.insert(player, { id: ctx.caller, at }));
+        export const build = request({ at: t.point() }, (ctx, { at }) => void ctx.insert(sign, { at })).replied(() => {});
+        export const hire = call(player, { who: t.key(), at: t.point() }, (ctx, { who, at }) => ctx.ask(player, who, build, { at }));"#,
+    );
+    let [caller, builder] = [A, B].map(|zone| world.join(zone, zone));
+    (world, caller, builder)
+}
+
+/// Lets all happen that needs no more than these shards. No time passes.
+fn settle_among(world: &mut World, shards: &[ShardId]) {
+    for &from in shards.iter().cycle().take(10 * shards.len()) {
+        world.tick(from);
+        world.commit(from);
+        for &to in shards.iter().filter(|to| **to != from) {
+            world.carry(from, to);
+            world.commit(to);
+            world.carry_ack(to, from);
+        }
+    }
+}
+
+#[track_caller]
+fn assert_answer_needs_arrival(world: &mut World, begun: &(Call, Answer), zone: ShardId) {
+    assert_eq!(outcome_of(world, begun), Ok(Some(Outcome::Committed(Value::Null))));
+    let arrived = world.history(zone).iter().rposition(|(txn, _)| !txn.changes.is_empty());
+    let (outline, ..) = world.zone(A).writer.picture(zonedb_model::Sieve::ALL);
+    let (needed, arrived) = (outline.needs.get(zone).map(|it| it.0), arrived.map(|it| it as u64 + 1));
+    assert!(arrived.is_some() && needed >= arrived, "a snapshot may lack the row");
+}
+
+#[test]
+fn the_transaction_of_an_answer_needs_the_arrival_of_a_row_that_a_request_has_sent() {
+    let (mut world, caller, builder) = builders();
+    let [slow, fast] =
+        [C, D].map(|zone| begin(&mut world, A, caller, "hire", &[number(builder), middle(zone)]));
+    settle_among(&mut world, &[A, B, D]);
+    assert_answer_needs_arrival(&mut world, &fast, D);
+    assert_eq!(outcome_of(&mut world, &slow), Err(Decline::NotConcluded));
+
+    world.fail_over(B);
+    settle_among(&mut world, &[A, B, D]);
+    assert_eq!(outcome_of(&mut world, &slow), Err(Decline::NotConcluded));
+    world.settle();
+    assert_answer_needs_arrival(&mut world, &slow, C);
+}
+
+/// Asks for a sign in C, which stops.
+fn hire_for_a_zone_that_stops() -> (World, (Call, Answer)) {
+    let (mut world, caller, builder) = builders();
+    let begun = begin(&mut world, A, caller, "hire", &[number(builder), middle(C)]);
+    settle_among(&mut world, &[A, B]);
+    world.zone(B).writer.set_stopped([C].into());
+    world.wall = world.wall + Duration::from_secs(1);
+    settle_among(&mut world, &[A, B]);
+    (world, begun)
+}
+
+#[test]
+fn an_exchange_does_not_wait_for_a_row_that_it_has_sent_to_a_stopped_zone() {
+    let (mut world, begun) = hire_for_a_zone_that_stops();
+    assert_eq!(outcome_of(&mut world, &begun), Ok(Some(Outcome::Committed(Value::Null))));
+}
