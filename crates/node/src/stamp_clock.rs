@@ -13,6 +13,8 @@ pub struct StampClock {
     base: Option<(Stamp, Moment)>,
     /// The latest reading of another node.
     heard: Stamp,
+    /// The latest stamp in the logs that the node started with. Their shards may get writers later than others.
+    logged: Stamp,
 }
 
 impl StampClock {
@@ -23,7 +25,15 @@ impl StampClock {
     }
 
     pub fn hear(&mut self, reading: Stamp) {
-        self.heard = self.heard.max(reading);
+        if reading > Stamp(0) {
+            self.heard = self.heard.max(reading).max(self.logged);
+        }
+    }
+
+    /// For a log that the node has recovered. It does not start the clock, since it says nothing of the time since.
+    pub fn recall(&mut self, logged: Stamp) {
+        self.logged = self.logged.max(logged);
+        self.hear(self.heard);
     }
 
     /// Runs on from what it has heard. `now` must have been read after that came, or each packet could gain time.
@@ -31,8 +41,8 @@ impl StampClock {
         self.base = Some((self.read(now), now)).filter(|(stamp, _)| *stamp > Stamp(0));
     }
 
-    /// For a node that begins to write a shard whose last transaction has this stamp. Only the first writer of a cluster
-    /// that has just started goes by its wall clock.
+    /// For a node that begins to write a shard whose last transaction has this stamp. Only a node that has heard no
+    /// reading since it started goes by its wall clock.
     pub fn begin_writing(&mut self, now: Moment, wall: Timestamp, last: Stamp) {
         if self.read(now) == Stamp(0) {
             self.hear(Stamp(wall.0));

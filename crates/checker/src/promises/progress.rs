@@ -144,23 +144,25 @@ pub fn call_was_prompt(history: &History, call: &CallStory, turn: Option<Moment>
 }
 
 /// An outage of the shared shard excuses only the changes of shared tables, a cut that must bring their rows, and a frame
-/// whose zones have used a version that the client lacked.
+/// whose zones had used a version that the client lacked before that frame was overdue.
 pub fn frame_was_prompt(step: &Step, verdict: &mut Verdict) {
     changes_were_prompt(step, false, verdict);
     changes_were_prompt(step, true, verdict);
 }
 
-fn needs_later_version(step: &Step) -> bool {
+fn needs_later_version(step: &Step, overdue: Moment) -> bool {
     let (history, mut end) = (step.stream.history, step.end.clone());
     let shared = history.setting.grid.shared_shard();
     let Some(had) = step.stream.frontier.get(shared) else { return false };
     end.set(shared, had);
-    history.unmet_needs(&end).any(|need| need.of.shard == shared && need.since.shard != shared)
+    let latest = history.setting.wall(overdue) + history.setting.clock_error;
+    let mut needs = history.unmet_needs(&end).filter(|it| it.of.shard == shared && it.since.shard != shared);
+    needs.any(|need| history.time(need.since).is_none_or(|used| used <= latest))
 }
 
 fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
     let (stream, setting) = (step.stream, &step.stream.history.setting);
-    let (Some(_), Some(fast_since)) = (setting.patience, stream.fast_since) else { return };
+    let (Some(patience), Some(fast_since)) = (setting.patience, stream.fast_since) else { return };
     let made = |due: &Due| {
         let time = stream.history.time(due.at())? + setting.clock_error;
         Some(Moment(time.0.saturating_sub(setting.epoch.0)))
@@ -173,18 +175,20 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
     let is_cut = step.frame.reset.is_some()
         && step.parts.iter().any(|part| part.watch.lenses().iter().any(|lens| lens.is_shared));
     let passed = LazyCell::new(|| shards_passed(step, from));
-    let touches = |shard| {
-        (of_shared || is_cut || shard != shared || needs_later_version(step))
-            && (step.end.contains(shard) || stream.frontier.contains(shard) || passed.contains(&shard))
-    };
     let (mut not_ours, mut counted_to) = (Duration::ZERO, from);
     for &(since, until) in &stream.link_full {
         not_ours += until.min(step.now) - since.max(counted_to);
         counted_to = counted_to.max(until);
     }
+    let overdue = from + patience + not_ours;
+    let touches = |shard| {
+        (of_shared || is_cut || shard != shared || needs_later_version(step, overdue))
+            && (step.end.contains(shard) || stream.frontier.contains(shard) || passed.contains(&shard))
+    };
     let wait = Wait { from, until: step.now, touches: &touches };
-    let is_ours = setting.patience.is_some_and(|patience| step.now - from > patience + not_ours);
-    if is_ours && let Some(promise) = broken_by(setting, &wait) {
+    if step.now > overdue
+        && let Some(promise) = broken_by(setting, &wait)
+    {
         verdict.add(step.breaks(promise, format!("a change took {:?} to come", step.now - from)));
     }
 }

@@ -122,3 +122,19 @@ fn a_client_of_an_earlier_copy_of_the_world_is_welcomed_although_it_knows_a_late
     world.pass(1);
     assert_eq!(crate::rig::goodbye(&world.told), None, "it is turned away");
 }
+
+/// queries-530, which is open. The call gave the player a sign, which goes by way of the player's home in the middle.
+#[test]
+#[should_panic(expected = "the snapshot lacks the write")]
+fn a_snapshot_has_a_row_that_its_clients_call_has_sent_by_way_of_its_owners_home() {
+    let mut world = watching(EAST, None, &[]);
+    world.depart(
+        WEST,
+        MIDDLE,
+        world.row("sign", 7, &[("at", world.owner("player", 1)), ("text", text("gift"))]),
+    );
+    be_answered_in(&mut world, WEST);
+    world.subscribe("first", []);
+    world.pass(1);
+    assert_eq!(world.heard(), ["gift"], "the snapshot lacks the write");
+}

@@ -644,3 +644,21 @@ fn a_token_that_is_only_ahead_of_the_gateways_feed_is_not_reset() {
     world.pass(1);
     assert!(world.frames().count() > 0 && world.frames().all(|frame| frame.reset.is_none()));
 }
+
+/// The sign with the key 7 keeps the west in the frontier for a while, which once hid that the listing had stayed there.
+#[test]
+fn a_frontier_keeps_the_zone_of_a_row_that_has_yet_to_follow_its_owner() {
+    let mut world = watching(WEST, None, &[]);
+    world.insert(WEST, world.row("sign", 7, &[("at", at(middle(WEST)))]));
+    world.insert(WEST, world.row("sign", 8, &[("at", world.owner("player", 1)), ("text", text("listing"))]));
+    ["track", "first"].into_iter().for_each(|query| world.subscribe(query, []));
+    world.pass(1);
+    for (table, key) in [("player", 1), ("sign", 7)] {
+        world.travel(WEST, EAST, world.row(table, key, &[("at", at(middle(EAST)))]));
+        world.pass(1);
+        assert!(world.token().frontier.contains(WEST), "the listing is in no shard of the frontier");
+    }
+    world.travel(WEST, EAST, world.row("sign", 8, &[]));
+    world.pass(1);
+    assert_eq!(world.heard(), ["listing"]);
+}

@@ -201,7 +201,10 @@ impl Node {
                 None => Replica::recover(&mut self.commons, group, disk),
             };
             match (on_map && !is_foreign).then(recover) {
-                Some(Ok(replica)) => self.replicas.insert(group, replica),
+                Some(Ok(replica)) => {
+                    self.commons.peers.clock.recall(replica.last_stamp());
+                    self.replicas.insert(group, replica);
+                }
                 None if is_foreign => Replica::erase(&mut self.commons, group),
                 _ => {
                     if !was_erased {

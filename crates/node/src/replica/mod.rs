@@ -40,7 +40,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use zonedb_directory::Planner;
 use zonedb_model::operator::{ReplicaReport, Role};
-use zonedb_model::{Moment, NodeId, Position, ReplicaId};
+use zonedb_model::{Moment, NodeId, Position, ReplicaId, Stamp};
 
 /// How often a replica looks at what is outstanding.
 const TEND_EVERY: Duration = Duration::from_millis(25);
@@ -87,6 +87,11 @@ impl Replica {
     /// The group that it is a replica of.
     pub fn group(&self) -> GroupId {
         self.group
+    }
+
+    /// Of the last transaction in its log, committed or not.
+    pub fn last_stamp(&self) -> Stamp {
+        self.log().base_at(self.log().end().index).expect("a log holds its end").stamp
     }
 
     fn log(&self) -> &Log {
