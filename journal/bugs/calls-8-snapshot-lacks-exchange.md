@@ -22,3 +22,7 @@ A row that a request has sent on to a third zone is [calls-440](calls-440-snapsh
 ## Cost
 
 That of queries-16. An exchange's stored messages grow by about 6 bytes for each zone that it has been in. Older ones are still read.
+
+## Review
+
+An independent review read the fix and built on it for calls-440. It found no fault in it.

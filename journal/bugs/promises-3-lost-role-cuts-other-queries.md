@@ -21,3 +21,7 @@ In `crates/gateway/tests/gateway/resuming.rs`: `a_query_that_has_lost_its_role_f
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix, and ran 860 new seeds of the simulator and 8 of the fuzzer. It found nothing.

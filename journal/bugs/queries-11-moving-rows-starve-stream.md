@@ -21,3 +21,7 @@ A frame that has to wait for a mirror keeps the logical timestamp that it was to
 ## Cost
 
 One more frame after each such wait.
+
+## Review
+
+An independent review read the fix, and ran 860 new seeds of the simulator and 8 of the fuzzer. It found nothing.

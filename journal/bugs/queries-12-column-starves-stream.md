@@ -23,3 +23,7 @@ A column that names new rows faster than its player may search for them still fa
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix, and ran 860 new seeds of the simulator and 8 of the fuzzer. It found nothing.

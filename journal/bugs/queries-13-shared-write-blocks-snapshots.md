@@ -21,3 +21,7 @@ In `crates/gateway/tests/gateway/resuming.rs`: `a_write_to_a_shared_table_holds_
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix, and ran 860 new seeds of the simulator and 8 of the fuzzer. It found nothing.

@@ -18,10 +18,10 @@ Two shards that exchange no message have no order but their logical timestamps, 
 ## Fix
 
 The nodes now keep one clock for logical timestamps (`crates/node/src/stamp_clock.rs`). It runs by the monotonic clock, every packet between nodes carries a reading, and a node takes up any later one.
-Each node also exchanges heartbeats with the directory's writer, so nodes that share no shard agree too. A wall clock is read only by the first writer of a cluster that starts.
-No wall clock that is wrong or jumps, and no restart or partition of a running cluster, then moves a timestamp. Nodes agree to within the time that a packet takes.
+Each node also exchanges heartbeats with the directory's writer, so nodes that share no shard agree too. A wall clock is read only by a node that begins to write before it has heard a reading since it started.
+No other wall clock that is wrong or jumps, and no partition of running nodes, then moves a timestamp. Nodes agree to within the time that a packet takes.
 
-One case remains, and no fix is possible for it. If the whole cluster starts in two parts that cannot reach each other, and each has a majority of some zone, each part starts its own clock.
+One case remains, and no fix is possible for it. If a majority of some zone's nodes starts while it cannot reach the other nodes, it starts a clock of its own, by a wall clock.
 A line that is said 1 s before an expulsion under true clocks, and one that is said 1 s after it under a clock that is 2 s ahead, then leave every node in the same state. The first must be sent (S6 and S8), and the second must not.
 To keep one part from writing would break L3. The parts agree from the first packet between them.
 
@@ -30,8 +30,13 @@ Two earlier attempts used no clock. To withhold everything of a guild that the p
 ## Test
 
 `zones_agree_on_logical_time_through_jumps_and_restarts_of_wrong_clocks` in `crates/node/tests/node/stamps.rs`.
-The rest is shown by `a_new_member_hears_nothing_from_before_its_admission_if_the_guilds_zone_has_a_fast_clock` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
+The rest is shown by `a_new_member_hears_nothing_from_before_its_admission_if_the_guilds_zone_has_a_fast_clock` in `crates/gateway/tests/gateway/open_bugs.rs`, and by `a_zone_that_restarts_cut_off_with_a_slow_clock_stamps_no_lower_than_the_others` in `crates/node/tests/node/stamps.rs`. Both are expected to fail.
 
 ## Cost
 
 Packets between nodes grow by 8 bytes, and the directory's writer exchanges 20 heartbeats a second with every node. A logical timestamp keeps the error of the wall clock that the cluster started with, and so does `gateway_feed_lag_seconds`.
+
+## Review
+
+An independent review restarted nodes with wrong clocks. It found [queries-531](queries-531-restart-stamps-below-another-log.md), and that the remaining case needs no restart of the whole cluster: with one replica, one node is enough. The proof holds for that too, since only its wall clock tells such a node how long it was down.
+It read the other uses of logical timestamps. Backups go by wall time, acknowledgements need only that a taking follows its envelope, and a folder of an earlier release raises the clock to its own timestamps.

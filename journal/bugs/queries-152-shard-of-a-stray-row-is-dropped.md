@@ -17,8 +17,12 @@ A row counts as apart unless it is with its own owner.
 
 ## Test
 
-`guilds_and_a_travelling_market_show_the_right_rows_while_servers_are_killed` in `crates/zonedb/tests/cluster/aimed_queries.rs` showed it in three runs of eight. It has no deterministic test yet.
+`guilds_and_a_travelling_market_show_the_right_rows_while_servers_are_killed` in `crates/zonedb/tests/cluster/aimed_queries.rs` showed it in three runs of eight. `a_frontier_keeps_the_zone_of_a_row_that_has_yet_to_follow_its_owner` in `crates/gateway/tests/gateway/resuming.rs` shows it directly.
 
 ## Cost
 
 None.
+
+## Review
+
+An independent review wrote that second test, and saw it fail with the fix taken out.

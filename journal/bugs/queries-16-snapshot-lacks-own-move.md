@@ -31,3 +31,4 @@ The first snapshot after an answer from a zone outside the frontier needs a mirr
 ## Review
 
 An independent review read `stream/sources.rs`, and confirmed the remaining case. The same test passes if the zone does not stop.
+A second review agrees with the proof for gateways alone. It does not rule out answers that wait for their rows, which [calls-440](calls-440-snapshot-lacks-row-that-request-sent.md) now does for exchanges. It also found [queries-530](queries-530-snapshot-lacks-gift-on-its-way.md), which needs no stopped zone.

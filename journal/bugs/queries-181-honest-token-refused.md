@@ -21,3 +21,7 @@ That frame lists the ended subscriptions, like any other.
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix, and ran 860 new seeds of the simulator and 8 of the fuzzer. It found nothing.

@@ -23,3 +23,8 @@ A stream that goes on without the shared shard does so only while its zones need
 
 A stream that watches a shared table waits if its gateway cannot read a version that one of its zones has used. It is told that it is stalled.
 A version comes in one frame, so a subscription fails with `Limit` if one version changes more of its result than the limit for a snapshot. It may be made again.
+
+## Review
+
+An independent review ran 160 new seeds with shared tables, and read how a stream fares if the shared shard stops in mid-upload. It found nothing. The wait is the price of R2, since a gateway that cannot read a version cannot know that it left a result alone.
+The checker excused it for any version that a frame's zones had used, even one that was made after the outage. It now does so only if a zone used the version before the frame was overdue.

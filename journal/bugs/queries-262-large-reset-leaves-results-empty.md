@@ -21,3 +21,7 @@ The frame of a reset postpones no snapshot, and has room for four of the largest
 ## Cost
 
 The frame of a reset may take 64 MiB for a guest and 256 MiB for others. Beyond that, a client must make some subscriptions again.
+
+## Review
+
+An independent review read the fix, and ran 860 new seeds of the simulator and 8 of the fuzzer. It found nothing.

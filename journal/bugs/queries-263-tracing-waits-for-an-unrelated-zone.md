@@ -22,3 +22,7 @@ A home logs which deletions it hears of ([queries-180](queries-180-frontier-lack
 ## Cost
 
 That of queries-180.
+
+## Review
+
+An independent review read the fix, and ran 860 new seeds of the simulator and 8 of the fuzzer. It found nothing.

@@ -22,3 +22,7 @@ In a frame that is cut short, a floor does not apply to a shard that is in the f
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix, and ran 860 new seeds of the simulator and 8 of the fuzzer. It found nothing.

@@ -22,3 +22,7 @@ A survey that goes on in a later turn first works out that timestamp again, and 
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix, and ran 860 new seeds of the simulator and 8 of the fuzzer. It found nothing.

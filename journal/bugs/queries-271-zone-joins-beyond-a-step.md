@@ -22,3 +22,7 @@ Every deletion of an owner, a centre or the row of a column is a pivot.
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix, and ran 860 new seeds of the simulator and 8 of the fuzzer. It found nothing.

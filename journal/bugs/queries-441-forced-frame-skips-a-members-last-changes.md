@@ -14,7 +14,7 @@ Needs are not transitive, so a frontier can have a zone that depends, by way of 
 ## Fix
 
 No frame can bring those changes. The one that passes the step must have the new zone (R2), and no position goes back (S1), so it passes the expulsion too, and then it may have no change of the guild (R7).
-A reset would tell the client, but S6 forbids one within the retention. To prevent it, a stream would have to wait for zones that it does not touch (L3).
+A reset would tell the client, but S6 forbids one within the retention. It can only be prevented, by needs that are transitive. Every envelope would then carry a position for each zone. That has not been tried, and would leave the case of a floor.
 
 ## Test
 
@@ -23,3 +23,7 @@ A reset would tell the client, but S6 forbids one within the retention. To preve
 ## Cost
 
 None.
+
+## Review
+
+An independent review agrees that no frame is right once the frontier is in that state. It corrected the claim that prevention must break L3: with transitive needs, the zone that is ahead would wait for the player's zone, which the stream touches anyway.

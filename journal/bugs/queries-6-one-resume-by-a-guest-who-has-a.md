@@ -22,3 +22,7 @@ A column's change now ends a frame ([promises-1](promises-1-resume-hears-the-wro
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the fix, and ran 860 new seeds of the simulator and 8 of the fuzzer. It found nothing.

@@ -7,7 +7,7 @@ use zonedb_model::Frontier;
 use zonedb_model::fencing::Branch;
 use zonedb_protocol::Reset;
 
-/// queries-150, which is open. The zones' nodes have not been in touch since the whole cluster started.
+/// queries-150, which is open. The zones' nodes have not been in touch since those of one zone started.
 #[test]
 #[should_panic(expected = "it heard a secret")]
 fn a_new_member_hears_nothing_from_before_its_admission_if_the_guilds_zone_has_a_fast_clock() {
