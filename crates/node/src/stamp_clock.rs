@@ -13,7 +13,7 @@ pub struct StampClock {
     base: Option<(Stamp, Moment)>,
     /// The latest reading of another node.
     heard: Stamp,
-    /// The latest stamp in the logs that the node started with. Their shards may get writers later than others.
+    /// Above every stamp in the logs that the node started with. Their shards may get writers later than others.
     logged: Stamp,
 }
 
@@ -32,7 +32,7 @@ impl StampClock {
 
     /// For a log that the node has recovered. It does not start the clock, since it says nothing of the time since.
     pub fn recall(&mut self, logged: Stamp) {
-        self.logged = self.logged.max(logged);
+        self.logged = self.logged.max(Stamp(logged.0.saturating_add(1)));
         self.hear(self.heard);
     }
 

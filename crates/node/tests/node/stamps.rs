@@ -88,7 +88,8 @@ fn after_a_restart_no_zone_stamps_below_what_another_has_logged_that_has_no_writ
     let expulsion = write_in(&mut rig, ZONE);
     rig.lose(|_, _, _| true);
     restart_all(&mut rig, 0);
-    assert!(write_in(&mut rig, ShardId(1)) > expulsion, "a later transaction has an earlier stamp");
+    let line = write_in(&mut rig, ShardId(1));
+    assert!(line > expulsion, "a later transaction has an earlier stamp: {line:?} after {expulsion:?}");
 }
 
 /// queries-150, which is open. Only one node restarts, and gateways can reach it while the other nodes cannot.
@@ -101,5 +102,6 @@ fn a_zone_that_restarts_cut_off_with_a_slow_clock_stamps_no_lower_than_the_other
     let expulsion = write_in(&mut rig, ZONE);
     (rig.hosts[node].deaf, rig.hosts[node].mute, rig.hosts[node].clock_error) = (true, true, ms(0));
     rig.restart(node);
-    assert!(write_in(&mut rig, ShardId(1)) > expulsion, "a later transaction has an earlier stamp");
+    let line = write_in(&mut rig, ShardId(1));
+    assert!(line > expulsion, "a later transaction has an earlier stamp: {line:?} after {expulsion:?}");
 }
