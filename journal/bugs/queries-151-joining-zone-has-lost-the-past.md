@@ -29,3 +29,5 @@ A picture grows by about 10 bytes for each second of its past.
 ## Review
 
 An independent review read the fix, and ran 860 new seeds of the simulator and 8 of the fuzzer. It found nothing.
+A later run of 500 seeds did meet the remaining case once, as S2, with a retention of 500 ms and a gateway that had been cut off. So the stream is now also reset if the joining zone, or one of its own, needed something that the stream has yet to pass over a retention before its latest logical timestamp.
+That takes no ages (`a_zone_that_has_lost_the_past_and_heard_of_the_pivot_long_ago_is_not_skipped_in_silence` in `frame_ends.rs`). Where those zones have not heard from each other, a zone can still join late.

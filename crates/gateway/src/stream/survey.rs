@@ -192,11 +192,26 @@ impl Stream {
             // if it begins after something that the stream has yet to pass, or if that is older than the retention.
             let is_expired =
                 |(other, had)| mirror.need_at(oldest, other) > had || feeds.is_beyond_retention(other, had);
-            if !feeds.has_all_past(shard) || self.frontier.iter().any(is_expired) {
+            let is_old = |witness| self.is_long_behind(feeds, witness);
+            if !feeds.has_all_past(shard)
+                || self.frontier.iter().any(is_expired)
+                || self.frontier.shards().chain([shard]).any(is_old)
+            {
                 return Err(Lack::Past(shard, Since::Stamp(cap)));
             }
         }
         Ok(())
+    }
+
+    /// Whether a shard needed something that the stream has yet to pass, over a retention before its latest stamp.
+    /// That had committed by then, so this takes no ages.
+    fn is_long_behind(&self, feeds: &Feeds, witness: ShardId) -> bool {
+        let Some(mirror) = feeds.mirror(witness) else { return false };
+        let (history, retention) = (&mirror.history, feeds.world().retention.as_micros() as u64);
+        let old =
+            history.position_by_stamp(Stamp(history.stamp_at(mirror.head()).0.saturating_sub(retention)));
+        feeds.work.add(Step::Change, self.frontier.len());
+        self.frontier.iter().any(|(other, had)| other != witness && mirror.need_at(old, other) > had)
     }
 
     /// How far a frame must go in every shard, for the floors at which shards join it. Otherwise a client could forge a

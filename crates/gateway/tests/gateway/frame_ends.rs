@@ -41,6 +41,23 @@ fn a_zone_that_has_lost_the_past_and_needs_no_other_is_not_skipped_in_silence() 
     assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");
 }
 
+/// No ages are known. But the zone heard of the player's step, and has since made a transaction over a retention later.
+#[test]
+fn a_zone_that_has_lost_the_past_and_heard_of_the_pivot_long_ago_is_not_skipped_in_silence() {
+    let mut world = watching(WEST, None, &["around"]);
+    let token = world.token();
+    step(&mut world, 500);
+    shout(&mut world, 520, "lost");
+    shout(&mut world, 520, "kept");
+    world.hear_from(MIDDLE, WEST);
+    world.pace = std::time::Duration::from_secs(61);
+    shout(&mut world, 520, "much later");
+    world.log(MIDDLE).trimmed = 1;
+    world.resume(token, Frontier::default());
+    world.pass(3);
+    assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");
+}
+
 /// The deletion is older than the past that the zone's mirror was asked for.
 #[test]
 fn a_frontier_has_the_zone_that_deleted_a_named_row_however_late_its_home_hears() {
