@@ -55,7 +55,8 @@ replica soon provides a mirror, and that a client's reconnection restarts the ch
 wrong: in seeds 71, 86, 181 and 196 a replica had moved, so it silenced a shard that was running, and L3 rightly failed. The hold now applies only if the shard has lost its majority.
 
 That rate later fell to about one seed in 600, so `--focus lone-shared-outage` takes away what excused the wait. The surviving replica's pictures are held back too, the prices are only filled,
-the world is small, the outage spares as many zones as it can, retention outlasts it, and clients seldom reconnect. It finds the bug in 16 of 40 seeds, with the checker unchanged.
+the world is small, the outage spares as many zones as it can, and clients seldom reconnect. In half of the seeds retention outlasts the outage, and in the others every stream is reset.
+It finds that bug in 8 of 40 seeds, and a reset that does not wait in 8 of 40, with the checks of streams unchanged.
 `--focus stale-copies` does the same for D2, whose planted bug was first found in seed 156. It holds back the nodes' copies and then restarts a node, and finds that bug in 3 of 40 seeds.
 
 ## What a review of the checks changed

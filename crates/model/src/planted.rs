@@ -118,6 +118,8 @@ pub enum Bug {
     WaitForSharedShard,
     /// A reset leaves out the snapshots of shared tables without waiting for them.
     ResetWithoutWaitingForSharedShard,
+    /// A gateway does not ask the nodes for a row whose home has stopped.
+    NeverSearchForRows,
 }
 
 #[cfg(feature = "planted")]
@@ -126,7 +128,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 60] = [
+    pub const ALL: [Self; 61] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -187,6 +189,7 @@ impl Bug {
         Self::ShowHalfAnUpload,
         Self::WaitForSharedShard,
         Self::ResetWithoutWaitingForSharedShard,
+        Self::NeverSearchForRows,
     ];
 
     #[cfg(not(feature = "planted"))]

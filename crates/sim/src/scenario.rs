@@ -286,8 +286,9 @@ impl Scenario {
                 (self.machines, self.founders, self.replicas) = ((0..6).collect(), 6, 3);
                 (self.stops_shared_shard, self.stormy_for) = (true, millis(12_000));
                 if self.spares_zones {
-                    // A reset or a reconnection would excuse a stream's wait, and so would a stopped zone.
-                    (self.retention, self.fault_gap) = (millis(60_000), self.stormy_for);
+                    // Either all streams resume with a reset, which must wait, or none does. A reconnection would
+                    // excuse a wait, and so would a stopped zone.
+                    (self.retention, self.fault_gap) = (millis(dice.pick(&[500, 60_000])), self.stormy_for);
                     self.grid = Grid { columns: dice.pick(&[2, 3]), rows: 1, ..self.grid };
                 }
                 return self.into_timed();

@@ -170,17 +170,31 @@ fn l3_excuses_a_stream_whose_row_left_for_a_stopped_zone_though_the_next_frame_i
     }
 }
 
-/// The bug checks-1 is open: the check of L3 takes a refusal for a prompt answer.
 #[test]
-#[should_panic(expected = "the refusal was not judged")]
 fn l3_is_broken_by_the_refusal_of_a_call_that_touches_no_stopped_zone() {
+    // The row is in the first zone, and any of them may be its home.
+    for zone in ZONES {
+        let mut scene = Scene::new(GAME);
+        scene.stop(zone);
+        let call =
+            Call { number: 1, name: "act".into(), args: Cells::default(), settled_below: 1, born: EPOCH };
+        scene.send(ms(5000), ClientMessage::Call(call));
+        let answer = Answer::Refused(Error::new(ErrorCode::Unavailable, "the zone cannot commit now"));
+        scene.receive(ms(6500), ServerMessage::Answer { number: 1, answer });
+        assert_eq!(scene.breaks(Promise::L3), zone != ZONES[0]);
+    }
+}
+
+#[test]
+fn l3_does_not_excuse_a_slow_call_by_a_stopped_zone_that_its_row_has_left() {
     let mut scene = Scene::new(GAME);
-    scene.stop(ZONES[1..].iter().copied().find(|zone| *zone != GRID.home(ME)).unwrap());
+    scene.commit(ms(0), ZONES[1], Change::Insert(player(ME, ZONES[1])));
+    scene.commit(ms(0), ZONES[1], Change::Delete(player(ME, ZONES[1])));
+    scene.stop(ZONES[1]);
     let call = Call { number: 1, name: "act".into(), args: Cells::default(), settled_below: 1, born: EPOCH };
     scene.send(ms(5000), ClientMessage::Call(call));
-    let answer = Answer::Refused(Error::new(ErrorCode::Unavailable, "the zone cannot commit now"));
-    scene.receive(ms(6500), ServerMessage::Answer { number: 1, answer });
-    assert!(scene.breaks(Promise::L3), "the refusal was not judged");
+    scene.receive(ms(8500), ServerMessage::Answer { number: 1, answer: Answer::Unknown });
+    assert!(scene.breaks(Promise::L3));
 }
 
 #[test]

@@ -206,7 +206,7 @@ fn is_found_with(focus: Option<Focus>, bug: Bug, promises: &[&str]) {
 
 #[test]
 fn it_finds_acknowledging_before_the_sync() {
-    is_found(Bug::AcknowledgeBeforeSync, &["C2", "C3"]);
+    is_found_with(Some(Focus::PowerCuts), Bug::AcknowledgeBeforeSync, &["C2", "C3"]);
 }
 
 #[test]
@@ -421,8 +421,17 @@ fn it_finds_a_stream_that_waits_for_the_shared_shard() {
 }
 
 #[test]
+fn it_finds_calls_that_are_refused_because_their_rows_home_has_stopped() {
+    is_found_with(Some(Focus::SharedOutage), Bug::NeverSearchForRows, &["its row was in a running shard"]);
+}
+
+#[test]
 fn it_finds_a_cut_that_does_not_wait_for_the_shared_shard() {
-    is_found_with(Some(Focus::SharedOutage), Bug::ResetWithoutWaitingForSharedShard, &["a cut did not wait"]);
+    is_found_with(
+        Some(Focus::LoneSharedOutage),
+        Bug::ResetWithoutWaitingForSharedShard,
+        &["a cut did not wait"],
+    );
 }
 
 #[test]

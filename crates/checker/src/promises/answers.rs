@@ -2,9 +2,9 @@
 
 use crate::calls::{CallStory, acknowledged_at, outcome_told};
 use crate::truth::{History, Kind, Run};
-use crate::{Outage, Promise, Verdict, Violation};
+use crate::{Promise, Verdict, Violation};
 use std::time::Duration;
-use zonedb_model::{FastMap, RowId, ShardId};
+use zonedb_model::{FastMap, Moment, RowId, ShardId};
 use zonedb_protocol::Answer;
 
 /// How soon a shard that cannot sync must be refusing calls.
@@ -155,7 +155,9 @@ pub fn c8_refusal(history: &History, call: &CallStory, verdict: &mut Verdict) {
         if is_late_enough
             && was_undisturbed
             && !was_refused
-            && call.row.is_some_and(|row| stayed(history, row, shard, outage))
+            && call
+                .row
+                .is_some_and(|row| stayed(history, row, shard, outage.from, outage.from + REFUSES_WITHIN))
         {
             verdict.add(
                 call.breaks(Promise::C8, &format!("was not refused, though shard {shard} could not sync")),
@@ -164,15 +166,13 @@ pub fn c8_refusal(history: &History, call: &CallStory, verdict: &mut Verdict) {
     }
 }
 
-/// Whether a row was in a shard from before an outage until after it.
-fn stayed(history: &History, row: RowId, shard: ShardId, outage: &Outage) -> bool {
+/// Whether a row was in a shard from before one moment until after another.
+pub(super) fn stayed(history: &History, row: RowId, shard: ShardId, from: Moment, until: Moment) -> bool {
     let Some(timeline) = history.timeline(shard) else { return false };
     let error = history.setting.clock_error;
-    let before = history.setting.surely_before(outage.from);
-    let (first, last) = (
-        timeline.position_at(before),
-        timeline.position_at(history.setting.wall(outage.from + REFUSES_WITHIN) + error),
-    );
+    let before = history.setting.surely_before(from);
+    let (first, last) =
+        (timeline.position_at(before), timeline.position_at(history.setting.wall(until) + error));
     let mut edits = timeline.edits_between(first, last).map(|index| timeline.edit(index));
     timeline.resident(row, first).is_some() && !edits.any(|edit| edit.id == row && edit.kind != Kind::Local)
 }

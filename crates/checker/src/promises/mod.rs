@@ -120,6 +120,7 @@ impl History {
             answers::c8_refusal(self, &call, &mut verdict);
             exchanges::c11_one_outcome(self, &call, &mut verdict);
             progress::call_was_prompt(self, &call, call.row.and_then(|row| turns.remove(&row)), &mut verdict);
+            progress::refusal_had_cause(self, &call, &mut verdict);
             let acknowledged =
                 call.answers.iter().find(|(_, answer)| calls::acknowledged_at(answer).is_some());
             turns.extend(call.row.zip(acknowledged.map(|(when, _)| *when)));

@@ -1,13 +1,18 @@
 //! What came late, or never. Nothing here is judged unless the record's `Setting` says what was due.
 
+use super::answers::stayed;
 use crate::calls::CallStory;
 use crate::stream::{Step, Stream};
 use crate::truth::{Due, Held, History, Shape};
-use crate::{Promise, Setting, Verdict, Violation};
+use crate::{Outage, Promise, Setting, Verdict, Violation};
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
-use zonedb_model::{Frontier, Moment, Position, ShardId, Timestamp};
+use zonedb_model::{Frontier, Moment, Position, RowId, ShardId, Timestamp};
+use zonedb_protocol::Answer;
+
+/// How a gateway's reason begins when it has given up on the shard of a call's row.
+const CANNOT_COMMIT: &str = "the zone cannot commit now";
 
 /// Transactions of this time or earlier are due, whichever way their writers' clocks were off.
 pub fn due(setting: &Setting) -> Option<Timestamp> {
@@ -135,12 +140,40 @@ pub fn call_was_prompt(history: &History, call: &CallStory, turn: Option<Moment>
     });
     let hops: Vec<_> = hops.collect();
     let touches = |shard| {
-        call.row.is_none_or(|row| may_know(shard, row))
+        call.row.is_none_or(|row| may_know(shard, row) && !is_within_reach(history, row, from, until))
             || hops.iter().any(|&&(via, row)| via == shard || may_know(shard, row))
     };
     if let Some(promise) = broken_by(setting, &Wait { from, until, touches: &touches }) {
         verdict.add(call.breaks(promise, &format!("waited {:?} for an answer", until - from)));
     }
+}
+
+/// L3. A call whose row is within reach is not refused for want of its shard. A gateway that cannot confirm the
+/// connection gives another reason.
+pub fn refusal_had_cause(history: &History, call: &CallStory, verdict: &mut Verdict) {
+    if let (&[from], [(until, Answer::Refused(error))]) = (&call.attempts[..], &call.answers[..])
+        && !call.hindered
+        && error.message.starts_with(CANNOT_COMMIT)
+        && call.row.is_some_and(|row| is_within_reach(history, row, from, *until))
+    {
+        verdict.add(call.breaks(Promise::L3, "was refused, though its row was in a running shard"));
+    }
+}
+
+/// Whether a row rested in a running shard throughout a wait in the middle of an outage. Its home and the shards that it
+/// has left are then no excuse.
+fn is_within_reach(history: &History, row: RowId, from: Moment, until: Moment) -> bool {
+    let setting = &history.setting;
+    // The running shards need a while to replace the writers that an outage has taken from them.
+    let is_settled = |outage: &Outage| {
+        setting.patience.is_some_and(|it| outage.from + it <= from) && until <= outage.until
+    };
+    let wait = Wait { from, until, touches: &|_| false };
+    let is_running = |shard| wait.outages(setting).all(|stopped| stopped != Some(shard));
+    // A row that is deleted meanwhile is from then on its home's.
+    let rests_in = |shard| [from, until].into_iter().all(|at| stayed(history, row, shard, at, until));
+    setting.outages.iter().any(is_settled)
+        && history.timelines().any(|timeline| is_running(timeline.shard) && rests_in(timeline.shard))
 }
 
 /// An outage of the shared shard excuses only the changes of shared tables, a cut that must bring their rows, and a frame

@@ -9,6 +9,7 @@ use super::{Dispatch, Router};
 use crate::connection::ClientId;
 use crate::context::Context;
 use std::time::Duration;
+use zonedb_model::planted::Bug;
 use zonedb_model::{FastSet, Message, Moment, RowId, ShardId, rare};
 
 /// Most failovers are over by then, and a call still has a second left before it is refused.
@@ -41,7 +42,7 @@ impl Router {
         let mut lost: Vec<_> = waiting.filter_map(lost).collect();
         lost.sort_unstable();
         let rows = self.choose_rows(now, lost.into_iter().map(|(.., row, client)| (row, client)).collect());
-        if rows.is_empty() {
+        if rows.is_empty() || Bug::NeverSearchForRows.is_planted() {
             return;
         }
         for row in &rows {
