@@ -52,7 +52,8 @@ impl Sim {
             let time = self.dice.pick(&moments);
             let mut restored = backup.restore(Target::At(time)).map_err(|why| format!("{why} (B1)"))?;
             backup.skip_used_keys(&mut restored).map_err(|why| why.to_string())?;
-            self.check_moment(&restored, time, logs)
+            let previous = moments.iter().copied().filter(|it| *it < time).max().unwrap_or_default();
+            self.check_moment(&restored, previous, time, logs)
                 .map_err(|why| format!("restored to {time:?}, {why} (B2)"))?;
             check_messages(&restored, logs).map_err(|why| format!("restored to {time:?}, {why} (B1)"))?;
             // No shard loses a transaction here, so nothing may have needed mending.
@@ -66,13 +67,20 @@ impl Sim {
         Ok(runs)
     }
 
-    /// The cut has all that was committed before its first survey began, and nothing that was made after its time.
-    fn check_moment(&self, restored: &Restored, time: Timestamp, logs: &[ShardLog]) -> Result<(), String> {
+    /// The cut has all that was committed before the `previous` moment, and before its own first survey began.
+    /// It has nothing that was made after its time.
+    fn check_moment(
+        &self,
+        restored: &Restored,
+        previous: Timestamp,
+        time: Timestamp,
+        logs: &[ShardLog],
+    ) -> Result<(), String> {
         if restored.time != time {
             return Err(format!("the world is as of {:?}", restored.time));
         }
         let began = self.backup.beginning_of(time);
-        let is_owed = |at: Timestamp| at < began || at + SURVEYS_WITHIN < time;
+        let is_owed = |at: Timestamp| at < previous.max(began) || at + SURVEYS_WITHIN < time;
         for (shard, log) in restored.shards.iter().zip(logs) {
             let (id, cut) = (shard.id(), shard.position());
             let mut lacking = log.commit_times.iter().filter(|(position, _)| *position > cut);

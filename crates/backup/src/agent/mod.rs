@@ -27,7 +27,7 @@ use zonedb_model::backup::{BackupOrder, BackupResponse, BackupStatus, Gap, Tip};
 use zonedb_model::command::Command;
 use zonedb_model::map::{Map, MapUpdate};
 use zonedb_model::operator::{Order, Response};
-use zonedb_model::{Message, Moment, NodeId, Peer, Position, ShardId, Timestamp, codec, rare};
+use zonedb_model::{Message, Moment, NodeId, Peer, ShardId, Timestamp, codec, rare};
 
 /// A request that has had no answer for this long is made again, to another node if there is one.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
@@ -85,7 +85,7 @@ pub enum Effect {
 pub struct Confirmed {
     time: Timestamp,
     segment: u64,
-    positions: Vec<Position>,
+    ends: Vec<Tip>,
     limits: Vec<Limit>,
     bases: Vec<Base>,
     game_version: u64,
@@ -421,6 +421,11 @@ impl Agent {
             self.sources.pop();
             return self.start_over("the cluster has gone back to before its shared shard".into());
         }
+        let mut shards = findings.iter().zip(&survey.known);
+        if let Some(index) = shards.position(|(it, known)| it.is_confirmed && is_undone(&it.committed, known))
+        {
+            return self.start_over(format!("shard {index} has lost transactions that it had committed"));
+        }
         let ends: Vec<_> = findings.iter().map(|finding| finding.committed).collect();
         let limits: Vec<_> = findings.iter().map(|finding| finding.limit).collect();
         let doubts = Vec::from_iter((0..findings.len()).filter(|index| !findings[*index].is_confirmed));
@@ -431,24 +436,20 @@ impl Agent {
         if unconfirmed.is_some() {
             return self.keep_doubtful(survey, &ends, &limits, doubts);
         }
-        if let Some(index) = ends.iter().zip(&survey.known).position(|(now, known)| is_undone(now, known)) {
-            return self.start_over(format!("shard {index} has lost transactions that it had committed"));
-        }
         self.consider_base();
         let game_version = survey.greatest(|it| it.game_version);
         self.note_findings(survey, &ends, &limits, doubts);
-        self.resolve_doubts(&limits, game_version);
+        self.resolve_doubts(&ends, &limits, game_version);
     }
 
     /// A shard that is confirmed where it was in doubt has committed nothing else meanwhile. The nodes that did not
     /// answer may also have known of more shards, or of a later game.
-    fn resolve_doubts(&mut self, ends: &[Limit], game_version: u64) {
+    fn resolve_doubts(&mut self, ends: &[Tip], limits: &[Limit], game_version: u64) {
         for mut moment in self.doubtful.drain(..) {
-            let is_same_world = (moment.positions.len(), moment.game_version) == (ends.len(), game_version);
-            let has_stayed =
-                |&index: &usize| is_same_world && moment.positions[index] == ends[index].position;
+            let is_same_world = (moment.ends.len(), moment.game_version) == (ends.len(), game_version);
+            let has_stayed = |&index: &usize| is_same_world && moment.ends[index] == ends[index];
             if moment.doubts.iter().all(has_stayed) {
-                moment.doubts.drain(..).for_each(|index| moment.limits[index] = ends[index]);
+                moment.doubts.drain(..).for_each(|index| moment.limits[index] = limits[index]);
                 self.confirmed.push_back(moment);
             }
         }
@@ -472,15 +473,16 @@ impl Agent {
         let (time, limits) = (Timestamp(self.wall.0.next_multiple_of(1000)), limits.to_vec());
         if let Some(mut first) = survey.first.take() {
             first.doubts.extend(doubts);
+            // The time is rounded up, and the next moment must have all that is committed until then.
+            self.next_survey = self.next_survey.max(self.now + (time - self.wall));
             self.doubtful.push_back(Confirmed { time, limits, ..first });
         } else if self.has_room() && !survey.bases.is_empty() {
-            let positions = ends.iter().map(|end| end.position).collect();
             let (segment, game_version) = (survey.segment, survey.greatest(|it| it.game_version));
             let bases = survey.bases;
             self.begin_survey(Some(Confirmed {
                 time,
                 segment,
-                positions,
+                ends: ends.to_vec(),
                 limits,
                 bases,
                 game_version,
@@ -513,8 +515,8 @@ impl Agent {
     /// Makes a restore point of each survey whose successor's logs and game have been copied.
     fn seal_points(&mut self) {
         while let (Some(survey), Some(next)) = (self.confirmed.front(), self.confirmed.get(1)) {
-            let mut ends = self.catalog.tips.iter().zip(&next.positions);
-            let is_copied = ends.all(|(tip, end)| tip.is_some_and(|tip| tip.position >= *end));
+            let mut ends = self.catalog.tips.iter().zip(&next.ends);
+            let is_copied = ends.all(|(tip, end)| tip.is_some_and(|tip| tip.position >= end.position));
             let versions = [survey.game_version, next.game_version.max(survey.game_version)];
             // The agent never sees a game that was replaced while it was away. A point that needs one is dropped, as is one
             // that could need a game between its two, because a later game in its place would be from after its time.
@@ -526,8 +528,9 @@ impl Agent {
             }
             let games = versions.map(|version| self.games.get(&version).copied());
             let (true, [Some((first, true)), Some((second, true))]) = (is_copied, games) else { return };
-            let Confirmed { time, segment, positions, limits, bases, .. } =
+            let Confirmed { time, segment, ends, limits, bases, .. } =
                 self.confirmed.pop_front().expect("it is there");
+            let positions = ends.iter().map(|end| end.position).collect();
             let point = Point { time, surveyed_in: segment, positions, bases, games: [first, second] };
             self.seal(Some((point, limits)));
         }

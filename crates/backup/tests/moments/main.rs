@@ -390,6 +390,120 @@ fn each_moment_of_a_busy_world_has_all_from_before_the_last_and_nothing_from_aft
     }
 }
 
+/// Bug backup-610. The surveys take longer than the interval, so each moment is due as soon as the last has ended.
+#[test]
+fn a_moment_that_directly_follows_another_has_all_from_before_that_ones_time() {
+    let (mut rig, mut planted) = (Rig::new(), Vec::new());
+    rig.settings.interval = SECOND / 100;
+    rig.restart(0);
+    for n in 0..40 {
+        rig.plant(key_at(0, n), 0);
+        planted.push(rig.wall);
+        rig.step();
+    }
+    let moments = rig.backup().verify().unwrap().moments;
+    assert!(moments.len() > 10);
+    for pair in moments.windows(2) {
+        let [least, most] = [pair[0], pair[1]].map(|time| planted.partition_point(|it| *it <= time));
+        let rows = keys(&rig.restore(Target::At(pair[1])).unwrap()).len();
+        assert!((least..=most).contains(&rows), "{rows} rows, where {least} to {most} are due");
+    }
+}
+
+/// A rig whose next snapshots are far off.
+fn rig_with_one_base() -> Rig {
+    let mut rig = Rig::new();
+    rig.settings.snapshot_every = 3600 * SECOND;
+    rig.restart(0);
+    rig
+}
+
+/// Bug backup-611. The zone comes back at the same position, with another transaction there.
+#[test]
+fn the_moments_of_an_outage_have_nothing_that_replaced_a_lost_transaction() {
+    let mut rig = rig_with_one_base();
+    rig.without_writer = Some(ShardId(0));
+    rig.plant(key_at(0, 0), 0);
+    rig.run(2);
+    let earlier = rig.wall;
+    rig.go_back(0, 0);
+    rig.plant(key_at(0, 1), 0);
+    rig.without_writer = None;
+    rig.run(4);
+    assert_eq!(keys(&rig.restore(Target::At(earlier)).unwrap()), [], "a row from after the moment");
+    assert_eq!(keys(&check(&rig)), [key_at(0, 1)]);
+}
+
+/// Bug backup-612. The agent had found the lost transaction, but not copied it.
+#[test]
+fn the_backup_goes_on_when_one_zone_goes_back_while_another_has_no_writer() {
+    let mut rig = rig_with_one_base();
+    rig.withholds_logs = true;
+    rig.plant(key_at(0, 0), 0);
+    rig.run(3);
+    rig.without_writer = Some(ShardId(1));
+    rig.go_back(0, 0);
+    rig.run(2);
+    (rig.without_writer, rig.withholds_logs) = (None, false);
+    rig.plant(key_at(1, 0), 1);
+    rig.run(20);
+    assert_eq!(keys(&check(&rig)), [key_at(1, 0)]);
+}
+
+/// Zones go back at random steps, while logs are withheld, a writer is missing and the agent restarts.
+#[test]
+fn no_moment_has_a_later_row_or_both_a_lost_row_and_one_that_replaced_it() {
+    for seed in 1..=200u64 {
+        let (mut rig, mut dice) = (Rig::new(), seed);
+        let mut roll = |sides: usize| {
+            dice = dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+            (dice >> 33) as usize % sides
+        };
+        (rig.settings.interval, rig.settings.snapshot_every) = (SECOND / [100, 20, 5][roll(3)], SECOND / 4);
+        rig.restart(0);
+        // Each row is with its zone, the batch and the time that made it, and the time at which it was lost.
+        let mut rows = std::collections::BTreeMap::<Key, (u16, usize, Timestamp, Timestamp)>::new();
+        for n in 0..150 {
+            let zone = roll(2) as u16;
+            let batches = rig.shards[usize::from(zone)].1.len();
+            match roll(30) {
+                0 => {
+                    let kept = batches.saturating_sub(1 + roll(3));
+                    rig.go_back(zone, kept);
+                    for (_, _, _, lost) in
+                        rows.values_mut().filter(|(of, at, _, _)| *of == zone && *at >= kept)
+                    {
+                        *lost = rig.wall.min(*lost);
+                    }
+                }
+                1 | 2 => rig.withholds_logs ^= true,
+                3 => rig.without_writer = rig.without_writer.xor(Some(ShardId(zone))),
+                4 => rig.restart(0),
+                5..15 => {
+                    rig.plant(key_at(zone, n), zone);
+                    rows.insert(key_at(zone, n), (zone, batches, rig.wall, Timestamp(u64::MAX)));
+                }
+                _ => rig.step(),
+            }
+        }
+        (rig.withholds_logs, rig.without_writer) = (false, None);
+        rig.run(1);
+        for time in rig.backup().verify().unwrap().moments {
+            let found =
+                Vec::from_iter(keys(&rig.restore(Target::At(time)).unwrap()).iter().map(|key| rows[key]));
+            for (zone, _, made, _) in &found {
+                assert!(*made <= time, "seed {seed}: a row from after the moment");
+                assert!(
+                    !found.iter().any(|(of, _, _, lost)| of == zone && lost < made),
+                    "seed {seed}: two pasts"
+                );
+            }
+        }
+        let left = rows.iter().filter(|(_, row)| row.3.0 == u64::MAX).map(|(key, _)| *key);
+        assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), Vec::from_iter(left), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_damaged_object_is_noticed_by_the_agent() {
     for folder in ["log/000000000", "bases", "games"] {
