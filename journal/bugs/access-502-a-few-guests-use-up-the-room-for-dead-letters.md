@@ -26,3 +26,7 @@ In `crates/shard/tests/shard/waiting.rs`: `a_caller_cannot_fill_one_zone_with_de
 ## Cost
 
 Envelopes have a new kind, `Content::DeadLetter`. In a zone that is full, an honest caller may send at most 64 KiB in two seconds to the handlers that have dead letters there.
+
+## Review
+
+An independent review failed both zones over at 13 points while dead letters were on their way to the zone that had sent them. Each was kept exactly once.

@@ -21,3 +21,7 @@ It waits in its queue while its payer has messages that are set aside, as the do
 ## Cost
 
 What is behind it in that queue waits too, until one message that was set aside has run. See access-505.
+
+## Review
+
+An independent review failed the zone over while its room was full and the third message was waiting. The three still ran once each, in order.

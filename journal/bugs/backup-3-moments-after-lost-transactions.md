@@ -47,3 +47,8 @@ An independent review took zones back at random points of random games, and mend
 and that the running world stays broken, which is [backup-241](backup-241-running-world-after-lost-transactions.md).
 That `verify` warns instead of failing is right, because such a moment can be restored. A random test now shows that a sound world is never mended.
 A backup that commit 501c02f wrote under load verified, gave the same rows at each of its 14 moments, and was continued by the new agent.
+
+A second independent review examined the two surveys. The simulator's old limit of one second was the length of one survey, and is no part of B2, so it was right to replace it.
+But neither that check nor its replacement compared a cut with the previous moment's time. The simulator now does that too, and a direct test of it found [backup-610](backup-610-a-moment-begins-before-the-last-ones-time.md).
+Random losses, outages and restarts found [backup-611](backup-611-moments-of-an-outage-have-later-transactions.md) and [backup-612](backup-612-a-loss-during-another-shards-outage-stalls-the-backup.md). Those runs had no rows that cross a border.
+A backup of commit 501c02f was continued in format 2 from its old snapshots, and all its moments verified. That commit refuses the result with a clear message.

@@ -22,3 +22,8 @@ A set of snapshots counts only once the copied log has passed through each snaps
 ## Cost
 
 A later set of snapshots comes into use up to one interval later. The first is not delayed.
+
+## Review
+
+An independent review took zones back at random in 9,000 runs, with frequent snapshots, withheld logs, outages and restarts of the agent. No moment had both a lost row and one that replaced it.
+`no_moment_has_a_later_row_or_both_a_lost_row_and_one_that_replaced_it` keeps 200 of those runs.

@@ -29,3 +29,8 @@ And the token is still taken if the live world has itself moved as a whole betwe
 ## Cost
 
 In a cluster that is a copy or has moved as a whole, each frame's seal is about 6 bytes longer.
+
+## Review
+
+An independent review tried five kinds of query on the gateway's core, with an old copy that had also moved as a whole. Each got one reset, and its next token was taken.
+A token that names only empty logs gets no reset, which is harmless, because an empty log is the same in every copy.

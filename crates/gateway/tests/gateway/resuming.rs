@@ -236,6 +236,26 @@ fn a_token_of_an_earlier_copy_of_the_world_gets_a_reset() {
     assert_eq!(world.heard(), ["live"]);
 }
 
+/// The earlier copy has also moved as a whole, and its logs do not differ in what any of these queries shows.
+#[test]
+fn a_token_of_another_copy_gets_one_reset_whatever_it_subscribes_to() {
+    for query in ["around", "inbox", "hall", "first", "track"] {
+        let mut world = watching(WEST, None, &[]);
+        // An empty log is the same in every copy, and needs no reset.
+        let home = World::grid().home(Key(7));
+        world.insert(home, world.row("sign", 7, &[("at", at(middle(home))), ("text", text("here"))]));
+        world.rig.gateway.set_branch(Branch::default().next(1).next(2));
+        world.subscribe(query, []);
+        world.pass(1);
+        world.branch = Branch::default().next(3);
+        for reset in [Some(Reset::BadToken), None] {
+            world.resume(world.token(), Frontier::default());
+            world.pass(1);
+            assert_eq!(world.frames().next().unwrap().reset, reset, "{query}");
+        }
+    }
+}
+
 #[test]
 fn a_token_outlasts_the_moves_of_its_whole_cluster() {
     let (unmoved, moved) = (Branch::default(), Branch::default().next(9));

@@ -368,6 +368,39 @@ fn a_callers_messages_keep_their_order_when_there_is_no_room_to_set_more_aside()
     assert_eq!(count(&world, listener), 123);
 }
 
+#[test]
+fn a_callers_messages_keep_their_order_through_a_failover_without_room_to_set_more_aside() {
+    let (mut world, listener) = world_without_room_aside();
+    world.carry(B, A);
+    world.commit(A);
+    world.fail_over(A);
+    world.carry(B, A);
+    world.zone(A).writer.set_log_share(usize::MAX);
+    world.wait(1);
+    assert_eq!(count(&world, listener), 123);
+}
+
+/// The letters come back to their sender in `A`, which is full after the first round and passes them on to `B`.
+#[test]
+fn a_dead_letter_that_is_passed_on_is_kept_once_wherever_a_failover_falls() {
+    for steps in 0..=12 {
+        let mut world = world(Limits { dead_letter_bytes: 1, ..Limits::default() }, "", WRITE);
+        let (first, guest, nobody) = (world.join(A, A), world.join(A, B), key_at(D, 500));
+        world.call(first, "write", &[number(nobody), number(1), number(10)]).unwrap();
+        begin(&mut world, B, guest, "write", &[number(nobody), number(3), number(10)]).unwrap();
+        begin(&mut world, B, guest, "move", &[middle(A)]).unwrap();
+        for (from, to) in [(B, A), (A, B), (B, D), (D, B), (D, A)].into_iter().cycle().take(steps) {
+            world.commit(from);
+            world.carry(from, to);
+        }
+        world.commit(B);
+        world.fail_over(A);
+        world.fail_over(B);
+        world.settle();
+        assert_eq!(dead_letters(&world), 4, "after {steps} steps");
+    }
+}
+
 /// Bug access-505, which is open.
 #[test]
 #[should_panic(expected = "the border is closed")]
