@@ -29,4 +29,4 @@ Envelopes have a new kind, `Content::DeadLetter`. In a zone that is full, an hon
 
 ## Review
 
-An independent review failed both zones over at 13 points while dead letters were on their way to the zone that had sent them. Each was kept exactly once.
+An independent review failed both zones over at 13 points between the sending of three messages and their end as dead letters, with the sender moved into a full zone. Each was kept exactly once.

@@ -4,7 +4,7 @@ use super::*;
 use crate::{Backup, MemoryStore};
 use zonedb_model::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey};
 use zonedb_model::map::{Holds, Member, Placement, World};
-use zonedb_model::{Grid, HistoryId, ReplicaId, Stamp};
+use zonedb_model::{Grid, HistoryId, Position, ReplicaId, Stamp};
 
 const WRITER: NodeId = NodeId(1);
 const PAGE_BYTES: usize = 1000;
