@@ -3,6 +3,7 @@
 //! A writer repeats a kick until every gateway has it. A client misses it only if its old gateway has acknowledged it
 //! and the `Goodbye` was lost, and its edge then brings it here within `EDGE_HOLD`. An edge that has been taken over may bring
 //! it at any time, so a kick is kept until every record of an earlier admission has expired.
+//! A gateway is not sent the kicks from before the nodes knew it, so it goes by no record that one of those may concern.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,7 +16,9 @@ use zonedb_model::{FastMap, Key, Moment, Stamp};
 const MAY_BE_MISSED_FOR: Duration = PARTITION_HOLD.saturating_add(GATEWAY_HOLD).saturating_add(EDGE_HOLD);
 /// How long a gateway's record of an admission is good. It allows for a late renewal, and for clocks that differ.
 pub const ADMISSION_LASTS: Duration = Duration::from_secs(60);
-const KEPT_FOR: Duration = MAY_BE_MISSED_FOR.saturating_add(ADMISSION_LASTS).saturating_add(CLOCKS_DIFFER_BY);
+/// A record says nothing of the kicks that were made this long before its time, or later.
+const RECORD_MAY_MISS: Duration = MAY_BE_MISSED_FOR.saturating_add(CLOCKS_DIFFER_BY);
+const KEPT_FOR: Duration = RECORD_MAY_MISS.saturating_add(ADMISSION_LASTS);
 
 #[derive(Default)]
 pub struct RecentKicks {
@@ -48,8 +51,9 @@ impl RecentKicks {
     }
 
     /// Whether a client that has come here at `came` can have missed no kick since it was admitted.
-    pub fn spare(&self, player: Key, admitted: Stamp, came: Moment) -> bool {
-        self.complete_since.is_some_and(|since| since + GATEWAY_HOLD <= came)
+    /// Its record of that admission was then `age` old.
+    pub fn spare(&self, player: Key, admitted: Stamp, came: Moment, age: Duration) -> bool {
+        self.complete_since.is_some_and(|since| since + RECORD_MAY_MISS + age <= came)
             && self.latest.get(&player).is_none_or(|(kicked, _)| *kicked < admitted)
     }
 }

@@ -21,6 +21,9 @@ use zonedb_protocol::{ErrorCode, ServerMessage};
 const SETTLED_AFTER: Duration = millis(1_000);
 /// A client dials again after a second of silence, and its link may take some of that.
 const LONGEST_SILENCE: Duration = millis(600);
+/// A gateway goes by a record of an admission only if it was known 35 s before the record's time. A record is renewed
+/// every 10 s, and a connection that was let in by one waits another 10 s for its next.
+const TRUSTS_RECORDS_AFTER: Duration = millis(35_000 + 2 * 10_000);
 
 /// Since when a gateway thread has been able to take clients, and has known of each other gateway.
 pub struct Fitness {
@@ -150,7 +153,7 @@ impl Sim {
     /// A gateway that is healthy and ready, has the newest game, is on the map, and has a good link to this edge.
     /// One that some node may not know, must also be able to reach the player's own shard. With `onAdmit`, so must
     /// one for a client that `is_new`, one that remembers a kick if the connection `was_kicked`, and one that has been known
-    /// for less than a `GATEWAY_HOLD`.
+    /// for less than `TRUSTS_RECORDS_AFTER`.
     /// A gateway whose clock is far off takes a record of an admission for an expired one, and could not keep the client anyway.
     fn usable_gateway(
         &self,
@@ -172,7 +175,7 @@ impl Sim {
                 && (is_new
                     || was_kicked && gateway.core.remembers_kick_of(player)
                     || self.scenario.has_wrong_clocks()
-                    || !self.is_over(gateway.fitness.unheard_at + GATEWAY_HOLD));
+                    || !self.is_over(gateway.fitness.unheard_at + TRUSTS_RECORDS_AFTER));
             self.is_over(gateway.fitness.unsettled_at)
                 && gateway.fitness.game_version == self.newest_game
                 && informants().all(is_listed)

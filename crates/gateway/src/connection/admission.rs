@@ -34,8 +34,9 @@ pub struct Access {
     pub readable: Option<Arc<Claims>>,
     /// When `onAdmit` let the connection in: zero if the game had no such hook, and `None` until it has answered.
     pub admitted: Option<Stamp>,
-    /// The table of the hooks when an earlier gateway let it in, and the logical time of that. A verdict clears it.
-    earlier: Option<(Option<TableId>, Stamp)>,
+    /// The table of the hooks when an earlier gateway let it in, the logical time of that, and the time of the record.
+    /// A verdict clears it.
+    earlier: Option<(Option<TableId>, Stamp, Timestamp)>,
     /// When its edge was last given a record of the admission.
     attested: Option<Timestamp>,
     /// The latest kick that came before that answer.
@@ -119,15 +120,21 @@ impl Connection {
             && (now - at).max(at - now) <= ADMISSION_LASTS
             && keys.any(|keys| self.admission_tag(cx, keys, (table, stamp, at)) == tag)
         {
-            self.access.earlier = Some((table, stamp));
+            self.access.earlier = Some((table, stamp, at));
         }
     }
 
-    /// Lets it in on the strength of its earlier admission, if the verdict is late and it has not been kicked since.
+    /// Lets it in on the strength of its earlier admission, if the verdict is late and it cannot have been kicked since.
     pub(super) fn readmit_if_due(&mut self, cx: &Context) {
-        let Some((table, stamp)) = self.access.earlier.filter(|_| !self.access.is_admitted()) else { return };
+        let Some((table, stamp, at)) = self.access.earlier.filter(|_| !self.access.is_admitted()) else {
+            return;
+        };
         let (stamp, came) = (if table == cx.schema.presence { stamp } else { Stamp(0) }, self.connected.0);
-        if cx.now - came >= VERDICT_WAIT && cx.recent_kicks.spare(self.caller, stamp, came) {
+        // A gateway that was paused may not have noticed yet that the nodes gave up on it.
+        if cx.now - came >= VERDICT_WAIT
+            && cx.is_known_to_nodes()
+            && cx.recent_kicks.spare(self.caller, stamp, came, self.connected.1 - at)
+        {
             rare!("gateway: a client is let in by its earlier admission");
             self.access.admitted = Some(stamp);
         }

@@ -448,9 +448,14 @@ fn a_connection_is_closed_once_its_session_has_made_a_later_one_elsewhere() {
     assert_eq!(ends, [None, Some(ErrorCode::Unavailable)]);
 }
 
+/// A gateway that has been known for this many seconds has been sent every kick that a fresh record may have missed.
+const OLD_ENOUGH: u64 = 47;
+
 /// The admitted player is moved to a gateway that has been known to the node for this many seconds, after `story`.
 fn moved(seconds: u64, story: impl FnOnce(&mut Rig, &mut zonedb_edge::Admission)) -> Rig {
-    let mut admission = with_admitted_player().admission.expect("its edge has been told");
+    let mut first = with_admitted_player();
+    stay_known(&mut first, seconds, Ok(done()));
+    let mut admission = first.admission.expect("its edge has been told");
     let mut other = Rig::new(guarded(0), |_| {});
     list(&mut other);
     answer_report(&mut other);
@@ -470,7 +475,7 @@ fn is_served_without_writer(rig: &mut Rig) -> bool {
 
 #[test]
 fn an_admitted_player_can_be_moved_to_another_gateway_while_its_own_shard_has_no_writer() {
-    let mut rig = moved(4, |_, _| {});
+    let mut rig = moved(OLD_ENOUGH, |_, _| {});
     assert!(is_served_without_writer(&mut rig), "the admitted player was sent away");
     let banned =
         Answer::Done { shard: ShardId(0), position: Position(2), outcome: Outcome::Rejected("no".into()) };
@@ -490,14 +495,14 @@ fn an_admitted_player_whose_shard_has_no_writer_can_be_moved_to_a_gateway_that_h
 #[test]
 fn an_earlier_admission_counts_for_nothing_if_it_is_forged_or_a_kick_has_come_since() {
     let kicked = |stamp| {
-        moved(4, |rig, _| {
+        moved(OLD_ENOUGH, |rig, _| {
             rig.hear(Message::Kicks(kick(stamp)));
             rig.pass(Duration::from_secs(2), |_| Ok(done()));
         })
     };
     assert!(is_served_without_writer(&mut kicked(500)));
     assert!(!is_served_without_writer(&mut kicked(2000)));
-    assert!(!is_served_without_writer(&mut moved(4, |_, admission| admission.stamp = Stamp(3000))));
+    assert!(!is_served_without_writer(&mut moved(OLD_ENOUGH, |_, admission| admission.stamp = Stamp(3000))));
 }
 
 /// A gateway that every node knows, in a game with hooks.
@@ -598,7 +603,7 @@ fn a_lease_that_only_a_refused_call_can_have_opened_is_closed() {
 
 #[test]
 fn an_admitted_player_is_welcomed_before_an_edge_that_is_short_of_time_moves_it_on() {
-    assert_eq!(welcomes(&mut moved(4, |_, _| {}), 180, Err(Decline::NotWriter(None))), 1);
+    assert_eq!(welcomes(&mut moved(OLD_ENOUGH, |_, _| {}), 180, Err(Decline::NotWriter(None))), 1);
 }
 
 /// hooks-551, which is open. The player was kicked, and its session dials again twice a second.
@@ -633,7 +638,7 @@ fn stay_known(rig: &mut Rig, seconds: u64, result: Result<Answer, Decline>) {
 #[test]
 fn an_edge_cannot_bring_a_kicked_player_back_with_an_old_admission() {
     for (is_kick_heard, seconds) in [(true, 20), (true, 55), (true, 100), (false, 65)] {
-        let mut rig = moved(4, |rig, _| {
+        let mut rig = moved(OLD_ENOUGH, |rig, _| {
             if is_kick_heard {
                 rig.hear(Message::Kicks(kick(2000)));
             }
@@ -641,10 +646,38 @@ fn an_edge_cannot_bring_a_kicked_player_back_with_an_old_admission() {
         });
         assert!(!is_served_without_writer(&mut rig), "after {seconds} s");
     }
-    assert!(!is_served_without_writer(&mut moved(4, |rig, admission| {
+    assert!(!is_served_without_writer(&mut moved(OLD_ENOUGH, |rig, admission| {
         stay_known(rig, 65, Ok(done()));
         admission.at = Timestamp(rig.now.0);
     })));
+}
+
+/// The bug edges-540: the player may have been kicked and banned before the nodes knew this gateway.
+#[test]
+fn a_gateway_does_not_go_by_an_admission_from_before_it_started() {
+    let record = with_admitted_player().admission.unwrap();
+    for seconds in [4, 30, 50] {
+        let mut rig = moved(seconds, |_, admission| *admission = record);
+        assert!(!is_served_without_writer(&mut rig), "a banned player is let in after {seconds} s");
+    }
+}
+
+/// The record's gateway may have had a clock that is 20 s ahead, and have gone on serving for 15 s after the kick.
+#[test]
+fn nor_by_one_that_seems_only_a_little_later() {
+    assert!(!is_served_without_writer(&mut moved(33, |_, _| {})), "a banned player is let in");
+}
+
+#[test]
+fn nor_by_one_from_before_the_nodes_gave_up_on_it() {
+    let mut rig = moved(OLD_ENOUGH, |rig, _| {
+        rig.acks_as_directory = None;
+        rig.pass(Duration::from_secs(15), |_| Ok(done()));
+        assert!(!rig.gateway.is_known_to_nodes());
+        stay_known(rig, 5, Ok(done()));
+        assert!(rig.gateway.is_known_to_nodes());
+    });
+    assert!(!is_served_without_writer(&mut rig), "a banned player is let in");
 }
 
 #[test]
