@@ -29,6 +29,8 @@ pub struct Network {
     pub feeds_held_until: FastMap<ShardId, Moment>,
     /// A feed that is held back does not bring a gateway its picture either.
     pub holds_pictures: bool,
+    /// Bad weather loses every kick that a node sends.
+    pub loses_kicks: bool,
     /// Until when, and from which shard.
     pub mail_lost: (Moment, ShardId),
     pub reports_lost_until: Moment,
@@ -104,6 +106,9 @@ impl Network {
                 (held(feed.shard), message)
             }
             Message::Map(_) => (self.maps_held_until.get(&to).map_or(at, |&until| at.max(until)), message),
+            Message::Kicks(_) if self.loses_kicks && now < self.weather_until => {
+                (at, Message::Kicks(Vec::new()))
+            }
             Message::Shared(_) => {
                 (self.copies_held_until.get(&to).map_or(at, |&until| at.max(until)), message)
             }

@@ -41,6 +41,8 @@ pub enum Focus {
     Kicks,
     /// The same with one outage as the servers' only fault, so that each kick is timed.
     TimedKicks,
+    /// The same with few faults, but for a network that loses many messages, and most kicks. No seed draws this.
+    LostKicks,
     /// The game has a shared table, which calls and an operator change all the time.
     Shared,
     /// The same, where zones often pass to nodes whose copies of that table are old or missing. No seed draws this.
@@ -102,6 +104,8 @@ pub struct Scenario {
     pub spares_zones: bool,
     /// Nodes' copies of the shared tables are held back along with feeds.
     pub has_stale_copies: bool,
+    /// Bad weather loses every kick that a node sends.
+    pub loses_kicks: bool,
     /// The world was restored from a backup.
     pub is_restored: bool,
     /// For this long from the start, faults strike the founding too.
@@ -139,7 +143,7 @@ impl Scenario {
             Some(Focus::Growth) => Edition::Evolving(GROWING),
             Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Owners) => Edition::Hoarding,
-            Some(Focus::Kicks | Focus::TimedKicks) => Edition::Guarded,
+            Some(Focus::Kicks | Focus::TimedKicks | Focus::LostKicks) => Edition::Guarded,
             Some(Focus::Shared | Focus::StaleCopies | Focus::SharedOutage | Focus::LoneSharedOutage) => {
                 Edition::Sharing
             }
@@ -180,6 +184,7 @@ impl Scenario {
             stops_shared_shard: false,
             spares_zones: focus == Some(Focus::LoneSharedOutage),
             has_stale_copies: focus == Some(Focus::StaleCopies),
+            loses_kicks: focus == Some(Focus::LostKicks),
             is_restored: false,
             has_keeper: replicas == 3
                 && machines[..founders].starts_with(&[0, 1, 2, 3, 4])
@@ -265,6 +270,11 @@ impl Scenario {
             Focus::Leases => return self.into_episode(Episode::draw(dice)),
             Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),
             Focus::Kicks => self.deeds.push((Deed::Expel, 1)),
+            // A connection must stay open to show that it has missed its kick.
+            Focus::LostKicks => {
+                self.deeds.push((Deed::Expel, 1));
+                (self.faults, self.edge_faults) = (vec![(Kind::Weather, 1)], Vec::new());
+            }
             Focus::TimedKicks => {
                 self.deeds.push((Deed::Expel, 1));
                 self.replicas = 3;

@@ -155,7 +155,7 @@ impl Sim {
             now: Moment(0),
             agenda: Agenda::default(),
             phase: Phase::Founding,
-            network: Network::default(),
+            network: Network { loses_kicks: scenario.loses_kicks, ..Network::default() },
             nodes: scenario.machines.iter().map(|_| SimNode::default()).collect(),
             gateways: (0..scenario.gateways).map(|_| Server::default()).collect(),
             edges: (0..scenario.edges.processes).map(|_| Server::default()).collect(),

@@ -530,7 +530,7 @@ fn it_finds_a_welcome_that_does_not_wait_for_the_hook() {
 
 #[test]
 fn it_finds_a_kick_that_is_not_repeated() {
-    is_found_with(Some(Focus::Kicks), Bug::SendKickOnce, &["outlived a kick"]);
+    is_found_with(Some(Focus::LostKicks), Bug::SendKickOnce, &["outlived a kick"]);
 }
 
 #[test]
