@@ -1,6 +1,6 @@
 # backup-27 = replication-20: The procedure for going back to release 0.1 could not be followed
 
-**Status:** fixed
+**Status:** withdrawn
 
 ## How it showed
 
@@ -12,11 +12,11 @@ The paragraph was older than format 3 and the new protocol between servers. The 
 
 ## Fix
 
-The procedure now stops all servers and puts back the folders that were copied before the upgrade. It says that everything since is lost. Only the document has changed.
+The procedure now stops all servers and puts back the folders that were copied before the upgrade. It says that everything since is lost. Only the document has changed. Going back one machine at a time would need the two releases to work together, which is a new feature, so that promise is withdrawn.
 
 ## Test
 
-`known-bugs/backup/going_back_never_whole.py` and `known-bugs/replication/going_back_one_machine_at_a_time.py` fail if the old advice is given. With `--control`, the first follows steps 1 to 3 of the new procedure on real processes.
+`known-bugs/backup/going_back_never_whole.py` and `known-bugs/replication/going_back_one_machine_at_a_time.py` follow the old advice, and are expected to fail. With `--control`, the first follows steps 1 to 3 of the new procedure on real processes.
 
 ## Cost
 

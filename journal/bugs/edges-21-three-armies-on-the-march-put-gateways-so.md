@@ -13,8 +13,10 @@ Show it with `target/release/zonedb-bench workloads/three_armies.toml`, which ne
 
 ## Fix
 
-No fix has been tried yet.
+The fixes of edges-7, edges-8 and edges-9 were expected to end it, and have not. The workload ran three times each on `501c02f` and on `d283cc9`, which has them, alternately on a 32-core machine that ran nothing else.
+All six runs exited with 3, for L1 and S5. The newer commit made 74,000 to 77,000 commits a second, against 66,000 to 70,000, and met 4 to 6 of the 20 expectations, against 3 or 4.
+In its three runs, several of the same clients ended far behind, at about the same positions.
 
 ## Test
 
-The workload `workloads/three_armies.toml` shows it. That needs a whole machine with 32 cores and 45 GB, so `./test` does not run it. It has not been run since edges-7 was partly fixed. The test of edges-9 shows a small form of it.
+The workload `workloads/three_armies.toml` shows it. That needs a whole machine with 32 cores and 45 GB, so `./test` does not run it.
