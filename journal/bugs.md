@@ -10,7 +10,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [storage-1](bugs/storage-1-power-cut-tears-a-copy.md) | A power cut during a purge destroyed a shard's log | fixed |
 | [storage-2](bugs/storage-2-failed-stat-empties-the-log.md) | One failed `stat` made a node empty its own log | fixed |
 | [storage-3](bugs/storage-3-restart-after-a-failed-sync.md) | A restart after a failed sync lost all later writes at the next power cut | fixed |
-| [storage-4](bugs/storage-4-flipped-bit-cuts-the-log.md) | A flipped bit in the newest log file was taken for a torn write | partly fixed |
+| [storage-4](bugs/storage-4-flipped-bit-cuts-the-log.md) | A flipped bit in the newest log file was taken for a torn write | fixed |
 | [storage-5](bugs/storage-5-damage-costs-the-memory.md) | A running node that met damage threw away its memory | fixed |
 | [storage-6](bugs/storage-6-relabel-skips-files.md) | One passing error at a new address made a folder's files foreign for good | fixed |
 | [storage-7](bugs/storage-7-read-error-deletes-a-sound-log.md) | A manifest that could not be read made a node delete its sound log | fixed |
@@ -23,16 +23,16 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-21](bugs/replication-21-log-deleted-at-the-end-of-a-repair.md) | A log that was deleted at the end of a repair was taken for a new one | fixed |
 | [backup-2](bugs/backup-2-failed-restore-leaves-state.md) | A failed restore left checkpoints behind, which a later restart took for a living shard | fixed |
 | [replication-1](bugs/replication-1-power-cut-after-a-move.md) | A power cut just after a replica has moved stopped its shard for good | fixed |
-| [replication-5](bugs/replication-5-purge-fills-the-disk.md) | A purge filled the disk to the last byte | partly fixed |
+| [replication-5](bugs/replication-5-purge-fills-the-disk.md) | A purge filled the disk to the last byte | fixed |
 | [replication-6](bugs/replication-6-cramped-node-stays-full.md) | A node that reopened a nearly full disk stayed full for ever | fixed |
 | [replication-7](bugs/replication-7-failed-disk-blocks-election.md) | One failed disk kept the two healthy replicas of a shard from electing a writer | fixed |
 | [replication-15](bugs/replication-15-old-machine-ousts-replacement.md) | A machine that was replaced during the upgrade from 0.1 came back and stopped its replacement | fixed |
 | [storage-9](bugs/storage-9-power-cut-while-founding.md) | A power cut during `found` or `restore` left nodes that were neither founded nor able to be | fixed |
 | [backup-1](bugs/backup-1-loaded-key-blocks-restore.md) | One loaded row with a large key made the whole backup impossible to restore | fixed |
-| [backup-3](bugs/backup-3-moments-after-lost-transactions.md) | After a shard had lost transactions, no later moment could be restored, and the retention deleted the earlier ones | partly fixed |
+| [backup-3](bugs/backup-3-moments-after-lost-transactions.md) | After a shard had lost transactions, no later moment could be restored, and the retention deleted the earlier ones | fixed |
 | [backup-6](bugs/backup-6-time-zone-ignored.md) | `--at` ignored the time zone of a time with milliseconds | fixed |
 | [backup-11](bugs/backup-11-copy-takes-the-backup.md) | The agent of a staging world took over the live world's backup | partly fixed |
-| [backup-12](bugs/backup-12-lost-game-unnoticed.md) | The store lost the game, and the status went on naming restorable moments | partly fixed |
+| [backup-12](bugs/backup-12-lost-game-unnoticed.md) | The store lost the game, and the status went on naming restorable moments | fixed |
 | [backup-13](bugs/backup-13-restore-steps-over-damage.md) | `--before-publish` and `--at` stepped over missing segments | fixed |
 | [backup-31](bugs/backup-31-idle-shard-went-back.md) | The agent missed that an idle shard had gone back and grown to the same position | fixed |
 | [backup-32](bugs/backup-32-game-from-after-the-moment.md) | A moment could be restored with a game that was published after it | fixed |
@@ -50,8 +50,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-14](bugs/replication-14-folder-sync-aborts-the-node.md) | An error from the sync of a folder ended the process | fixed |
 | [logic-2](bugs/logic-2-slow-start-hook-stops-world.md) | A start hook that ran out of time stopped the whole world | fixed |
 | [backup-16](bugs/backup-16-old-game-does-not-load.md) | Some games of release 0.1 never ran after the upgrade | fixed |
-| [backup-241](bugs/backup-241-running-world-after-lost-transactions.md) | After a zone has lost transactions, its queues in the running world stall or drop what is sent | open |
-| [storage-311](bugs/storage-311-stale-page-of-a-replaced-log.md) | A torn write that shows a page of a replaced log sets the whole log aside | open |
+| [backup-241](bugs/backup-241-running-world-after-lost-transactions.md) | After a zone has lost transactions, its queues in the running world stall or drop what is sent | partly fixed |
+| [storage-311](bugs/storage-311-stale-page-of-a-replaced-log.md) | A torn write that shows a page of a replaced log sets the whole log aside | fixed |
 
 ## Wrong answers
 
@@ -68,7 +68,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-2](bugs/queries-2-event-for-a-deleted-owner.md) | An event for a player whose row has just been deleted is never heard | fixed |
 | [queries-4](bugs/queries-4-reset-empties-shared-results.md) | A client that is cut while the shared shard is down loses the rows of its shared tables | fixed |
 | [queries-16](bugs/queries-16-snapshot-lacks-own-move.md) | A snapshot lacks a row that its client's call has sent to another zone | partly fixed |
-| [calls-8](bugs/calls-8-snapshot-lacks-exchange.md) | A snapshot after an exchange's answer lacks what its request wrote | partly fixed |
+| [calls-8](bugs/calls-8-snapshot-lacks-exchange.md) | A snapshot after an exchange's answer lacks what its request wrote | fixed |
 | [edges-5](bugs/edges-5-move-sets-a-stream-back.md) | A move between gateways with different signing secrets could set a stream back in time | fixed |
 | [backup-8](bugs/backup-8-reloaded-row-lost-from-view.md) | A deleted row that was loaded again vanished from a client's view | fixed |
 | [promises-7](bugs/promises-7-respawn-sends-empty-update.md) | A row that is deleted and inserted again sends an update that changes nothing | fixed |
@@ -99,7 +99,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-16](bugs/hooks-16-first-on-connect-skipped.md) | In a game with `onAdmit`, the first `onConnect` is not run for connected players | fixed |
 | [access-10](bugs/access-10-offline-while-playing.md) | A client can make itself offline while it goes on playing | fixed |
 | [logic-21, promises-5](bugs/logic-21-late-pass-runs-rows-twice.md) | After a late pass, `everyRow` runs rows twice in one period | fixed |
-| [promises-4, logic-27, checks-14](bugs/promises-4-search-finds-an-older-version.md) | `ctx.nearby` finds an older version of a row although it has read the newer | partly fixed |
+| [promises-4, logic-27, checks-14](bugs/promises-4-search-finds-an-older-version.md) | `ctx.nearby` finds an older version of a row although it has read the newer | fixed |
 | [clients-3](bugs/clients-3-react-half-a-transaction.md) | React showed half of a transaction | fixed |
 | [clients-9](bugs/clients-9-react-nan-and-null.md) | `useQuery` took `NaN` and `null` for the same argument | fixed |
 | [clients-10](bugs/clients-10-arguments-in-a-map.md) | Arguments in a `Map` or a `FormData` were dropped | fixed |
@@ -117,21 +117,26 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-16](bugs/clients-16-unreadable-shared-tables.md) | An unreadable `shared-tables.json` was ignored | fixed |
 | [clients-21](bugs/clients-21-test-never-ends.md) | `zonedb test` never ended if a test looped | fixed |
 | [clients-26](bugs/clients-26-test-sees-real-clock.md) | A test's `new Date()` was the real time | fixed |
-| [clients-323](bugs/clients-323-late-until-passes.md) | `zonedb test` passes a test whose `world.until` begins after its end | open |
-| [clients-324](bugs/clients-324-load-drops-a-map.md) | `world.load` takes a `Map` for an empty struct | open |
-| [hooks-231](bugs/hooks-231-owed-hook-runs-after-the-return.md) | `onDisconnect` can run up to 2 s after its player has come back | open |
-| [logic-131](bugs/logic-131-subscribers-see-a-large-owners-steps.md) | Subscribers see the move or deletion of an owner of over 40 MiB in steps | open |
-| [logic-180](bugs/logic-180-search-finds-a-row-that-has-left.md) | `ctx.nearby` can still find an older version of a row, if the newer one is out of reach | open |
+| [backup-550](bugs/backup-550-token-of-an-earlier-staging-copy.md) | A client that outlives the refresh of a staging world keeps rows of the old copy | partly fixed |
+| [calls-440](bugs/calls-440-snapshot-lacks-row-that-request-sent.md) | A snapshot lacks a row that a request of its client's call has sent to a third zone | partly fixed |
+| [clients-323](bugs/clients-323-late-until-passes.md) | `zonedb test` passed a test whose `world.until` began after its end | fixed |
+| [clients-324](bugs/clients-324-load-drops-a-map.md) | `world.load` took a `Map` for an empty struct | fixed |
+| [hooks-231](bugs/hooks-231-owed-hook-runs-after-the-return.md) | `onDisconnect` could run up to 2 s after its player had come back | fixed |
+| [hooks-551](bugs/hooks-551-banned-player-stays-online.md) | A banned player who keeps dialling is never seen off | open |
+| [logic-131](bugs/logic-131-subscribers-see-a-large-owners-steps.md) | Subscribers see the move or deletion of an owner of over 40 MiB in steps | fixed |
+| [logic-180](bugs/logic-180-search-finds-a-row-that-has-left.md) | `ctx.nearby` finds an older version of a row if the newer one is out of reach | fixed |
 | [logic-204](bugs/logic-204-stuffed-table-fails-a-reply.md) | A reply that lists a table which strangers have stuffed ends its exchange halfway | partly fixed |
-| [logic-322](bugs/logic-322-import-of-a-folder-finds-a-file.md) | An import of `./prices/` gets `prices.ts` | open |
-| [promises-321](bugs/promises-321-unchanged-cells-are-sent.md) | Two kinds of write that change no column of a query are still sent as updates | open |
-| [queries-150](bugs/queries-150-access-ends-by-the-clocks.md) | If clocks disagree, a member hears its guild from before its admission or after its expulsion | open |
+| [logic-322](bugs/logic-322-import-of-a-folder-finds-a-file.md) | An import of `./prices/` got `prices.ts` | fixed |
+| [promises-321](bugs/promises-321-unchanged-cells-are-sent.md) | Two kinds of write that change no column of a query are still sent as updates | fixed |
+| [queries-150](bugs/queries-150-access-ends-by-the-clocks.md) | If clocks disagree, a member hears its guild from before its admission or after its expulsion | partly fixed |
 | [queries-151](bugs/queries-151-joining-zone-has-lost-the-past.md) | A zone that has lost the past joins beyond a pivot, with no reset | partly fixed |
-| [queries-180](bugs/queries-180-frontier-lacks-the-deleting-zone.md) | A frontier lacks the zone that deleted a newly named row | partly fixed |
-| [queries-260](bugs/queries-260-zone-is-ahead-of-the-shared-table.md) | A frame shows a zone ahead of the shared version that it used, or part of one version | open |
-| [queries-261](bugs/queries-261-resume-skips-rows-that-made-the-cut.md) | A resume skips the changes of a row that came within a limit or a nearest K | open |
-| [queries-262](bugs/queries-262-large-reset-leaves-results-empty.md) | A reset leaves some results empty if the snapshots are too large together | open |
-| [queries-271](bugs/queries-271-zone-joins-beyond-a-step.md) | A zone joins a frame beyond a change that matched after the centre had moved | open |
+| [queries-180](bugs/queries-180-frontier-lacks-the-deleting-zone.md) | A frontier lacks the zone that deleted a newly named row | fixed |
+| [queries-260](bugs/queries-260-zone-is-ahead-of-the-shared-table.md) | A frame shows a zone ahead of the shared version that it used, or part of one version | fixed |
+| [queries-261](bugs/queries-261-resume-skips-rows-that-made-the-cut.md) | A resume skips the changes of a row that came within a limit or a nearest K | partly fixed |
+| [queries-262](bugs/queries-262-large-reset-leaves-results-empty.md) | A reset leaves some results empty if the snapshots are too large together | fixed |
+| [queries-271](bugs/queries-271-zone-joins-beyond-a-step.md) | A zone joins a frame beyond a change that matched after the centre had moved | fixed |
+| [queries-441](bugs/queries-441-forced-frame-skips-a-members-last-changes.md) | A member misses its guild's last changes if a joining zone forces a frame past its expulsion | open |
+| [queries-530](bugs/queries-530-snapshot-lacks-gift-on-its-way.md) | A snapshot lacks a row that its client's call has given to an owner in another zone | open |
 
 ## Security
 
@@ -148,53 +153,55 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [access-24](bugs/access-24-config-error-prints-secret.md) | A slip in the config file printed the secret on that line | fixed |
 | [access-27](bugs/access-27-public-ticket-keys.md) | A server without a secret had TLS ticket keys that anyone could compute | fixed |
 | [backup-19](bugs/backup-19-export-outside-its-folder.md) | A table's name made `zonedb export` write outside its folder | fixed |
-| [access-2, logic-14](bugs/access-2-walking-over-a-border-stops-a-zone.md) | A player who owns megabytes stops a zone by walking over a border, if a tick or timer moves it | partly fixed |
-| [access-4](bugs/access-4-one-burst-of-requests-from-a-guest-closes.md) | One burst of requests from a guest closes a zone's border for a minute | open |
-| [access-5](bugs/access-5-a-guests-small-calls-fill-a-zones-log.md) | A guest's small calls fill a zone's log through the handlers of plain messages (the journal's suspicion is confirmed) | open |
-| [access-7](bugs/access-7-rejected-calls-to-rows-that-do-not-exist.md) | Rejected calls to rows that do not exist take 600 MiB of a node's memory a minute | open |
-| [access-15](bugs/access-15-the-outcomes-of-exchanges-escape-a-callers-quota.md) | The outcomes of exchanges escape a caller's quota (the journal's suspicion is confirmed) | open |
-| [access-16](bugs/access-16-deleting-a-large-owner-stops-its-zone.md) | Two players stop a zone with gifts and one deletion | partly fixed |
-| [access-17](bugs/access-17-new-guests-add-dead-letters-without-bound-and.md) | New guests add dead letters without bound, and each is logged (the journal's suspicion is confirmed) | open |
-| [calls-3](bugs/calls-3-a-player-escapes-its-quota-of-unsettled-outcomes.md) | A player escapes its quota of unsettled outcomes by stepping over a border | open |
-| [calls-10](bugs/calls-10-one-player-fills-the-parked-rows.md) | One player can use up a zone's places for parked messages | open |
+| [access-2, logic-14](bugs/access-2-walking-over-a-border-stops-a-zone.md) | A player who owns megabytes stops a zone by walking over a border, if a tick or timer moves it | fixed |
+| [access-4](bugs/access-4-one-burst-of-requests-from-a-guest-closes.md) | One burst of requests from a guest closes a zone's border for a minute | fixed |
+| [access-5](bugs/access-5-a-guests-small-calls-fill-a-zones-log.md) | A guest's small calls fill a zone's log through the handlers of plain messages | fixed |
+| [access-7](bugs/access-7-rejected-calls-to-rows-that-do-not-exist.md) | Rejected calls to rows that do not exist take 600 MiB of a node's memory a minute | fixed |
+| [access-15](bugs/access-15-the-outcomes-of-exchanges-escape-a-callers-quota.md) | The outcomes of exchanges escape a caller's quota | fixed |
+| [access-16](bugs/access-16-deleting-a-large-owner-stops-its-zone.md) | Two players stop a zone with gifts and one deletion | fixed |
+| [access-17](bugs/access-17-new-guests-add-dead-letters-without-bound-and.md) | New guests add dead letters without bound, and each is logged | fixed |
+| [calls-3](bugs/calls-3-a-player-escapes-its-quota-of-unsettled-outcomes.md) | A player escapes its quota of unsettled outcomes by stepping over a border | fixed |
+| [calls-10](bugs/calls-10-one-player-fills-the-parked-rows.md) | One player can use up a zone's places for parked messages | fixed |
 | [hooks-6](bugs/hooks-6-slow-admission.md) | One player who makes `onAdmit` slow keeps everybody else out of its zone | fixed |
-| [calls-4](bugs/calls-4-in-a-flooded-zone-a-light-player-who.md) | In a flooded zone, a light player who sends several calls at once has half of them refused | open |
+| [calls-4](bugs/calls-4-in-a-flooded-zone-a-light-player-who.md) | In a flooded zone, a light player who sends several calls at once has half of them refused | fixed |
 | [access-3](bugs/access-3-hellos-stall-an-edge.md) | A stranger with no credential could freeze an edge for many seconds | fixed |
-| [edges-1](bugs/edges-1-one-client-that-resumes-from-an-old-token.md) | One client that resumes from an old token in a zone of NPCs stalls every gateway in turn, and on a busy machine the edge closes everybody | open |
-| [edges-2](bugs/edges-2-one-signed-in-player-stops-every-gateway-for.md) | One signed-in player stops every gateway for seconds with 500 made-up tokens of 9 KB | open |
-| [edges-3](bugs/edges-3-one-slow-reader-with-nearest-k-queries-stops.md) | One slow reader with nearest-K queries stops every gateway in turn, even where the mirrors are warm | open |
+| [edges-1](bugs/edges-1-one-client-that-resumes-from-an-old-token.md) | One client that resumes from an old token in a zone of NPCs stalls every gateway in turn, and on a busy machine the edge closes everybody | fixed |
+| [edges-2](bugs/edges-2-one-signed-in-player-stops-every-gateway-for.md) | One signed-in player stops every gateway for seconds with 500 made-up tokens of 9 KB | fixed |
+| [edges-3](bugs/edges-3-one-slow-reader-with-nearest-k-queries-stops.md) | One slow reader with nearest-K queries stops every gateway in turn, even where the mirrors are warm | fixed |
 | [edges-14](bugs/edges-14-json-token-stalls-an-edge.md) | One JSON player could make its edge write a token of 5 MB into every frame, which delayed everybody on that edge | fixed |
-| [queries-5](bugs/queries-5-one-guest-stops-a-gateway-for-everybody-by.md) | One guest stops a gateway for everybody by carrying many small rows over a border | open |
+| [queries-5](bugs/queries-5-one-guest-stops-a-gateway-for-everybody-by.md) | One guest stops a gateway for everybody by carrying many small rows over a border | partly fixed |
 | [queries-6](bugs/queries-6-one-resume-by-a-guest-who-has-a.md) | One resume by a guest who has a `q.row()` query stops the gateway for everybody | fixed |
-| [queries-7](bugs/queries-7-one-guest-leaves-hundreds-of-sorted-indexes-in.md) | One guest leaves hundreds of sorted indexes in a gateway, which then falls behind for everybody | open |
+| [queries-7](bugs/queries-7-one-guest-leaves-hundreds-of-sorted-indexes-in.md) | One guest leaves hundreds of sorted indexes in a gateway, which then falls behind for everybody | fixed |
 | [calls-1](bugs/calls-1-searches-are-starved.md) | While a zone was stopped, one player could lock out the players whose keys have their home there | fixed |
-| [access-6](bugs/access-6-keys-that-collide-in-the-servers-hash-tables.md) | Keys that collide in the servers' hash tables freeze a gateway and a zone's replicas | open |
-| [access-8](bugs/access-8-one-guest-makes-a-place-in-driftmere-unviewable.md) | One guest makes a place in Driftmere unviewable for ever | open |
+| [access-6](bugs/access-6-keys-that-collide-in-the-servers-hash-tables.md) | Keys that collide in the servers' hash tables freeze a gateway and a zone's replicas | fixed |
+| [access-8](bugs/access-8-one-guest-makes-a-place-in-driftmere-unviewable.md) | One guest makes a place in Driftmere unviewable for ever | fixed |
 | [access-25](bugs/access-25-guest-limit-multiplied.md) | Through an edge, an address could make 120 guests a minute for each gateway | fixed |
+| [access-500](bugs/access-500-a-few-guests-fill-a-place-with-chat.md) | A few guests make a place in Driftmere unviewable for as long as they talk | partly fixed |
+| [access-505](bugs/access-505-guests-fill-the-room-for-messages-set-aside.md) | Dozens of guests can fill a zone's room for messages that are set aside, and then slow its borders | open |
 
 ## Hangs and slow recovery
 
 | Bug | Subject | Status |
 |---|---|---|
-| [edges-7](bugs/edges-7-catching-up-is-quadratic.md) | A crowd never catches up after 20 s away | partly fixed |
-| [edges-8](bugs/edges-8-in-a-world-of-16-zones-or-fewer.md) | In a world of 16 zones or fewer, a gateway never gets its clients back, so a pause of 0.6 s overloads another for good | open |
-| [edges-9](bugs/edges-9-in-a-world-with-regions-an-overloaded-gateway.md) | In a world with regions, an overloaded gateway cannot hand clients back, because they are behind | open |
+| [edges-7](bugs/edges-7-catching-up-is-quadratic.md) | A crowd never catches up after 20 s away | fixed |
+| [edges-8](bugs/edges-8-in-a-world-of-16-zones-or-fewer.md) | In a world of 16 zones or fewer, a gateway never gets its clients back, so a pause of 0.6 s overloads another for good | fixed |
+| [edges-9](bugs/edges-9-in-a-world-with-regions-an-overloaded-gateway.md) | In a world with regions, an overloaded gateway cannot hand clients back, because they are behind | fixed |
 | [edges-21](bugs/edges-21-three-armies-on-the-march-put-gateways-so.md) | Three armies on the march put gateways so far behind that they do not catch up, which release 0.1 survived | open |
-| [edges-13](bugs/edges-13-a-publish-that-redefines-a-query-closes-most.md) | A publish that redefines a query closes most of the connections that watch it, if their results are large | open |
+| [edges-13](bugs/edges-13-a-publish-that-redefines-a-query-closes-most.md) | A publish that redefines a query closes most of the connections that watch it, if their results are large | fixed |
 | [queries-11](bugs/queries-11-moving-rows-starve-stream.md) | A query of keys whose rows keep changing zones stops all its client's results | fixed |
 | [queries-12](bugs/queries-12-column-starves-stream.md) | A column that keeps naming new rows stops all its client's results | fixed |
 | [queries-13](bugs/queries-13-shared-write-blocks-snapshots.md) | After a write to a shared table, a stop of the shared shard holds up snapshots of other tables | fixed |
 | [queries-14](bugs/queries-14-backlog-fails-a-query.md) | A backlog fails a small query with `Limit` if an aim changed while the client was away | fixed |
 | [queries-15](bugs/queries-14-backlog-fails-a-query.md) | A backlog fails a small query with `Limit` if an aim changed while the client was away | fixed |
 | [queries-19, edges-20](bugs/queries-19-largest-draft-is-served-out-of-turn.md) | A connection that was served out of turn could be left out of the queue for good | fixed |
-| [edges-10](bugs/edges-10-a-slow-client-that-calls-while-a-large.md) | A slow client that calls while a large frame is on its way is closed as idle, and never gets that frame | open |
-| [edges-11](bugs/edges-11-after-a-move-a-client-cannot-unsubscribe-from.md) | After a move, a client cannot unsubscribe from a stopped zone, and all its other results stay frozen | open |
-| [edges-12](bugs/edges-12-an-edge-can-keep-a-new-client-for.md) | An edge can keep a new client for ever, with no `Welcome` and no `Goodbye` | open |
-| [edges-17](bugs/edges-17-messages-that-the-edge-answers-itself-do-not.md) | Messages that the edge answers itself do not count as signs of life | open |
-| [calls-2](bugs/calls-2-everything-that-waits-for-a-stopped-zone-is.md) | Everything that waits for a stopped zone is sent to it again every few tens of milliseconds, which takes over healthy nodes | open |
+| [edges-10](bugs/edges-10-a-slow-client-that-calls-while-a-large.md) | A slow client that calls while a large frame is on its way is closed as idle, and never gets that frame | fixed |
+| [edges-11](bugs/edges-11-after-a-move-a-client-cannot-unsubscribe-from.md) | After a move, a client cannot unsubscribe from a stopped zone, and all its other results stay frozen | fixed |
+| [edges-12](bugs/edges-12-an-edge-can-keep-a-new-client-for.md) | An edge can keep a new client for ever, with no `Welcome` and no `Goodbye` | fixed |
+| [edges-17](bugs/edges-17-messages-that-the-edge-answers-itself-do-not.md) | Messages that the edge answers itself do not count as signs of life | fixed |
+| [calls-2](bugs/calls-2-everything-that-waits-for-a-stopped-zone-is.md) | Everything that waits for a stopped zone is sent to it again every few tens of milliseconds, which takes over healthy nodes | fixed |
 | [calls-7](bugs/calls-7-message-circles-between-zones.md) | A message to a row in a stopped zone circled between two healthy zones at full speed | fixed |
-| [edges-15](bugs/edges-15-the-reconnects-of-a-stopped-zones-players-fill.md) | The reconnects of a stopped zone's players fill a gateway, which then turns away the players of every zone | open |
-| [logic-22](bugs/logic-22-messages-stop-going-round-a-stopped-home-once.md) | Messages stop going round a stopped home once 4 MiB wait for that zone | open |
+| [edges-15](bugs/edges-15-the-reconnects-of-a-stopped-zones-players-fill.md) | The reconnects of a stopped zone's players filled a gateway, which then turned away the players of every zone | fixed |
+| [logic-22](bugs/logic-22-messages-stop-going-round-a-stopped-home-once.md) | Messages stop going round a stopped home once 4 MiB wait for that zone | partly fixed |
 | [hooks-11](bugs/hooks-11-broken-link-keeps-players-online.md) | One gateway that cannot reach one node stops `onDisconnect` in all its zones | fixed |
 | [hooks-14, checks-2](bugs/hooks-14-stopped-directory-and-zone.md) | A stopped directory cuts players off from healthy zones after 10 s | open |
 | [hooks-15](bugs/hooks-15-stopped-gateway-is-awaited.md) | While the directory is stopped, a gateway that is shut down stops `onDisconnect` | fixed |
@@ -206,31 +213,33 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-12](bugs/replication-12-cluster-cannot-move-back.md) | A cluster whose move to new addresses was interrupted could never go back to its old ones | fixed |
 | [replication-13](bugs/replication-13-snapshot-never-finishes.md) | A snapshot that took longer than the retention and 30 s began again for ever | partly fixed |
 | [replication-16, backup-23](bugs/replication-16-hung-disk-passes-the-check.md) | `status --check` passed while a node's disk had hung | fixed |
-| [replication-17](bugs/replication-17-full-followers-do-not-refuse.md) | A call was not refused when both followers' disks were full | partly fixed |
+| [replication-17](bugs/replication-17-full-followers-do-not-refuse.md) | A call was not refused when both followers' disks were full | fixed |
 | [replication-18](bugs/replication-18-new-gateway-stops-after-a-move.md) | A new gateway exited when the nodes had come back at each other's addresses | fixed |
 | [replication-19](bugs/replication-19-refused-drain-drains-a-node.md) | A drain of a machine that was refused still drained some of its nodes | fixed |
-| [hooks-9](bugs/hooks-9-after-a-machines-clock-was-far-ahead-for.md) | After a machine's clock was far ahead for 25 minutes, its zones answer `unknown` to every new player until that time comes | open |
+| [hooks-9](bugs/hooks-9-after-a-machines-clock-was-far-ahead-for.md) | After a machine's clock was far ahead for 25 minutes, its zones answer `unknown` to every new player until that time comes | partly fixed |
 | [hooks-10](bugs/hooks-10-clock-jump-stops-repeating-timers.md) | A clock that is a day ahead for a second stops repeating timers for a day | fixed |
-| [hooks-12](bugs/hooks-12-a-client-that-is-welcomed-while-a-gateways.md) | A client that is welcomed while a gateway's clock is briefly behind has its calls answered `unknown` for as long as it stays connected | open |
-| [hooks-18](bugs/hooks-18-early-birth-ties-a-row.md) | One call that was born under a clock far ahead ties a row to a zone that it has left | open |
-| [logic-15](bugs/logic-15-a-tick-that-is-within-every-limit-makes.md) | A tick that is within every limit makes its zone refuse all calls for as long as it runs | open |
+| [hooks-12](bugs/hooks-12-a-client-that-is-welcomed-while-a-gateways.md) | A client that was welcomed while a gateway's clock was briefly behind had its calls answered `unknown` for as long as it stayed connected | fixed |
+| [hooks-18](bugs/hooks-18-early-birth-ties-a-row.md) | One call that was born under a clock far ahead tied a row to a zone that it had left | fixed |
+| [logic-15](bugs/logic-15-a-tick-that-is-within-every-limit-makes.md) | A tick that is within every limit makes its zone refuse all calls for as long as it runs | fixed |
 | [hooks-17](bugs/hooks-17-long-retention-fills-the-log.md) | A long retention lets ordinary load fill a zone's log, and the zone then refuses calls | open |
 | [logic-16](bugs/logic-16-first-table-is-shared.md) | Start hooks and events failed if the game's first table was shared | fixed |
 | [logic-20](bugs/logic-16-first-table-is-shared.md) | Start hooks and events failed if the game's first table was shared | fixed |
 | [logic-17](bugs/logic-17-large-owner-cannot-be-deleted.md) | A player who owned 60,000 rows could never be deleted, in a game with many owned tables | fixed |
 | [logic-18](bugs/logic-18-slow-game-cannot-be-published.md) | A game that took a few seconds to load could never be published | partly fixed |
-| [logic-19](bugs/logic-19-zonedb-share-never-succeeds-while-a-timer-changes.md) | `zonedb share` never succeeds while a timer changes a row of another shared table | open |
-| [calls-9](bugs/calls-9-trails-make-an-owner-immovable.md) | A large owner that has walked through about a thousand zones can neither move nor be deleted | open |
+| [logic-19](bugs/logic-19-zonedb-share-never-succeeds-while-a-timer-changes.md) | `zonedb share` never succeeds while a timer changes a row of another shared table | fixed |
+| [calls-9](bugs/calls-9-trails-make-an-owner-immovable.md) | A large owner that has walked through about a thousand zones can neither move nor be deleted | fixed |
 | [backup-14](bugs/backup-14-slow-link.md) | Over a slow link the agent never completed a snapshot | fixed |
 | [backup-15](bugs/backup-15-two-restores-at-once.md) | Two restores at once never ended, or founded a cluster whose shards had no state | fixed |
 | [backup-17](bugs/backup-17-stuck-without-shared-shard.md) | The backup stopped for good when the cluster went back to before its shared shard | fixed |
 | [backup-18](bugs/backup-18-log-stops-at-rotation.md) | `zonedb log --follow` stopped in silence when the admin token was rotated | fixed |
-| [clients-4](bugs/clients-4-a-c-game-that-updates-between-one-and.md) | A C# game that updates between one and four times a second never leaves a dead server | open |
-| [clients-25](bugs/clients-25-a-c-client-stops-with-no-server-answers.md) | A C# client stops with "no server answers" if the game loads for 15 s after its first update | open |
-| [access-320](bugs/access-320-token-ahead-of-the-log-waits.md) | After a world is put back to a copy, a token that is ahead of the log gets no answer at an edge | open |
-| [calls-280](bugs/calls-280-given-row-circles-between-zones.md) | A row that is given to an owner in a stopped zone can circle between two healthy zones | open |
-| [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md) | After a clock has been set back, ticks wait for as long as it went back | open |
-| [queries-263](bugs/queries-263-tracing-waits-for-an-unrelated-zone.md) | A stream waits for a stopped zone that none of its queries touches | open |
+| [clients-4](bugs/clients-4-a-c-game-that-updates-between-one-and.md) | A C# game that updated between one and four times a second never left a dead server | fixed |
+| [clients-25](bugs/clients-25-a-c-client-stops-with-no-server-answers.md) | A C# client stopped with "no server answers" if the game loaded for 15 s after its first update | fixed |
+| [access-320](bugs/access-320-token-ahead-of-the-log-waits.md) | After a world is put back to a copy, a token that is ahead of the log gets no answer at an edge | fixed |
+| [calls-280](bugs/calls-280-given-row-circles-between-zones.md) | A row that is given to an owner in a stopped zone can circle between two healthy zones | fixed |
+| [calls-420](bugs/calls-420-early-message-waits-for-a-stopped-home.md) | A message that is sent just after its row's home has stopped waits for that home | open |
+| [calls-552](bugs/calls-552-overlapping-calls-keep-a-wrong-clock.md) | A client that has met a clock far ahead is refused until that time comes | open |
+| [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md) | After a clock has been set back, ticks wait for as long as it went back | partly fixed |
+| [queries-263](bugs/queries-263-tracing-waits-for-an-unrelated-zone.md) | A stream waits for a stopped zone that none of its queries touches | fixed |
 
 ## Other broken promises
 
@@ -238,45 +247,50 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 |---|---|---|
 | [access-19, clients-22, edges-16](bugs/access-19-seventeenth-connection.md) | In a game with `onAdmit`, a player's seventeenth connection is turned away | fixed |
 | [checks-3](bugs/checks-3-new-client-is-not-tried-again.md) | An edge sent a new client away beside a usable gateway | fixed |
-| [checks-5](bugs/checks-5-a-move-needs-the-players-shard.md) | In a game with hooks, a gateway's failure disconnects a player whose own zone has no writer | open |
-| [edges-18](bugs/edges-18-a-client-in-a-quiet-zone-is-sent.md) | A client in a quiet zone is sent away at the fourth outage of a gateway, although the other gateway is well each time | open |
-| [clients-24](bugs/clients-24-players-of-a-gateway-that-is-stopped-on.md) | Players of a gateway that is stopped on purpose see a reconnect | open |
-| [calls-5](bugs/calls-5-committed-calls-lose-their-first-answers-once-a.md) | Committed calls lose their first answers once a session has 256 KiB of results under way | open |
-| [calls-6](bugs/calls-6-after-a-publish-that-changes-a-calls-parameters.md) | After a publish that changes a call's parameters, a resent call does not get its first answer | open |
+| [checks-5](bugs/checks-5-a-move-needs-the-players-shard.md) | In a game with hooks, a gateway's failure disconnects a player whose own zone has no writer | partly fixed |
+| [edges-18](bugs/edges-18-a-client-in-a-quiet-zone-is-sent.md) | A client in a quiet zone is sent away at the fourth outage of a gateway, although the other gateway is well each time | fixed |
+| [clients-24](bugs/clients-24-players-of-a-gateway-that-is-stopped-on.md) | Players of a gateway that is stopped on purpose see a reconnect | fixed |
+| [calls-5](bugs/calls-5-committed-calls-lose-their-first-answers-once-a.md) | Committed calls lost their first answers once a session had 256 KiB of results under way | fixed |
+| [calls-6](bugs/calls-6-after-a-publish-that-changes-a-calls-parameters.md) | After a publish that changed a call's parameters, a resent call did not get its first answer | fixed |
 | [promises-3](bugs/promises-3-lost-role-cuts-other-queries.md) | A resume with a JWT that has lost a role resets the client's other queries | fixed |
-| [queries-17](bugs/queries-17-widening-an-integer-column-cuts-every-client-whose.md) | Widening an integer column cuts every client whose query filters on it | open |
-| [queries-18](bugs/queries-18-a-guests-roster-fails-at-127-members-and.md) | A guest's roster fails at 127 members, and the guide allows 128 | open |
-| [backup-28](bugs/backup-28-a-genuine-token-of-release-0-1-is.md) | A genuine token of release 0.1 is reset as `bad_token` after the upgrade | open |
-| [logic-23](bugs/logic-23-a-start-hook-is-used-up-on-a.md) | A start hook is used up on a new shared table before that table can be filled | open |
+| [queries-17](bugs/queries-17-widening-an-integer-column-cuts-every-client-whose.md) | Widening an integer column cuts every client whose query filters on it | fixed |
+| [queries-18](bugs/queries-18-a-guests-roster-fails-at-127-members-and.md) | A guest's roster fails at 127 members, and the guide allows 128 | fixed |
+| [backup-28](bugs/backup-28-a-genuine-token-of-release-0-1-is.md) | A genuine token of release 0.1 is reset as `bad_token` after the upgrade | fixed |
+| [logic-23](bugs/logic-23-a-start-hook-is-used-up-on-a.md) | A start hook is used up on a new shared table before that table can be filled | withdrawn |
 | [logic-24](bugs/logic-24-hook-exchange-has-no-caller.md) | `ctx.caller` is null in an exchange that `onConnect` began | fixed |
-| [logic-25](bugs/logic-25-a-run-cannot-write-the-8-mib-that.md) | A run cannot write the 8 MiB that it is allowed, nor read 100 large rows | open |
-| [promises-6](bugs/promises-6-a-run-is-rejected-after-half-of-its.md) | A run is rejected after half of its million steps, or a fifth if its loop has three `if`s | open |
+| [logic-25](bugs/logic-25-a-run-cannot-write-the-8-mib-that.md) | A run could not write the 8 MiB that it is allowed, nor read 100 large rows | fixed |
+| [promises-6](bugs/promises-6-a-run-is-rejected-after-half-of-its.md) | A run was rejected after half of its million steps, or a fifth if its loop had three `if`s | fixed |
 | [backup-20](bugs/backup-20-items-before-owners.md) | An export could not be loaded if the owned rows came before their owners | fixed |
 | [backup-21](bugs/backup-21-load-refuses-rows.md) | `zonedb load` refused three kinds of rows that a world may hold | fixed |
-| [backup-22](bugs/backup-22-step-1-of-the-runbook-for-a-bad.md) | Step 1 of the runbook for a bad publish is refused if the bad version added anything | open |
+| [backup-22](bugs/backup-22-step-1-of-the-runbook-for-a-bad.md) | Step 1 of the runbook for a bad publish is refused if the bad version added anything | withdrawn |
 | [backup-24](bugs/backup-24-standby-serves-frozen-age.md) | A standby agent served a frozen age, which kept an alert from firing | fixed |
 | [backup-25](bugs/backup-25-clock-set-back.md) | After the agent's clock was set back, `--at` refused moments that `verify` listed | fixed |
 | [backup-26](bugs/backup-26-verify-hides-gap.md) | `backup verify` left out a gap when the interval had changed | fixed |
 | [backup-30](bugs/backup-30-standby-is-late.md) | A standby agent took about eight seconds to take over | fixed |
 | [backup-33](bugs/backup-33-dev-overwrites-gitignore.md) | `zonedb dev --data DIR` overwrote `DIR/.gitignore` | fixed |
-| [backup-27, replication-20](bugs/backup-27-the-procedure-for-going-back-to-release-0.md) | The procedure for going back to release 0.1 cannot be followed | open |
-| [clients-23](bugs/clients-23-adding-a-variant-that-has-a-field-to.md) | Adding a variant that has a field to a plain enum breaks all deployed C# and Rust bindings | open |
-| [clients-27](bugs/clients-27-a-c-struct-that-was-made-with-create.md) | A C# struct that was made with `Create` throws when a field that was left to its default is read | open |
-| [clients-28](bugs/clients-28-zonedb-generate-lang-csharp-writes-code-that-does.md) | `zonedb generate --lang csharp` writes code that does not compile | open |
-| [clients-29](bugs/clients-29-the-tarballs-documents-link-to-files-that-it.md) | The tarball's documents link to files that it does not have | open |
-| [backup-240](bugs/backup-240-one-shard-makes-a-gap.md) | One shard without a writer makes a gap in the backup of the whole world | open |
-| [edges-190](bugs/edges-190-new-signing-secret-resets-streams.md) | Streams are reset when they move between gateways that were started with different signing secrets first | open |
+| [backup-27, replication-20](bugs/backup-27-the-procedure-for-going-back-to-release-0.md) | The procedure for going back to release 0.1 could not be followed | withdrawn |
+| [clients-23](bugs/clients-23-adding-a-variant-that-has-a-field-to.md) | Adding a variant that has a field to a plain enum broke all deployed C# and Rust bindings | fixed |
+| [clients-27](bugs/clients-27-a-c-struct-that-was-made-with-create.md) | A C# struct that was made with `Create` threw when a field that was left to its default was read | fixed |
+| [clients-28](bugs/clients-28-zonedb-generate-lang-csharp-writes-code-that-does.md) | `zonedb generate --lang csharp` wrote code that did not compile | fixed |
+| [clients-29](bugs/clients-29-the-tarballs-documents-link-to-files-that-it.md) | The tarball's documents linked to files that it did not have | fixed |
+| [backup-240](bugs/backup-240-one-shard-makes-a-gap.md) | One shard without a writer makes a gap in the backup of the whole world | partly fixed |
+| [backup-601](bugs/backup-601-a-load-that-meets-an-existing-row-advises-a-futile-retry.md) | A load that meets an existing row advises a retry that cannot succeed | open |
+| [calls-430](bugs/calls-430-resent-call-can-be-unknown.md) | A call that has run is answered `unknown` if its zone is stopped when its client sends it again, or its exchange takes over 30 s | open |
+| [edges-190](bugs/edges-190-new-signing-secret-resets-streams.md) | Streams are reset when they move between gateways that were started with different signing secrets first | fixed |
+| [promises-470](bugs/promises-470-w15-durability-needs-replicas.md) | C3 was promised whatever the number of replicas, and beside a replaced node (W15) | withdrawn |
+| [promises-506](bugs/promises-506-order-among-different-payers.md) | A throttled function's timers and messages no longer keep their order among different payers | withdrawn |
+| [storage-600](bugs/storage-600-status-advises-founding-a-cluster-that-lost-its-files.md) | When every node has lost its files, `zonedb status` advises founding a cluster | open |
 
 ## The project's own checks
 
 | Bug | Subject | Status |
 |---|---|---|
-| [checks-1](bugs/checks-1-refusals-count-as-prompt.md) | The check of L3 cannot fail for a call, because a refusal counts as a prompt answer | open |
+| [checks-1](bugs/checks-1-refusals-count-as-prompt.md) | The check of L3 cannot fail for a call, because a refusal counts as a prompt answer | fixed |
 | [checks-10](bugs/checks-10-excuse-for-swaps-had-no-limit.md) | A zone was excused for giving up its majority at any time during an outage | fixed |
 | [checks-11](bugs/checks-11-dead-gateways-players-go-offline-later.md) | A dead gateway's players go offline later than they once did | open |
 | [checks-12](bugs/checks-12-fixed-bugs-without-tests.md) | Some early fixes have no test of their own | partly fixed |
 | [checks-13](bugs/checks-13-audit-counted-connections-by-thread.md) | The audit allowed a guest four connections for each thread of a gateway | fixed |
-| [checks-15](bugs/checks-15-check-of-kicks-has-no-clock.md) | The check of A3 has no clock, and missed a kicked session that came back | partly fixed |
+| [checks-15](bugs/checks-15-check-of-kicks-has-no-clock.md) | The check of A3 had no clock, and missed a kicked session that came back | fixed |
 | [checks-6](bugs/checks-6-l3-saw-only-a-frames-ends.md) | The check of L3 blamed streams that did touch a stopped shard | fixed |
 | [checks-7](bugs/checks-7-l4-missed-a-twin.md) | The check of L4 took a shard for reachable while its writer was a twin | fixed |
 | [checks-8](bugs/checks-8-old-token-taken-for-current.md) | The checks of S4 and S6 took an old token for the current one if their frontiers were equal | fixed |
@@ -290,30 +304,62 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 |---|---|---|
 | [access-250](bugs/access-250-json-token-floors.md) | A stranger's JSON token could hold millions of floors | fixed |
 | [access-251](bugs/access-251-numeric-secret-printed.md) | An error in a config file or a secrets file could still print a secret | fixed |
+| [access-501](bugs/access-501-a-guest-buries-a-player-in-offers.md) | One guest buries a Wolfmarch player in offers or invitations | fixed |
+| [access-502](bugs/access-502-a-few-guests-use-up-the-room-for-dead-letters.md) | One guest fills a zone with dead letters without bound, and a few take a handler from everybody | fixed |
+| [access-503](bugs/access-503-slow-timers-on-shared-rows-hold-up-a-zone.md) | Slow timers hold up all of a zone's timers if their rows have another payer's timer too | fixed |
+| [access-504](bugs/access-504-a-message-overtakes-those-set-aside.md) | A message overtakes its caller's earlier ones when there is no room to set it aside | fixed |
 | [backup-160](bugs/backup-160-move-keeps-silent-client-online.md) | A client whose connection was half open stayed online for another minute with each move | fixed |
 | [backup-232](bugs/backup-232-old-game-with-a-global-map.md) | A game of release 0.1 with a typed array in a global `Map` never ran after the upgrade | fixed |
 | [backup-242](bugs/backup-242-mending-loses-data.md) | The restore of a world that had lost transactions lost more | fixed |
 | [backup-243](bugs/backup-243-doubled-row-crashes-nodes.md) | A node crashed when the two copies of a doubled row met | fixed |
 | [backup-244](bugs/backup-244-few-keys-in-silence.md) | A restore was given few keys without a warning | fixed |
 | [backup-290](bugs/backup-290-key-minted-ahead-of-its-row.md) | A world minted a key that a load had yet to reach | fixed |
+| [backup-510](bugs/backup-510-export-has-rows-of-a-deleted-owner.md) | An export has the rows of a large owner that has been deleted | fixed |
+| [backup-520](bugs/backup-520-snapshot-of-lost-transactions.md) | A snapshot with lost transactions was continued by the log that had replaced them | fixed |
+| [backup-610](bugs/backup-610-a-moment-begins-before-the-last-ones-time.md) | A moment could lack what was committed in the last millisecond before the previous moment | fixed |
+| [backup-611](bugs/backup-611-moments-of-an-outage-have-later-transactions.md) | The moments of an outage had later transactions of a shard that went back | fixed |
+| [backup-612](bugs/backup-612-a-loss-during-another-shards-outage-stalls-the-backup.md) | A shard that went back during another's outage stalled the backup | fixed |
+| [calls-400](bugs/calls-400-resent-call-is-unknown-after-one-refusal.md) | A call that has run is answered *unknown* if its edge sends it again and that attempt is refused | fixed |
+| [calls-421](bugs/calls-421-zones-wait-for-the-shared-shard-after-a-restart.md) | After a restart of all nodes, every zone waits for the shared shard | fixed |
+| [calls-422](bugs/calls-422-messages-wait-without-a-directory.md) | While the directory is stopped, no message goes round a stopped home | fixed |
+| [calls-570](bugs/calls-570-deposed-writer-denies-a-call.md) | A writer that had been replaced could say that a call had not run | fixed |
+| [calls-590](bugs/calls-590-ordered-message-sent-back-without-a-copy.md) | Without a copy of the shared tables, an ordered message could be sent back instead of waiting | fixed |
 | [checks-266](bugs/checks-266-checker-misses-lapsed-keys.md) | The checker demands the changes of a key that a column stopped naming within a frame | fixed |
 | [checks-270](bugs/checks-270-simulator-dates-a-commit-too-late.md) | The simulator dates a commit too late, and so reports a reset that was allowed | fixed |
 | [checks-330](bugs/checks-330-audit-rejects-refusals-before-a-goodbye.md) | The audit took refusals before a `Goodbye` for a malformed stream | fixed |
+| [checks-480](bugs/checks-480-test-races-with-the-scrubber.md) | A test of the disk raced with the scrubber's thread | fixed |
+| [checks-571](bugs/checks-571-auditor-drops-dated-pictures.md) | The simulator's auditor dropped every picture that came with the ages of its past | fixed |
 | [clients-250](bugs/clients-250-later-call-overtakes.md) | In another world, a call with arguments was lost if a call without any followed it | fixed |
 | [clients-251](bugs/clients-251-two-worlds-cause-a-loop.md) | Two worlds behind one address made clients reconnect without any pause | fixed |
 | [clients-252](bugs/clients-252-token-carries-foreign-ids.md) | A move could resume a subscription with the ids of another world | fixed |
 | [clients-253](bugs/clients-253-rust-packs-before-the-lock.md) | The Rust client could send arguments with the ids of the world that it had just left | fixed |
+| [edges-460](bugs/edges-460-gateway-does-not-enforce-an-edges-window.md) | A gateway does not enforce the window of an edge that ignores it | fixed |
+| [edges-461](bugs/edges-461-stalled-for-good-in-a-quiet-world.md) | A client that resumes in a quiet world can be told for good that the shared shard is stalled | fixed |
+| [edges-540](bugs/edges-540-edge-replays-an-admission.md) | An edge that has been taken over can bring a kicked and banned player back with an old record of its admission | fixed |
+| [edges-541](bugs/edges-541-leaked-secret-forges-tokens.md) | After a leak of the signing secret, guests cannot be kept without accepting forged resume tokens | fixed |
+| [edges-542](bugs/edges-542-repeated-kick-keeps-the-log-busy.md) | A kick takes a transaction every second for as long as a dead gateway is awaited | fixed |
 | [hooks-180](bugs/hooks-180-repeating-timer-repeats-a-time.md) | After a clock has come back, a repeating timer fires twice for some of its times | fixed |
 | [hooks-201](bugs/hooks-201-hooks-pass-the-limits.md) | Hooks go past the limits on queues, dead letters and large moves | fixed |
 | [hooks-230](bugs/hooks-230-hooks-return-to-a-closed-lease.md) | `onDisconnect` runs for a connected player when a publish brings the hooks back | fixed |
+| [hooks-430](bugs/hooks-430-unadmitted-calls-are-not-refused.md) | In a game with `onAdmit`, calls that waited for an admission in a stopped zone ended `unknown` instead of refused | fixed |
+| [hooks-431](bugs/hooks-431-edge-outruns-the-readmission.md) | An edge moved a client on just before each gateway would have let it in | fixed |
+| [hooks-570](bugs/hooks-570-edge-gives-up-after-one-slow-gateway.md) | In a game with `onAdmit`, an edge closed a new client after one slow gateway, although another was usable | fixed |
 | [logic-130](bugs/logic-130-share-file-names-a-table-twice.md) | A file for `zonedb share` that names a table twice keeps only the second list | fixed |
 | [logic-200](bugs/logic-200-waiting-messages-grow-without-bound.md) | Messages that multiply as they come back take a zone's memory without bound | fixed |
 | [logic-202](bugs/logic-202-heavy-row-fails-a-zones-tick.md) | One heavy row makes an `everyZone` that moves it fail for everybody | fixed |
+| [logic-420](bugs/logic-420-row-is-ticked-twice-under-clocks-far-apart.md) | A row that crosses a border is ticked twice in one period if the zones' clocks are over 10 s apart | fixed |
+| [logic-511](bugs/logic-511-upload-misses-a-conflict-after-a-failover.md) | An upload misses its conflict with another if the writer changes in the middle of that one | fixed |
 | [queries-152](bugs/queries-152-shard-of-a-stray-row-is-dropped.md) | A frontier drops the shard of a row that has yet to follow its owner | fixed |
 | [queries-181](bugs/queries-181-honest-token-refused.md) | An honest token gets the reset `BadToken` | fixed |
 | [queries-182](bugs/queries-182-frame-from-a-later-game.md) | Just after a publish, a frame can show a variant as `""` | fixed |
 | [queries-264](bugs/queries-264-forged-floor-of-a-frontier-zone.md) | A forged floor shows a former member what its guild said later | fixed |
 | [queries-265](bugs/queries-265-forged-floor-at-a-blank.md) | A forged floor at a blank shows a former member what its guild has now | fixed |
+| [queries-531](bugs/queries-531-restart-stamps-below-another-log.md) | After a restart, a zone's logical timestamps can be below those that another zone has logged | fixed |
+| [queries-580](bugs/queries-580-survey-through-a-narrower-mirror.md) | A frame whose survey took several turns could leave out an owner's changes | fixed |
+| [queries-581](bugs/queries-581-many-keys-read-the-past-once-each.md) | A client that follows many keys makes one turn read a busy zone's past once for each | fixed |
+| [queries-582](bugs/queries-582-named-rows-are-traced-in-one-turn.md) | All the rows that a column comes to name are traced back in one turn | fixed |
+| [queries-583](bugs/queries-583-rows-on-one-spot.md) | Moving or deleting many rows that are on one spot takes a gateway quadratic time | fixed |
+| [queries-584](bugs/queries-584-searches-pass-all-rows-in-transit.md) | One owner's rows in transit slow every other player's searches in its zone | fixed |
 | [replication-210](bugs/replication-210-wiped-replica-of-a-restored-shared-shard.md) | A wiped replica of a restored world's shared shard came back without the restored state | fixed |
 | [replication-211](bugs/replication-211-restart-revives-an-overtaken-restore.md) | A restart of a node let a restore that had been overtaken go on | fixed |
 | [replication-212](bugs/replication-212-unheard-machine-ousts-replacement.md) | A machine that had run release 0.2.0 only by itself came back and stopped its replacement | fixed |
