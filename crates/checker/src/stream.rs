@@ -131,6 +131,8 @@ pub struct Stream<'h> {
     pub watches: BTreeMap<SubscriptionId, (Rc<Watch>, Vec<Aim>)>,
     pub asked: BTreeMap<SubscriptionId, Asked>,
     pub unsubscribed: Vec<SubscriptionId>,
+    /// When it last gave up a result of shared tables.
+    pub gave_up_shared_at: Option<Moment>,
     pub connected_at: Moment,
     pub away: bool,
     /// When its link last became good, or `None` while it is slow.
@@ -194,6 +196,7 @@ impl<'h> Stream<'h> {
             watches: BTreeMap::new(),
             asked: BTreeMap::new(),
             unsubscribed: Vec::new(),
+            gave_up_shared_at: None,
             connected_at: Moment(0),
             link_full: Vec::new(),
             away: false,
@@ -243,7 +246,13 @@ impl<'h> Stream<'h> {
         match message {
             ClientMessage::Hello(hello) => self.on_hello(now, *hello),
             ClientMessage::Subscribe(subscription) => self.ask(now, subscription),
-            ClientMessage::Unsubscribe(id) => self.unsubscribed.push(id),
+            ClientMessage::Unsubscribe(id) => {
+                if self.watches.get(&id).is_some_and(|(it, _)| it.lenses().iter().any(|lens| lens.is_shared))
+                {
+                    self.gave_up_shared_at = Some(now);
+                }
+                self.unsubscribed.push(id);
+            }
             ClientMessage::Call(_) | ClientMessage::Ping => {}
         }
     }

@@ -205,8 +205,10 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
     let shared = setting.grid.shared_shard();
     let dues = dues.filter(|due| (due.timeline.shard == shared) == of_shared);
     let Some(from) = dues.filter_map(made).min() else { return };
+    // A cut waits for such rows only until the client gives them up, and must then be prompt.
     let is_cut = step.frame.reset.is_some()
-        && step.parts.iter().any(|part| part.watch.lenses().iter().any(|lens| lens.is_shared));
+        && (step.parts.iter().any(|part| part.watch.lenses().iter().any(|lens| lens.is_shared))
+            || stream.gave_up_shared_at.is_some_and(|when| step.now <= when + patience));
     let passed = LazyCell::new(|| shards_passed(step, from));
     let (mut not_ours, mut counted_to) = (Duration::ZERO, from);
     for &(since, until) in &stream.link_full {

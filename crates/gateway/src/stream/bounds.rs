@@ -13,12 +13,11 @@ use crate::plan::{Scope, Selection};
 use smallvec::SmallVec;
 use zonedb_model::{Cells, Frontier, Grid, RowId, Stamp};
 
-/// An area is crowded where it has this many changes within that many microseconds. Rows then cross its bound all the time,
-/// and a frame for each would keep its client from ever catching up. So a frame runs on for that long (queries-261),
-/// and for as long again for each further such number of changes, up to the longest.
-const CROWD_CHANGES: usize = 32;
-const CROWD_MICROS: u64 = 100_000;
-const CROWD_MICROS_MAX: u64 = 1_000_000;
+/// A selection is crowded where it has more than this many changes within that many microseconds. A client gets one frame
+/// at a turn, and a busy gateway has about ten turns a second. So one that needed a frame for each row that crosses its bound
+/// would never catch up, and in a crowd a frame runs on for that long instead (queries-261, queries-481).
+const CROWD_CHANGES: usize = 8;
+const CROWD_MICROS: u64 = 1_000_000;
 
 /// How far the search for the first such pivot has got.
 #[derive(Default)]
@@ -54,15 +53,10 @@ impl Stream {
     }
 }
 
-/// How far a frame runs on after a pivot in an area that has these changes next.
+/// How far a frame runs on after a pivot in a selection that has these changes next.
 fn end_of_crowd<'a>(pivot: Stamp, mut changes: impl Iterator<Item = &'a Event>) -> Stamp {
-    let mut end = pivot.0;
-    while end - pivot.0 < CROWD_MICROS_MAX
-        && changes.nth(CROWD_CHANGES).is_some_and(|event| event.stamp.0 <= end + CROWD_MICROS)
-    {
-        end += CROWD_MICROS;
-    }
-    Stamp(end)
+    let end = Stamp(pivot.0 + CROWD_MICROS);
+    if changes.nth(CROWD_CHANGES).is_some_and(|event| event.stamp <= end) { end } else { pivot }
 }
 
 struct Bound<'s> {
@@ -80,13 +74,11 @@ impl<'s> Bound<'s> {
     /// The stamp at which the frame from `start` must end. It looks no further than `until`.
     fn first_pivot(&self, start: &Frontier, end: &Cut, until: Option<Stamp>) -> Option<Stamp> {
         let goes_beyond = |stamp| end.iter().any(|(mirror, upto)| mirror.history.stamp_at(upto) > stamp);
-        if self.lenses.is_some() {
-            // A frame that is crowded from its first change to its end has no pivot that would count.
-            let mut changes = self.changes(start, end, until);
-            let first = changes.next()?.stamp;
-            if !goes_beyond(end_of_crowd(first, changes)) {
-                return None;
-            }
+        // A frame that is crowded from its first change to its end has no pivot that would count.
+        let mut changes = self.changes(start, end, until);
+        let first = changes.next()?.stamp;
+        if !goes_beyond(end_of_crowd(first, changes)) {
+            return None;
         }
         let (mut surplus, mut last, mut short_since) = (0, Stamp(0), None);
         let mut changes = self.changes(start, end, until);
@@ -97,7 +89,7 @@ impl<'s> Bound<'s> {
             }
             let [was, is] = [event.old(), event.new.as_ref()].map(|it| self.has_within(event.id, it?));
             if let Some(pivot) = short_since.filter(|_| [was, is].contains(&Some(false))) {
-                let later = if self.lenses.is_some() { end_of_crowd(pivot, changes) } else { pivot };
+                let later = end_of_crowd(pivot, changes);
                 return (later == pivot || goes_beyond(later)).then_some(later);
             }
             if event.kind != Kind::Emit {

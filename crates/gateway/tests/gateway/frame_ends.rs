@@ -143,6 +143,26 @@ fn changes_beyond_a_nearest_k_that_stays_full_take_no_frames_of_their_own() {
     assert_eq!(world.frames().filter(|frame| !frame.sections.is_empty()).count(), 1);
 }
 
+/// A busy gateway gives a client about ten frames a second, so one that needed more would fall behind for good.
+#[test]
+fn a_nearest_k_that_loses_a_row_fifty_times_a_second_needs_few_frames() {
+    let mut world = watching(WEST, None, &[]);
+    sign(&mut world, 7, at(101), "one");
+    sign(&mut world, 8, at(110), "other");
+    world.subscribe("closest", [at(100)]);
+    world.pass(1);
+    let token = world.token();
+    world.pace = std::time::Duration::from_millis(10);
+    for (leaving, coming) in [(7, 8), (8, 7)].repeat(50) {
+        world.update(world.row("sign", leaving, &[("at", at(110))]));
+        world.update(world.row("sign", coming, &[("at", at(101))]));
+    }
+    world.resume(token, Frontier::default());
+    world.pass(5);
+    let frames = world.frames().filter(|frame| !frame.sections.is_empty()).count();
+    assert!((1..=10).contains(&frames), "two seconds took {frames} frames");
+}
+
 /// The gateway either lags in the shared shard, or has no mirror of it at all.
 #[test]
 fn no_frame_shows_a_zone_that_has_used_a_version_before_it_shows_that_version() {
