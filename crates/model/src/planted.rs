@@ -120,6 +120,8 @@ pub enum Bug {
     ResetWithoutWaitingForSharedShard,
     /// A gateway does not ask the nodes for a row whose home has stopped.
     NeverSearchForRows,
+    /// A client that has moved to another gateway always waits for a new verdict of `onAdmit`.
+    IgnoreEarlierAdmission,
 }
 
 #[cfg(feature = "planted")]
@@ -128,7 +130,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 61] = [
+    pub const ALL: [Self; 62] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -190,6 +192,7 @@ impl Bug {
         Self::WaitForSharedShard,
         Self::ResetWithoutWaitingForSharedShard,
         Self::NeverSearchForRows,
+        Self::IgnoreEarlierAdmission,
     ];
 
     #[cfg(not(feature = "planted"))]

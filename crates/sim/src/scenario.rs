@@ -43,6 +43,8 @@ pub enum Focus {
     TimedKicks,
     /// The same with few faults, but for a network that loses many messages, and most kicks. No seed draws this.
     LostKicks,
+    /// The same for two minutes, in which gateways come to go by records of admissions. No seed draws this.
+    LongKicks,
     /// The game has a shared table, which calls and an operator change all the time.
     Shared,
     /// The same, where zones often pass to nodes whose copies of that table are old or missing. No seed draws this.
@@ -143,7 +145,7 @@ impl Scenario {
             Some(Focus::Growth) => Edition::Evolving(GROWING),
             Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Owners) => Edition::Hoarding,
-            Some(Focus::Kicks | Focus::TimedKicks | Focus::LostKicks) => Edition::Guarded,
+            Some(Focus::Kicks | Focus::TimedKicks | Focus::LostKicks | Focus::LongKicks) => Edition::Guarded,
             Some(Focus::Shared | Focus::StaleCopies | Focus::SharedOutage | Focus::LoneSharedOutage) => {
                 Edition::Sharing
             }
@@ -274,6 +276,16 @@ impl Scenario {
             Focus::LostKicks => {
                 self.deeds.push((Deed::Expel, 1));
                 (self.faults, self.edge_faults) = (vec![(Kind::Weather, 1)], Vec::new());
+            }
+            // Clients move between gateways that stay known to the nodes, while the players' shards lose their writers.
+            Focus::LongKicks => {
+                self.deeds.push((Deed::Expel, 1));
+                self.deed_gap *= 8;
+                (self.gateways, self.edges.redirects, self.clock_error) = (3, false, Duration::ZERO);
+                (self.stormy_for, self.fault_gap, self.edge_fault_gap) =
+                    (millis(120_000), millis(3_000), millis(1_500));
+                self.faults = vec![(Kind::Usurp, 1), (Kind::HarmDisk, 2)];
+                self.edge_faults = vec![(EdgeKind::CutLink, 1), (EdgeKind::BreakLink, 1)];
             }
             Focus::TimedKicks => {
                 self.deeds.push((Deed::Expel, 1));

@@ -513,6 +513,17 @@ fn roles_kicks_and_bans_pass() {
 }
 
 #[test]
+fn admitted_players_keep_their_connections_at_gateways_that_have_long_been_known() {
+    let summary = all_pass_with(Some(Focus::LongKicks), &Vec::from_iter(1..=12));
+    assert!(summary.rare["gateway: a client is let in by its earlier admission"].0 > 0, "{summary}");
+}
+
+#[test]
+fn it_finds_a_move_that_waits_for_the_players_shard() {
+    is_found_with(Some(Focus::LongKicks), Bug::IgnoreEarlierAdmission, &["though it could use"]);
+}
+
+#[test]
 fn kicks_are_on_time() {
     all_pass_with(Some(Focus::TimedKicks), &Vec::from_iter(1..=30));
 }

@@ -132,6 +132,7 @@ impl Connection {
         let (stamp, came) = (if table == cx.schema.presence { stamp } else { Stamp(0) }, self.connected.0);
         // A gateway that was paused may not have noticed yet that the nodes gave up on it.
         if cx.now - came >= VERDICT_WAIT
+            && !Bug::IgnoreEarlierAdmission.is_planted()
             && cx.is_known_to_nodes()
             && cx.recent_kicks.spare(self.caller, stamp, came, self.connected.1 - at)
         {
