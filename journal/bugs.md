@@ -328,7 +328,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [checks-270](bugs/checks-270-simulator-dates-a-commit-too-late.md) | The simulator dates a commit too late, and so reports a reset that was allowed | fixed |
 | [checks-330](bugs/checks-330-audit-rejects-refusals-before-a-goodbye.md) | The audit took refusals before a `Goodbye` for a malformed stream | fixed |
 | [checks-480](bugs/checks-480-test-races-with-the-scrubber.md) | A test of the disk raced with the scrubber's thread | fixed |
+| [checks-482](bugs/checks-482-cut-waits-until-an-unsubscription.md) | The check of L3 failed a reset that had rightly waited until the client gave up its shared rows | fixed |
 | [checks-571](bugs/checks-571-auditor-drops-dated-pictures.md) | The simulator's auditor dropped every picture that came with the ages of its past | fixed |
+| [checks-630](bugs/checks-630-no-run-holds-admitted-players-to-l4.md) | No simulated run held an admitted player's move between gateways to L4 | fixed |
 | [clients-250](bugs/clients-250-later-call-overtakes.md) | In another world, a call with arguments was lost if a call without any followed it | fixed |
 | [clients-251](bugs/clients-251-two-worlds-cause-a-loop.md) | Two worlds behind one address made clients reconnect without any pause | fixed |
 | [clients-252](bugs/clients-252-token-carries-foreign-ids.md) | A move could resume a subscription with the ids of another world | fixed |
@@ -354,6 +356,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-182](bugs/queries-182-frame-from-a-later-game.md) | Just after a publish, a frame can show a variant as `""` | fixed |
 | [queries-264](bugs/queries-264-forged-floor-of-a-frontier-zone.md) | A forged floor shows a former member what its guild said later | fixed |
 | [queries-265](bugs/queries-265-forged-floor-at-a-blank.md) | A forged floor at a blank shows a former member what its guild has now | fixed |
+| [queries-481](bugs/queries-481-pivots-leave-a-town-behind.md) | The pivots of a nearest K left the players of a town behind for good | fixed |
 | [queries-531](bugs/queries-531-restart-stamps-below-another-log.md) | After a restart, a zone's logical timestamps can be below those that another zone has logged | fixed |
 | [queries-580](bugs/queries-580-survey-through-a-narrower-mirror.md) | A frame whose survey took several turns could leave out an owner's changes | fixed |
 | [queries-581](bugs/queries-581-many-keys-read-the-past-once-each.md) | A client that follows many keys makes one turn read a busy zone's past once for each | fixed |
