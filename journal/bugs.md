@@ -238,8 +238,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [calls-280](bugs/calls-280-given-row-circles-between-zones.md) | A row that is given to an owner in a stopped zone can circle between two healthy zones | fixed |
 | [calls-420](bugs/calls-420-early-message-waits-for-a-stopped-home.md) | A message that is sent just after its row's home has stopped waits for that home | open |
 | [calls-552](bugs/calls-552-overlapping-calls-keep-a-wrong-clock.md) | A client that has met a clock far ahead is refused until that time comes | open |
+| [edges-483](bugs/edges-483-world-falls-behind.md) | Gateways fall behind for good under the load of `world.toml`, which release 0.2 carried | open |
 | [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md) | After a clock has been set back, ticks wait for as long as it went back | partly fixed |
 | [queries-263](bugs/queries-263-tracing-waits-for-an-unrelated-zone.md) | A stream waits for a stopped zone that none of its queries touches | fixed |
+| [queries-481](bugs/queries-481-pivots-need-too-many-frames.md) | The pivots of a nearest K or a limit can need more frames than a busy gateway makes | partly fixed |
 
 ## Other broken promises
 
@@ -356,7 +358,6 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-182](bugs/queries-182-frame-from-a-later-game.md) | Just after a publish, a frame can show a variant as `""` | fixed |
 | [queries-264](bugs/queries-264-forged-floor-of-a-frontier-zone.md) | A forged floor shows a former member what its guild said later | fixed |
 | [queries-265](bugs/queries-265-forged-floor-at-a-blank.md) | A forged floor at a blank shows a former member what its guild has now | fixed |
-| [queries-481](bugs/queries-481-pivots-leave-a-town-behind.md) | The pivots of a nearest K left the players of a town behind for good | fixed |
 | [queries-531](bugs/queries-531-restart-stamps-below-another-log.md) | After a restart, a zone's logical timestamps can be below those that another zone has logged | fixed |
 | [queries-580](bugs/queries-580-survey-through-a-narrower-mirror.md) | A frame whose survey took several turns could leave out an owner's changes | fixed |
 | [queries-581](bugs/queries-581-many-keys-read-the-past-once-each.md) | A client that follows many keys makes one turn read a busy zone's past once for each | fixed |

@@ -21,3 +21,7 @@ The shared shard's outage also excuses a reset that comes promptly after the cli
 ## Cost
 
 None.
+
+## Review
+
+An independent review agreed that the old check was wrong, and that the new one excuses nothing else. Both planted bugs of this focus are still found.

@@ -21,3 +21,7 @@ The fix of [edges-540](edges-540-edge-replays-an-admission.md) raised that time 
 ## Cost
 
 None.
+
+## Review
+
+An independent review ran 40 new seeds of this focus, which pass, and found no check weakened.

@@ -148,19 +148,46 @@ fn changes_beyond_a_nearest_k_that_stays_full_take_no_frames_of_their_own() {
 fn a_nearest_k_that_loses_a_row_fifty_times_a_second_needs_few_frames() {
     let mut world = watching(WEST, None, &[]);
     sign(&mut world, 7, at(101), "one");
-    sign(&mut world, 8, at(110), "other");
+    sign(&mut world, 8, at(102), "other");
     world.subscribe("closest", [at(100)]);
     world.pass(1);
     let token = world.token();
-    world.pace = std::time::Duration::from_millis(10);
-    for (leaving, coming) in [(7, 8), (8, 7)].repeat(50) {
-        world.update(world.row("sign", leaving, &[("at", at(110))]));
-        world.update(world.row("sign", coming, &[("at", at(101))]));
+    world.pace = std::time::Duration::from_millis(20);
+    // Each in turn steps past the other, and so beyond the bound of any earlier frame.
+    for (step, key) in (1..).zip([7, 8].repeat(50)) {
+        let place = Value::Point(zonedb_model::Point { x: 102_000 + 100 * step, y: 1000 });
+        world.update(world.row("sign", key, &[("at", place)]));
     }
     world.resume(token, Frontier::default());
     world.pass(5);
     let frames = world.frames().filter(|frame| !frame.sections.is_empty()).count();
     assert!((1..=10).contains(&frames), "two seconds took {frames} frames");
+}
+
+/// What is left of queries-481. Each query has under eight changes a second, so none is crowded.
+#[test]
+#[should_panic(expected = "five seconds took")]
+fn five_quiet_nearest_ks_together_need_few_frames() {
+    let mut world = watching(WEST, None, &[]);
+    let centres = [50, 130, 210, 290, 370];
+    for (key, centre) in (10..).step_by(2).zip(centres) {
+        sign(&mut world, key, at(centre + 1), "one");
+        sign(&mut world, key + 1, at(centre + 2), "other");
+        world.subscribe("closest", [at(centre)]);
+    }
+    world.pass(1);
+    let token = world.token();
+    world.pace = std::time::Duration::from_millis(26);
+    for (step, turn) in (1..).zip([0, 1].repeat(20)) {
+        for (key, centre) in (10..).step_by(2).zip(centres) {
+            let place = Value::Point(zonedb_model::Point { x: (centre + 2) * 1000 + 100 * step, y: 1000 });
+            world.update(world.row("sign", key + turn, &[("at", place)]));
+        }
+    }
+    world.resume(token, Frontier::default());
+    world.pass(10);
+    let frames = world.frames().filter(|frame| !frame.sections.is_empty()).count();
+    assert!(frames <= 50, "five seconds took {frames} frames");
 }
 
 /// The gateway either lags in the shared shard, or has no mirror of it at all.
