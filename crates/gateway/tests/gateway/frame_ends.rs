@@ -178,10 +178,13 @@ fn five_quiet_nearest_ks_together_need_few_frames() {
     world.pass(1);
     let token = world.token();
     world.pace = std::time::Duration::from_millis(26);
-    for (step, turn) in (1..).zip([0, 1].repeat(20)) {
+    for round in 0..20 {
         for (key, centre) in (10..).step_by(2).zip(centres) {
-            let place = Value::Point(zonedb_model::Point { x: (centre + 2) * 1000 + 100 * step, y: 1000 });
-            world.update(world.row("sign", key + turn, &[("at", place)]));
+            for (key, step) in [(key, 2 * round + 1), (key + 1, 2 * round + 2)] {
+                let place =
+                    Value::Point(zonedb_model::Point { x: (centre + 2) * 1000 + 100 * step, y: 1000 });
+                world.update(world.row("sign", key, &[("at", place)]));
+            }
         }
     }
     world.resume(token, Frontier::default());
