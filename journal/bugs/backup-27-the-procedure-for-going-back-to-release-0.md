@@ -16,7 +16,7 @@ The procedure now stops all servers and puts back the folders that were copied b
 
 ## Test
 
-`known-bugs/backup/going_back_never_whole.py` and `known-bugs/replication/going_back_one_machine_at_a_time.py` follow the old advice, and are expected to fail. With `--control`, the first follows steps 1 to 3 of the new procedure on real processes.
+There is none. The two scripts that showed it followed the old advice, which the documents no longer give. The new procedure has been followed on real processes, back to 0.1 and to `501c02f`.
 
 ## Cost
 

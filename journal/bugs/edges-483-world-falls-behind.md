@@ -12,11 +12,13 @@ Clients were redirected over 30,000 times, where `501c02f` had under 9,000 recon
 
 ## Cause
 
-It is not known, but it is one or more of the fixes since `cfc1264`. The workload leaves little spare capacity, so a small cost for each frame or call may be enough, and a gateway that is behind then makes costlier frames and hands clients over.
+It is not known. In single runs on one quiet machine, `e14041e` and `a726849` broke nothing, and `ac86905` and `716f535` broke L1. So the first cause is in `a726849..ac86905`, and there may be later ones.
+On a quiet machine one gateway collapses, to between a fifth and a thirtieth of the others' frames, and 2,300 to 3,200 clients fall behind. That is about the size of the town. The other gateways keep up.
 
 ## Fix
 
-None yet. The fix of queries-481 did not end it. Nor did taking out the pivots of bounds altogether, in one of those four runs. A profile of one gateway had no function above 5%.
+None yet. The fix of queries-481 did not end it. Nor did taking out the pivots of bounds altogether, in one of those four runs. Nor did taking out the hand-overs of overdue clients, those to an edge's choice, or both, in one run each on the latest code, although that brought the redirects back to their former number.
+A profile of one gateway, on a machine that was overloaded as a whole, had no function above 5%. The gateway that collapses has not been profiled.
 
 ## Test
 
