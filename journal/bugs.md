@@ -184,8 +184,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | Bug | Subject | Status |
 |---|---|---|
 | [edges-7](bugs/edges-7-catching-up-is-quadratic.md) | A crowd never catches up after 20 s away | fixed |
-| [edges-8](bugs/edges-8-in-a-world-of-16-zones-or-fewer.md) | In a world of 16 zones or fewer, a gateway never gets its clients back, so a pause of 0.6 s overloads another for good | fixed |
-| [edges-9](bugs/edges-9-in-a-world-with-regions-an-overloaded-gateway.md) | In a world with regions, an overloaded gateway cannot hand clients back, because they are behind | fixed |
+| [edges-8](bugs/edges-8-in-a-world-of-16-zones-or-fewer.md) | In a world of 16 zones or fewer, a gateway never gets its clients back, so a pause of 0.6 s overloads another for good | partly fixed |
+| [edges-9](bugs/edges-9-in-a-world-with-regions-an-overloaded-gateway.md) | In a world with regions, an overloaded gateway cannot hand clients back, because they are behind | partly fixed |
 | [edges-21](bugs/edges-21-three-armies-on-the-march-put-gateways-so.md) | Three armies on the march put gateways so far behind that they do not catch up, which release 0.1 survived | open |
 | [edges-13](bugs/edges-13-a-publish-that-redefines-a-query-closes-most.md) | A publish that redefines a query closes most of the connections that watch it, if their results are large | fixed |
 | [queries-11](bugs/queries-11-moving-rows-starve-stream.md) | A query of keys whose rows keep changing zones stops all its client's results | fixed |

@@ -1,6 +1,6 @@
 # edges-9: In a world with regions, an overloaded gateway cannot hand clients back, because they are behind
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -28,3 +28,7 @@ Such a client's calls can wait 400 ms, once. A frame that was being written for 
 ## Review
 
 An independent review called hand-overs off at each moment of their wait, in `calls_that_are_held_for_a_hand_over_run_once_and_in_order_if_it_is_called_off`. Each call ran once and in order, or was left for the next gateway.
+
+## What is left
+
+Its script in [known-bugs](../../known-bugs/tests.toml) held on an earlier commit with free cores, but failed in both runs on `8e76cc9`, the second on a nearly idle machine. The clients come back, but the crowd stays 3 to 16 s behind, with about 100 failovers or more. That has not been traced, and the script is expected to fail.
