@@ -1,6 +1,6 @@
 # hooks-551: A banned player who keeps dialling is never seen off
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -17,13 +17,20 @@ A connection counts before `onAdmit` has judged it, in three ways:
 
 ## Fix
 
-None has been built. A gateway could forget a refused connection at once if no attempt at its arrival is in doubt, which would end the first two. The third protects a player who has come back in time and whose admission is slow,
-and a client with overlapping connections could use it alone. To end that too, reports would have to name connections, so that a shard can disregard those that it has refused.
+A gateway treats a connection that waits for its first verdict as an *applicant* (`crates/gateway/src/presences.rs`).
+
+- An applicant does not hold back the closing of an earlier connection's lease. That is safe, because a closing undoes only arrivals that are at least 10 s old, and no connection stays an applicant for that long.
+- An applicant that is refused leaves nothing behind, even if its client has hung up before the verdict. If another attempt at its arrival is unanswered, it counts like any connection, since that attempt may have opened a lease.
+- A report leaves out the applicants that came after the last answer to a report. A node knows only that a report was made after the answer which it quotes, so it learns all that it relied on before.
+  A player who has come back in time is therefore still protected, and one who is refused within the half second between two reports is rarely in any.
+
+A connection that gets no verdict still counts as a return, because it might have been accepted. So does one for as long as it waits. A player who can make every run of `onAdmit` wait for half a second, again and again, therefore still puts `onDisconnect` off.
 
 ## Test
 
-`connections_that_on_admit_refuses_do_not_keep_a_player_online`, in `crates/gateway/tests/gateway/presence.rs`, shows the first, and is expected to fail.
+In `crates/gateway/tests/gateway/presence.rs`, `connections_that_on_admit_refuses_do_not_keep_a_player_online` and `nor_do_they_if_they_overlap_and_no_report_has_them` fail without the fix.
+Three more guard a player who is let in: `a_player_who_waits_for_on_admit_is_in_every_report_that_quotes_a_later_answer`, `a_lease_is_closed_after_a_refusal_if_another_attempt_may_have_opened_it` and `a_closing_waits_for_a_verdict_that_is_older_than_a_lease`.
 
 ## Cost
 
-None.
+A gateway keeps about 40 bytes for each connection that waits for `onAdmit`.

@@ -540,7 +540,7 @@ impl Gateway {
         cx.recent_kicks.upkeep(now, cx.is_known_to_nodes());
         self.presences.report(
             cx,
-            self.clients.iter().filter_map(Connection::unconfirmed_row),
+            self.clients.iter().filter_map(|it| Some((it.client, it.unconfirmed_row()?))),
             self.stopping_since.is_some(),
         );
         if now >= self.next_report {
@@ -611,11 +611,18 @@ impl Gateway {
             if let Ask::Presence(news) = &finished.ask {
                 self.presences.on_finished(finished.client, news, finished.is_done());
             }
-            self.with(finished.client, |connection, cx, services| {
+            let (client, is_presence) = (finished.client, matches!(finished.ask, Ask::Presence(_)));
+            let is_refused = is_presence && finished.is_surely_rejected();
+            self.with(client, |connection, cx, services| {
                 connection.on_finished(cx, finished)?;
                 connection.welcome_if_due(cx, services)?;
                 connection.leave_if_overdue(cx, services)
             });
+            if is_refused && self.clients.get(client).is_none() {
+                self.presences.on_refused(&mut self.cx.lease_holders, client);
+            } else if is_presence {
+                self.cx.lease_holders.end_application(client);
+            }
         }
     }
 

@@ -7,6 +7,9 @@
 //! The gateway also tells every node which players' shards have not yet confirmed a connection. It cannot tell
 //! just the node that has the player's row, since not finding that node may be the very cause of the delay.
 //! A node that does not answer is also told through one that does.
+//!
+//! A connection that waits for the first verdict of `onAdmit` is an *applicant*. If it is refused, it has never counted
+//! as a return, so a banned player cannot stay online by dialling again and again.
 
 use crate::connection::ClientId;
 use crate::context::Context;
@@ -16,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_model::map::{EDGE_HOLD, GATEWAY_HOLD, LEASE, Map, PARTITION_HOLD, Placement, WELCOME_WAIT_MAX};
 use zonedb_model::request::{NodeClock, Presence, PresenceAck, PresenceReport, Relay, Relayed};
-use zonedb_model::{FastMap, Message, Moment, NodeId, RowId, SessionId, Timestamp};
+use zonedb_model::{FastMap, FastSet, Message, Moment, NodeId, RowId, SessionId, Timestamp};
 
 /// Each of these may be tried for seconds, so a shard that is down must not get all its players' at once.
 const RETRIES_AN_UPKEEP: usize = 64;
@@ -38,14 +41,18 @@ pub struct Departure {
 
 /// The connections that need each lease, counting those that have closed less than a `LEASE` ago.
 #[derive(Default)]
-pub struct LeaseHolders(
+pub struct LeaseHolders {
     /// `None` stands for all the row's sessions.
-    FastMap<(RowId, Option<SessionId>), Holders>,
-);
+    leases: FastMap<(RowId, Option<SessionId>), Holders>,
+    /// Each has one request under way, has not been welcomed, and may have closed. The moment is when it came.
+    applicants: FastMap<ClientId, (Moment, RowId, SessionId)>,
+}
 
 struct Holders {
     since: Moment,
     connections: u32,
+    /// How many of those are applicants, each with one opening. They hold back no closing, since that cannot undo so recent an arrival.
+    applicants: u32,
     /// How many requests have opened the lease, or may have. With none there is nothing to close.
     openings: u64,
 }
@@ -53,24 +60,63 @@ struct Holders {
 impl LeaseHolders {
     pub fn add(&mut self, now: Moment, row: RowId, session: SessionId) {
         for key in [(row, Some(session)), (row, None)] {
-            self.0.entry(key).or_insert(Holders { since: now, connections: 0, openings: 0 }).connections += 1;
+            let none = Holders { since: now, connections: 0, applicants: 0, openings: 0 };
+            self.leases.entry(key).or_insert(none).connections += 1;
         }
+    }
+
+    fn of(&mut self, key: (RowId, Option<SessionId>)) -> &mut Holders {
+        self.leases.get_mut(&key).expect("a connection is counted when it asks for a lease")
+    }
+
+    /// A connection that has just been added is an applicant.
+    pub fn begin_application(&mut self, now: Moment, client: ClientId, row: RowId, session: SessionId) {
+        self.applicants.insert(client, (now, row, session));
+        for key in [(row, Some(session)), (row, None)] {
+            self.of(key).applicants += 1;
+        }
+    }
+
+    /// From now on this connection counts like any other. Returns its lease, if it was an applicant.
+    pub fn end_application(&mut self, client: ClientId) -> Option<(RowId, SessionId)> {
+        let (_, row, session) = self.applicants.remove(&client)?;
+        for key in [(row, Some(session)), (row, None)] {
+            self.of(key).applicants -= 1;
+        }
+        Some((row, session))
+    }
+
+    /// Ends the applications that a closing could undo if it were made now.
+    fn end_old_applications(&mut self, now: Moment) {
+        let old = self.applicants.iter().filter(|(_, (came, ..))| now - *came >= LEASE);
+        for client in old.map(|(client, _)| *client).collect::<Vec<_>>() {
+            self.end_application(client);
+        }
+    }
+
+    fn has_applied_after(&self, client: ClientId, moment: Moment) -> bool {
+        self.applicants.get(&client).is_some_and(|(came, ..)| *came > moment)
     }
 
     /// A request that began at `began` carries this arrival. Count 1 at its start, and -1 if it ends without effect.
     pub fn count_opening(&mut self, arrival: &Presence, began: Moment, count: i64) {
         for key in [(arrival.row, Some(arrival.session)), (arrival.row, None)] {
-            if let Some(holders) = self.0.get_mut(&key).filter(|holders| holders.since <= began) {
+            if let Some(holders) = self.leases.get_mut(&key).filter(|holders| holders.since <= began) {
                 holders.openings = holders.openings.saturating_add_signed(count);
             }
         }
     }
 
-    /// Returns whether that was the last, and the lease may be open.
+    /// Returns whether that was the last but for applicants, and the lease may be open.
     fn remove(&mut self, key: (RowId, Option<SessionId>)) -> bool {
-        let holders = self.0.get_mut(&key).expect("a connection is counted when it asks for a lease");
+        let holders = self.of(key);
         holders.connections -= 1;
-        holders.connections == 0 && self.0.remove(&key).is_some_and(|holders| holders.openings > 0)
+        let is_to_close =
+            holders.connections == holders.applicants && holders.openings > holders.applicants.into();
+        if holders.connections == 0 {
+            self.leases.remove(&key);
+        }
+        is_to_close
     }
 
     /// A connection has been closed for a `LEASE`. Returns the news of that, if it can close a lease that no other needs.
@@ -125,12 +171,16 @@ pub struct Presences {
     held_by_edges: FastMap<ConnectionId, Vec<Departure>>,
     /// Players whom their edges have released, and when each goes offline unless it has come back, in that order.
     leaving: VecDeque<(Moment, Departure)>,
+    /// Those of both that were refused as applicants. They hold no lease.
+    refused: FastSet<ClientId>,
     failed: VecDeque<News>,
     /// The closings that have failed, until they are answered. Each has when it last went with a report.
     overdue: BTreeMap<(RowId, SessionId, u64), (Moment, Presence)>,
     acks: FastMap<NodeId, Answers>,
     /// When the last report that the directory's writer has answered was sent.
     renewed_at: Moment,
+    /// When the last answer came from any node.
+    last_ack: Moment,
     /// An answer has come since `may_serve_until` was last worked out.
     has_new_acks: bool,
     next_report: Moment,
@@ -175,6 +225,17 @@ impl Presences {
         }
     }
 
+    /// A connection has closed, and `onAdmit` has refused the only attempt at an arrival that can have taken effect.
+    pub fn on_refused(&mut self, holders: &mut LeaseHolders, client: ClientId) {
+        if let Some((row, session)) = holders.end_application(client) {
+            for key in [(row, Some(session)), (row, None)] {
+                holders.of(key).openings = holders.of(key).openings.saturating_sub(1);
+                holders.remove(key);
+            }
+            self.refused.insert(client);
+        }
+    }
+
     /// Takes a node's answer to a report, which another node may have passed on.
     pub fn on_ack(&mut self, cx: &mut Context, node: NodeId, ack: PresenceAck, relay: Option<NodeId>) {
         cx.node_clocks.insert(node, (ack.node_clock, cx.now));
@@ -185,7 +246,7 @@ impl Presences {
             Some(_) => answers.relay = relay,
             None => answers.direct = Some(ack.sent_at),
         }
-        self.has_new_acks = true;
+        (self.last_ack, self.has_new_acks) = (cx.now, true);
         if ack.is_renewed {
             self.renewed_at = self.renewed_at.max(ack.sent_at);
         }
@@ -245,15 +306,26 @@ impl Presences {
     }
 
     /// Sends every node a report, if one is due. `unconfirmed` has the rows of the open connections.
-    pub fn report(&mut self, cx: &mut Context, unconfirmed: impl Iterator<Item = RowId>, is_stopping: bool) {
+    ///
+    /// A node knows of a report only that it was made after the answer which it quotes. So the applicants that have come
+    /// since the last answer can wait for the next report, by which time those that are refused have gone.
+    pub fn report(
+        &mut self,
+        cx: &mut Context,
+        unconfirmed: impl Iterator<Item = (ClientId, RowId)>,
+        is_stopping: bool,
+    ) {
         // A gateway that hears no node has sent its clients away. Its reports would keep nodes waiting for it.
         if cx.now < self.next_report || cx.map().game.schema.presence.is_none() || cx.cluster.is_cut_off() {
             return;
         }
         self.next_report = cx.now + REPORT_EVERY;
         let closed = self.held_by_edges.values().flatten().chain(self.leaving.iter().map(|(_, it)| it));
-        let closed = closed.filter(|it| !it.is_confirmed).map(|it| it.news.1.row);
-        let mut rows: Vec<_> = unconfirmed.chain(closed).collect();
+        let closed = closed.filter(|it| !it.is_confirmed).map(|it| (it.news.0, it.news.1.row));
+        let counts = |(client, _): &(ClientId, RowId)| {
+            !self.refused.contains(client) && !cx.lease_holders.has_applied_after(*client, self.last_ack)
+        };
+        let mut rows: Vec<_> = unconfirmed.chain(closed).filter(counts).map(|(_, row)| row).collect();
         rows.sort_unstable();
         rows.dedup();
         let report = PresenceReport {
@@ -300,7 +372,9 @@ impl Presences {
 
     /// What to send at this upkeep. No arrival is sent again for a connection that has closed.
     pub fn take_due(&mut self, cx: &mut Context, mut is_open: impl FnMut(ClientId) -> bool) -> Vec<News> {
+        cx.lease_holders.end_old_applications(cx.now);
         let left = self.leaving.drain(..self.leaving.partition_point(|(until, _)| *until <= cx.now));
+        let left = left.filter(|(_, it)| !self.refused.remove(&it.news.0));
         let closings = left.filter_map(|(_, Departure { news: (client, news), .. })| {
             Some((client, cx.lease_holders.release(cx.now, news)?))
         });

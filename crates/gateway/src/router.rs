@@ -86,11 +86,18 @@ pub struct Finished {
     pub ask: Ask,
     pub began: Moment,
     pub result: Result<Answer, Refusal>,
+    /// How many of its attempts were not declined.
+    undeclined: usize,
 }
 
 impl Finished {
     pub fn is_done(&self) -> bool {
         matches!(self.result, Ok(Answer::Done { .. }))
+    }
+
+    /// Whether it was rejected, and no other attempt can have had another outcome.
+    pub fn is_surely_rejected(&self) -> bool {
+        matches!(self.result, Ok(Answer::Done { outcome: Outcome::Rejected(_), .. })) && self.undeclined == 1
     }
 }
 
@@ -244,7 +251,7 @@ impl Router {
         if matches!(ask, Ask::Call(_)) && self.is_held_back(cx.now, (client, row)) {
             rare!("gateway: a call was refused because its shard had just refused the one before");
             let result = Err(Refusal::Overloaded);
-            return self.finished.push_back(Finished { client, ask, began: cx.now, result });
+            return self.finished.push_back(Finished { client, ask, began: cx.now, result, undeclined: 0 });
         }
         let may_have_run = matches!(ask, Ask::Await { .. });
         self.begin(cx, (client, row), ask, claims, may_have_run);
@@ -538,7 +545,7 @@ impl Router {
     }
 
     fn finish(&mut self, cx: &mut Context, serial: u64, result: Result<Answer, Refusal>) {
-        let Dispatch { client, row, ask, began, previous, next, was_early, is_in_line, .. } =
+        let Dispatch { client, row, ask, began, previous, next, was_early, is_in_line, open, .. } =
             self.dispatches.remove(&serial).expect("it is under way");
         if let Some(arrival) = ask.arrival().filter(|_| result.is_err() && !was_early) {
             cx.lease_holders.count_opening(arrival, began, -1);
@@ -561,7 +568,7 @@ impl Router {
         {
             self.start(cx, client, row, Ask::Await { call: call.id, site: CallSite { shard, position } });
         }
-        self.finished.push_back(Finished { client, ask, began, result });
+        self.finished.push_back(Finished { client, ask, began, result, undeclined: open.len() });
         next.into_iter().for_each(|next| self.resume(cx, next, BURST));
     }
 

@@ -69,6 +69,9 @@ impl Connection {
             self.greeting = Some(greeting.into());
         }
         self.announce(cx, services);
+        if let Some(row) = self.unconfirmed_row().filter(|_| !self.access.is_admitted()) {
+            cx.lease_holders.begin_application(cx.now, self.client, row, self.session);
+        }
         Ok(())
     }
 
@@ -141,6 +144,7 @@ impl Connection {
         services: &mut Services,
         greeting: Greeting,
     ) -> Result<(), Farewell> {
+        cx.lease_holders.end_application(self.client);
         let map = cx.map();
         let time = self.client_time(cx.now);
         let welcome = Welcome {

@@ -181,6 +181,8 @@ impl Connection {
     }
 
     fn send_arrival(&mut self, cx: &mut Context, services: &mut Services, news: Presence) {
+        // With a second request under way, the refusal of one would prove nothing.
+        cx.lease_holders.end_application(self.client);
         if self.arrival.replace(news.clone().into()).is_none_or(|earlier| earlier.row != news.row) {
             self.announced_at = cx.now;
         }

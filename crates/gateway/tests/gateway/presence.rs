@@ -606,9 +606,8 @@ fn an_admitted_player_is_welcomed_before_an_edge_that_is_short_of_time_moves_it_
     assert_eq!(welcomes(&mut moved(OLD_ENOUGH, |_, _| {}), 180, Err(Decline::NotWriter(None))), 1);
 }
 
-/// hooks-551, which is open. The player was kicked, and its session dials again twice a second.
+/// The bug hooks-551. The player was kicked, and its session dials again twice a second.
 #[test]
-#[should_panic(expected = "its lease is never closed")]
 fn connections_that_on_admit_refuses_do_not_keep_a_player_online() {
     let mut rig = with_admitted_player();
     rig.gateway.on_disconnect(rig.now, ConnectionId(1));
@@ -626,6 +625,85 @@ fn connections_that_on_admit_refuses_do_not_keep_a_player_online() {
         rig.gateway.on_disconnect(rig.now, ConnectionId(attempt));
     }
     assert!(is_closed, "its lease is never closed");
+}
+
+/// The shard of a banned player. It notes the closings that it is sent.
+fn ban(closings: &mut Vec<Presence>, ask: &Ask) -> Result<Answer, Decline> {
+    if let Ask::Presence(news @ Presence { online: false, .. }) = ask {
+        closings.push(news.clone());
+        return Ok(done());
+    }
+    Ok(Answer::Done { shard: ShardId(0), position: Position(1), outcome: Outcome::Rejected("banned".into()) })
+}
+
+/// A connection is always waiting for its verdict, and may have closed before that comes.
+#[test]
+fn nor_do_they_if_they_overlap_and_no_report_has_them() {
+    for (has_one_session, hangs_up) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut rig, mut closings) = (with_admitted_player(), Vec::new());
+        rig.gateway.on_disconnect(rig.now, ConnectionId(1));
+        rig.latency = Duration::from_millis(100);
+        rig.unconfirmed.clear();
+        for attempt in 2..1200 {
+            rig.connection = attempt;
+            rig.connect_as(ConnectionId(attempt), 1, if has_one_session { 1 } else { attempt }, None);
+            rig.gateway.on_disconnect(
+                rig.now,
+                ConnectionId(if hangs_up { attempt } else { attempt.saturating_sub(9) }),
+            );
+            rig.pass(Duration::from_millis(20), |ask| ban(&mut closings, ask));
+            assert!(attempt < 510 || closings.len() == 1, "at {attempt}: {closings:?}");
+        }
+        assert!(closings[0].is_last && closings[0].session == SessionId(1));
+        assert_eq!(rig.unconfirmed, []);
+    }
+}
+
+/// It has come back in time, and its zone is slow to say whether it may.
+#[test]
+fn a_player_who_waits_for_on_admit_is_in_every_report_that_quotes_a_later_answer() {
+    let mut rig = with_admitted_player();
+    rig.gateway.on_disconnect(rig.now, ConnectionId(1));
+    rig.pass(Duration::from_millis(9900), |_| Ok(done()));
+    let came = rig.now;
+    rig.connect_as(ConnectionId(2), 1, 1, None);
+    let mut arrivals = Vec::new();
+    rig.pass(Duration::from_millis(1200), |ask| {
+        let Ask::Presence(news) = ask else { return Err(Decline::Early) };
+        arrivals.extend(news.online.then_some(news.connection));
+        assert!(news.online || news.connection < came.0, "the closing would undo the arrival");
+        Err(Decline::Early)
+    });
+    assert!(arrivals.iter().all(|it| *it == came.0));
+    assert!(!rig.unconfirmed.is_empty() && rig.last_empty_report <= Timestamp(came.0));
+}
+
+/// The first attempt may have been accepted before the ban, or may yet be after it.
+#[test]
+fn a_lease_is_closed_after_a_refusal_if_another_attempt_may_have_opened_it() {
+    let (mut rig, mut closings) = (with_admitted_player(), Vec::new());
+    let id = rig.connect(2, None);
+    rig.gateway.effects().for_each(drop);
+    let told = rig.pass(Duration::from_secs(1), |ask| ban(&mut closings, ask));
+    assert_eq!(goodbye(&told), Some(ErrorCode::Forbidden));
+    rig.gateway.on_disconnect(rig.now, id);
+    rig.pass(Duration::from_secs(11), |ask| ban(&mut closings, ask));
+    assert_eq!(closings.iter().map(|news| news.row.key()).collect::<Vec<_>>(), [Key(2)]);
+}
+
+/// The gateway is paused between an arrival and its verdict, while the closing of the last connection falls due.
+#[test]
+fn a_closing_waits_for_a_verdict_that_is_older_than_a_lease() {
+    let mut rig = with_admitted_player();
+    rig.gateway.on_disconnect(rig.now, ConnectionId(1));
+    rig.latency = Duration::from_millis(11_000);
+    rig.connect_as(ConnectionId(2), 1, 1, None);
+    rig.pass(Duration::from_millis(1), |_| Ok(done()));
+    rig.now = rig.now + Duration::from_millis(10_500);
+    rig.pass(Duration::from_secs(1), |ask| {
+        assert!(ask.arrival().is_some(), "{ask:?}");
+        Ok(done())
+    });
 }
 
 /// Lets time pass, in which the node knows the gateway.

@@ -47,6 +47,10 @@ pub struct Rig {
     pub acks_as_directory: Option<bool>,
     /// The players of whom those answers warn.
     pub leaving: Vec<RowId>,
+    /// The rows of all its presence reports.
+    pub unconfirmed: Vec<RowId>,
+    /// The time of the answer that the last report without a row has quoted.
+    pub last_empty_report: Timestamp,
     /// What the gateway has last told an edge of a client's admission.
     pub admission: Option<zonedb_edge::Admission>,
     /// What the gateway has asked nodes to pass on.
@@ -86,6 +90,8 @@ impl Rig {
             is_listed: false,
             acks_as_directory: None,
             leaving: Vec::new(),
+            unconfirmed: Vec::new(),
+            last_empty_report: Timestamp(0),
             relays: Vec::new(),
             admission: None,
         };
@@ -175,7 +181,12 @@ impl Rig {
                     }
                     Effect::Send(_, Message::FeedRequest(request)) => self.feed_requests.push(request),
                     Effect::Send(_, Message::GatewayReport(report)) => self.reports.push(report),
-                    Effect::Send(_, Message::PresenceReport(PresenceReport { gateway, sent_at, .. })) => {
+                    Effect::Send(_, Message::PresenceReport(report)) => {
+                        let PresenceReport { gateway, sent_at, made_after, unconfirmed, .. } = report;
+                        if unconfirmed.is_empty() {
+                            self.last_empty_report = made_after;
+                        }
+                        self.unconfirmed.extend(unconfirmed);
                         if let Some(is_renewed) = self.acks_as_directory {
                             let node_time = Timestamp(self.now.0);
                             self.hear(Message::PresenceAck(PresenceAck {
