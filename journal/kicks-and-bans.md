@@ -59,5 +59,4 @@ must end with it. A caller without any costs one byte between gateway and node, 
 ## Not covered
 
 - An operator cannot ban a player of a game that has no `onAdmit`, except by publishing one.
-- A banned client that keeps dialling can put off its own `onDisconnect` ([hooks-551](bugs/hooks-551-banned-player-stays-online.md)).
 - The log does not say which roles a caller had, or that a transaction kicked.

@@ -1,6 +1,6 @@
 # calls-552: A client that has met a clock far ahead is refused until that time comes
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -10,15 +10,21 @@ all of them are refused with the code `Clock` for that hour, although every cloc
 ## Cause
 
 To keep their order under any clock (C5), [no call is born before an earlier one that may yet run](../call-records.md). Gateways refuse births that are far ahead, and each refused call has already passed its birth on to the next.
+A gateway also refused the first call for its birth when that was sent again, even if it had run. The client then had to report it as unknown.
 
 ## Fix
 
-None has been built. The three clients could hold new calls back until those with such a birth have been answered, which would end the chain. After an unknown call only a new session helps, and that gives up the order with that call, so it is left to the program.
+Once a gateway has refused a birth, the three clients hold new calls back until every call with that birth has been answered. The next call is then born by the right clock. So only the calls of about one round trip are refused.
+A gateway looks for the first answer of a call that may have been sent before, and refuses it for its birth only if it has none.
+
+**What is left** is the limit that the guarantees have always stated: a session whose call with such a birth has ended as unknown is refused until that time comes. That includes a call that was lost with its connection before it had run.
+An attempt at it may still be on its way, and could run after a call with an earlier birth (C5). Only a new session helps, and that gives up the order with that call, so it is left to the program.
 
 ## Test
 
-`a_wrong_clock_is_left_behind_by_calls_that_overlap`, in `crates/client/tests/core.rs`, is expected to fail.
+`a_wrong_clock_is_left_behind_by_calls_that_overlap` in `crates/client/tests/core.rs`, a scene in `clients/vectors.json` for the other two clients, and `a_resent_call_that_was_born_by_a_clock_far_ahead_gets_its_first_answer_or_else_is_refused` in the gateway's tests.
+`a_wrong_clock_is_left_behind_after_a_call_has_ended_as_unknown`, in the first file, shows what is left, and is expected to fail.
 
 ## Cost
 
-None.
+A call that is refused for its birth costs a small transaction, unless it came on its session's first connection.

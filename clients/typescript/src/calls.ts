@@ -4,7 +4,8 @@
 // numbers. A call ends as refused only if no attempt can have run.
 //
 // No call is born before an earlier one that may yet run. A row that has forgotten the session runs only calls
-// born after all that it forgot, so this keeps their order whatever the clocks say.
+// born after all that it forgot, so this keeps their order whatever the clocks say. Once such a birth has been
+// refused as too far ahead, new calls wait for those that have it, or each would pass it on to the next.
 //
 // A row keeps a limited number of a session's outcomes, so only so many calls may follow an unanswered one. The
 // limit is counted for each row by itself, so that a stopped zone does not hold up the calls to other zones.
@@ -48,6 +49,8 @@ export class Calls {
   private lastBorn = 0;
   /** The latest birth of any call that has ended as unknown. */
   private unknownBorn = 0;
+  /** The last birth that a gateway has refused. */
+  private refusedBorn = 0;
 
   constructor(
     private readonly config: Config,
@@ -65,11 +68,17 @@ export class Calls {
   send(now: number, { schema, caller }: { schema: Schema; caller: number }, effects: Effect[]): void {
     const [oldest] = this.unanswered.keys();
     if (!this.clock || oldest === undefined) return;
-    this.lastBorn = this.nextBirth(this.clock.time + Math.round((now - this.clock.readAt) * 1000));
+    const reckoned = this.clock.time + Math.round((now - this.clock.readAt) * 1000);
+    this.lastBorn = this.nextBirth(reckoned);
+    const awaitsEarlierBirth =
+      this.lastBorn === this.refusedBorn &&
+      this.lastBorn > this.unknownBorn &&
+      this.lastBorn - reckoned >= CLOCKS_DIFFER_BY;
     for (let number = Math.max(oldest, this.sentThrough + 1); number <= this.lastNumber; number++) {
       const call = this.unanswered.get(number);
       if (!call) continue;
       if (call.born === undefined) {
+        if (awaitsEarlierBirth) return;
         call.row = rowOfCall(schema, caller, call.name, call.args);
         const window = this.windows.get(call.row) ?? [];
         if (window.length >= WINDOW) return;
@@ -102,6 +111,8 @@ export class Calls {
   onAnswer(number: number, answer: Answer): void {
     if ("position" in answer) raise(this.answered, answer.shard, answer.position);
     const call = this.unanswered.get(number);
+    if (call && answer.outcome === "refused" && answer.error.code === "clock")
+      this.refusedBorn = call.born ?? 0;
     // A refusal ends a call, so any earlier attempt went unanswered, and may have run.
     if (call)
       this.end(number, answer.outcome === "refused" && call.attempts > 1 ? { outcome: "unknown" } : answer);

@@ -399,9 +399,8 @@ fn no_call_is_born_before_one_that_may_yet_run() {
     }
 }
 
-/// calls-552, which is open. Each call is made before the one before it has been answered.
+/// The bug calls-552. Each call is made before the one before it has been answered.
 #[test]
-#[should_panic(expected = "its calls are refused for an hour")]
 fn a_wrong_clock_is_left_behind_by_calls_that_overlap() {
     let mut rig = Rig::watching();
     rig.now = rig.now + Duration::from_secs(3600);
@@ -415,6 +414,14 @@ fn a_wrong_clock_is_left_behind_by_calls_that_overlap() {
     }
     let Some(ClientMessage::Call(last)) = rig.sent().pop() else { panic!("no call was sent") };
     assert_eq!(last.born, Timestamp(5_000_000), "its calls are refused for an hour");
+}
+
+/// What is left of the bug calls-552. It cannot be had together with `no_call_is_born_before_one_that_may_yet_run`.
+#[test]
+#[should_panic(expected = "its calls are refused for an hour")]
+fn a_wrong_clock_is_left_behind_after_a_call_has_ended_as_unknown() {
+    let (_, second) = births_across_an_hour(Some(Answer::Unknown));
+    assert_eq!(second, Timestamp(5_000_000), "its calls are refused for an hour");
 }
 
 #[test]

@@ -40,6 +40,8 @@ namespace ZoneDb
         /// <summary>The calls up to this number have been sent on the present connection.</summary>
         long sentThrough;
         long lastBorn, latestUnknownBorn;
+        /// <summary>The last birth that a gateway has refused. New calls wait for those that have it, or each would pass it on to the next.</summary>
+        long refusedBorn;
 
         public CallQueue(Options options, List<Event> events)
         {
@@ -59,12 +61,14 @@ namespace ZoneDb
         {
             if (unanswered.Count == 0) return;
             lastBorn = NextBirth(gatewayTime);
+            bool awaitsEarlierBirth = lastBorn == refusedBorn && lastBorn > latestUnknownBorn && lastBorn - gatewayTime >= ClocksDifferBy;
             for (long number = Math.Max(oldest, sentThrough + 1); number <= newest; number++)
             {
                 Unanswered call;
                 if (!unanswered.TryGetValue(number, out call)) continue;
                 if (call.Attempts == 0)
                 {
+                    if (awaitsEarlierBirth) return;
                     call.Row = world.Schema.RowOfCall(world.Caller, call.Name, call.Arguments) ?? UnknownRow;
                     var window = WindowOf(call.Row);
                     if (window.Count >= Window) return;
@@ -83,6 +87,7 @@ namespace ZoneDb
             if (answer.Outcome != Outcome.Refused && answer.Outcome != Outcome.Unknown) Answered.Raise(answer.Shard, answer.Position);
             Unanswered call;
             if (!unanswered.TryGetValue(number, out call)) return;
+            if (answer.Outcome == Outcome.Refused && answer.Error.Code == ErrorCode.Clock) refusedBorn = call.Born;
             // A refusal ends a call, so any earlier attempt went unanswered, and may have run.
             End(number, answer.Outcome == Outcome.Refused && call.Attempts > 1 ? Answer.Unknown : answer);
         }

@@ -4,7 +4,8 @@
 //! numbers. A call ends as refused only if no attempt can have run (C1).
 //!
 //! No call is born before an earlier one that may yet run. A row that has forgotten the session runs only calls
-//! born after all that it forgot, so this keeps their order (C5) whatever the clocks say.
+//! born after all that it forgot, so this keeps their order (C5) whatever the clocks say. Once such a birth has been
+//! refused as too far ahead, new calls wait for those that have it, or each would pass it on to the next.
 //!
 //! A row keeps a limited number of a session's outcomes, so only so many calls may follow an unanswered one. The
 //! limit is counted for each row by itself, so that a stopped zone does not hold up the calls to other zones (L3).
@@ -37,6 +38,8 @@ pub(super) struct Calls {
     last_born: Timestamp,
     /// The latest birth of any call that has ended as unknown.
     unknown_born: Timestamp,
+    /// The last birth that a gateway has refused.
+    refused_born: Timestamp,
     answered: Frontier,
 }
 
@@ -96,12 +99,19 @@ impl Calls {
     pub fn send(&mut self, now: Moment, schema: &Schema, caller: Key, effects: &mut VecDeque<Effect>) {
         let (Some((time, read_at)), Some(oldest)) = (self.clock, self.unanswered.front()) else { return };
         let oldest = oldest.number;
-        self.last_born = self.next_birth(time + (now - read_at));
+        let reckoned = time + (now - read_at);
+        self.last_born = self.next_birth(reckoned);
+        let awaits_earlier_birth = self.last_born == self.refused_born
+            && self.last_born > self.unknown_born
+            && self.last_born - reckoned >= CLOCKS_DIFFER_BY;
         let first = self.unanswered.partition_point(|call| call.number <= self.sent_through);
         for index in first..self.unanswered.len() {
             let call = &mut self.unanswered[index];
             let number = call.number;
             if call.born.is_none() {
+                if awaits_earlier_birth {
+                    return;
+                }
                 call.row =
                     schema.call_named(&call.name).and_then(|declared| declared.row(caller, &call.args));
                 let window = self.windows.entry(call.row).or_default();
@@ -157,6 +167,9 @@ impl Calls {
         }
         let index = self.unanswered.binary_search_by_key(&number, |call| call.number).ok()?;
         let call = self.unanswered.remove(index)?;
+        if matches!(&answer, Answer::Refused(why) if why.code == ErrorCode::Clock) {
+            self.refused_born = call.born.unwrap_or_default();
+        }
         // A refusal ends a call, so any earlier attempt went unanswered.
         if matches!(answer, Answer::Refused(_)) && call.attempts > 1 {
             rare!("client: refused after an unanswered attempt");

@@ -215,6 +215,13 @@ fn births(name: &str, first_answer: Option<ServerMessage>) -> Scene {
     scene
 }
 
+/// The third call waits for the first, and is then born by the new clock.
+fn births_of_overlapping_calls() -> Scene {
+    let mut scene = births("answered only after another has been made", None);
+    scene.call("ping", json!({})).receive(committed(1, Value::Null));
+    scene
+}
+
 fn connections() -> Scene {
     let mut scene = watching("pings, silence, hand-overs and goodbyes");
     for _ in 0..7 {
@@ -377,6 +384,7 @@ fn the_shared_vectors_are_what_this_client_does() {
         .into_iter()
         .chain([
             births("pending", None),
+            births_of_overlapping_calls(),
             births("unknown", Some(answer(1, Answer::Unknown))),
             births("committed", Some(committed(1, Value::Null))),
         ])

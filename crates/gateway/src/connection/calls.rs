@@ -253,7 +253,7 @@ pub fn check_call(
     row.ok_or_else(|| Error::new(ErrorCode::BadArguments, "a key is a whole number below 2^53"))
 }
 
-/// Turns a call that this game does not take into an inquiry, if it may have run under an earlier game (C5).
+/// Turns a call that is not taken into an inquiry, if it may have run under an earlier game or by another clock (C5).
 /// Returns its row, and the refusal to give if it has not.
 pub fn inquire(
     cx: &Context,
@@ -263,7 +263,8 @@ pub fn inquire(
 ) -> Result<(RowId, Option<Box<Error>>), Error> {
     let depends_on_game =
         matches!(error.code, ErrorCode::UnknownName | ErrorCode::Unauthorized | ErrorCode::BadArguments);
-    if !depends_on_game || cx.map().game_version == 1 {
+    let may_have_run = depends_on_game && cx.map().game_version > 1 || error.code == ErrorCode::Clock;
+    if !may_have_run {
         return Err(error);
     }
     let Some(row) = into_inquiry(cx, caller, call) else { return Err(error) };

@@ -157,6 +157,29 @@ fn a_resent_call_that_the_new_game_does_not_take_gets_its_first_answer_or_else_i
     }
 }
 
+/// The bug calls-552. A refusal would end the first call as unknown, and its session's later calls would inherit its birth.
+#[test]
+fn a_resent_call_that_was_born_by_a_clock_far_ahead_gets_its_first_answer_or_else_is_refused() {
+    let mut rig = with_join();
+    rig.connection = 2;
+    let id = rig.connect(1, None);
+    for number in 1..=2 {
+        let ClientMessage::Call(call) = join(number, Cells::default()) else { unreachable!() };
+        rig.gateway.on_client(
+            rig.now,
+            id,
+            ClientMessage::Call(Call { born: Timestamp(0) + HOUR + HOUR, ..call }),
+        );
+    }
+    let told = rig.pass(Duration::from_millis(200), |ask| match ask {
+        Ask::Call(call) if !call.name.starts_with(INQUIRY) => panic!("it could run"),
+        Ask::Call(call) if call.id.number == 1 => Ok(first_answer()),
+        _ => Err(Decline::NotRun),
+    });
+    let is_refusal = |it: &_| matches!(it, ServerMessage::Answer { number: 2, answer: Answer::Refused(why) } if why.code == ErrorCode::Clock);
+    assert!(has_commit(&told) && told.iter().any(is_refusal), "{told:?}");
+}
+
 fn first_answer() -> request::Answer {
     request::Answer::Done {
         shard: ShardId(0),
