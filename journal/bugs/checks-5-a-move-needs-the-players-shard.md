@@ -26,6 +26,9 @@ For those gateways the simulator's `reaches_shard_of` still excuses more than th
 ## Cost
 
 Each `Welcome` costs one more short record between gateway and edge. [edges-540](edges-540-edge-replays-an-admission.md) has what an edge that has been taken over can do with it.
+A2 has an exception that release 0.2 lacked, and its row states it. A moved connection may be served before the new run of `onAdmit`, for as long as the player's shard does not answer. A player who has been banned without a kick can use that time.
+The fix stays because the old bug was worse. It disconnected honest players, whereas this player gets only what it would have kept if its gateway had not failed. No client gets its first `Welcome` without a verdict, and a kick still ends the connection (A3).
+The exception cannot be removed while L4 holds, because the hook can run only in the shard that is stopped.
 
 ## Review
 

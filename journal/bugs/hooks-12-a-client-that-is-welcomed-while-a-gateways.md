@@ -23,3 +23,4 @@ In the gateway's tests: `a_client_that_was_welcomed_during_a_glitch_of_the_clock
 ## Cost
 
 Availability: those clients see one reconnect.
+That is an exception to L4, whose row states it. It is milder than a connection on which no call is ever answered.

@@ -32,3 +32,5 @@ In `crates/shard/tests/shard/ticks.rs`: `a_tick_carries_on_after_a_clock_that_wa
 
 If every node's clock is wrong by over 10 s, a correction takes effect only once half of the other nodes have had it too. Protocol between servers: one more flag in each packet between nodes.
 A fault test that makes one node's clock jump now reaches a zone's logic only if other nodes' clocks are wrong too.
+C9 has an exception that release 0.2 lacked, and its row states it. For up to a day, a timer does not go by a jump that only its own node's clock has made. By that one clock it may then fire early or late.
+The fix stays because the old bug was worse: one wrong machine fired timers early by every other clock, and stopped its zones' ticks after its correction.

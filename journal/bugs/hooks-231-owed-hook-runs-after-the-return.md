@@ -30,6 +30,7 @@ An earlier review held that no fix was possible unless every welcome waited for 
 Availability: a player who returns just as it is being seen off waits for one commit, or for at most 1.5 s if its zone stops just then.
 A row that changes nodes more often than once a second goes offline only when it stays longer, or returns to a node within ten seconds.
 Protocol between servers: a report has one more time, and its answer has up to ten bytes for each player who is about to be seen off.
+L3 states the wait in its own row. It is milder than a hook that sees off a connected player.
 
 ## Review
 

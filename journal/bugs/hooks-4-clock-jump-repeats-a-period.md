@@ -23,6 +23,7 @@ In `crates/shard/tests/shard/ticks.rs`: `no_period_runs_again_whichever_way_the_
 
 Availability: if a clock that has run an hour fast for over an hour is corrected, the ticks of its zones wait for that hour. A clock that shows a period again leaves only the choice between waiting and running twice.
 The log has about 4 more bytes for each period in which a tick takes effect.
+T1 states the wait in its own row. It is milder than a period that pays out twice.
 
 ## Review
 

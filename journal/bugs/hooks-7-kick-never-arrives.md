@@ -25,6 +25,7 @@ Kicks went only straight to each gateway, and a gateway served everybody for as 
 ## Cost
 
 Availability: in a game with `onAdmit`, a player whose own zone has had no majority for 10 s is disconnected, since a gateway cannot tell a stopped zone from one that is kicking players beyond a partition. Until that zone is back, every other player costs one small transaction a second. Messages between servers have changed.
+The rows of L3 and L4 state this exception.
 
 ## Review
 

@@ -24,6 +24,7 @@ W13 also said that a crossing row may miss a period. That breaks no promise, sin
 
 A row that comes from a zone whose clock is ahead waits out the periods that it has had there, however many they are. That is the wait of [hooks-203](hooks-203-ticks-wait-after-a-clock-is-set-back.md), for one row.
 A move logs up to about 130 bytes for each tick of the row's table.
+T1 states that wait in its own row.
 
 ## Review
 

@@ -23,6 +23,7 @@ A stream that goes on without the shared shard does so only while its zones need
 
 A stream that watches a shared table waits if its gateway cannot read a version that one of its zones has used. It is told that it is stalled.
 A version comes in one frame, so a subscription fails with `Limit` if one version changes more of its result than the limit for a snapshot. It may be made again.
+L3 states the wait in its own row. It is milder than a wrong result.
 
 ## Review
 

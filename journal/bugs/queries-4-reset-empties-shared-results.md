@@ -22,6 +22,7 @@ In `crates/gateway/tests/gateway/resuming.rs`: `a_reset_waits_for_the_rows_of_sh
 ## Cost
 
 A client that watches a shared table, and is cut while its gateway cannot read the shared shard, gets no frames until it can. Its calls go on, and so do streams that are not cut.
+L3 states that wait in its own row. It is milder than a wrong result.
 
 ## Review
 
