@@ -351,6 +351,27 @@ fn a_gateway_that_hears_only_some_node_keeps_its_players_for_ten_seconds_after_t
     assert_eq!((pass(9), pass(1)), (None, Some(ErrorCode::Unavailable)));
 }
 
+/// The bug hooks-14 is open. Two nodes of five have died, and with them the directory and the player's zone.
+#[test]
+#[should_panic(expected = "the player was sent away")]
+fn a_gateway_that_hears_most_nodes_keeps_its_players_while_the_directory_is_stopped() {
+    let mut rig = with_one_player();
+    let mut map = rig.gateway.map().unwrap().clone();
+    map.version += 1;
+    let member = map.nodes[&NodeId(1)].clone();
+    map.nodes.extend((2..=5).map(|node| (NodeId(node), member.clone())));
+    rig.hear(Message::Map(MapUpdate::Whole(map.into())));
+    rig.acks_as_directory = None;
+    for _ in 0..30 {
+        for node in 3..=5 {
+            let ack = PresenceAck { gateway: GatewayId(1), sent_at: rig.now, ..PresenceAck::default() };
+            rig.gateway.on_message(rig.now, Peer::Node(NodeId(node)), Message::PresenceAck(ack));
+        }
+        let told = rig.pass(Duration::from_secs(1), |_| Err(Decline::Early));
+        assert_eq!(goodbye(&told), None, "the player was sent away");
+    }
+}
+
 fn guarded(table: u16) -> Schema {
     let extensions = vec![Extension::Access(Rules { has_admit_hook: true, ..Rules::NONE.clone() })];
     Schema { presence: Some(TableId(table)), extensions, ..Schema::default() }
