@@ -31,6 +31,8 @@ A connection that gets no verdict still counts as a return, because it might hav
 In `crates/gateway/tests/gateway/presence.rs`, `connections_that_on_admit_refuses_do_not_keep_a_player_online` and `nor_do_they_if_they_overlap_and_no_report_has_them` fail without the fix.
 Three more guard a player who is let in: `a_player_who_waits_for_on_admit_is_in_every_report_that_quotes_a_later_answer`, `a_lease_is_closed_after_a_refusal_if_another_attempt_may_have_opened_it` and `a_closing_waits_for_a_verdict_that_is_older_than_a_lease`.
 
+On real processes, four banned players dialled for 35 s, up to 45 times a second. Two of them used new sessions, and one hung up before each verdict. Before the fix none was seen off. With it, all were within 12.3 s of the kick.
+
 ## Cost
 
 A gateway keeps about 40 bytes for each connection that waits for `onAdmit`.
