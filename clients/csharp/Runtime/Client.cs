@@ -63,7 +63,7 @@ namespace ZoneDb
             driver = new Driver(core, options, TellEvents);
             bool isGuest = string.IsNullOrEmpty(options.Token) && options.GetToken == null;
             if (isGuest && options.GuestStorage != null) guests = new Guests(options.GuestStorage);
-            core.RenewCredential(guests?.Next() ?? options.Token);
+            core.RenewCredential(options.Token);
             GoOnline();
         }
 
@@ -172,6 +172,13 @@ namespace ZoneDb
         public void GoOnline()
         {
             if (isDisposed) throw new ObjectDisposedException(nameof(Client));
+            // What made the world refuse a stored guest may have passed, and a new guest would take its place for good.
+            if (guests != null && !IsWelcomed && !core.Link.IsOnline) core.Credential = guests.First();
+            Connect();
+        }
+
+        void Connect()
+        {
             firstWelcomeDue = double.NaN;
             core.GoOnline(driver.Now);
             driver.Perform();
@@ -308,7 +315,7 @@ namespace ZoneDb
             if (isOtherWorldsGuest)
             {
                 core.Credential = guests.Next();
-                GoOnline();
+                if (!isDisposed) Connect();
             }
             else stopped.Emit(error, OnError);
         }

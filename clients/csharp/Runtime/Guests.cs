@@ -11,12 +11,15 @@ namespace ZoneDb
     internal sealed class Guests
     {
         readonly IGuestStorage storage;
-        readonly Queue<string> untried;
+        Queue<string> untried;
 
-        public Guests(IGuestStorage storage)
+        public Guests(IGuestStorage storage) { this.storage = storage; }
+
+        /// <summary>Begins with the stored credentials, and returns the first to try.</summary>
+        public string First()
         {
-            this.storage = storage;
             untried = new Queue<string>(Load());
+            return Next();
         }
 
         /// <summary>The next credential to try, or the empty one that asks for a new guest.</summary>

@@ -2,13 +2,34 @@ using System;
 
 namespace ZoneDb.Tests
 {
-    /// <summary>Welcomes a guest twice, the second time with a new credential.</summary>
+    /// <summary>Plays a server that renews or refuses a guest's credential.</summary>
     sealed class Renewals : ITransport, ISocket, IGuestStorage
     {
         byte[] next;
         string stored;
 
-        public static void Run() => Program.Test("a guest's renewed credential is stored and reported", new Renewals().Play);
+        public static void Run()
+        {
+            Program.Test("a guest's renewed credential is stored and reported", new Renewals().Play);
+            Program.Test("a guest who was refused offers the stored credentials again", new Renewals().PlayRefusals);
+        }
+
+        void PlayRefusals()
+        {
+            const double Never = double.PositiveInfinity;
+            stored = "first second";
+            var options = new Options { Servers = new[] { "ws://first" }, Transport = this, GuestStorage = this, SilenceLimit = Never, ConnectLimit = Never };
+            var client = new Client(options);
+            foreach (string offered in new[] { "first", "second", "" })
+            {
+                Check.Equal(offered, client.Credential);
+                next = Scenes.Unauthorized;
+                while (next != null) client.Update();
+            }
+            Check.That(client.State == ClientState.Offline, "the client has stopped");
+            client.GoOnline();
+            Check.Equal("first", client.Credential);
+        }
 
         void Play()
         {

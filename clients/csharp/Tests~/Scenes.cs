@@ -15,6 +15,8 @@ namespace ZoneDb.Tests
         public static byte[] Welcome;
         /// <summary>A later welcome to that game, with a new credential.</summary>
         public static byte[] RenewingWelcome;
+        /// <summary>A goodbye that refuses the credential.</summary>
+        public static byte[] Unauthorized;
 
         readonly Json scene;
         Core core;
@@ -35,6 +37,7 @@ namespace ZoneDb.Tests
             var scenes = Json.Parse(File.ReadAllText(Path.Combine(repository, "clients/vectors.json"))).Items;
             Welcome = scenes[0]["steps"][2]["do"][1].Hex;
             RenewingWelcome = scenes.First(scene => scene["name"].Text.Contains("guest's renewed"))["steps"][6]["do"][1].Hex;
+            Unauthorized = scenes.First(scene => scene["name"].Text.StartsWith("a stop fails"))["steps"][6]["do"][1].Hex;
             foreach (var scene in scenes) Program.Test(scene["name"].Text, new Scenes(scene).Replay);
 
             Program.Test("a message that is cut short is a violation, and no damaged byte causes a crash", () =>

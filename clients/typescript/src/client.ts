@@ -164,7 +164,7 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
       });
     };
     const result = () => (this.subscriptions.has(id) ? this.core.stream.result(id) : undefined);
-    const shown = () => this.schema.queries.find((query) => query.name === name)?.tables ?? [];
+    const shown = () => this.core.stream.sortings(id, this.schema);
     const subscription = new Subscription<any, any>(result, shown, unsubscribe);
     this.subscriptions.set(id, subscription);
     return subscription;

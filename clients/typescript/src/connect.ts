@@ -55,7 +55,9 @@ async function gatewaysOfThisPage(): Promise<string[]> {
 
 async function welcomed<G extends Game>(client: Client<G>, gateways: string[]): Promise<Client<G>> {
   const undo: (() => void)[] = [];
+  let isRenewed = false;
   try {
+    undo.push(client.on("credential", () => (isRenewed = true)));
     await new Promise((resolve, reject) => {
       const silence = `no gateway answers at ${gateways.join(" or ")}: is the cluster running, and does it allow this page's origin? If \`token\` is a function, has it returned?`;
       const timer = setTimeout(() => reject(new Refusal("unavailable", silence)), FIRST_WELCOME_WITHIN_MS);
@@ -63,6 +65,8 @@ async function welcomed<G extends Game>(client: Client<G>, gateways: string[]): 
       undo.push(client.on("state", (state) => state === "live" && resolve(state)));
       client.goOnline();
     });
+    // The application can listen only once it has the client.
+    if (isRenewed) setTimeout(() => client.emit("credential", client.credential));
     return client;
   } catch (error) {
     client.close();

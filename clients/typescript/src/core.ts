@@ -202,9 +202,10 @@ export class Core {
       this.calls.giveUp(() => true, new Refusal("unauthorized", why));
       this.events.push({ type: "caller" });
     }
+    const hadCredential = before || this.offeredCredential;
     this.acceptedCredential = this.offeredCredential = welcome.credential ?? this.offeredCredential;
     this.config.credential = welcome.credential ?? this.config.credential;
-    if (before && welcome.credential !== undefined) this.events.push({ type: "credential" });
+    if (hadCredential && welcome.credential !== undefined) this.events.push({ type: "credential" });
     this.calls.clock = { time: welcome.time, readAt: now };
     if (before && before.history !== welcome.history) return this.changeHistory(now, before.schema, schema);
     if (!this.link.isMoving) this.events.push({ type: "connected" });

@@ -6,10 +6,13 @@ import type { Table } from "./schema.js";
 /** A string is ordered by this many bytes of its UTF-8. */
 const ORDERED_TEXT_BYTES = 64;
 
+/** What it takes to sort the rows that a query shows of one table. */
+export type Sorting = Pick<Table, "name" | "keyName" | "order">;
+
 type SortValue = number | Uint8Array | null;
 
 /** By the table's order, with nulls last in either direction, and then by ascending key. */
-export function sortRows(rows: Iterable<Row>, { keyName, order }: Table): Row[] {
+export function sortRows(rows: Iterable<Row>, { keyName, order }: Sorting): Row[] {
   const [column, sign] = [order?.column ?? keyName, order?.descending ? -1 : 1];
   const keyed = [...rows].map((row) => ({ row, key: row[keyName] as number, value: sortValue(row[column]) }));
   keyed.sort((a, b) => compare(a.value, b.value, sign) || a.key - b.key);

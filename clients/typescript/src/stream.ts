@@ -14,6 +14,7 @@ import {
 } from "./messages.js";
 import type { Renumber } from "./renumber.js";
 import { applySection, shownBy, tableIn, Violation } from "./rows.js";
+import type { Sorting } from "./order.js";
 import type { Schema } from "./schema.js";
 import type { Key } from "./values.js";
 
@@ -24,11 +25,13 @@ interface Entry {
   /** Whether the application has been told "ready" at least once. */
   wasReady?: boolean;
   result?: Result;
+  /** As of the result's snapshot. A later game may order by a column that the result lacks until its reset. */
+  sortings?: Sorting[];
 }
 
 /** A token, with the results that it stands for. */
 export interface Saved {
-  entries: Pick<Entry, "request" | "result">[];
+  entries: Pick<Entry, "request" | "result" | "sortings">[];
   history: number | undefined;
   caller: Key | undefined;
   frontier: Frontier;
@@ -63,6 +66,12 @@ export class Stream {
 
   result(id: number): Result | undefined {
     return this.entry(id)?.result;
+  }
+
+  /** How to sort a result. One that an earlier release has saved does not say, and goes by `schema`. */
+  sortings(id: number, schema: Schema): Sorting[] {
+    const entry = this.entry(id);
+    return entry ? (entry.sortings ?? sortingsIn(schema, entry.request.query)) : [];
   }
 
   get token(): Token | undefined {
@@ -141,7 +150,7 @@ export class Stream {
   save(): Saved {
     const held = this.entries.filter((entry) => entry.result);
     return {
-      entries: structuredClone(held.map(({ request, result }) => ({ request, result }))),
+      entries: structuredClone(held.map(({ request, result, sortings }) => ({ request, result, sortings }))),
       history: this.history,
       caller: this.caller,
       frontier: this.frontier,
@@ -160,10 +169,10 @@ export class Stream {
     this.caller ??= saved.caller;
     // The results of another history only wait for their reset.
     const isTrue = this.history === saved.history;
-    for (const { request, result } of structuredClone(saved.entries)) {
+    for (const { request, result, sortings } of structuredClone(saved.entries)) {
       if (!this.entry(request.id)) this.entries.push({ request, intent: "unwanted" });
       const entry = this.entry(request.id)!;
-      entry.result = result;
+      [entry.result, entry.sortings] = [result, sortings];
       this.lastId = Math.max(this.lastId, request.id);
       this.report(rowsOf(entry).map((found) => ({ ...found, old: undefined, row: found.old })));
       if (isTrue && !entry.wasReady) this.reportReady(entry);
@@ -203,8 +212,12 @@ export class Stream {
     );
     const endedResults = ended.filter((entry) => entry.result);
     this.report(changes.concat(ended.flatMap(dropResult)));
-    for (const { subscription, fresh } of frame.sections)
-      if (fresh) this.reportReady(this.entry(subscription)!);
+    for (const { subscription, fresh } of frame.sections) {
+      if (!fresh) continue;
+      const entry = this.entry(subscription)!;
+      entry.sortings = sortingsIn(schema, entry.request.query);
+      this.reportReady(entry);
+    }
     for (const { request } of endedResults) this.events.push({ type: "ended", id: request.id });
     // One that is still wanted waits to be told why it failed.
     this.entries = this.entries.filter((entry) => entry.intent === "wanted" || !ended.includes(entry));
@@ -257,6 +270,11 @@ export class Stream {
   private entry(id: number): Entry | undefined {
     return this.entries.find((entry) => entry.request.id === id);
   }
+}
+
+function sortingsIn(schema: Schema, query: string): Sorting[] {
+  const tables = schema.queries.find(({ name }) => name === query)?.tables ?? [];
+  return tables.map(({ name, keyName, order }) => ({ name, keyName, order }));
 }
 
 function isSame(one: Request, other: Request): boolean {

@@ -4,8 +4,7 @@ import { Emitter } from "./emitter.js";
 import type { Result } from "./events.js";
 import { memberOf } from "./members.js";
 import type { Refusal } from "./messages.js";
-import { sortRows } from "./order.js";
-import type { Table } from "./schema.js";
+import { type Sorting, sortRows } from "./order.js";
 import type { Key } from "./values.js";
 
 type Inserted<Tables> = { [Name in keyof Tables]: [table: Name, row: Tables[Name]] }[keyof Tables];
@@ -40,7 +39,7 @@ export class Subscription<Tables, GameEvents = any> extends Emitter<Events<Table
   /** @internal */
   constructor(
     private readonly result: () => Result | undefined,
-    private readonly shown: () => Table[],
+    private readonly shown: () => Sorting[],
     /** The rows stay, and stay true, until the gateway has ended it. Then each is deleted. */
     readonly unsubscribe: () => void,
   ) {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
-import { setImmediate } from "node:timers/promises";
+import { setImmediate, setTimeout } from "node:timers/promises";
 import ts from "typescript";
 import type { Options } from "../src/index.js";
 import { FakeServer, receivedIn, scenes } from "./fake.js";
@@ -31,6 +31,15 @@ test("a guest's renewed credential is stored", async (t) => {
   db.goOnline();
   await server.accept(receivedIn(scenes.find(({ name }: any) => name.includes("guest's renewed")))[1]);
   assert.ok(stored.get("zonedb.guests")!.startsWith("a renewed guest"));
+});
+
+test("a credential that the first welcome replaces is told to a listener that is added after `connect`", async (t) => {
+  const db = await new FakeServer().connect({ token: "a stored guest" });
+  t.after(() => db.close());
+  const heard: string[] = [];
+  db.on("credential", (credential) => heard.push(credential));
+  await setTimeout(1);
+  assert.deepEqual(heard, ["a guest"]);
 });
 
 test("arguments in a Map or a FormData are refused", async (t) => {

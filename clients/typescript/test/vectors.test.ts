@@ -85,8 +85,8 @@ function player({ session, resend, gateways, attempts_at_once }: Scene) {
     wait: (ms) => core.poll((now += ms)),
     call: (name, args) => core.call(now, name, pack("calls", name, args)),
     subscribe: (name, args) => core.subscribe(name, pack("queries", name, args)),
-    sorted: (id, query, keys) => {
-      const [table] = core.world!.schema.queries.find(({ name }) => name === query)!.tables;
+    sorted: (id, _query, keys) => {
+      const [table] = core.stream.sortings(id, core.world!.schema);
       const rows = sortRows(core.stream.result(id)![table.name].values(), table);
       assert.deepEqual(
         rows.map((row) => row[table.keyName]),

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use zonedb_model::edge::{ChannelId, EdgeMessage, GatewayList, Packet};
 use zonedb_model::map::{GatewayEntry, Map};
 use zonedb_model::schema::Schema;
-use zonedb_model::{EdgeId, FastMap, GatewayId, Moment, prefetch, rare};
+use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Moment, prefetch, rare};
 use zonedb_protocol::{ClientMessage, ConnectionId, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 
 /// What a gateway learns from its edges. For each connection there is a `Hello`, then any others, then one `Gone`, and
@@ -58,6 +58,7 @@ pub struct EdgeLinks {
     me: (GatewayId, GatewayEntry),
     limits: Limits,
     list: GatewayList,
+    history: Option<HistoryId>,
     game: (u64, Arc<Schema>),
     is_ready: bool,
     may_delay: bool,
@@ -125,6 +126,7 @@ impl EdgeLinks {
             list: GatewayList { map_version: 0, gateways: vec![(id, entry.clone())] },
             me: (id, entry),
             limits,
+            history: None,
             game: Default::default(),
             is_ready: false,
             may_delay: false,
@@ -141,6 +143,9 @@ impl EdgeLinks {
     /// Tells the edges what has changed of the gateway's map, and whether it takes new clients.
     pub fn set_state(&mut self, map: Option<&Map>, is_ready: bool) {
         if let Some(map) = map.filter(|map| map.version != self.list.map_version) {
+            if self.history.replace(map.world.history).is_none() {
+                self.broadcast(&Down::History(map.world.history));
+            }
             let mut listed = map.gateways.clone();
             listed.retain(|_, entry| !entry.edge_address.is_empty());
             listed.insert(self.me.0, self.me.1.clone());
@@ -212,6 +217,9 @@ impl EdgeLinks {
             is_laden: false,
             is_overladen: false,
         };
+        if let Some(history) = self.history {
+            link.channel.sender.send_control(&Down::History(history));
+        }
         link.send_schema(self.game.0, &self.game.1);
         link.channel.sender.send_control(&Down::Gateways(self.list.clone()));
         link.channel.sender.send_control(&Down::MayDelay(self.may_delay));

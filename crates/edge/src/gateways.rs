@@ -9,7 +9,7 @@ use zonedb_model::edge::{ChannelId, EdgeMessage, GatewayList};
 use zonedb_model::map::{EDGE_HOLD, GatewayEntry, Share};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::{EdgeId, GatewayId, Moment, Peer, SessionId};
+use zonedb_model::{EdgeId, GatewayId, HistoryId, Moment, Peer, SessionId};
 
 pub struct Gateways {
     edge: EdgeId,
@@ -20,6 +20,8 @@ pub struct Gateways {
     last_epoch: u64,
     /// The last schema that the driver was told of.
     schema: Option<Arc<Schema>>,
+    /// The history whose ids that schema has.
+    history_of_schema: Option<HistoryId>,
     /// The gateway in whose thread this edge runs, if any.
     home: Option<GatewayId>,
     /// The checks for which it will still be wary.
@@ -35,6 +37,7 @@ pub struct Gateway {
     /// It has said that it may keep a new client waiting for its `Welcome`.
     pub may_delay: bool,
     pub clients: usize,
+    pub history: Option<HistoryId>,
     pub game_version: u64,
     pub schema: Arc<Schema>,
     /// It is on the newest list. One that is not is kept for as long as it answers.
@@ -94,7 +97,17 @@ impl Gateway {
 impl Gateways {
     pub fn new(edge: EdgeId, home: Option<GatewayId>, limits: Limits) -> Self {
         let all = BTreeMap::new();
-        Self { edge, limits, all, map_version: 0, last_epoch: 0, schema: None, home, wary_checks: 0 }
+        Self {
+            edge,
+            limits,
+            all,
+            map_version: 0,
+            last_epoch: 0,
+            schema: None,
+            history_of_schema: None,
+            home,
+            wary_checks: 0,
+        }
     }
 
     pub fn get(&mut self, id: GatewayId) -> Option<&mut Gateway> {
@@ -161,6 +174,7 @@ impl Gateways {
             is_ready: false,
             may_delay: false,
             clients: 0,
+            history: None,
             game_version: 0,
             schema: Arc::default(),
             is_listed: true,
@@ -246,9 +260,15 @@ impl Gateways {
         let newest =
             known.max_by_key(|gateway| (gateway.is_usable(), gateway.game_version, is_told(gateway)));
         if let Some(gateway) = newest.filter(|gateway| !is_told(gateway)) {
-            self.schema = Some(gateway.schema.clone());
+            (self.schema, self.history_of_schema) = (Some(gateway.schema.clone()), gateway.history);
             effects.push(Effect::Schema(gateway.schema.clone()));
         }
+    }
+
+    /// The history of the game that the driver was last told of. It packs a JSON client's arguments by that game until
+    /// the client is welcomed.
+    pub fn history_of_schema(&self) -> Option<HistoryId> {
+        self.history_of_schema
     }
 
     /// Sends a packet on each channel that has a reason for one.

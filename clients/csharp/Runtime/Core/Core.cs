@@ -210,9 +210,10 @@ namespace ZoneDb
                 Calls.GiveUpAll(new Refusal(ErrorCode.Unauthorized, "the credential came to name another player before the call was sent"));
                 Tell(EventKind.Caller);
             }
+            bool hadCredential = before != welcome || offeredCredential != "";
             acceptedCredential = offeredCredential = welcome.Credential ?? offeredCredential;
             Credential = welcome.Credential ?? Credential;
-            if (before != welcome && welcome.Credential != null) Tell(EventKind.Credential);
+            if (hadCredential && welcome.Credential != null) Tell(EventKind.Credential);
             if (before.History != welcome.History)
             {
                 ChangeHistory(now, before.Schema, welcome.Schema);

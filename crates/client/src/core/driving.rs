@@ -170,6 +170,8 @@ impl Core {
         let known = Known { history, game_version: Known::unmarked(game_version) };
         let is_other_caller = self.caller().is_some_and(|before| before != caller);
         let before = self.world.take();
+        let had_credential =
+            before.is_some() || self.untried_credential.as_ref().is_some_and(|it| !it.is_empty());
         let earlier = before.as_ref().map(|world| world.credential.clone());
         let accepted = credential.clone().or(self.untried_credential.take()).or(earlier).unwrap_or_default();
         self.world = Some(World { caller, credential: accepted, grid, known, schema: schema.clone() });
@@ -181,7 +183,7 @@ impl Core {
         }
         if let Some(credential) = credential {
             self.config.credential = credential;
-            self.events.extend(before.is_some().then_some(Event::CredentialChanged));
+            self.events.extend(had_credential.then_some(Event::CredentialChanged));
         }
         self.calls.set_clock(now, time);
         if let Some(before) = before.as_ref().filter(|before| before.known.history != history) {

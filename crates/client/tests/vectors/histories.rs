@@ -80,6 +80,28 @@ fn renewed_guest() -> Scene {
     scene
 }
 
-pub fn scenes() -> [Scene; 3] {
-    [replaced_world(), renewed_guest(), alternating_worlds()]
+fn guest_renewed_at_once() -> Scene {
+    let mut scene = Scene::connected("a credential that the first welcome replaces is reported", true);
+    scene.replace_client().credential("a stored guest").step("online").step("open").welcome(7);
+    assert_eq!(scene.last_step()["events"], json!([["credential"], ["connected"]]));
+    scene
+}
+
+/// Servers take a `Ping` as proof that the client has read the `Welcome`, and with it the ids of their history.
+fn paused_before_the_welcome() -> Scene {
+    let mut scene = Scene::connected("a client that is paused does not ping before its welcome", true);
+    scene.step("closed").wait(0).step("open").delayed(11_000).wait(0);
+    assert_eq!(scene.last_step()["effects"], json!([]));
+    assert_eq!(scene.welcome(7).wait(0).last_step()["effects"].as_array().unwrap().len(), 1);
+    scene
+}
+
+pub fn scenes() -> [Scene; 5] {
+    [
+        replaced_world(),
+        renewed_guest(),
+        alternating_worlds(),
+        guest_renewed_at_once(),
+        paused_before_the_welcome(),
+    ]
 }

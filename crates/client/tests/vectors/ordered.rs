@@ -5,7 +5,7 @@ use crate::{GAME, frame, section};
 use serde_json::json;
 use std::sync::Arc;
 use zonedb_model::{Cells, ColumnId, Key, RowId, TableId, Value};
-use zonedb_protocol::{Op, ServerMessage};
+use zonedb_protocol::{Frame, Op, Reset, ServerMessage};
 
 const QUERIES: &str = r#"
 export const tag = table({ id: t.key(), word: t.string().optional(), weight: t.float(), next: t.key(), all: t.list(t.key()) });
@@ -43,5 +43,15 @@ pub fn scene() -> Scene {
         .subscribe("newest", json!({ "most": 6 }));
     scene.frame(frame(&[(0, 5)], [1, 2, 3].map(|id| section(id, true, &ops))));
     scene.sorted(1, &[4, 3, 1, 2, 5, 0]).sorted(2, &[4, 1, 5, 3, 0, 2]).sorted(3, &[5, 4, 3, 2, 1, 0]);
+
+    // Until its reset, a result keeps the order of the game that it came under.
+    let reversed = QUERIES.replace(r#"orderBy("weight")"#, r#"orderBy("weight", "desc")"#);
+    let sources = zonedb_script::Sources::single(&[GAME, &reversed].concat());
+    scene.schema = Arc::new(zonedb_script::compile(&sources, None).unwrap().schema);
+    scene.receive(ServerMessage::Game { version: 3, schema: scene.schema.clone() });
+    scene.sorted(2, &[4, 1, 5, 3, 0, 2]).step("save");
+    let sections = [1, 2, 3].map(|id| section(id, true, &ops));
+    scene.frame(Frame { reset: Some(Reset::Redefined), ..frame(&[(0, 6)], sections) });
+    scene.sorted(2, &[0, 2, 3, 5, 1, 4]).step("restore").sorted(2, &[4, 1, 5, 3, 0, 2]);
     scene
 }

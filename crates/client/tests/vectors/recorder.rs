@@ -120,9 +120,14 @@ impl Scene {
 
     /// Replaces the client with a new one, as when its program starts again. What was saved is kept.
     pub fn restart(&mut self) -> &mut Self {
+        self.replace_client().step("online").step("open").welcome(7)
+    }
+
+    /// The new client is offline, and has never been welcomed.
+    pub fn replace_client(&mut self) -> &mut Self {
         self.core = Core::new(self.config.clone());
         self.told = Told::default();
-        self.record(json!(["restart"])).step("online").step("open").welcome(7)
+        self.record(json!(["restart"]))
     }
 
     pub fn credential(&mut self, credential: &str) -> &mut Self {
@@ -218,7 +223,7 @@ impl Scene {
     /// Checks the order of the keys in a result of one table.
     pub fn sorted(&mut self, id: u32, keys: &[u64]) -> &mut Self {
         let (subscription, rows) = self.core.results().find(|(it, _)| it.id.0 == id).unwrap();
-        let (name, schema) = (subscription.query.clone(), &self.schema);
+        let (name, schema) = (subscription.query.clone(), self.core.schema_of_results());
         let rank = |(row, cells): (RowId, CellsRef)| {
             let order = schema.query_named(&name).unwrap().order(row.table()).unwrap();
             order.of(schema.table(row.table()).unwrap()).rank(row, &cells.to_cells())

@@ -164,7 +164,7 @@ impl Edge {
     pub fn on_connect(&mut self, now: Moment, id: ConnectionId, client: Client, hello: Hello) {
         self.now = now;
         let session = match self.is_ready() {
-            true => Session::new(id, client, hello),
+            true => Session::new(id, client, hello, self.gateways.history_of_schema()),
             false => Err(unavailable("this server is starting, stopping or cut off from the cluster")),
         };
         match session {
@@ -181,8 +181,10 @@ impl Edge {
     pub fn on_client(&mut self, now: Moment, id: ConnectionId, message: ClientMessage) {
         self.now = now;
         if let Some(slot) = self.sessions.slot_of(id) {
+            let packed_for = self.gateways.history_of_schema();
             self.with(slot, |session, out| {
                 session.heard = now;
+                session.check_packing(packed_for)?;
                 session.on_client(message, out)
             });
         }
@@ -360,6 +362,7 @@ impl Edge {
                 (gateway.game_version, gateway.schema) = (version, schema);
                 self.gateways.announce_game(&mut self.effects);
             }
+            Down::History(history) => gateway.history = Some(history),
             Down::Ready(is_ready) => {
                 gateway.is_ready = is_ready;
                 self.gateways.announce_usable();

@@ -7,6 +7,7 @@ use super::Edge;
 use super::table::Slot;
 use crate::limits::{ASK_AGAIN_AFTER, CHECK_EVERY, LAST_CHANCE, REFUSALS_WAIT_MAX, RETURNS_MAX};
 use crate::link::Up;
+use crate::session::another_world;
 use zonedb_model::map::WELCOME_WAIT_MAX;
 use zonedb_model::planted::Bug;
 use zonedb_model::{GatewayId, rare};
@@ -38,6 +39,7 @@ impl Edge {
                 !session.declined_by.contains(&id)
                     && (accepts_delay || !gateway.may_delay)
                     && !awaits_admission
+                    && session.fits(gateway.history)
             })
         };
         // An edge that redirects forwards as little as it can, so it begins with its own gateway in any case.
@@ -70,7 +72,12 @@ impl Edge {
         }
     }
 
+    /// Closes the client instead if that gateway is of another world.
     fn attach(&mut self, slot: Slot, id: GatewayId, was_sent: bool) {
+        let history = self.gateways.get(id).expect("it is usable").history;
+        if self.sessions.get(slot).is_some_and(|session| !session.fits(history)) {
+            return self.close(slot, ServerMessage::Goodbye(another_world()));
+        }
         let route = self.sessions.new_route(slot);
         self.gateways.get(id).expect("it is usable").clients += 1;
         self.sessions.get(slot).expect("it is being moved").attach(

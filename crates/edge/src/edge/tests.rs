@@ -1,6 +1,7 @@
 //! One edge with one client, joined to the gateways' ends of its links.
 
 mod recovery;
+mod worlds;
 
 use super::*;
 use crate::{EdgeLinks, Input};
@@ -43,6 +44,8 @@ struct Rig {
     paused: Vec<usize>,
     /// The gateways over which the edge last said that it spreads clients.
     spread: Vec<GatewayId>,
+    /// The version of the protocol that the client's next connection speaks.
+    version: zonedb_protocol::Version,
 }
 
 impl Rig {
@@ -74,6 +77,7 @@ impl Rig {
             paused: Vec::new(),
             admissions: Vec::new(),
             spread: Vec::new(),
+            version: zonedb_protocol::Version::V2,
         };
         rig.links.iter_mut().for_each(|links| links.set_state(None, true));
         rig.run(Duration::from_millis(100));
@@ -93,11 +97,8 @@ impl Rig {
             answered: Frontier::default(),
             token,
         };
-        let client = Client {
-            address: Ipv4Addr::LOCALHOST.into(),
-            always_needs_schema: false,
-            version: zonedb_protocol::Version::V2,
-        };
+        let client =
+            Client { address: Ipv4Addr::LOCALHOST.into(), always_needs_schema: false, version: self.version };
         self.edge.on_connect(self.now, CLIENT, client, hello);
         self.run(Duration::from_millis(10));
     }
@@ -211,6 +212,18 @@ fn a_guest_whose_next_gateway_renews_its_credential_is_asked_to_connect_again_bu
         rig.run(Duration::from_secs(5));
         assert_eq!(rig.closed.is_some(), credential.is_some());
     }
+}
+
+#[test]
+fn a_guest_of_version_1_is_refused_with_a_code_that_it_knows() {
+    let mut rig = Rig::new(1);
+    rig.edge.on_disconnect(CLIENT);
+    rig.version = zonedb_protocol::Version::V1;
+    rig.connect(None);
+    let (_, id, _) = *rig.hellos.last().unwrap();
+    rig.links[0].tell(id, ServerMessage::Goodbye(Error::new(ErrorCode::Forbidden, "no guests")));
+    rig.run(Duration::from_millis(5));
+    assert_eq!(rig.closed, Some(ServerMessage::Goodbye(Error::new(ErrorCode::Unauthorized, "no guests"))));
 }
 
 #[test]

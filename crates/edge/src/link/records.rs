@@ -9,7 +9,7 @@ use std::sync::Arc;
 use zonedb_model::codec::{self, Malformed, put_varint, take_varint};
 use zonedb_model::edge::GatewayList;
 use zonedb_model::schema::Schema;
-use zonedb_model::{GatewayId, Stamp, TableId, Timestamp};
+use zonedb_model::{GatewayId, HistoryId, Stamp, TableId, Timestamp};
 use zonedb_protocol::{
     ClientMessage, Error, Frame, Hello, Ops, Section, ServerMessage, SubscriptionId, binary,
 };
@@ -117,6 +117,8 @@ pub enum Down {
     Gateways(GatewayList),
     /// These clients' answers are piling up for want of room in the window. It is repeated at each check while that lasts.
     BackedUp(Vec<Route>),
+    /// The history of the gateway's world, which never changes. It is sent before the gateway takes any client.
+    History(HistoryId),
     /// Stands for a `Message` with a frame. It has a tag of its own in a packet.
     #[serde(skip)]
     Encoded(Route, EncodedFrame),

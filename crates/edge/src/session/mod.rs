@@ -19,10 +19,10 @@ use std::time::Duration;
 use stream::Stream;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::{GatewayId, Moment, SessionId, ShardId, Timestamp, rare};
+use zonedb_model::{GatewayId, HistoryId, Moment, SessionId, ShardId, Timestamp, rare};
 use zonedb_protocol::{
     Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, ClientMessage, ConnectionId, Error, ErrorCode, ForeignIds,
-    Hello, Known, ServerMessage, Subscription, Welcome, binary,
+    Hello, Known, ServerMessage, Subscription, Version, Welcome, binary,
 };
 
 /// Gateways order a session's connections by number. The low bits count the edge's moves, so that every move is
@@ -34,6 +34,11 @@ const PINGS_APART: Duration = Duration::from_secs(1);
 /// Whether a `Hello` with this connection number is an edge moving its client, and not the client connecting anew.
 pub fn is_move(connection: u64) -> bool {
     connection % (1 << MOVE_BITS) > 1
+}
+
+/// Why a client is closed whose requests are for another world than its gateway's.
+pub fn another_world() -> Error {
+    Error::new(ErrorCode::Unavailable, "this edge now serves another world")
 }
 
 /// The address under which a client is limited. One subscriber has a whole /64 of IPv6.
@@ -77,6 +82,8 @@ pub struct Session {
     /// What the last gateway that welcomed it has said of its admission.
     pub admission: Option<Admission>,
     client: Client,
+    /// The history for which the edge's driver packs a JSON client's arguments until the `Welcome`.
+    packed_for: Option<HistoryId>,
     credential: String,
     connection: u64,
     moves: u64,
@@ -120,7 +127,13 @@ pub struct Output<'a> {
 }
 
 impl Session {
-    pub fn new(id: ConnectionId, client: Client, hello: Hello) -> Result<Self, Error> {
+    /// `packed_for` is the history of the edge's schema.
+    pub fn new(
+        id: ConnectionId,
+        client: Client,
+        hello: Hello,
+        packed_for: Option<HistoryId>,
+    ) -> Result<Self, Error> {
         let Hello { credential, session, connection, redirected, known, floors, answered, token } = hello;
         // It is kept, and sent again in every move. Only a token may make a `Hello` large.
         if credential.len() > CLIENT_MESSAGE_LIMIT_BYTES {
@@ -144,6 +157,7 @@ impl Session {
             last_try: None,
             admission: None,
             client,
+            packed_for: packed_for.filter(|_| client.always_needs_schema),
             credential,
             // A number with no room for the moves is treated like 0, which says that connections are not counted.
             connection: if connection.leading_zeros() >= MOVE_BITS { connection } else { 0 },
@@ -163,6 +177,20 @@ impl Session {
 
     pub fn is_welcomed(&self) -> bool {
         self.welcomed.is_some()
+    }
+
+    /// Whether a gateway of this history may have it. That gateway could not tell that its arguments have other ids.
+    pub fn fits(&self, history: Option<HistoryId>) -> bool {
+        let own = if self.is_welcomed() { self.known.map(|it| it.history) } else { self.packed_for };
+        own.zip(history).is_none_or(|(own, history)| own == history)
+    }
+
+    /// The driver has read a message of the client while the edge's schema was of this history.
+    pub fn check_packing(&self, history: Option<HistoryId>) -> Result<(), Error> {
+        match self.speaks_json() && !self.is_welcomed() && history != self.packed_for {
+            true => Err(another_world()),
+            false => Ok(()),
+        }
     }
 
     /// What its gateway is chosen by. The new guests of one address all go to the same one, which limits their number.
@@ -495,6 +523,13 @@ impl Session {
                 }
             }
             ServerMessage::Stalled(shards) => self.is_stalled = !shards.is_empty(),
+            // Version 1 lacks this code, which a guest gets while guests are off.
+            ServerMessage::Goodbye(error)
+                if error.code == ErrorCode::Forbidden && self.client.version == Version::V1 =>
+            {
+                let error = Error::new(ErrorCode::Unauthorized, std::mem::take(&mut error.message));
+                return self.on_gateway(ServerMessage::Goodbye(error), out);
+            }
             // A credential that one gateway has accepted, and a later one has not, has expired meanwhile.
             ServerMessage::Goodbye(error) if error.code == ErrorCode::Unauthorized && self.is_welcomed() => {
                 return Err(Error::new(
@@ -571,7 +606,7 @@ impl Session {
         let before = self.known.replace(known).expect("a client that was welcomed knows a game");
         let reckoned = first_time + (out.now - first_at);
         if before.history != known.history {
-            return Err(Error::new(ErrorCode::Unavailable, "this edge now serves another world"));
+            return Err(another_world());
         }
         if (welcome.time - reckoned).max(reckoned - welcome.time) > CLOCKS_DIFFER_BY {
             rare!("edge: a client must reconnect to learn the time");

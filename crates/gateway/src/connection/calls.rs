@@ -253,17 +253,19 @@ pub fn check_call(
     row.ok_or_else(|| Error::new(ErrorCode::BadArguments, "a key is a whole number below 2^53"))
 }
 
-/// Turns a call that is not taken into an inquiry, if it may have run under an earlier game or by another clock (C5).
-/// Returns its row, and the refusal to give if it has not.
+/// Turns a call that is not taken into an inquiry, if it may have run under an earlier game, with another credential or
+/// by another clock (C5). Returns its row, and the refusal to give if it has not.
 pub fn inquire(
     cx: &Context,
     caller: Key,
     call: &mut Call,
     error: Error,
 ) -> Result<(RowId, Option<Box<Error>>), Error> {
-    let depends_on_game =
-        matches!(error.code, ErrorCode::UnknownName | ErrorCode::Unauthorized | ErrorCode::BadArguments);
-    let may_have_run = depends_on_game && cx.map().game_version > 1 || error.code == ErrorCode::Clock;
+    let may_have_run = match error.code {
+        ErrorCode::UnknownName | ErrorCode::BadArguments => cx.map().game_version > 1,
+        ErrorCode::Unauthorized | ErrorCode::Clock => true,
+        _ => false,
+    };
     if !may_have_run {
         return Err(error);
     }

@@ -3,8 +3,9 @@
 use crate::rig::{Rig, goodbye};
 use std::time::Duration;
 use zonedb_gateway::Effect;
+use zonedb_model::access::{Requirement, Rules};
 use zonedb_model::request::{self, Ask, Decline, INQUIRY, Outcome};
-use zonedb_model::schema::{CallDef, Schema};
+use zonedb_model::schema::{CallDef, Extension, Schema};
 use zonedb_model::{Cells, Position, ShardId, TableId, Timestamp, Value};
 use zonedb_protocol::{Answer, Call, ClientMessage, ErrorCode, ServerMessage};
 
@@ -155,6 +156,25 @@ fn a_resent_call_that_the_new_game_does_not_take_gets_its_first_answer_or_else_i
         let is_refusal = |it: &_| matches!(it, ServerMessage::Answer { number: 2, answer: Answer::Refused(why) } if why.code == code);
         assert!(told.iter().any(is_refusal), "{told:?}");
     }
+}
+
+/// The bug calls-722. A role can be lost with the credential, so also while the world has its first game.
+#[test]
+fn a_resent_call_whose_caller_has_lost_its_role_gets_its_first_answer_or_else_is_refused() {
+    let calls = vec![Requirement { name: "join".into(), roles: vec!["gm".into()] }];
+    let extensions = vec![Extension::Access(Rules { calls, ..Rules::default() })];
+    let schema = Schema { extensions, ..with_join().gateway.map().unwrap().game.schema.clone() };
+    let mut rig = Rig::new(schema, |_| {});
+    rig.connection = 2;
+    let id = rig.connect(1, None);
+    (1..=2).for_each(|number| rig.gateway.on_client(rig.now, id, join(number, Cells::default())));
+    let told = rig.pass(Duration::from_millis(200), |ask| match ask {
+        Ask::Call(call) if !call.name.starts_with(INQUIRY) => panic!("it could run"),
+        Ask::Call(call) if call.id.number == 1 => Ok(first_answer()),
+        _ => Err(Decline::NotRun),
+    });
+    let is_refusal = |it: &_| matches!(it, ServerMessage::Answer { number: 2, answer: Answer::Refused(why) } if why.code == ErrorCode::Unauthorized);
+    assert!(has_commit(&told) && told.iter().any(is_refusal), "{told:?}");
 }
 
 /// The bug calls-552. A refusal would end the first call as unknown, and its session's later calls would inherit its birth.

@@ -28,7 +28,8 @@ impl Sockets {
         {
             let (count, wire_bytes) = self.read_once(id, &mut buffer);
             // One byte may complete a long message, which is then decoded whole.
-            let decoded = if count > 0 { self.on_bytes(now, wall, id, &mut buffer[..count]) } else { 0 };
+            let has_read = count + wire_bytes > 0;
+            let decoded = if has_read { self.on_bytes(now, wall, id, &mut buffer[..count]) } else { 0 };
             spent += count.max(wire_bytes).max(decoded).max(READ_COST_BYTES);
         }
         self.read_buffer = buffer;
@@ -61,7 +62,8 @@ impl Sockets {
         (0, 0)
     }
 
-    /// Returns the length of the messages that the bytes have completed.
+    /// Returns the length of the messages that the bytes have completed. There are none if only part of a TLS record
+    /// has come.
     pub(super) fn on_bytes(
         &mut self,
         now: Moment,
@@ -78,6 +80,7 @@ impl Sockets {
                     self.inputs.push_back(Input::Drained(id));
                 }
                 let sender = if connection.stage == Stage::Open { CLIENT } else { NEW_CLIENT };
+                let is_within_record = bytes.is_empty();
                 let mut reader = std::mem::take(&mut connection.reader);
                 let read = reader.read(bytes, sender, |opcode, payload| {
                     decoded += payload.len();
@@ -86,7 +89,8 @@ impl Sockets {
                 match read {
                     Ok(()) => {
                         if let Some(connection) = self.connections.get(id) {
-                            let is_midway = connection.stage == Stage::Open && reader.held_bytes() > 0;
+                            let is_midway = connection.stage == Stage::Open
+                                && (reader.held_bytes() > 0 || is_within_record);
                             self.inputs.extend(is_midway.then_some(Input::Alive(id)));
                             connection.reader = reader;
                         }
@@ -137,12 +141,13 @@ impl Sockets {
 
 #[cfg(test)]
 mod tests {
-    use super::super::Transport;
     use super::super::inlet::{self, Arrival};
     use super::super::sources::{Limits, Network, Sources};
+    use super::super::{Transport, crypto_provider};
     use super::*;
     use std::io::Write;
     use std::time::Instant;
+    use tokio_rustls::rustls::ServerConfig;
     use zonedb_protocol::websocket::put_frame;
     use zonedb_protocol::{Subprotocol, Version};
 
@@ -195,6 +200,39 @@ mod tests {
         client.set_nonblocking(true).unwrap();
         let take = || _ = std::io::Read::read(&mut client, &mut [0; 1 << 16]);
         run_until(&mut sockets, take, |it| matches!(it, Input::Alive(_)).then_some(()));
+    }
+
+    /// The bug edges-723. On a slow link one record takes longer than a client may leave a ping unanswered.
+    #[tokio::test]
+    async fn part_of_a_tls_record_is_a_sign_of_life() {
+        let identity = rcgen::generate_simple_self_signed(["edge".to_owned()]).unwrap();
+        let (chain, key) = (vec![identity.cert.der().clone()], identity.signing_key.serialize_der());
+        let tls =
+            ServerConfig::builder_with_provider(crypto_provider()).with_safe_default_protocol_versions();
+        let tls =
+            tls.unwrap().with_no_client_auth().with_single_cert(chain, key.try_into().unwrap()).unwrap();
+        let (worker, inlet) = inlet::pair(1).unwrap();
+        let (mut sockets, sources) = (Sockets::new(inlet).unwrap(), Sources::new(Limits::default(), 1));
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (socket, address) = listener.accept().unwrap();
+        // The header of a record of 4 KiB, and its first byte.
+        client.write_all(&[22, 3, 3, 16, 0, 1]).unwrap();
+        socket.peek(&mut [0]).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let mut early_bytes = Vec::new();
+        put_frame(Opcode::Text, Some([0; 4]), br#"{"type":"hello"}"#, &mut early_bytes);
+        let arrival = Arrival {
+            transport: Transport::new(mio::net::TcpStream::from_std(socket), Some(&tls.into())).unwrap(),
+            address: address.ip(),
+            subprotocol: Subprotocol { name: "", version: Version::V2, is_json: true },
+            response: String::new(),
+            early_bytes,
+        };
+        worker.hand_over(arrival, sources.admit(Instant::now(), Network::of(address.ip())).unwrap());
+        sockets.read(Moment(0), Timestamp(0)).unwrap();
+        assert!(matches!(sockets.next_input(), Some(Input::Hello(..))));
+        assert!(matches!(sockets.next_input(), Some(Input::Alive(_))));
     }
 
     #[tokio::test]

@@ -279,7 +279,11 @@ impl SignIn {
                     basis: Basis { verified_by, signed_by: None },
                 })
             }
-            _ if self.shared.args.guests == "off" => Err(unauthorized("guests are not allowed: bring a JWT")),
+            guest if self.shared.args.guests == "off" => {
+                // To a guest, `Unauthorized` says that this is another world, in which it should become a new guest.
+                let code = if guest.is_some() { ErrorCode::Forbidden } else { ErrorCode::Unauthorized };
+                Err(Error::new(code, "guests are not allowed: bring a JWT"))
+            }
             None => Ok(Pass::signed_guest(self.new_guest(now, address)?, &keys)),
             Some(signed) => old_guest(signed, &keys).ok_or_else(|| {
                 unauthorized("this guest's credential is not from this cluster: leave it out to get another")
@@ -416,6 +420,21 @@ mod tests {
         for subject in ["07", "+7", "7 ", "alice", &FIRST_HASHED.to_string(), &FIRST_GUEST.to_string()] {
             assert!((FIRST_HASHED..FIRST_GUEST).contains(&key_of_subject(subject).0), "{subject}");
         }
+    }
+
+    /// The bug clients-725. At `Unauthorized` a client tries its next credential, and at last asks for a new guest.
+    #[test]
+    fn a_guest_is_not_told_that_it_is_of_another_world_while_guests_are_off() {
+        let admit = |guests: &str, credential: &str| {
+            let file = crate::secrets::parse_toml("file".as_ref(), "signing-secret = 'one'").unwrap();
+            let args = Flags::parse_from(["", "--guests", guests]).args;
+            let mut sign_in = SignIn::new(args, &file, vec!["key".into()]).unwrap();
+            let pass = sign_in.admit(Moment(0), Timestamp(0), [127, 0, 0, 1].into(), credential);
+            pass.map(|pass| pass.admitted.credential).map_err(|error| error.code)
+        };
+        let credential = admit("on", "").unwrap().unwrap();
+        assert_eq!(admit("off", &credential), Err(ErrorCode::Forbidden));
+        assert_eq!(admit("off", ""), Err(ErrorCode::Unauthorized));
     }
 
     /// The bug edges-541: a leaked secret could not be kept for its guests without also opening forged resume tokens.

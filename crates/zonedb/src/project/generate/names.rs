@@ -23,14 +23,23 @@ impl<'a> Compounds<'a> {
         }
     }
 
-    fn find(&self, kind: &Type) -> Option<&str> {
-        let found = self.0.iter().find(|(other, _)| declared_name(other) == declared_name(kind));
-        found.map(|(_, name)| name.as_str())
+    fn find(&self, kind: &Type) -> Option<&(&'a Type, String)> {
+        self.0.iter().find(|(other, _)| declared_name(other) == declared_name(kind))
+    }
+
+    fn entry(&self, kind: &Type) -> &(&'a Type, String) {
+        self.find(kind).expect("every struct and enum of the schema has been named")
+    }
+
+    /// A struct or enum as it was first met. Only there do its inner types have identifiers, because one that is not
+    /// exported is named by the path to each use.
+    pub fn first_use(&self, kind: &Type) -> &'a Type {
+        self.entry(kind).0
     }
 
     /// The identifier of one of the schema's structs or enums.
     pub fn name(&self, kind: &Type) -> &str {
-        self.find(kind).expect("every struct and enum of the schema has been named")
+        &self.entry(kind).1
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&'a Type, &str)> {

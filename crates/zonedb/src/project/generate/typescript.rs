@@ -142,7 +142,26 @@ fn kind(names: &Compounds, of: &Type, usage: Use) -> String {
         Type::Place { position: false, .. } => "zonedb.Owned".into(),
         Type::Place { .. } => "zonedb.Point | zonedb.Owned".into(),
         Type::List(item) => format!("{}[]", kind(names, item, usage)),
-        _ if usage == Use::Given && has_omissible(of) => format!("({})", spelt_out(names, of, usage)),
+        _ if usage == Use::Given && has_omissible(of) => {
+            format!("({})", spelt_out(names, names.first_use(of), usage))
+        }
         Type::Struct(_) | Type::Enum(_) => names.name(of).into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zonedb_script::{Sources, compile};
+
+    /// The bug clients-720. The inner enum has another name in each place where the struct is used.
+    #[test]
+    fn a_struct_that_is_used_twice_may_hold_a_type_that_is_not_exported() {
+        let game = r#"import { call, t, table } from "zonedb";
+            export const Slot = t.struct({ count: t.u16().default(1), rarity: t.enum("common", "rare") });
+            export const mule = table({ id: t.key(), bags: t.list(Slot).default([]) });
+            export const load = call(mule, { slot: Slot }, () => {});"#;
+        let text = super::bindings(&compile(&Sources::single(game), None).unwrap().schema);
+        assert!(text.contains(r#"export type MuleBagsRarity = "common" | "rare";"#), "{text}");
+        assert!(text.contains("slot: ({ count?: number; rarity: MuleBagsRarity })"), "{text}");
     }
 }

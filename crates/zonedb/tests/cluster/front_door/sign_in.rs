@@ -128,7 +128,8 @@ async fn a_guest_is_the_same_on_every_gateway_that_takes_guests_and_cannot_becom
     strict.set("--guests", "off");
     strict.start();
     strict.wait_ready().await;
-    assert_eq!((caller(strict, "").await, caller(strict, &credential).await), (REFUSED, REFUSED));
+    assert_eq!(caller(strict, "").await, REFUSED);
+    assert_eq!(caller(strict, &credential).await, Err(ErrorCode::Forbidden));
 }
 
 #[tokio::test]
