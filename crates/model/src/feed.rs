@@ -83,8 +83,6 @@ pub enum Part {
     End(Outline),
     /// Rows that have been condemned and not yet purged. They are only for a reader that undoes the past.
     Condemned(Vec<Row>),
-    /// For some positions of the past, in order: how long ago, at least, all up to there had committed.
-    Ages(Vec<(Position, Duration)>),
 }
 
 /// All of a shard's visible state but its own rows, at a committed position.

@@ -6,7 +6,7 @@ use crate::parcel::{Detail, Digests, OVERHEAD_BYTES, Parcel};
 use std::ops::Range;
 use std::time::Duration;
 use zonedb_model::feed::{Outline, Part, RETENTION_SLACK, Since};
-use zonedb_model::{Position, Row, prefetch};
+use zonedb_model::{Row, prefetch};
 use zonedb_shard::{Rows, Shard};
 
 /// The least past that is sent beyond what was asked for, so that the next resumer finds it at the gateway.
@@ -19,7 +19,6 @@ pub struct Picture {
     /// The entries yet to be sent. It ends just after the picture's own.
     past: Range<u64>,
     outline: Outline,
-    ages: Vec<(Position, Duration)>,
     parts: u32,
 }
 
@@ -29,13 +28,7 @@ impl Picture {
         let past = start.min(applied + 1)..applied + 1;
         let (mut outline, rows, condemned) = shard.picture(detail.sieve);
         outline.stamp_before_past = log.base_at(past.start - 1).expect("the past is within the log").stamp;
-        Self { detail, rows, condemned, past, outline, ages: Vec::new(), parts: 0 }
-    }
-
-    /// Says how old its past is, given the ages of some entries.
-    pub fn date(&mut self, log: &Log, ages: impl Iterator<Item = (u64, Duration)>) {
-        let ages = ages.filter(|(index, _)| self.past.contains(index));
-        self.ages = ages.filter_map(|(index, age)| Some((log.slot(index)?.position, age))).collect();
+        Self { detail, rows, condemned, past, outline, parts: 0 }
     }
 
     /// In bytes, like all work on feeds.
@@ -56,7 +49,6 @@ impl Picture {
             Part::Condemned(next_rows(&mut self.condemned, limit, &mut work))
         } else {
             self.next_past(log, limit, &mut work)
-                .or_else(|| (!self.ages.is_empty()).then(|| Part::Ages(std::mem::take(&mut self.ages))))
                 .unwrap_or_else(|| Part::End(std::mem::take(&mut self.outline)))
         };
         self.parts += 1;

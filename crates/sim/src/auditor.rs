@@ -156,7 +156,7 @@ impl Auditor {
             FeedEvent::Part { part: Part::Rows(rows), .. } => {
                 feed.picture.get_or_insert_default().rows.extend(rows)
             }
-            FeedEvent::Part { part: Part::Condemned(_) | Part::Ages(_), .. } => {}
+            FeedEvent::Part { part: Part::Condemned(_), .. } => {}
             FeedEvent::Part { part: Part::End(outline), .. } => {
                 feed.pictured_up_to = Some(outline.position);
                 let picture = Picture { outline, ..feed.picture.take().unwrap_or_default() };
@@ -243,12 +243,12 @@ mod tests {
     }
 
     #[test]
-    fn the_ages_of_a_picture_s_past_do_not_end_its_feed() {
+    fn the_condemned_rows_of_a_picture_do_not_end_its_feed() {
         let scenario = Scenario::draw(&mut Dice::new(1), false, None);
         let (mut auditor, shard) = (Auditor::new(&scenario), ShardId(0));
         auditor.wants_pictures = true;
         let Some(FeedRequest::Open { feed, .. }) = auditor.open(0, shard) else { panic!("no feed") };
-        for (index, part) in (0..).zip([Part::Ages(Vec::new()), Part::End(Default::default())]) {
+        for (index, part) in (0..).zip([Part::Condemned(Vec::new()), Part::End(Default::default())]) {
             auditor.on_event(Moment(0), 0, FeedEvent::Part { feed, index, part, game_version: 0 }).unwrap();
         }
         assert!(auditor.has_whole_picture(0, shard));

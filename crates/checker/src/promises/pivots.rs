@@ -39,6 +39,30 @@ pub fn s2_as_aimed_then(step: &Step, verdict: &mut Verdict) {
     }
 }
 
+/// S6. Whether the client has had a later transaction than a change, which it lacks, of a column that aims it.
+/// Its next frame may then have to pass that change, and could not bring the last changes of what the column named.
+pub fn is_ahead_of_a_column(step: &Step) -> bool {
+    let stream = step.stream;
+    let Some(from) = &stream.cut else { return false };
+    let stamps = stream.seen.iter().filter_map(|(shard, at)| Some(stream.history.timeline(shard)?.stamp(at)));
+    let latest = stamps.max().unwrap_or_default();
+    let mut aimed = stream.watches.values().flat_map(|(watch, aims)| watch.lenses().iter().zip(aims));
+    aimed.any(|(lens, aim)| {
+        lens.columns_read(aim).any(|(id, column)| {
+            let had = from.row(id);
+            let named = had.map(|it| keys(column.read(&it.version.cells))).unwrap_or_default();
+            let since = had.map(|it| it.stamp()).unwrap_or_default();
+            let later = stream.history.life(id).into_iter().filter(|it| it.stamp() >= since);
+            later.filter(|it| it.stamp() <= latest).any(|it| {
+                let end = it.version.ended_by().map(|edit| it.timeline.edit(edit));
+                let deletion = end.filter(|edit| edit.after().is_none() && it.version.bound().is_none());
+                keys(column.read(&it.version.cells)) != named
+                    || deletion.is_some_and(|edit| it.timeline.stamp(edit.position) <= latest)
+            })
+        })
+    })
+}
+
 /// An edit, and what went wrong with it.
 type Flaw<'h> = (&'h Timeline, &'h Edit, &'static str);
 
@@ -131,11 +155,10 @@ impl<'h> Frame<'_, 'h> {
             joined.filter_map(|(shard, last)| Some((history.timeline(shard)?, last))).collect();
         // A shard cannot join below where the client has seen it, nor below what the others need of it already.
         let floors = joined.iter().filter_map(|(it, _)| Some(it.stamp(seen.get(it.shard)?)));
-        let is_forced = floors.clone().any(|floor| floor >= pivot.stamp());
         let starts =
             self.spans().map(|(timeline, after, _)| timeline.stamp(after)).filter(|_| !joined.is_empty());
         let span = (floors.chain(starts).fold(pivot.stamp(), Stamp::max), until);
-        let flaw = self.flaw_in_start(pivot, span).or_else(|| self.flaw_before(pivot).filter(|_| !is_forced));
+        let flaw = self.flaw_in_start(pivot, span).or_else(|| self.flaw_before(pivot));
         let flaw = flaw.or_else(|| joined.iter().find_map(|it| self.flaw_in_joined(pivot, span, *it)));
         flaw.map(|(timeline, edit, what)| {
             let promise = if self.lens.reads_a_column() { Promise::R7 } else { Promise::S2 };
@@ -186,13 +209,8 @@ impl<'h> Frame<'_, 'h> {
         let after = timeline.position_by_stamp(since);
         let missed =
             timeline.edits_between(after, last.min(timeline.position_by_stamp(until))).find(|index| {
-                let edit = timeline.edit(*index);
-                // A shard whose clock was ahead has later stamps on what happened long before.
-                let happened_before =
-                    timeline.committed(edit.position).zip(pivot.timeline.committed(pivot.position));
-                self.sees(&pivot.aim, timeline, edit) != [false; 2]
+                self.sees(&pivot.aim, timeline, timeline.edit(*index)) != [false; 2]
                     && !self.is_owed(timeline, *index)
-                    && happened_before.is_none_or(|(edit, pivot)| edit >= pivot)
             });
         missed.map(|index| {
             (timeline, timeline.edit(index), "a shard joined beyond a later change that matches")

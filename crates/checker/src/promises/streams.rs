@@ -1,10 +1,10 @@
 //! The changes that each frame brought, held against those that it owed.
 
 use super::flaws::{Fault, Flaw};
-use super::progress;
+use super::{pivots, progress};
 use crate::stream::{Presented, Step, Stream};
 use crate::{Promise, Verdict, Violation};
-use zonedb_model::{Frontier, Position, ShardId};
+use zonedb_model::{Frontier, Position, ShardId, Stamp};
 use zonedb_protocol::{At, ErrorCode, Reset, SubscriptionId};
 
 impl Flaw {
@@ -216,15 +216,15 @@ fn needless_snapshot(step: &Step) -> Option<&'static str> {
         {
             None
         }
-        Some(Reset::Expired) => {
-            (!may_have_expired(step)).then_some("all that it lacked was within retention")
-        }
+        Some(Reset::Expired) => (!may_have_expired(step) && !pivots::is_ahead_of_a_column(step))
+            .then_some("all that it lacked was within retention"),
         Some(Reset::BadToken) => Some("it presented no bad token"),
         Some(Reset::Redefined) => Some("none of its queries was redefined"),
     }
 }
 
 /// Whether some transaction that the client lacked was older than the retention when the snapshot came.
+/// One that committed late is as old as the transactions with later logical timestamps in the shards that could join.
 fn may_have_expired(step: &Step) -> bool {
     let history = step.stream.history;
     let latest = history.setting.wall(step.now) + history.setting.clock_error;
@@ -238,7 +238,17 @@ fn may_have_expired(step: &Step) -> bool {
                 .is_some_and(|time| time + retention <= latest),
         }
     };
-    !history.covers(&step.stream.frontier) || step.stream.frontier.iter().any(is_old)
+    let frontier = &step.stream.frontier;
+    if !history.covers(frontier) || frontier.iter().any(is_old) {
+        return true;
+    }
+    let lacked = frontier.iter().filter_map(|(shard, had)| {
+        history.timeline(shard).filter(|it| had < it.last()).map(|it| it.stamp(had.next()))
+    });
+    lacked.min().is_some_and(|stamp| {
+        let mut others = history.timelines().filter(|it| !frontier.contains(it.shard));
+        others.any(|it| is_old((it.shard, it.position_by_stamp(Stamp(stamp.0.saturating_sub(1))))))
+    })
 }
 
 /// S7. A bad token gets a snapshot, of queries that the client could have subscribed to, or nothing.

@@ -317,7 +317,7 @@ impl Connection {
                 return Some(shard);
             }
             Lack::Past(shard, since) if feeds.want_past(cx, shard, since) => return Some(shard),
-            Lack::Past(..) => {
+            Lack::Past(..) | Lack::Order => {
                 rare!("gateway: a stream is reset");
                 self.stream.reset(Reset::Expired);
             }

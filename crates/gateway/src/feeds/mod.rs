@@ -43,7 +43,6 @@ pub struct Feeds {
     /// The work of the batches that have come since the last chores.
     intake: Duration,
     next_renewal: Moment,
-    last_upkeep: Moment,
     /// Rises whenever any mirror may have changed.
     pub version: u64,
     /// Counts the work that is done for the connection whose turn it is.
@@ -60,7 +59,6 @@ impl Feeds {
             developing: BTreeSet::new(),
             intake: Duration::ZERO,
             next_renewal: Moment(0),
-            last_upkeep: Moment(0),
             version: 0,
             work: Work::default(),
         }
@@ -113,17 +111,6 @@ impl Feeds {
     /// Asks for more history than a mirror has. Returns false if there is none to be had.
     pub fn want_past(&mut self, cx: &mut Context, shard: ShardId, since: Since) -> bool {
         self.supply(shard).expect("the shard is mirrored").want_past(cx, since)
-    }
-
-    /// Whether no replica has more of the shard's history than its mirror does.
-    pub fn has_all_past(&self, shard: ShardId) -> bool {
-        self.supplies[usize::from(shard.0)].as_ref().is_some_and(|supply| supply.has_all_past())
-    }
-
-    /// Whether the transaction after this position is known to have committed longer ago than the retention.
-    pub fn is_beyond_retention(&self, shard: ShardId, position: Position) -> bool {
-        let age = self.mirror(shard).and_then(|mirror| mirror.age_after(position, self.last_upkeep));
-        age.is_some_and(|age| age > self.world.retention)
     }
 
     /// Keeps the history after `position` for a little longer than the retention says.
@@ -220,7 +207,6 @@ impl Feeds {
     /// Call every few tens of milliseconds. Streams say what they want about once a `round` of the sweep.
     pub fn upkeep(&mut self, cx: &mut Context, round: Duration) {
         let now = cx.now;
-        self.last_upkeep = now;
         let mut idle = None;
         for &shard in &self.supplied {
             let supply = self.supplies[usize::from(shard.0)].as_mut().expect("it is supplied");

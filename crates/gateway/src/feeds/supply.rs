@@ -103,10 +103,6 @@ impl Supply {
         self.coming.is_some()
     }
 
-    pub fn has_all_past(&self) -> bool {
-        self.past.is_all && self.coming.is_none()
-    }
-
     /// Keeps the history after `position` for a little longer than the retention says.
     pub fn pin(&mut self, now: Moment, position: Position) {
         // Each pin is renewed often. One that is about to lapse gives way, so that the next is in place in time.

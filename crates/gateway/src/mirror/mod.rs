@@ -24,11 +24,10 @@ use crate::work::Work;
 use buckets::Buckets;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 use timeline::Timeline;
 use zonedb_model::log::{Expected, Transit};
 use zonedb_model::{
-    Cells, FastMap, FastSet, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp, TableId,
+    Cells, FastMap, FastSet, Place, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp, TableId,
 };
 use zonedb_protocol::At;
 
@@ -65,8 +64,6 @@ pub struct Mirror {
     released_by_owner: BTreeSet<(Option<RowId>, usize)>,
     /// The deletions in other shards that it has heard of as the keys' home: when, of which row and from where.
     obituaries: VecDeque<(Position, RowId, ShardId)>,
-    /// How old the past was that came with its picture. See `Part::Ages`.
-    ages: Vec<(Position, Duration)>,
     needs: Timeline,
     received: Timeline,
     scratch: Vec<u8>,
@@ -123,7 +120,6 @@ impl Mirror {
             departed_by_owner: BTreeSet::new(),
             released_by_owner: BTreeSet::new(),
             obituaries: VecDeque::new(),
-            ages: Vec::new(),
             needs: Timeline::default(),
             received: Timeline::default(),
             scratch: Vec::new(),
@@ -137,12 +133,6 @@ impl Mirror {
     /// How many rows it has.
     pub fn len(&self) -> usize {
         self.rows.len()
-    }
-
-    /// How long ago, at least, the transaction after `position` committed, if there is one.
-    pub fn age_after(&self, position: Position, now: Moment) -> Option<Duration> {
-        let before = self.ages.iter().find(|(last, _)| *last > position).map(|(_, age)| *age);
-        Some((now - self.history.mirrored_after(position)?) + before.unwrap_or_default())
     }
 
     /// Forgets the transactions up to and including `position`.

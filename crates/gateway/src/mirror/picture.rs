@@ -56,7 +56,6 @@ impl Picture {
                 rows.into_iter().for_each(|row| self.mirror.put(row.id, Some(row.cells)));
             }
             Part::Condemned(rows) => self.condemned.extend(rows.into_iter().map(|row| (row.id, row.cells))),
-            Part::Ages(ages) => self.mirror.ages = ages,
             Part::Past(batches) => {
                 self.work_of_past += batches.iter().map(time_to_apply).sum::<Duration>();
                 self.past.extend(batches);

@@ -59,14 +59,19 @@ fn end_of_crowd<'a>(pivot: Stamp, mut changes: impl Iterator<Item = &'a Event>) 
     if changes.nth(CROWD_CHANGES).is_some_and(|event| event.stamp <= end) { end } else { pivot }
 }
 
-struct Bound<'s> {
+pub(super) struct Bound<'s> {
     selection: &'s Selection,
     /// For a selection by area: as far as it reaches, and with its whole radius.
     lenses: Option<(Lens<'s>, Lens<'s>)>,
 }
 
 impl<'s> Bound<'s> {
-    fn new(selection: &'s Selection, anchors: &[Anchor], reach: Option<Reach>, grid: &Grid) -> Self {
+    pub(super) fn new(
+        selection: &'s Selection,
+        anchors: &[Anchor],
+        reach: Option<Reach>,
+        grid: &Grid,
+    ) -> Self {
         let lens = |reach| Lens::new(selection, anchors, reach, grid);
         Self { selection, lenses: lens(reach).zip(lens(None)) }
     }
@@ -122,7 +127,7 @@ impl<'s> Bound<'s> {
     }
 
     /// The frame's changes that may concern it, in the order of their stamps.
-    fn changes<'a>(
+    pub(super) fn changes<'a>(
         &self,
         start: &Frontier,
         end: &Cut<'a>,

@@ -203,6 +203,10 @@ impl Stream {
             };
             return Ok(Some(Progress { frame: Some(frame), is_cut_short: true, ..Progress::default() }));
         }
+        if self.skips_last_changes(&survey, &request.feeds.world().grid) {
+            rare!("gateway: a frame is forced past a column's change");
+            return Err(Lack::Order);
+        }
         let (is_cut_short, with_snapshots, changes_max) =
             (partial.cap.is_some(), partial.with_snapshots, partial.changes_max);
         if is_cut_short {

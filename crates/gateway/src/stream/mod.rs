@@ -149,6 +149,8 @@ pub enum Lack {
     Room(SubscriptionId),
     /// The token that the stream began with is of transactions that the logs do not have.
     Truth,
+    /// The next frame cannot end before a column's change, and would leave out earlier changes of what that named.
+    Order,
     /// The turn's slice has ended in the middle of a survey, which the next turn continues.
     Time,
 }

@@ -5,6 +5,7 @@
 //! pivot's logical timestamp in every shard, the shards of the new aim join there, and the next frame goes on from it.
 
 use super::area::Lens;
+use super::bounds::Bound;
 use super::cut::{Cut, counted_marks};
 use super::follow::{Anchor, Whereabouts, point_of};
 use super::survey::{Survey, index_of};
@@ -15,6 +16,7 @@ use crate::plan::{Reference, Selection};
 use crate::work::Step;
 use zonedb_model::feed::Since;
 use zonedb_model::planted::Bug;
+use zonedb_model::schema::Field;
 use zonedb_model::{Frontier, Grid, RowId, Sieve, Stamp};
 
 impl Stream {
@@ -66,6 +68,38 @@ impl Stream {
             self.live.iter().flat_map(|query| &query.plan.selections).any(|it| is_aimed_by(event.id, it))
         })
     }
+
+    /// Whether a survey's frame passes a column's change together with earlier changes of what the column then stops
+    /// naming. It may not have those (R7), and no later frame can. That happens if the client has had a later
+    /// transaction of some shard, which a joining shard must catch up with.
+    pub(super) fn skips_last_changes(&self, survey: &Survey, grid: &Grid) -> bool {
+        let path = |row: &RowId| &survey.paths[index_of(&self.anchors, *row)];
+        let skips = |(selection, then): (&Selection, &Selection)| {
+            let Some(reference) = &selection.reference else { return false };
+            let columns = reference.found.through.iter().zip(&reference.columns);
+            let changes =
+                columns.filter_map(|(row, (_, column))| path(row).iter().find(|it| renames(column, it)));
+            let Some(before) = changes.map(|event| Stamp(event.stamp.0 - 1)).min() else { return false };
+            let is_lost = |row: RowId| match selection.owner() {
+                Some(_) => selection.lasting_owner(then).is_none(),
+                None => {
+                    let named = then.reference.as_ref().map_or(&[][..], |it| &it.found.keys);
+                    !named.contains(&row.key()) || then.has_lapsed(row)
+                }
+            };
+            let bound = Bound::new(selection, &self.anchors, None, grid);
+            bound.changes(&self.frontier, &survey.end, Some(before)).any(|event| is_lost(event.id))
+        };
+        survey.next.0.iter().any(|(id, next)| {
+            let query = self.live.iter().find(|query| query.subscription.id == *id);
+            query.is_some_and(|query| query.plan.selections.iter().zip(&next.selections).any(skips))
+        })
+    }
+}
+
+fn renames(column: &Field, event: &Event) -> bool {
+    let [old, new] = [event.old(), event.new.as_ref()].map(|it| it.map(|it| column.read(it)));
+    !event.is_arrival() && old != new
 }
 
 struct Search<'s, 'a> {
@@ -114,10 +148,7 @@ impl<'s, 'a> Search<'s, 'a> {
     /// before that change gets a frame of its own.
     fn columns(&mut self, reference: &Reference) -> Result<(), Lack> {
         for (row, (_, column)) in reference.found.through.iter().zip(&reference.columns) {
-            let renames = |event: &Event| {
-                let [old, new] = [event.old(), event.new.as_ref()].map(|it| it.map(|it| column.read(it)));
-                !event.is_arrival() && old != new
-            };
+            let renames = |event| renames(column, event);
             let Some((event, _)) = self.changes(*row)?.find(|(event, leaves)| *leaves || renames(event))
             else {
                 continue;

@@ -181,37 +181,16 @@ impl Stream {
     }
 
     /// Whether the shards that join a frame can do so at its cap. What they had before they joined is never sent.
+    /// So one whose history begins later resets the stream, even if the pivot has only just committed after a stop.
     fn check_past_of_joining(&self, feeds: &Feeds, lowest: &Frontier, cap: Stamp) -> Result<(), Lack> {
         for (shard, low) in lowest.iter().filter(|(shard, _)| !self.frontier.contains(*shard)) {
             let mirror = feeds.mirror(shard).expect("it is mirrored");
             let oldest = mirror.history.oldest();
-            if low >= oldest || mirror.history.stamp_at(oldest) <= cap {
-                continue;
-            }
-            // A pivot may commit long after its stamp, if its shard stops in between. The history is truly too short
-            // if it begins after something that the stream has yet to pass, or if that is older than the retention.
-            let is_expired =
-                |(other, had)| mirror.need_at(oldest, other) > had || feeds.is_beyond_retention(other, had);
-            let is_old = |witness| self.is_long_behind(feeds, witness);
-            if !feeds.has_all_past(shard)
-                || self.frontier.iter().any(is_expired)
-                || self.frontier.shards().chain([shard]).any(is_old)
-            {
+            if low < oldest && mirror.history.stamp_at(oldest) > cap {
                 return Err(Lack::Past(shard, Since::Stamp(cap)));
             }
         }
         Ok(())
-    }
-
-    /// Whether a shard needed something that the stream has yet to pass, over a retention before its latest stamp.
-    /// That had committed by then, so this takes no ages.
-    fn is_long_behind(&self, feeds: &Feeds, witness: ShardId) -> bool {
-        let Some(mirror) = feeds.mirror(witness) else { return false };
-        let (history, retention) = (&mirror.history, feeds.world().retention.as_micros() as u64);
-        let old =
-            history.position_by_stamp(Stamp(history.stamp_at(mirror.head()).0.saturating_sub(retention)));
-        feeds.work.add(Step::Change, self.frontier.len());
-        self.frontier.iter().any(|(other, had)| other != witness && mirror.need_at(old, other) > had)
     }
 
     /// How far a frame must go in every shard, for the floors at which shards join it. Otherwise a client could forge a

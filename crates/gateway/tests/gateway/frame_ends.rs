@@ -35,13 +35,12 @@ fn a_zone_that_has_lost_the_past_and_needs_no_other_is_not_skipped_in_silence() 
     shout(&mut world, 520, "lost");
     shout(&mut world, 520, "kept");
     world.log(MIDDLE).trimmed = 1;
-    world.log(WEST).age = std::time::Duration::from_secs(3600);
     world.resume(token, Frontier::default());
     world.pass(3);
     assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");
 }
 
-/// No ages are known. But the zone heard of the player's step, and has since made a transaction over a retention later.
+/// The zone heard of the player's step, and has since made a transaction over a retention later.
 #[test]
 fn a_zone_that_has_lost_the_past_and_heard_of_the_pivot_long_ago_is_not_skipped_in_silence() {
     let mut world = watching(WEST, None, &["around"]);
@@ -255,4 +254,42 @@ fn a_reset_leaves_no_result_empty_however_large_they_are_together() {
         let reset = world.frames().find(|frame| frame.reset.is_some()).unwrap();
         assert_eq!((reset.sections.len(), failed), (fitting, count as usize - fitting));
     }
+}
+
+/// The client has had the east up to a transaction that needs the expulsion, by way of the middle.
+#[test]
+fn a_member_does_not_miss_its_guilds_last_words_in_silence_if_a_joining_zone_forces_a_long_frame() {
+    let guild = key_at_home_in(WEST);
+    let mut world = watching(WEST, Some(guild), &["around", "hall"]);
+    world.subscribe("near", [at(middle(EAST))]);
+    world.pass(1);
+    world.silent.push(WEST);
+    step(&mut world, 500);
+    decree(&mut world, WEST, guild, "in time");
+    join(&mut world, None);
+    world.hear_from(MIDDLE, WEST);
+    world.hear_from(EAST, MIDDLE);
+    world.insert(EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("far"))]));
+    world.pass_briefly(30);
+    assert_eq!(world.heard(), ["far"]);
+    world.silent.clear();
+    world.pass(3);
+    let was_reset = world.frames().any(|frame| frame.reset.is_some());
+    assert!(was_reset || world.heard() == ["far", "in time"], "it was skipped in silence");
+}
+
+#[test]
+fn a_member_does_not_miss_its_guilds_last_words_in_silence_if_a_floor_forces_a_long_frame() {
+    let guild = key_at_home_in(WEST);
+    let mut world = watching(WEST, Some(guild), &["around", "hall"]);
+    let token = world.token();
+    step(&mut world, 500);
+    decree(&mut world, WEST, guild, "in time");
+    join(&mut world, None);
+    decree(&mut world, WEST, guild, "secret");
+    world.hear_from(MIDDLE, WEST);
+    world.resume(token, [world.head(MIDDLE)].into_iter().collect());
+    world.pass(3);
+    assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");
+    assert_eq!(world.heard(), [""; 0]);
 }

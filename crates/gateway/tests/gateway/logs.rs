@@ -26,8 +26,6 @@ pub struct Log {
     pub extra_past: usize,
     /// How far its writer's clock is ahead of the others.
     pub ahead: Duration,
-    /// How long ago its node knows all its transactions to have committed.
-    pub age: Duration,
     /// Whether feeds get blanks for the transactions that their sieves do not ask for.
     pub is_sifted: bool,
     rows: BTreeMap<RowId, Cells>,
@@ -384,7 +382,6 @@ impl Log {
             Part::Rows(rows.collect()),
             Part::Condemned(self.condemned.clone()),
             Part::Past(Vec::from_iter(self.after(skipped, sieve))),
-            Part::Ages(vec![(self.outline.position, self.age)]),
             Part::End(Outline { stamp_before_past, ..self.outline.clone() }),
         ];
         (0..).zip(parts).map(|(index, part)| FeedEvent::Part { feed, index, part, game_version: 1 }).collect()

@@ -5,7 +5,6 @@ use crate::resuming::*;
 use std::time::Duration;
 use zonedb_model::Frontier;
 use zonedb_model::fencing::Branch;
-use zonedb_protocol::Reset;
 
 /// queries-150, which is open. The zones' nodes have not been in touch since those of one zone started.
 #[test]
@@ -66,44 +65,6 @@ fn a_resume_has_the_changes_of_a_row_that_became_the_nearest_in_a_crowd() {
         (0..40).for_each(|count| world.update(world.row("sign", 8, &[("text", text(&count.to_string()))])));
     });
     assert_eq!(heard.len(), 41, "a change was skipped");
-}
-
-/// queries-151, which is open. The player's zone is read from a node that has just restarted, and knows no ages.
-#[test]
-#[should_panic(expected = "it was skipped in silence")]
-fn a_zone_that_has_lost_the_past_is_not_skipped_in_silence_after_a_restart() {
-    let mut world = watching(WEST, None, &["around"]);
-    let token = world.token();
-    step(&mut world, 500);
-    shout(&mut world, 520, "lost");
-    shout(&mut world, 520, "kept");
-    world.log(MIDDLE).trimmed = 1;
-    world.resume(token, Frontier::default());
-    world.pass(3);
-    assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");
-}
-
-/// queries-441, which is open. The client has had the east up to a transaction that needs the expulsion, by way of the middle.
-#[test]
-#[should_panic(expected = "it was skipped in silence")]
-fn a_member_hears_what_came_before_its_expulsion_if_a_joining_zone_forces_a_long_frame() {
-    let guild = key_at_home_in(WEST);
-    let mut world = watching(WEST, Some(guild), &["around", "hall"]);
-    world.subscribe("near", [at(middle(EAST))]);
-    world.pass(1);
-    world.silent.push(WEST);
-    step(&mut world, 500);
-    decree(&mut world, WEST, guild, "in time");
-    join(&mut world, None);
-    world.hear_from(MIDDLE, WEST);
-    world.hear_from(EAST, MIDDLE);
-    world.insert(EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("far"))]));
-    world.pass_briefly(30);
-    assert_eq!(world.heard(), ["far"]);
-    world.silent.clear();
-    world.pass(3);
-    let was_reset = world.frames().any(|frame| frame.reset.is_some());
-    assert!(was_reset || world.heard() == ["far", "in time"], "it was skipped in silence");
 }
 
 /// What is left of backup-550. The earlier copy of the world had two publishes that this one lacks.

@@ -56,12 +56,6 @@ impl Checkpoints {
         self.committed_long_ago + 1
     }
 
-    /// Some entries, in order, each with how long ago it was known to have committed. `keep` is the retention with its slack.
-    pub fn ages(&self, now: Moment, keep: Duration) -> impl Iterator<Item = (u64, Duration)> {
-        let recent = self.commits.iter().map(move |&(at, index)| (index, now - at));
-        [(self.committed_long_ago, keep - UPKEEP_EVERY)].into_iter().chain(recent)
-    }
-
     /// Takes the time since the last upkeep off the age of every commit if no feed was served in it, for up to `GRACE`.
     fn note_service(&mut self, now: Moment, serves: bool) {
         let span = now - std::mem::replace(&mut self.looked, now);

@@ -12,7 +12,7 @@ use crate::parcel::{Detail, Digests, Parcel};
 use crate::picture::{Picture, start_of_past};
 use crate::wire::Health;
 use std::time::Duration;
-use zonedb_model::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, Part, RETENTION_SLACK, Since, Start};
+use zonedb_model::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, Part, Since, Start};
 use zonedb_model::planted::Bug;
 use zonedb_model::{Message, Moment, Peer, Position, rare};
 
@@ -193,9 +193,7 @@ impl Replica {
             Stage::Queued(since) => {
                 let retained = self.checkpoints.first_retained();
                 let start = since.map_or(u64::MAX, |since| start_of_past(node, log, since, retained));
-                let mut picture = Picture::take(self.machine.shard(), log, self.applied, start, feed.detail);
-                let keep = node.map().world.retention + RETENTION_SLACK;
-                picture.date(log, self.checkpoints.ages(node.now, keep));
+                let picture = Picture::take(self.machine.shard(), log, self.applied, start, feed.detail);
                 let work = picture.work_to_take();
                 feed.stage = Stage::Picture(Box::new(picture));
                 work

@@ -31,7 +31,6 @@ fn a_picture_has_its_rows_and_past_and_runs_on_into_batches() {
     rig.run(ms(3000));
     let (since, [_, follower, _]) = (rig.auditor.end(ZONE), rig.cast());
     rig.run(ms(500));
-    let mut ages = Vec::new();
     let (mut rows, mut batches, mut parts, mut end) = (0, Vec::new(), 0.., None);
     for event in read(&mut rig, follower, Start::Picture(Some(Since::Position(since)))) {
         match event {
@@ -41,7 +40,6 @@ fn a_picture_has_its_rows_and_past_and_runs_on_into_batches() {
                     Part::Rows(more) => rows += more.len(),
                     Part::Condemned(_) => {}
                     Part::Past(more) => batches.extend(more),
-                    Part::Ages(all) => ages = all,
                     Part::End(outline) => end = Some((outline, batches.last().unwrap().last())),
                 }
             }
@@ -55,8 +53,6 @@ fn a_picture_has_its_rows_and_past_and_runs_on_into_batches() {
     assert!(Position(1) < batches[0].first && batches[0].first < since, "some more than was asked for");
     assert!(outline.stamp_before_past < batches[0].stamp && batches.last().unwrap().first > outline.position);
     assert!(batches.iter().all(|batch| batch.books.is_empty()));
-    let (_, age) = ages[0];
-    assert!(age >= ms(1000) && ages.windows(2).all(|it| it[0].0 <= it[1].0 && it[0].1 > it[1].1));
 }
 
 #[test]

@@ -49,7 +49,7 @@ impl Cursor {
         self.parts += 1;
         match part {
             Part::Rows(rows) => self.rows.extend(rows),
-            Part::Past(_) | Part::Condemned(_) | Part::Ages(_) => {}
+            Part::Past(_) | Part::Condemned(_) => {}
             Part::End(outline) => {
                 self.at = Some(outline.position);
                 return Ok(Some(Tailed::Picture { shard, rows: std::mem::take(&mut self.rows), outline }));
