@@ -30,7 +30,9 @@ use zonedb_model::access::Claims;
 use zonedb_model::leg::CallSite;
 use zonedb_model::log::Receipt;
 use zonedb_model::map::LEASE;
-use zonedb_model::request::{Answer, ArchiveSearch, Ask, Call, Decline, Limit, Outcome, Reply, Request};
+use zonedb_model::request::{
+    Answer, ArchiveSearch, Ask, Call, Decline, Limit, Outcome, Reply, Request, RowsSent,
+};
 use zonedb_model::{FastMap, FastSet, Grid, Message, Moment, NodeId, Position, RowId, ShardId, rare};
 use zonedb_protocol::Error;
 
@@ -86,6 +88,7 @@ pub struct Finished {
     pub ask: Ask,
     pub began: Moment,
     pub result: Result<Answer, Refusal>,
+    pub sent: RowsSent,
 }
 
 impl Finished {
@@ -244,7 +247,13 @@ impl Router {
         if matches!(ask, Ask::Call(_)) && self.is_held_back(cx.now, (client, row)) {
             rare!("gateway: a call was refused because its shard had just refused the one before");
             let result = Err(Refusal::Overloaded);
-            return self.finished.push_back(Finished { client, ask, began: cx.now, result });
+            return self.finished.push_back(Finished {
+                client,
+                ask,
+                began: cx.now,
+                result,
+                sent: RowsSent::Any,
+            });
         }
         let may_have_run = matches!(ask, Ask::Await { .. });
         self.begin(cx, (client, row), ask, claims, may_have_run);
@@ -399,7 +408,7 @@ impl Router {
         let (serial, attempt) = (reply.ticket >> ATTEMPT_BITS, reply.ticket as u16);
         let Some(dispatch) = self.dispatches.get_mut(&serial) else { return };
         let decline = match reply.result {
-            Ok(answer) => return self.finish(cx, serial, Ok(answer)),
+            Ok(answer) => return self.finish_with(cx, serial, Ok(answer), reply.sent),
             Err(decline) => decline,
         };
         dispatch.open.retain(|open| *open != attempt);
@@ -538,6 +547,16 @@ impl Router {
     }
 
     fn finish(&mut self, cx: &mut Context, serial: u64, result: Result<Answer, Refusal>) {
+        self.finish_with(cx, serial, result, RowsSent::Any);
+    }
+
+    fn finish_with(
+        &mut self,
+        cx: &mut Context,
+        serial: u64,
+        result: Result<Answer, Refusal>,
+        sent: RowsSent,
+    ) {
         let Dispatch { client, row, ask, began, previous, next, was_early, is_in_line, .. } =
             self.dispatches.remove(&serial).expect("it is under way");
         if let Some(arrival) = ask.arrival().filter(|_| result.is_err() && !was_early) {
@@ -561,7 +580,7 @@ impl Router {
         {
             self.start(cx, client, row, Ask::Await { call: call.id, site: CallSite { shard, position } });
         }
-        self.finished.push_back(Finished { client, ask, began, result });
+        self.finished.push_back(Finished { client, ask, began, result, sent });
         next.into_iter().for_each(|next| self.resume(cx, next, BURST));
     }
 

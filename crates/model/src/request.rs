@@ -36,6 +36,7 @@ impl Request {
             Ask::Presence(presence) => Some(presence.row.key()),
             Ask::Locate(_)
             | Ask::Head(_)
+            | Ask::Landing(_)
             | Ask::Load(_)
             | Ask::Upload(_)
             | Ask::AroundLoad(_)
@@ -70,6 +71,8 @@ pub enum Ask {
     AroundLoad(AroundLoad),
     /// Answered by a transaction of this shard that changes nothing, and so follows all that it had committed before.
     Head(ShardId),
+    /// The same as `Locate`, but it is `Early` while the row has yet to go on to its owner.
+    Landing(RowId),
 }
 
 impl Ask {
@@ -280,6 +283,32 @@ pub struct NewRow {
 pub struct Reply {
     pub ticket: u64,
     pub result: Result<Answer, Decline>,
+    pub sent: RowsSent,
+}
+
+impl Reply {
+    pub fn new(ticket: u64, result: Result<Answer, Decline>) -> Self {
+        Self { ticket, result, sent: RowsSent::Any }
+    }
+}
+
+/// What the transaction of an answer has sent to other shards, which its client's snapshots must have (S5).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum RowsSent {
+    /// It has sent no row.
+    Nothing,
+    /// It may have sent rows. This is all that is known of an exchange, and of a call that had run before.
+    #[default]
+    Any,
+    /// It has sent rows, and some of them without their owners. There is one of those here for each such owner.
+    Gifts(Vec<Gift>),
+}
+
+/// A row on its way to its owner, which may lead through further shards.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gift {
+    pub row: RowId,
+    pub owner: RowId,
 }
 
 /// Sent only once everything that it rests on has committed.

@@ -3,17 +3,19 @@
 //! A snapshot reads the zone of the client's answer, and no other zone of the exchange. It would miss a row that is in
 //! transit between two others. So the message that a step sends is parked until that step's rows have arrived. It then
 //! carries the positions of their arrivals, which the answer's transaction comes to need.
-//! It does not wait for a shard that is said to have stopped (L3).
+//! It waits for a shard that has stopped too, since a snapshot could be made there before the rows have come.
 
-use crate::parked::Detours;
+use crate::index::owner_of;
 use crate::state::State;
 use crate::transaction::Transaction;
 use std::collections::BTreeSet;
 use zonedb_model::log::{Change, Letter};
+use zonedb_model::request::{Gift, RowsSent};
 use zonedb_model::{ShardId, rare};
 
 impl Transaction<'_> {
     /// If this message must wait for rows that this transaction sends, returns it as it is to be parked.
+    /// It needs no room, since there is at most one such message for each bundle in this shard's queues.
     pub fn behind_rows(&self, letter: &Letter) -> Option<Letter> {
         letter.leg.waiting()?.call?;
         let destination = |change: &Change| match change {
@@ -21,13 +23,28 @@ impl Transaction<'_> {
             _ => None,
         };
         let shards: BTreeSet<_> = self.txn.changes.iter().filter_map(destination).collect();
-        if shards.is_empty() || !self.has_room_to_park(letter) {
+        if shards.is_empty() {
             return None;
         }
         rare!("shard: an exchange waits for its rows");
         let mut letter = letter.clone();
         letter.leg.waiting_mut()?.rows_to = shards.into_iter().collect();
         Some(letter)
+    }
+
+    /// What this transaction has sent so far. The rows for one owner take one way together, so one stands for them all.
+    pub fn rows_sent(&self) -> RowsSent {
+        let departed = self.txn.changes.iter().filter_map(|change| match change {
+            Change::Depart { transit, .. } => Some(&transit.row),
+            _ => None,
+        });
+        let mut covered: BTreeSet<_> = departed.clone().map(|row| row.id).collect();
+        if covered.is_empty() {
+            return RowsSent::Nothing;
+        }
+        let owned = departed.filter_map(|row| Some(Gift { row: row.id, owner: owner_of(&row.cells)? }));
+        let gifts: Vec<_> = owned.filter(|gift| covered.insert(gift.owner)).collect();
+        if gifts.is_empty() { RowsSent::Any } else { RowsSent::Gifts(gifts) }
     }
 }
 
@@ -36,9 +53,9 @@ pub fn rows_to(letter: &Letter) -> &[ShardId] {
     letter.leg.waiting().map_or(&[], |waiting| &waiting.rows_to)
 }
 
-/// Whether some of those are still on their way to a shard that runs.
-pub fn is_behind_rows(state: &State, detours: &Detours, letter: &Letter) -> bool {
-    rows_to(letter).iter().filter(|to| !detours.is_stopped(**to)).any(|to| {
+/// Whether some of those are still on their way.
+pub fn is_behind_rows(state: &State, letter: &Letter) -> bool {
+    rows_to(letter).iter().any(|to| {
         let oldest = state.books.outbox.get(to).and_then(|queue| queue.front());
         oldest.is_some_and(|envelope| envelope.position <= letter.id.position)
     })

@@ -198,7 +198,7 @@ impl Transaction<'_> {
     /// Keeps an exchange's answer or, without one, forgets the exchange. Whoever waits for it is told.
     fn end_exchange(&mut self, position: Position, answer: Option<Answer>) {
         let result = Ok(answer.clone().unwrap_or(Answer::Unknown));
-        self.writer.ended_exchanges.push((position, Held { until: self.position(), result }));
+        self.writer.ended_exchanges.push((position, Held::new(self.position(), result)));
         let concluded = answer.map(|answer| Arc::new(Exchange::Concluded { answer, at: self.wall }));
         self.note(Note::Exchange(position, concluded));
     }

@@ -297,7 +297,7 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
         let Some(queue) = state.books.parked.letters.get(&row) else {
             unreachable!("a ready row has messages")
         };
-        let Some(index) = queue.iter().position(|it| !is_behind_rows(state, &writer.detours, it)) else {
+        let Some(index) = queue.iter().position(|it| !is_behind_rows(state, it)) else {
             writer.detours.ready.remove(&row);
             continue;
         };

@@ -35,7 +35,7 @@ impl Transaction<'_> {
             Ask::Await { site, .. } => return self.serve_await(site.position),
             Ask::Head(_) => return self.answer(Cause::Upkeep, Outcome::Committed(Value::Null)),
             Ask::Call(call) => call.row,
-            Ask::Locate(row) => *row,
+            Ask::Locate(row) | Ask::Landing(row) => *row,
             Ask::Presence(presence) => presence.row,
         };
         if let Some(decline) = self.redirect(row, request.awaiting) {
@@ -47,7 +47,9 @@ impl Transaction<'_> {
             Ask::Presence(presence) => self.presence(context, presence),
             // It does not exist, but only its home may say so, and that has yet to hear of it.
             Ask::Locate(_) if self.state.may_be_condemned(row) => self.reply(Err(Decline::Early)),
+            Ask::Landing(_) if self.owner_elsewhere(row).is_some() => self.reply(Err(Decline::Early)),
             Ask::Locate(_)
+            | Ask::Landing(_)
             | Ask::Head(_)
             | Ask::SearchArchives(_)
             | Ask::Await { .. }
@@ -62,14 +64,14 @@ impl Transaction<'_> {
     }
 
     pub fn answer(self, cause: Cause, outcome: Outcome) -> Held {
-        let shard = self.state.id;
+        let (shard, sent) = (self.state.id, self.rows_sent());
         let position = self.finish(cause);
-        Held { until: position, result: Ok(Answer::Done { shard, position, outcome }) }
+        Held { until: position, result: Ok(Answer::Done { shard, position, outcome }), sent }
     }
 
     /// A reply that makes no transaction. An answer may rest on any that has been made.
     pub fn reply(self, result: Result<Answer, Decline>) -> Held {
-        Held { until: if result.is_ok() { self.state.position } else { Position(0) }, result }
+        Held::new(if result.is_ok() { self.state.position } else { Position(0) }, result)
     }
 
     /// The decline, if this shard does not speak for the row.
@@ -78,14 +80,14 @@ impl Transaction<'_> {
         let shard = state.route(row)?;
         if awaiting.is_some_and(|receipt| state.received(receipt.from) < receipt.seq) {
             rare!("shard: request ahead of its row");
-            return Some(Held { until: Position(0), result: Err(Decline::NotArrived) });
+            return Some(Held::new(Position(0), Err(Decline::NotArrived)));
         }
         let seq = books.pointers.get(&row).and_then(|pointer| pointer.seq);
         let envelope = seq.and_then(|seq| books.outbox.get(&shard)?.get(seq));
         let awaiting = envelope.map(|envelope| Receipt { from: state.id, seq: envelope.seq });
         // Until the departure commits, that envelope might never be sent, and its number go to another.
         let until = envelope.map_or(Position(0), |envelope| envelope.position);
-        Some(Held { until, result: Err(Decline::Elsewhere { shard, awaiting }) })
+        Some(Held::new(until, Err(Decline::Elsewhere { shard, awaiting })))
     }
 
     fn call(mut self, context: &mut Context, call: &Call) -> Held {
@@ -98,7 +100,7 @@ impl Transaction<'_> {
         }
         if call.name.starts_with(INQUIRY) {
             // Only a commit shows that no later writer has run the call.
-            return Held { until: self.finish(Cause::Upkeep), result: Err(Decline::NotRun) };
+            return Held::new(self.finish(Cause::Upkeep), Err(Decline::NotRun));
         }
         if self.state.is_withheld(call.row) {
             return self.reply(Err(Decline::Early));
@@ -109,7 +111,7 @@ impl Transaction<'_> {
             rare!("shard: call overtook its caller's arrival");
             // The hook may move the row, so the call must come again.
             self.presence(context, arrival);
-            return Held { until: Position(0), result: Err(Decline::Early) };
+            return Held::new(Position(0), Err(Decline::Early));
         }
         if context.must_wait(self.state, Entry::Call(&call.name)) {
             rare!("shard: call of a throttled function");

@@ -31,7 +31,7 @@ use zonedb_model::feed::Outline;
 use zonedb_model::log::{Batch, LoneUpdate};
 use zonedb_model::logic::Logic;
 use zonedb_model::planted::Bug;
-use zonedb_model::request::{Answer, Decline, Presence, Request};
+use zonedb_model::request::{Answer, Decline, Presence, Request, RowsSent};
 use zonedb_model::schema::Schema;
 use zonedb_model::shared::Version;
 use zonedb_model::ticks::{TickCounts, TickTrouble};
@@ -55,6 +55,13 @@ pub struct Context<'a> {
 pub struct Held {
     pub until: Position,
     pub result: Result<Answer, Decline>,
+    pub sent: RowsSent,
+}
+
+impl Held {
+    pub(crate) fn new(until: Position, result: Result<Answer, Decline>) -> Self {
+        Self { until, result, sent: RowsSent::Any }
+    }
 }
 
 /// What a commit has made ready to send.
@@ -366,7 +373,7 @@ impl Shard {
     pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {
         if needs_game(&request.ask) && (!self.enter_game(context) || context.is_out_of_step(&request.ask)) {
             rare!("shard: a request waits for a game or a start hook");
-            return Held { until: Position(0), result: Err(Decline::Early) };
+            return Held::new(Position(0), Err(Decline::Early));
         }
         let (state, writer) = self.writing();
         Transaction::new(state, writer, context.wall).serve(context, request)

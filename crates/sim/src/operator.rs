@@ -147,7 +147,7 @@ impl Sim {
     pub fn tell_operator(&mut self, from: Peer, message: Message) {
         match message {
             Message::Response { ticket, response: Response::NotWriter(hint) }
-            | Message::Reply(Reply { ticket, result: Err(Decline::NotWriter(hint)) }) => {
+            | Message::Reply(Reply { ticket, result: Err(Decline::NotWriter(hint)), .. }) => {
                 // Two stale nodes may name each other, so a hint is not always followed.
                 if let Some(writer) =
                     hint.map(Peer::Node).filter(|&writer| writer != from && self.dice.chance(0.8))
@@ -158,6 +158,7 @@ impl Sim {
             Message::Reply(Reply {
                 ticket,
                 result: Ok(Answer::Done { outcome: Outcome::Rejected(why), .. }),
+                ..
             }) if why == Upload::CONFLICT => {
                 let is_latest = self.operator.tasks.remove(&ticket).is_some();
                 self.operator.parts.retain(|_| !is_latest);
@@ -169,7 +170,7 @@ impl Sim {
                 self.fail(format!("a load was rejected: {why}"));
             }
             Message::Response { response: Response::Waiting(_), .. } => {}
-            Message::Response { ticket, .. } | Message::Reply(Reply { ticket, result: Ok(_) }) => {
+            Message::Response { ticket, .. } | Message::Reply(Reply { ticket, result: Ok(_), .. }) => {
                 self.operator.tasks.remove(&ticket);
                 if !self.operator.parts.is_empty() {
                     self.upload_prices();

@@ -8,7 +8,7 @@ use crate::router::{Finished, Refusal};
 use crate::work::Step;
 use std::time::Duration;
 use zonedb_model::access::Claims;
-use zonedb_model::request::{self, Ask, INQUIRY, Limit, Outcome};
+use zonedb_model::request::{self, Ask, INQUIRY, Limit, Outcome, RowsSent};
 use zonedb_model::usage::Cost;
 use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, schema};
 use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
@@ -138,13 +138,15 @@ impl Connection {
             (Ask::Call(call), result) => {
                 self.calls.unanswered_bytes -= call.args.view().bytes().len();
                 let is_unknown = matches!(result, Ok(request::Answer::Unknown));
-                self.end_call(cx, call.id, finished.began, result);
+                self.end_call(cx, call.id, finished.began, result, finished.sent);
                 // A clock that has been put forward may be wrong itself. But this client may need it to be served at all.
                 if is_unknown && cx.wall > self.client_time(cx.now) {
                     self.check_clock(cx.now, cx.wall)?;
                 }
             }
-            (Ask::Await { call, .. }, result) => self.end_call(cx, call, finished.began, result),
+            (Ask::Await { call, .. }, result) => {
+                self.end_call(cx, call, finished.began, result, finished.sent)
+            }
             (Ask::Locate(row), result) => {
                 let found = match result {
                     Ok(request::Answer::Done { shard, position, outcome }) => {
@@ -157,6 +159,15 @@ impl Connection {
                 self.is_urgent |=
                     found.is_some() && self.searches_under_way.is_multiple_of(SEARCHES_AT_ONCE / 2);
                 self.stream.end_search(row, found);
+            }
+            (Ask::Landing(row), result) => {
+                let found = match result {
+                    Ok(request::Answer::Done { shard, position, .. }) => Some((shard, position)),
+                    _ => None,
+                };
+                self.searches_under_way -= 1;
+                self.is_urgent |= found.is_some();
+                self.stream.end_landing(row, found);
             }
             (Ask::Head(shard), Ok(request::Answer::Done { position, .. })) => {
                 self.is_urgent |= self.stream.end_doubt(shard, position);
@@ -193,8 +204,12 @@ impl Connection {
         call: CallId,
         began: Moment,
         result: Result<request::Answer, Refusal>,
+        sent: RowsSent,
     ) {
         cx.metrics.answer_time += cx.now - began;
+        if let Ok(request::Answer::Done { shard, outcome, .. }) = &result {
+            self.stream.note_sent(*shard, sent, *outcome == Outcome::Pending);
+        }
         if let Some(answer) = answer_to(result) {
             self.calls.unanswered -= 1;
             cx.metrics.answers += 1;

@@ -256,6 +256,11 @@ impl Connection {
         services.feeds.work.add(Step::Search, rows.len());
         services.feeds.work.add(Step::Change, self.stream.anchor_count());
         rows.into_iter().for_each(|row| services.router.start(cx, self.client, row, Ask::Locate(row)));
+        for row in self.stream.take_landings(SEARCHES_AT_ONCE - self.searches_under_way) {
+            self.searches_under_way += 1;
+            services.feeds.work.add(Step::Search, 1);
+            services.router.start(cx, self.client, row, Ask::Landing(row));
+        }
     }
 
     fn deliver(
@@ -405,7 +410,7 @@ impl Connection {
                 .zones_ahead(&grid)
                 .for_each(|shard| feeds.want(cx, Want { shard, since: None, sieve: Sieve::ALL }));
         }
-        self.stream.give_up_on_sources(|shard| feeds.is_stalled(now, shard, STALLED_AFTER));
+        self.stream.pass_over_sources(|shard| feeds.is_stalled(now, shard, STALLED_AFTER));
         if self.is_blocked {
             return Ok(());
         }

@@ -114,7 +114,7 @@ fn a_reply_goes_to_the_thread_that_asked_under_its_own_ticket() {
     let request = Message::Request(Request { ticket: 1 << 60, shard: ShardId(0), awaiting: None, ask });
     (0..3).for_each(|thread| rig.thread_sends(thread, request.clone()));
     let Message::Request(Request { ticket, .. }) = rig.sent[1] else { panic!("it is passed on") };
-    let reply = |ticket| Message::Reply(Reply { ticket, result: Err(Decline::Early) });
+    let reply = |ticket| Message::Reply(Reply::new(ticket, Err(Decline::Early)));
     rig.node_sends(reply(ticket));
     assert_eq!(rig.delivered, [vec![], vec![News::Message(reply(1 << 60))], vec![]]);
 }

@@ -42,7 +42,7 @@ fn an_overloaded_node_that_may_hold_an_attempt_is_not_pressed() {
             let Effect::Send(_, Message::Request(Request { ticket, .. })) = effect else { continue };
             attempts += 1;
             if attempts > 1 {
-                router.on_reply(&mut cx, Reply { ticket, result: Err(Decline::Overloaded) });
+                router.on_reply(&mut cx, Reply::new(ticket, Err(Decline::Overloaded)));
             }
         }
         cx.now = cx.now + Duration::from_millis(10);
@@ -78,9 +78,9 @@ fn an_overloaded_shard_is_sent_no_more_of_a_clients_calls_for_a_while() {
         })
     };
     let [first, second] = [1, 2].map(|number| call(&mut cx, &mut router, 0, number).unwrap());
-    router.on_reply(&mut cx, Reply { ticket: second, result: Err(Decline::Early) });
+    router.on_reply(&mut cx, Reply::new(second, Err(Decline::Early)));
     assert!((3..=100).all(|number| call(&mut cx, &mut router, 0, number).is_none()));
-    router.on_reply(&mut cx, Reply { ticket: first, result: Err(Decline::Overloaded) });
+    router.on_reply(&mut cx, Reply::new(first, Err(Decline::Overloaded)));
     assert_eq!(call(&mut cx, &mut router, 0, 101), None);
     let refused = std::iter::from_fn(|| router.next_finished());
     assert_eq!(refused.filter(|it| matches!(it.result, Err(Refusal::Overloaded))).count(), 101);
@@ -142,7 +142,7 @@ fn a_request_whose_every_attempt_is_declined_is_refused_however_slow_the_node() 
                 router.poll(&mut cx);
                 router.upkeep(&mut cx);
                 while let Some((_, ticket)) = replies.pop_front_if(|(due, _)| *due <= cx.now) {
-                    router.on_reply(&mut cx, Reply { ticket, result: Err(Decline::Early) });
+                    router.on_reply(&mut cx, Reply::new(ticket, Err(Decline::Early)));
                 }
             }
             assert!(router.next_finished().unwrap().result.is_err(), "{delay:?} {is_row_answering}");
@@ -164,7 +164,7 @@ fn the_wait_for_an_exchange_is_never_refused_and_ends_as_unknown() {
         while router.len() > 0 {
             for effect in std::mem::take(&mut cx.effects.0) {
                 let Effect::Send(_, Message::Request(Request { ticket, .. })) = effect else { continue };
-                router.on_reply(&mut cx, Reply { ticket, result: Err(decline.clone()) });
+                router.on_reply(&mut cx, Reply::new(ticket, Err(decline.clone())));
             }
             cx.now = cx.now + Duration::from_millis(10);
             router.poll(&mut cx);
@@ -239,7 +239,7 @@ fn a_call_that_was_under_way_when_its_client_was_given_up_is_refused_at_its_next
             Answer::Done { shard: ShardId(0), position: Position(1), outcome: Outcome::Failed("".into()) };
         let result = if is_declined { Err(Decline::NotWriter(None)) } else { Ok(done) };
         let ticket = take_tickets(&mut cx)[0];
-        router.on_reply(&mut cx, Reply { ticket, result });
+        router.on_reply(&mut cx, Reply::new(ticket, result));
         assert_eq!(router.next_finished().map(|it| it.result.is_err()), Some(is_declined));
     }
 }
@@ -253,7 +253,7 @@ fn the_calls_behind_a_declined_one_are_not_sent_again_with_each_of_its_attempts(
     for _ in 0..40 {
         for ticket in take_tickets(&mut cx) {
             attempts.insert(ticket);
-            router.on_reply(&mut cx, Reply { ticket, result: Err(Decline::Early) });
+            router.on_reply(&mut cx, Reply::new(ticket, Err(Decline::Early)));
         }
         cx.now = cx.now + Duration::from_millis(10);
         router.poll(&mut cx);

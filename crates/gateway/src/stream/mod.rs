@@ -55,6 +55,7 @@ use follow::Anchor;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use zonedb_model::feed::Since;
+use zonedb_model::request::Gift;
 use zonedb_model::{FastSet, Frontier, Position, RowId, ShardId, Stamp, prefetch};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
@@ -69,6 +70,10 @@ pub struct Stream {
     answered: Frontier,
     /// The shards of those answers that the next snapshot must read, for what they have sent elsewhere.
     sources: Vec<ShardId>,
+    /// Those of them that have stopped, and that a reset goes without.
+    passed_over: Vec<ShardId>,
+    /// The rows that those answers have sent to owners in other shards, oldest first.
+    gifts: Vec<(Gift, sources::Landing)>,
     /// In the order of their ids.
     live: Vec<Query>,
     /// The rows that live queries follow, are owned by or are centred on, in order, as of the frontier.
@@ -238,10 +243,14 @@ impl Stream {
     pub fn note_answer(&mut self, shard: ShardId, position: Position) {
         self.answered.raise(shard, position);
         self.doubts.get_mut(&shard).into_iter().for_each(|doubt| doubt.note_answer(position));
-        self.note_source(shard);
     }
 
-    pub fn subscribe(&mut self, subscription: Subscription, mut plan: Plan) {
+    pub fn subscribe(&mut self, subscription: Subscription, plan: Plan) {
+        self.await_what_was_sent(&plan);
+        self.start(subscription, plan);
+    }
+
+    fn start(&mut self, subscription: Subscription, mut plan: Plan) {
         plan.clear_aim();
         self.surveying.take_if(|survey| survey.with_snapshots);
         for row in plan.anchors() {
@@ -297,6 +306,7 @@ impl Stream {
         let (live, starting) = (anchors_of(&self.live), anchors_of(&self.starting));
         self.anchors.retain(|anchor| live.contains(&anchor.row));
         self.searches.retain(|row, _| starting.contains(row));
+        self.stop_awaiting_unread_gifts();
     }
 
     /// Whether the survey for its next frame is waiting for another turn.
@@ -320,7 +330,7 @@ impl Stream {
         (self.is_unverified, self.goal) = (false, None);
         for query in std::mem::take(&mut self.live) {
             self.cut.push(query.subscription.id);
-            self.subscribe(query.subscription, query.plan);
+            self.start(query.subscription, query.plan);
         }
         (self.reset, self.owes_frame) = (Some(why), true);
     }
@@ -354,6 +364,7 @@ impl Stream {
             .chain(&self.named)
             .filter(|(_, search)| !matches!(search, Search::Found { .. }))
             .map(|(row, _)| *row)
+            .chain(self.awaited_gifts())
     }
 
     /// Whether some subscription is waiting for its snapshot.
@@ -369,6 +380,7 @@ impl Stream {
     pub fn has_snapshots_ready(&self) -> bool {
         !self.starting.is_empty()
             && self.searches.values().all(|search| matches!(search, Search::Found { .. }))
+            && self.awaited_gifts().next().is_none()
     }
 
     /// Whether it can have no frame without snapshots.

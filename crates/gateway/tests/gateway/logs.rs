@@ -230,6 +230,11 @@ impl World {
 
     pub fn travel(&mut self, from: ShardId, to: ShardId, row: Row) {
         let transit = self.depart(from, to, row);
+        self.land(from, transit);
+    }
+
+    pub fn land(&mut self, from: ShardId, transit: Transit) {
+        let to = transit.to;
         self.log(to).rows.insert(transit.row.id, transit.row.cells.clone());
         self.commit(to, Some(Change::Arrive(transit.row.clone())), Some((from, Some(transit.seq))));
         self.log(from).outline.transits.retain(|other| *other != transit);
@@ -260,7 +265,9 @@ impl World {
 
     /// The client comes back on a gateway that has no mirrors.
     pub fn resume(&mut self, token: Token, floors: Frontier) {
+        let answered = std::mem::take(&mut self.rig.answered);
         self.rig = Rig::among(vec![None; ZONES], self.schema.clone(), self.configure);
+        self.rig.answered = answered;
         (self.rig.token, self.rig.floors, self.feeds, self.told) =
             (Some(token), floors, Vec::new(), Vec::new());
         self.rig.claims = access::Claims { roles: self.roles.clone(), values: Vec::new() }.into();
@@ -334,7 +341,14 @@ impl World {
 }
 
 fn serve(logs: &[Log], answer: (ShardId, Position), ask: &Ask) -> Result<Answer, Decline> {
-    let Ask::Locate(row) = ask else {
+    if let Ask::Landing(row) = ask {
+        let is_with_owner = |log: &Log| match log.rows.get(row).map(Cells::place) {
+            Some(Place::With(owner)) => log.rows.contains_key(&owner),
+            place => place.is_some(),
+        };
+        logs.iter().find(|log| is_with_owner(log)).ok_or(Decline::Early)?;
+    }
+    let (Ask::Locate(row) | Ask::Landing(row)) = ask else {
         return Ok(Answer::Done {
             shard: answer.0,
             position: answer.1,

@@ -9,6 +9,7 @@ mod limits;
 mod logs;
 mod long_work;
 mod open_bugs;
+mod own_writes;
 mod presence;
 mod publishing;
 mod rebalancing;

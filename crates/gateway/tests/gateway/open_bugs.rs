@@ -21,34 +21,6 @@ fn a_new_member_hears_nothing_from_before_its_admission_if_the_guilds_zone_has_a
     assert!(world.heard().is_empty(), "it heard a secret");
 }
 
-/// queries-16, which is open.
-#[test]
-#[should_panic(expected = "the snapshot lacks the write")]
-fn no_snapshot_lacks_a_row_that_its_clients_call_has_sent_from_a_zone_that_then_stopped() {
-    let mut world = watching(WEST, None, &[]);
-    world.depart(WEST, EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("mine"))]));
-    be_answered_in(&mut world, WEST);
-    world.stopped.push(WEST);
-    world.subscribe("near", [at(middle(EAST))]);
-    world.pass(3);
-    let has_snapshot = world.frames().flat_map(|frame| &frame.sections).any(|section| section.fresh);
-    assert!(!has_snapshot || world.heard() == ["mine"], "the snapshot lacks the write");
-}
-
-/// calls-440, which is open. The call's request ran in the middle, and built a sign in the east while that had stopped.
-/// So the reply did not wait for the sign. The east is back, and has yet to get it.
-#[test]
-#[should_panic(expected = "the snapshot lacks the write")]
-fn a_snapshot_has_a_row_that_a_request_of_its_clients_call_has_sent_on_its_way() {
-    let mut world = watching(WEST, None, &[]);
-    world.depart(MIDDLE, EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("mine"))]));
-    world.hear_from(WEST, MIDDLE);
-    be_answered_in(&mut world, WEST);
-    world.subscribe("near", [at(middle(EAST))]);
-    world.pass(1);
-    assert_eq!(world.heard(), ["mine"], "the snapshot lacks the write");
-}
-
 /// queries-261, which is open. All of it happens within 50 ms.
 #[test]
 #[should_panic(expected = "a change was skipped")]
@@ -84,7 +56,8 @@ fn a_client_of_an_earlier_copy_of_the_world_is_welcomed_although_it_knows_a_late
     assert_eq!(crate::rig::goodbye(&world.told), None, "it is turned away");
 }
 
-/// queries-530, which is open. The call gave the player a sign, which goes by way of the player's home in the middle.
+/// What is left of queries-530. The gateway is not told of the gift: it was made on an earlier connection, by a request,
+/// or by a call that had to be sent again. It goes by way of the player's home in the middle.
 #[test]
 #[should_panic(expected = "the snapshot lacks the write")]
 fn a_snapshot_has_a_row_that_its_clients_call_has_sent_by_way_of_its_owners_home() {

@@ -21,6 +21,8 @@ pub struct Rig {
     pub now: Moment,
     /// How long the node takes to reply.
     pub latency: Duration,
+    /// What it says that calls have sent.
+    pub sent: request::RowsSent,
     replies: VecDeque<(Moment, Reply)>,
     /// But for renewals, which the rig answers.
     pub feed_requests: Vec<FeedRequest>,
@@ -38,6 +40,7 @@ pub struct Rig {
     /// The history in which clients say that they met the game.
     pub known_history: HistoryId,
     pub floors: Frontier,
+    pub answered: Frontier,
     pub reports: Vec<GatewayReport>,
     /// What clients say that their connection's number is.
     pub connection: u64,
@@ -71,6 +74,7 @@ impl Rig {
             gateway,
             now: Moment(0),
             latency,
+            sent: request::RowsSent::Any,
             replies: VecDeque::new(),
             feed_requests: Vec::new(),
             map_version: 0,
@@ -81,6 +85,7 @@ impl Rig {
             token: None,
             known_history: HISTORY,
             floors: Frontier::default(),
+            answered: Frontier::default(),
             reports: Vec::new(),
             connection: 1,
             is_listed: false,
@@ -148,7 +153,7 @@ impl Rig {
             redirected: self.are_redirected,
             known: game_version.map(|game_version| Known { history: self.known_history, game_version }),
             floors: std::mem::take(&mut self.floors),
-            answered: Frontier::default(),
+            answered: std::mem::take(&mut self.answered),
             token: self.token.take(),
         };
         self.gateway.on_connect(self.now, Timestamp(self.now.0), id, admitted, hello);
@@ -166,7 +171,11 @@ impl Rig {
             for effect in self.gateway.effects().collect::<Vec<_>>() {
                 match effect {
                     Effect::Send(_, Message::Request(request)) => {
-                        let reply = Reply { ticket: request.ticket, result: serve(&request.ask) };
+                        let reply = Reply {
+                            ticket: request.ticket,
+                            result: serve(&request.ask),
+                            sent: self.sent.clone(),
+                        };
                         self.replies.push_back((self.now + self.latency, reply));
                     }
                     Effect::Send(_, Message::FeedRequest(FeedRequest::Renew(feeds))) => {

@@ -107,7 +107,7 @@ impl Node {
         }
         self.commons.metrics.declined += 1;
         self.commons.metrics.overloaded += u64::from(why == Decline::Overloaded);
-        self.commons.send(asker, Message::Reply(Reply { ticket: request.ticket, result: Err(why) }));
+        self.commons.send(asker, Message::Reply(Reply::new(request.ticket, Err(why))));
     }
 
     fn on_feed_request(&mut self, reader: Peer, request: FeedRequest) {

@@ -189,7 +189,7 @@ impl Replica {
             &mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, Work::Request(usage)),
             request,
         );
-        let reply = Reply { ticket: request.ticket, result: held.result };
+        let reply = Reply { ticket: request.ticket, result: held.result, sent: held.sent };
         if let (Ask::Await { site, .. }, Err(Decline::NotConcluded)) = (&request.ask, &reply.result) {
             writer.awaiting.add(site.position, from, request.ticket);
         } else if held.until <= shard.committed() {
@@ -259,7 +259,7 @@ impl Replica {
                     held.until,
                     now,
                     asker,
-                    Reply { ticket, result: held.result.clone() },
+                    Reply { ticket, result: held.result.clone(), sent: held.sent.clone() },
                 ));
             }
         }

@@ -71,7 +71,7 @@ impl Contest {
     fn run(&mut self, millis: u64) {
         self.world.rig.run(ms(millis));
         for message in std::mem::take(&mut self.world.rig.received) {
-            let Message::Reply(Reply { ticket, result }) = message else { continue };
+            let Message::Reply(Reply { ticket, result, .. }) = message else { continue };
             let Some((is_honest, before)) = self.under_way.remove(&ticket) else { continue };
             if is_honest {
                 self.most_overtaken = self.most_overtaken.max(self.abusers.answered - before);

@@ -130,7 +130,7 @@ impl World {
         let mut results = BTreeMap::new();
         self.rig.until("the calls are answered", ms(5000), |rig| {
             for message in rig.received.drain(..) {
-                if let Message::Reply(Reply { ticket, result }) = message {
+                if let Message::Reply(Reply { ticket, result, .. }) = message {
                     results.insert(ticket, result);
                 }
             }

@@ -111,7 +111,7 @@ impl World {
             self.rig.hosts[writer].inbox.extend(messages);
             self.rig.run(ms(40));
             for message in std::mem::take(&mut self.rig.received) {
-                let Message::Reply(Reply { ticket, result }) = message else { continue };
+                let Message::Reply(Reply { ticket, result, .. }) = message else { continue };
                 match (requests.iter().position(|request| request.ticket == ticket), result) {
                     (None, _) | (_, Err(Decline::Early)) => {}
                     (Some(index), answer) => {
@@ -226,7 +226,7 @@ fn a_player_who_makes_on_admit_slow_keeps_nobody_else_out() {
         let mut replies = world.rig.ask_as(GATEWAY, writer, Message::Request(request));
         world.rig.run(ms(40));
         replies.append(&mut world.rig.received);
-        replies.contains(&Message::Reply(Reply { ticket: key.0, result: Err(Decline::Early) }))
+        replies.contains(&Message::Reply(Reply::new(key.0, Err(Decline::Early))))
     };
     let mut throttled = 0;
     for newcomer in newcomers {

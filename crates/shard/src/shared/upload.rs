@@ -94,7 +94,7 @@ impl Transaction<'_> {
         }
         self.note(Note::ErrandAddedFirst(Arc::new(Errand::ApplyUpload { index: 0 })));
         // The operator asks again, and is answered once every part has been applied.
-        Held { until: self.finish(Cause::Upkeep), result: Err(Decline::Early) }
+        Held::new(self.finish(Cause::Upkeep), Err(Decline::Early))
     }
 
     fn check_upload(&self, schema: &Schema, upload: &Upload) -> Result<(), String> {

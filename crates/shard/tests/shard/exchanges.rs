@@ -228,7 +228,10 @@ fn hire_for_a_zone_that_stops() -> (World, (Call, Answer)) {
 }
 
 #[test]
-fn an_exchange_does_not_wait_for_a_row_that_it_has_sent_to_a_stopped_zone() {
+fn an_exchange_waits_for_a_row_that_it_has_sent_to_a_stopped_zone() {
     let (mut world, begun) = hire_for_a_zone_that_stops();
-    assert_eq!(outcome_of(&mut world, &begun), Ok(Some(Outcome::Committed(Value::Null))));
+    assert_eq!(outcome_of(&mut world, &begun), Err(Decline::NotConcluded));
+    world.zone(B).writer.set_stopped([].into());
+    world.settle();
+    assert_answer_needs_arrival(&mut world, &begun, C);
 }

@@ -3,7 +3,7 @@
 use crate::game::{GOLD, ITEM, MARKS, STARTING_GOLD, int, player};
 use crate::world::{GRID, SHARDS, World, key_at, middle};
 use zonedb_model::log::{Cause, Change, Fate, Receipt};
-use zonedb_model::request::{Answer, Ask, Decline, Outcome, Request};
+use zonedb_model::request::{Answer, Ask, Decline, Gift, Outcome, Request, RowsSent};
 use zonedb_model::{Key, Position, RowId, Seq, ShardId, Value};
 use zonedb_shard::{Limits, Shard};
 
@@ -408,4 +408,25 @@ fn a_caller_who_keeps_sending_to_many_rows_in_a_stopped_zone_can_still_send_roun
 #[should_panic(expected = "the gift waits for the stopped home")]
 fn a_caller_whose_messages_wait_for_thousands_of_rows_can_still_send_round_a_stopped_zone() {
     send_past_lost_rows(4096, 1);
+}
+
+#[test]
+fn an_answer_names_its_gifts_and_none_has_landed_before_it_is_with_its_owner() {
+    let mut world = World::default();
+    let (giver, taker) = (world.join(A, A), world.join(B, C));
+    let item = make_item(&mut world, giver, Value::Row(player(giver)));
+    let sent_by = |world: &mut World, name: &str, arg: Value| {
+        let ask = Ask::Call(world.new_call(giver, name, &[arg]));
+        world.request(&Request { ticket: 0, shard: A, awaiting: None, ask }).sent
+    };
+    assert_eq!(sent_by(&mut world, "move", middle(A)), RowsSent::Nothing);
+    let gift = Gift { row: item, owner: player(taker) };
+    assert_eq!(sent_by(&mut world, "pass", Value::Row(player(taker))), RowsSent::Gifts(vec![gift]));
+    world.commit(A);
+    world.carry(A, B);
+    assert_eq!(world.ask(B, Ask::Landing(item)), Err(Decline::Early));
+    world.settle();
+    assert!(world.ask(C, Ask::Landing(item)).is_ok());
+    make_item(&mut world, giver, Value::Row(player(giver)));
+    assert_eq!(sent_by(&mut world, "move", middle(D)), RowsSent::Any);
 }

@@ -139,6 +139,7 @@ pub struct Timeline {
     pub hooks: Vec<Hook>,
     pub conclusions: Vec<Conclusion>,
     /// For each call that has asked, the messages of its exchange that this shard sent: the next shard, and the addressee.
+    /// A shard to which a step sent rows counts as a next shard of that step's message, which waits for them (S5).
     pub exchange_hops: FastMap<CallId, Vec<(ShardId, RowId)>>,
     /// The ordered messages that ran or were sent back: the sender, the receiver, and where that happened.
     pub ordered_taken: Vec<(RowId, RowId, LetterId, Position)>,
@@ -210,12 +211,6 @@ impl Timeline {
 
     pub fn position_by_stamp(&self, stamp: Stamp) -> Position {
         Position(self.base.0 + self.stamps_and_times.partition_point(|(other, _)| *other <= stamp) as u64)
-    }
-
-    /// When a transaction committed, if the record knows.
-    pub fn committed(&self, position: Position) -> Option<zonedb_model::Moment> {
-        let commits = &self.log.commit_times;
-        commits.get(commits.partition_point(|(last, _)| *last < position)).map(|(_, when)| *when)
     }
 
     pub fn version(&self, index: u32) -> &Version {

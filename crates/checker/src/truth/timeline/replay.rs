@@ -29,12 +29,16 @@ impl Timeline {
         (timeline, runs)
     }
 
-    fn note_exchanges(&mut self, position: Position, story: &Story) {
+    fn note_exchanges(&mut self, position: Position, txn: &Txn, story: &Story) {
         for Sent { letter, via } in &story.sent {
             if let (Leg::Request(_) | Leg::Reply(..) | Leg::Conclusion(..), Some(call)) =
                 (&letter.leg, letter.origin)
             {
                 self.exchange_hops.entry(call).or_default().push((*via, letter.addressee()));
+                for change in txn.changes.iter().filter(|_| letter.leg.waiting().is_some()) {
+                    let Change::Depart { transit, .. } = change else { continue };
+                    self.exchange_hops.entry(call).or_default().push((transit.to, letter.addressee()));
+                }
             }
             if let (Leg::Conclusion(_, outcome), Some(call)) = (&letter.leg, letter.origin) {
                 self.conclusions.push(Conclusion { call, at: self.at(position), outcome: digest(outcome) });
@@ -81,7 +85,7 @@ impl Replay {
         for sent in story.sent.iter().filter(|sent| sent.via != timeline.shard) {
             timeline.letters_sent.entry((sent.letter.id, sent.via)).or_default().push(position);
         }
-        timeline.note_exchanges(position, &story);
+        timeline.note_exchanges(position, &txn, &story);
         match (story.cause, txn.received) {
             (Cause::Call { id: call, row, name, args, outcome }, _) => {
                 let (at, asked) = (timeline.at(position), digest(&(name, args)));

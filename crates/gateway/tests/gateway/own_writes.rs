@@ -1,0 +1,93 @@
+//! A snapshot waits for the rows that its client's calls have sent, wherever they are held up (S5).
+
+use crate::logs::{World, at, text};
+use crate::resuming::*;
+use zonedb_model::Frontier;
+use zonedb_model::log::Transit;
+use zonedb_model::request::{Gift, RowsSent};
+use zonedb_protocol::{ClientMessage, Reset, ServerMessage, SubscriptionId, Token};
+
+fn snapshots(world: &World) -> usize {
+    world.frames().flat_map(|frame| &frame.sections).filter(|section| section.fresh).count()
+}
+
+#[test]
+fn no_snapshot_lacks_a_row_that_its_clients_call_has_sent_from_a_zone_that_then_stopped() {
+    for reconnects in [false, true] {
+        let mut world = watching(EAST, None, &["inbox"]);
+        world.depart(WEST, EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("mine"))]));
+        be_answered_in(&mut world, WEST);
+        world.stopped.push(WEST);
+        if reconnects {
+            world.rig.answered = [world.answer].into_iter().collect();
+            world.resume(world.token(), Frontier::default());
+        }
+        let before = snapshots(&world);
+        world.subscribe("near", [at(middle(EAST))]);
+        world.pass(3);
+        assert_eq!(snapshots(&world), before, "the snapshot lacks the write");
+        assert!(world.told.contains(&ServerMessage::Stalled(vec![WEST])));
+        // The other subscriptions go on meanwhile.
+        let notice = [("to", world.owner("player", 1)), ("text", text("meanwhile"))];
+        world.emit(EAST, world.row("notice", 0, &notice));
+        world.pass(1);
+        world.stopped.clear();
+        world.pass(3);
+        assert_eq!(world.heard(), ["meanwhile", "mine"]);
+    }
+}
+
+#[test]
+fn a_reset_does_not_wait_for_a_stopped_zone_that_has_answered_its_client() {
+    let mut world = watching(EAST, None, &["around"]);
+    shout(&mut world, 10, "far away");
+    world.rig.answered = [world.head(WEST)].into_iter().collect();
+    world.stopped.push(WEST);
+    world.resume(Token { seal: "spoilt".into(), ..world.token() }, Frontier::default());
+    world.pass(3);
+    assert!(world.frames().any(|frame| frame.reset == Some(Reset::BadToken)));
+}
+
+/// The player is in the east. Its call in the west has given it a sign, which goes by way of the middle.
+fn give() -> (World, Transit) {
+    let mut world = watching(EAST, None, &[]);
+    let sign = world.row("sign", 7, &[("at", world.owner("player", 1)), ("text", text("gift"))]);
+    world.rig.sent = RowsSent::Gifts(vec![Gift { row: sign.id, owner: world.row("player", 1, &[]).id }]);
+    let transit = world.depart(WEST, MIDDLE, sign);
+    be_answered_in(&mut world, WEST);
+    (world, transit)
+}
+
+#[test]
+fn a_snapshot_has_a_row_that_its_clients_call_has_sent_by_way_of_its_owners_home() {
+    let (mut world, transit) = give();
+    let pass = |world: &mut World| {
+        world.pass(3);
+        assert_eq!(snapshots(world), 0, "the snapshot lacks the write");
+    };
+    world.subscribe("first", []);
+    pass(&mut world);
+    assert!(world.told.iter().any(|it| matches!(it, ServerMessage::Stalled(zones) if !zones.is_empty())));
+    world.land(WEST, transit);
+    pass(&mut world);
+    let transit = world.depart(MIDDLE, EAST, world.row("sign", 7, &[]));
+    pass(&mut world);
+    world.silent.push(EAST);
+    world.land(MIDDLE, transit);
+    pass(&mut world);
+    world.silent.clear();
+    world.pass(1);
+    let snapshot = world.frames().flat_map(|frame| &frame.sections).find(|section| section.fresh).unwrap();
+    assert_eq!(snapshot.ops.iter().count(), 1);
+}
+
+#[test]
+fn a_gift_on_its_way_holds_up_only_the_snapshots_of_its_owners_rows() {
+    let (mut world, _) = give();
+    world.subscribe("first", []);
+    world.pass(1);
+    world.send(ClientMessage::Unsubscribe(SubscriptionId(1)));
+    world.subscribe("around", []);
+    world.pass(1);
+    assert_eq!(snapshots(&world), 1);
+}
