@@ -119,6 +119,7 @@ class Shard:
 
     def __init__(self):
         self.entries, self.times, self.held, self.leaving, self.needs, self.steps = [None], [0], [{}], [{}], [{}], [[]]
+        self.stamps = [0]
 
     @property
     def end(self):
@@ -228,6 +229,7 @@ class History:
         ):
             column.append(value)
         shard.times.append(max(shard.times[-1], entry["time"] / 1e6))
+        shard.stamps.append(entry.get("stamp", 0))
 
     def link(self):
         fail = self.findings.fail

@@ -214,6 +214,17 @@ class Stream:
                     f"a committed change came {time - since:.1f} s late, at {end}. The client was told of stalls on {told}. Faults: {faults}",
                 )
 
+    def is_ahead_of_a_column(self):
+        """Whether the client has had a later transaction than a change, which it lacks, of a column that aims it (S6)."""
+        held, shards = self.held, self.history.shards
+        latest = max((shards[shard].stamps[at] for shard, at in held.floors.items() if at <= shards[shard].end), default=0)
+        end = {number: bisect.bisect(shard.stamps, latest) - 1 for number, shard in enumerate(shards)}
+        selects = (select for id in held.results for select in self.query(id)[1] if select.path)
+        return any(
+            select.named(held.state) != select.named_throughout(self.history, held.state, held.frontier, end)
+            for select in selects
+        )
+
     def reset(self, frame, time):
         self.seen[f"resets ({frame['reset']})"] += 1
         shards, retention = self.history.shards, self.history.record.setup["retention"]
@@ -229,6 +240,8 @@ class Stream:
                 self.fail(
                     "S6 (role)", f"{others} are cut, {behind:.1f} s behind, because another query has lost its role"
                 )
+        elif frame["reset"] == "expired" and self.is_ahead_of_a_column():
+            self.seen["resets of a client that was ahead of a column"] += 1
         elif frame["reset"] != "expired" or behind < retention - 0.5 - 2 * self.history.record.skew:
             self.fail(
                 "S6", f"the reset {frame['reset']} for an honest client that is {behind:.1f} s behind, of {retention}"

@@ -1,6 +1,6 @@
 # calls-440: A snapshot lacks a row that a request of its client's call has sent to a third zone
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -14,15 +14,16 @@ A snapshot reads the zone of the answer, but not the other zones of the exchange
 
 A step of a call's exchange that sends rows to other zones parks its request or reply until they have arrived (`crates/shard/src/arrivals.rs`). The message then carries the positions of the arrivals, and the transaction of the answer needs them. This holds after a reconnect, and for every client.
 
-The message does not wait for a zone that the directory says has stopped, or if there is no room to park it. A snapshot that is made just as that zone comes back may still lack the row.
-To wait would close that, but a row that is given to an owner goes by way of the owner's home, and a stopped home must hold up no call (L3). That such a row has a second leg to go is [queries-530](queries-530-snapshot-lacks-gift-on-its-way.md).
+The first fix did not wait for a zone that the directory said had stopped, or if there was no room to park the message. A snapshot that was made just as that zone came back could still lack the row.
+The message now always waits. A row that is given to an owner may have a second leg to go after that, which is [queries-530](queries-530-snapshot-lacks-gift-on-its-way.md).
 
 ## Test
 
-`the_transaction_of_an_answer_needs_the_arrival_of_a_row_that_a_request_has_sent` and `an_exchange_does_not_wait_for_a_row_that_it_has_sent_to_a_stopped_zone` in `crates/shard/tests/shard/exchanges.rs`.
-The rest is shown by `a_snapshot_has_a_row_that_a_request_of_its_clients_call_has_sent_on_its_way` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
+`the_transaction_of_an_answer_needs_the_arrival_of_a_row_that_a_request_has_sent` and `an_exchange_waits_for_a_row_that_it_has_sent_to_a_stopped_zone` in `crates/shard/tests/shard/exchanges.rs`.
+The second replaces a test of the opposite. The check of L3 now counts the zones to which an exchange has sent rows as zones that it touches.
 
 ## Cost
 
-Such a step takes one more round trip between zones, and one or two more transactions. If the rows' destination has just stopped, the answer is about 3 s late. It waits for as long as the two zones cannot reach each other while both run, or while the directory has stopped too.
+Such a step takes one more round trip between zones, and one or two more transactions. The exchange waits for as long as the rows' destination is stopped or out of reach, and its client is told *unknown* after 30 s.
+For a row that is given to an owner, that destination may be the owner's home. These messages can exceed the room for parked messages, by at most one for each bundle in the zone's queues.
 Logs have a new note, for a parked message that overtakes an older one.

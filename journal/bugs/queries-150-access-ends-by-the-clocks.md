@@ -21,20 +21,24 @@ The nodes now keep one clock for logical timestamps (`crates/node/src/stamp_cloc
 Each node also exchanges heartbeats with the directory's writer, so nodes that share no shard agree too. A wall clock is read only by a node that begins to write before it has heard a reading since it started.
 No other wall clock that is wrong or jumps, and no partition of running nodes, then moves a timestamp. Nodes agree to within the time that a packet takes.
 
-One case remains, and no fix is possible for it. If a majority of some zone's nodes starts while it cannot reach the other nodes, it starts a clock of its own, by a wall clock.
+If a majority of some zone's nodes starts while it cannot reach the other nodes, it starts a clock of its own, by a wall clock. A client can be shown both parts only by a gateway that reaches both.
+So each gateway tells every node the latest timestamp in its mirrors, twice a second, and no node stamps below that. The later clock then wins within half a second of any transaction that such a gateway mirrors.
+
+One case remains: the two transactions are closer than that, or no gateway that reaches both parts mirrors the first.
 A line that is said 1 s before an expulsion under true clocks, and one that is said 1 s after it under a clock that is 2 s ahead, then leave every node in the same state. The first must be sent (S6 and S8), and the second must not.
-To keep one part from writing would break L3. The parts agree from the first packet between them.
+To keep one part from writing, a node would have to hear a majority of every zone before it starts a clock, so that after a restart of the cluster one stopped zone would stop them all. The parts agree from the first packet between them.
 
 Two earlier attempts used no clock. To withhold everything of a guild that the player has left skipped events with no fault at all. To reset the stream where no need orders two changes cut honest clients in 9 of 60 simulator seeds.
 
 ## Test
 
 `zones_agree_on_logical_time_through_jumps_and_restarts_of_wrong_clocks` in `crates/node/tests/node/stamps.rs`.
+`a_zone_that_restarts_cut_off_stamps_no_lower_than_what_a_gateway_has_seen` beside it, and `a_gateway_tells_the_nodes_the_latest_timestamp_that_it_has_seen` in `crates/gateway/tests/gateway/frame_ends.rs`.
 The rest is shown by `a_new_member_hears_nothing_from_before_its_admission_if_the_guilds_zone_has_a_fast_clock` in `crates/gateway/tests/gateway/open_bugs.rs`, and by `a_zone_that_restarts_cut_off_with_a_slow_clock_stamps_no_lower_than_the_others` in `crates/node/tests/node/stamps.rs`. Both are expected to fail.
 
 ## Cost
 
-Packets between nodes grow by 8 bytes, and the directory's writer exchanges 20 heartbeats a second with every node. A logical timestamp keeps the error of the wall clock that the cluster started with, and so does `gateway_feed_lag_seconds`.
+Packets between nodes grow by 8 bytes, and the directory's writer exchanges 20 heartbeats a second with every node. Each gateway thread sends each node two small messages a second. A logical timestamp keeps the error of the wall clock that the cluster started with, and so does `gateway_feed_lag_seconds`.
 
 ## Review
 

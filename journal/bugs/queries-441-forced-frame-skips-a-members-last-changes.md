@@ -1,6 +1,6 @@
 # queries-441: A member misses its guild's last changes if a joining zone forces a frame past its expulsion
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -14,15 +14,19 @@ Needs are not transitive, so a frontier can have a zone that depends, by way of 
 ## Fix
 
 No frame can bring those changes. The one that passes the step must have the new zone (R2), and no position goes back (S1), so it passes the expulsion too, and then it may have no change of the guild (R7).
-A reset would tell the client, but S6 forbids one within the retention. It can only be prevented, by needs that are transitive. Every envelope would then carry a position for each zone. That has not been tried, and would leave the case of a floor.
+So the client is told: the stream is reset as `Expired` in place of a frame that passes a column's change together with earlier changes of what the column stops naming (`stream/pivots.rs`). S6 now lists that cause.
+
+Transitive needs would prevent one way into this state, and we did not build them. Every envelope would carry a position for each zone, which every zone would log, and a floor in a hello would still force such a frame.
 
 ## Test
 
-`a_member_hears_what_came_before_its_expulsion_if_a_joining_zone_forces_a_long_frame` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail.
+`a_member_does_not_miss_its_guilds_last_words_in_silence_if_a_joining_zone_forces_a_long_frame` and `a_member_does_not_miss_its_guilds_last_words_in_silence_if_a_floor_forces_a_long_frame` in `crates/gateway/tests/gateway/frame_ends.rs`.
+
+The check of R7 no longer excuses a frame that a floor has forced. The checks of S6, in the checker and in the audit, accept the reset only if the client had had a later transaction than a change of an aiming column that it lacked.
 
 ## Cost
 
-None.
+Such a client is cut although it is within the retention, and does not get those changes. A frame in which a column changes reads the changes before that once more.
 
 ## Review
 

@@ -13,7 +13,8 @@ pub struct StampClock {
     base: Option<(Stamp, Moment)>,
     /// The latest reading of another node.
     heard: Stamp,
-    /// Above every stamp in the logs that the node started with. Their shards may get writers later than others.
+    /// Above every stamp in the logs that the node started with, whose shards may get writers later than others, and
+    /// above those that gateways have told it.
     logged: Stamp,
 }
 
@@ -30,7 +31,8 @@ impl StampClock {
         }
     }
 
-    /// For a log that the node has recovered. It does not start the clock, since it says nothing of the time since.
+    /// For a log that the node has recovered, or that a gateway has read. It does not start the clock, since it says
+    /// nothing of the time since.
     pub fn recall(&mut self, logged: Stamp) {
         self.logged = self.logged.max(Stamp(logged.0.saturating_add(1)));
         self.hear(self.heard);

@@ -293,3 +293,12 @@ fn a_member_does_not_miss_its_guilds_last_words_in_silence_if_a_floor_forces_a_l
     assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");
     assert_eq!(world.heard(), [""; 0]);
 }
+
+#[test]
+fn a_gateway_tells_the_nodes_the_latest_timestamp_that_it_has_seen() {
+    let mut world = watching(WEST, Some(key_at_home_in(EAST)), &["hall"]);
+    world.log(WEST).ahead = std::time::Duration::from_secs(100);
+    join(&mut world, None);
+    world.pass(1);
+    assert!(world.rig.latest_stamp.0 > 100_000_000);
+}

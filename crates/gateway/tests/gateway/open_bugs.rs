@@ -6,7 +6,8 @@ use std::time::Duration;
 use zonedb_model::Frontier;
 use zonedb_model::fencing::Branch;
 
-/// queries-150, which is open. The zones' nodes have not been in touch since those of one zone started.
+/// queries-150, which is open. The zones' nodes have not been in touch since those of one zone started, not even
+/// through a gateway.
 #[test]
 #[should_panic(expected = "it heard a secret")]
 fn a_new_member_hears_nothing_from_before_its_admission_if_the_guilds_zone_has_a_fast_clock() {
@@ -60,7 +61,7 @@ fn a_client_of_an_earlier_copy_of_the_world_is_welcomed_although_it_knows_a_late
 /// or by a call that had to be sent again. It goes by way of the player's home in the middle.
 #[test]
 #[should_panic(expected = "the snapshot lacks the write")]
-fn a_snapshot_has_a_row_that_its_clients_call_has_sent_by_way_of_its_owners_home() {
+fn a_snapshot_has_a_gift_that_its_gateway_has_not_been_told_of() {
     let mut world = watching(EAST, None, &[]);
     world.depart(
         WEST,

@@ -23,6 +23,8 @@ pub struct Rig {
     pub latency: Duration,
     /// What it says that calls have sent.
     pub sent: request::RowsSent,
+    /// The last logical timestamp that the gateway has told the node.
+    pub latest_stamp: Stamp,
     replies: VecDeque<(Moment, Reply)>,
     /// But for renewals, which the rig answers.
     pub feed_requests: Vec<FeedRequest>,
@@ -75,6 +77,7 @@ impl Rig {
             now: Moment(0),
             latency,
             sent: request::RowsSent::Any,
+            latest_stamp: Stamp(0),
             replies: VecDeque::new(),
             feed_requests: Vec::new(),
             map_version: 0,
@@ -183,6 +186,7 @@ impl Rig {
                         self.hear(Message::FeedEvent(FeedEvent::Sent(sent)));
                     }
                     Effect::Send(_, Message::FeedRequest(request)) => self.feed_requests.push(request),
+                    Effect::Send(_, Message::LatestStamp(stamp)) => self.latest_stamp = stamp,
                     Effect::Send(_, Message::GatewayReport(report)) => self.reports.push(report),
                     Effect::Send(_, Message::PresenceReport(PresenceReport { gateway, sent_at, .. })) => {
                         if let Some(is_renewed) = self.acks_as_directory {

@@ -53,6 +53,7 @@ impl Node {
                 let ack = self.on_presence_report(report, None);
                 self.commons.send(from, Message::PresenceAck(ack));
             }
+            (Message::LatestStamp(stamp), Peer::Gateway(_)) => self.commons.peers.clock.recall(stamp),
             (Message::Relay(relay), _) => self.on_relay(from, relay),
             (Message::KicksTaken { gateway, kicks }, Peer::Gateway(_)) => {
                 self.commons.gateways.on_kicks_taken(gateway, &kicks)

@@ -1,6 +1,6 @@
 //! Logical timestamps order the transactions of different nodes, whatever the wall clocks say.
 
-use crate::rig::{Rig, Shape, ZONE, ms};
+use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
 use zonedb_model::operator::Role;
 use zonedb_model::request::{Ask, Call, Request};
 use zonedb_model::*;
@@ -92,16 +92,30 @@ fn after_a_restart_no_zone_stamps_below_what_another_has_logged_that_has_no_writ
     assert!(line > expulsion, "a later transaction has an earlier stamp: {line:?} after {expulsion:?}");
 }
 
-/// queries-150, which is open. Only one node restarts, and gateways can reach it while the other nodes cannot.
-#[test]
-#[should_panic(expected = "a later transaction has an earlier stamp")]
-fn a_zone_that_restarts_cut_off_with_a_slow_clock_stamps_no_lower_than_the_others() {
+/// One node restarts with a slow clock, and cannot reach the others. A gateway that reaches both may tell it of the expulsion.
+fn assert_a_zone_that_restarts_cut_off_stamps_no_lower(is_told: bool) {
     let mut rig = idle(Shape { replicas: 1, ..Shape::default() }, 60_000);
     let node = (0..3).find(|node| rig.replica(*node, ShardId(1)).is_some()).unwrap();
     assert!(rig.replica(node, ZONE).is_none());
     let expulsion = write_in(&mut rig, ZONE);
     (rig.hosts[node].deaf, rig.hosts[node].mute, rig.hosts[node].clock_error) = (true, true, ms(0));
     rig.restart(node);
+    if is_told {
+        rig.run(ms(500));
+        rig.ask_as(GATEWAY, node, Message::LatestStamp(expulsion));
+    }
     let line = write_in(&mut rig, ShardId(1));
     assert!(line > expulsion, "a later transaction has an earlier stamp: {line:?} after {expulsion:?}");
+}
+
+#[test]
+fn a_zone_that_restarts_cut_off_stamps_no_lower_than_what_a_gateway_has_seen() {
+    assert_a_zone_that_restarts_cut_off_stamps_no_lower(true);
+}
+
+/// What is left of queries-150. No gateway that has seen the expulsion has told the node yet.
+#[test]
+#[should_panic(expected = "a later transaction has an earlier stamp")]
+fn a_zone_that_restarts_cut_off_with_a_slow_clock_stamps_no_lower_than_the_others() {
+    assert_a_zone_that_restarts_cut_off_stamps_no_lower(false);
 }
