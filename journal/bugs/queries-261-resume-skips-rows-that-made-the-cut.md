@@ -17,6 +17,8 @@ A frame ends where a full result loses a row, if a row from beyond the old bound
 
 In a selection with over 8 changes in 1 s, the frame runs on for up to 1 s, and a row that takes the free place meanwhile enters with its latest value. The first version had no such exception, and the second had one only for areas with over 32 changes in 100 ms, which caused [queries-481](queries-481-pivots-need-too-many-frames.md).
 But rows cross the bound of a crowd's nearest K all the time, each frame costs a search of all K, and crowds already catch up too slowly (edges-7). With a frame every 100 ms, catching up cost about four times as much as keeping up, and the crowd of edges-7 fell from 20 s to 47 s behind within a minute.
+We also tried a reset in place of each crowded frame that would skip a change. A connected client needs that as often as one that resumes: on the gateway's core, with a nearest K whose rows crossed its bound 100 times a second,
+all 20 frames of 2 s were resets. A reset drops the changes of every subscription, so the client heard none of the 20 events of its other query. That is worse than the bug, and we did not keep it.
 A full fix needs frames in which rows enter between changes, which is a new client protocol, or a reach that is kept up without a search.
 
 ## Test
