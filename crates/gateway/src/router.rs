@@ -89,11 +89,18 @@ pub struct Finished {
     pub began: Moment,
     pub result: Result<Answer, Refusal>,
     pub sent: RowsSent,
+    /// How many of its attempts were not declined.
+    undeclined: usize,
 }
 
 impl Finished {
     pub fn is_done(&self) -> bool {
         matches!(self.result, Ok(Answer::Done { .. }))
+    }
+
+    /// Whether it was rejected, and no other attempt can have had another outcome.
+    pub fn is_surely_rejected(&self) -> bool {
+        matches!(self.result, Ok(Answer::Done { outcome: Outcome::Rejected(_), .. })) && self.undeclined == 1
     }
 }
 
@@ -253,6 +260,7 @@ impl Router {
                 began: cx.now,
                 result,
                 sent: RowsSent::Any,
+                undeclined: 0,
             });
         }
         let may_have_run = matches!(ask, Ask::Await { .. });
@@ -557,7 +565,7 @@ impl Router {
         result: Result<Answer, Refusal>,
         sent: RowsSent,
     ) {
-        let Dispatch { client, row, ask, began, previous, next, was_early, is_in_line, .. } =
+        let Dispatch { client, row, ask, began, previous, next, was_early, is_in_line, open, .. } =
             self.dispatches.remove(&serial).expect("it is under way");
         if let Some(arrival) = ask.arrival().filter(|_| result.is_err() && !was_early) {
             cx.lease_holders.count_opening(arrival, began, -1);
@@ -580,7 +588,7 @@ impl Router {
         {
             self.start(cx, client, row, Ask::Await { call: call.id, site: CallSite { shard, position } });
         }
-        self.finished.push_back(Finished { client, ask, began, result, sent });
+        self.finished.push_back(Finished { client, ask, began, result, sent, undeclined: open.len() });
         next.into_iter().for_each(|next| self.resume(cx, next, BURST));
     }
 
