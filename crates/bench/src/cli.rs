@@ -35,12 +35,21 @@ pub struct Run {
     /// The server to run, if not the `zonedb` beside this program
     #[arg(long, value_name = "FILE")]
     pub zonedb: Option<PathBuf>,
+    // It lets a run use whichever cores are idle. It is off because servers and bots then compete for cores, so the
+    // figures say little about the bounds. Turn it on when the machine is shared or too small. Its gain was not
+    // measured by itself. journal/floods.md has runs with it.
     /// Let every process use every core
     #[arg(long)]
     pub no_pin: bool,
+    // It saves the time that touching the memory takes, which was not measured, and shows what a new machine's first
+    // run is like. It is off because that run had a view p99 of 99 to 104 ms, against 85 ms with warm memory. Turn it
+    // on when several runs share a machine, or latency does not matter. See journal/cold-memory.md.
     /// Do not touch the machine's memory beforehand
     #[arg(long)]
     pub cold: bool,
+    // It measures what a backup costs the nodes, which was under 3% of their processor time, and how long a restore
+    // takes. It is off because it lengthens the run, and no run with it has yet met the bounds on latency. Turn it on
+    // to measure a change to backups. See journal/backup.md.
     /// Take a continuous backup during the run, and then time its restore onto a new cluster
     #[arg(long)]
     pub backup: bool,
@@ -127,9 +136,12 @@ pub struct MachineArgs {
     /// The server to run, if not the `zonedb` beside this program
     #[arg(long, value_name = "FILE")]
     pub zonedb: Option<PathBuf>,
+    // It is off for the same reason as `Run::no_pin`, which says what it gains and when to use it (journal/floods.md).
     /// Let every process use every core, as when all the hosts are loopback addresses
     #[arg(long)]
     pub no_pin: bool,
+    // It is off for the same reason as `Run::cold`, which says what it gains and when to use it
+    // (journal/cold-memory.md).
     /// Do not touch the machine's memory beforehand
     #[arg(long)]
     pub cold: bool,

@@ -20,6 +20,8 @@ pub struct Config {
     pub longest_tick: Duration,
     /// The least time between a client's frames. It bounds the packets, where they cost more than the gateway can see.
     pub shortest_tick: Duration,
+    // It gave 2 to 6% more frames, and is off because it at least doubles the time that an answer takes. Turn it on
+    // where the network runs out of packets first. See journal/overload.md.
     /// Whether an answer waits for its connection's next turn, and so shares a packet with a frame.
     pub answers_wait: bool,
     /// Whether clients are handed over to the gateway of their region.

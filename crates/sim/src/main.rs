@@ -27,6 +27,9 @@ struct Args {
     /// Print every event of one seed.
     #[arg(long, conflicts_with = "seeds")]
     trace: bool,
+    // It finds bugs in changes of members, which random faults took thousands of seeds to meet: 22 of 1,000 seeds with
+    // it found one that was planted. It is off because one ordinary seed in ten runs like this anyway, and the rest
+    // cover other ground. Turn it on after any change to replication or placement. See journal/changing-members.md.
     /// Keep replicas on the move in every seed, and aim the faults at each step of their moves.
     #[arg(long)]
     churn: bool,

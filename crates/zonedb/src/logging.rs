@@ -11,6 +11,9 @@ pub struct Args {
     /// What to log: a level, or a filter such as `info,zonedb_node=debug`.
     #[arg(long, global = true, env = "ZONEDB_LOG_LEVEL", default_value = "info", value_name = "FILTER")]
     log_level: String,
+    // It lets a log collector read each field without parsing text. It is off because people read plain lines more
+    // easily. Turn it on where logs are collected. It is not for speed: nothing was measured, and it has no journal
+    // entry.
     /// Log one JSON object a line.
     #[arg(long, global = true, env = "ZONEDB_LOG_JSON")]
     log_json: bool,

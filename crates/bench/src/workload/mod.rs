@@ -55,6 +55,9 @@ pub struct Options {
     /// Group the cores of each kind into hosts of this many
     #[arg(long, value_name = "N")]
     pub host_cores: Option<u32>,
+    // It makes a run pay for TLS as a public cluster does: a frame's write takes 7.7 to 8.8 µs instead of about 7 µs.
+    // It is off because the workload's file decides, and its bounds are set for that choice. Turn it on to size a
+    // public cluster. See journal/tls-cost.md.
     /// Use TLS, both for clients and between servers
     #[arg(long)]
     pub tls: bool,
@@ -162,6 +165,7 @@ pub struct Cluster {
     pub edges: u32,
     #[serde(default = "count::<1>")]
     pub host_cores: u32,
+    // Off unless the file says so. See the flag of the same name above, and journal/tls-cost.md.
     #[serde(default)]
     pub tls: bool,
     #[serde(default = "count::<3>")]

@@ -48,6 +48,9 @@ pub struct Args {
     /// Where to serve /metrics, /health and /ready.
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
+    // It keeps a test that crashes from leaving an agent behind. It is off because a service's standard input is
+    // closed, which would end the agent. Turn it on only in tests and benchmarks. No gain was measured. See
+    // journal/test-switches.md.
     /// Exit when standard input ends. Never for a real cluster.
     #[arg(long)]
     testing: bool,

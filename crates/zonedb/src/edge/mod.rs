@@ -44,6 +44,9 @@ pub struct Args {
     /// A private address at which to serve /metrics, /health and /ready.
     #[arg(long, env = "ZONEDB_METRICS", value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
+    // It lets a test inject real faults into the binary that is shipped. It is off because the process then obeys its
+    // standard input, and exits when that closes. Turn it on only in tests and benchmarks. It is not for speed, and no
+    // gain was measured. See journal/test-switches.md.
     /// Take faults from the standard input, and end when it does.
     #[arg(long, hide = true)]
     testing: bool,

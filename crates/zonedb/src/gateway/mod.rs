@@ -58,6 +58,9 @@ pub struct Args {
     /// The least time between a client's frames. Raise it where the network runs out of packets before the gateway does of CPU.
     #[arg(long, env = "ZONEDB_SHORTEST_TICK", value_name = "MS")]
     shortest_tick: Option<u64>,
+    // It saves a packet a call, and gave 2 to 6% more frames on a busy machine. It is off because it delays answers:
+    // their median went from 13 to 26 ms there, and from about 15 to 49 ms at full load. Turn it on where the network
+    // runs out of packets first, as in the largest runs. See journal/overload.md and journal/gateway-regression.md.
     /// Send each answer with the client's next frame. It saves a packet a call, and answers come half a tick later.
     #[arg(long, env = "ZONEDB_ANSWERS_WAIT")]
     answers_wait: bool,
@@ -74,6 +77,9 @@ pub struct Args {
     /// The same for a guest, who never gets more than others [default: 64].
     #[arg(long, env = "ZONEDB_GUEST_ZONES", value_name = "N")]
     guest_zones: Option<usize>,
+    // It lets a test inject real faults into the binary that is shipped. It is off because the process then obeys its
+    // standard input, and exits when that closes. Turn it on only in tests and benchmarks. It is not for speed, and no
+    // gain was measured. See journal/test-switches.md.
     /// Take faults from the standard input, and end when it does.
     #[arg(long, hide = true)]
     testing: bool,

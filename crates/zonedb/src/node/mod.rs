@@ -71,6 +71,9 @@ pub struct Args {
     /// How many of a game's exceptions each zone logs in a second. Any client may be able to cause them.
     #[arg(long, env = "ZONEDB_EXCEPTIONS_LOGGED", default_value_t = Limits::default().shard.failures_logged_a_second, value_name = "COUNT")]
     exceptions_logged: usize,
+    // It lets a test inject real faults into the binary that is shipped. It is off because the process then obeys its
+    // standard input, and exits when that closes. Turn it on only in tests and benchmarks. It is not for speed, and no
+    // gain was measured. See journal/test-switches.md.
     /// Take faults from standard input, and exit when it ends. Never for a real cluster.
     #[arg(long)]
     testing: bool,

@@ -34,9 +34,17 @@ pub struct Args {
     /// The most new connections a second from one address, after a burst of 20 times as many, or 0 for no limit [default: 50, and no limit for loopback and private addresses].
     #[arg(long, env = "ZONEDB_ADDRESS_RATE", value_name = "COUNT")]
     pub(super) address_rate: Option<u32>,
+    // It lets the limits on addresses and guests see each client's own address behind a load balancer. It is off
+    // because the header is believed, so a client that reached the port could claim any address, and because a
+    // connection without one is refused. Turn it on only behind a balancer that sends it. It is not for speed, and its
+    // cost was not measured. journal/listener.md explains those limits, and no entry is about this switch itself.
     /// Require a PROXY header, version 1 or 2, and believe it. Only the load balancer may be able to reach --listen.
     #[arg(long, env = "ZONEDB_PROXY_PROTOCOL")]
     pub(super) proxy_protocol: bool,
+    // It lets several edges on one machine share a port, and so serve more clients than one process may have open
+    // files. It is off because a process that was started by mistake would then take clients instead of failing. Turn
+    // it on when `ulimit -n` is what limits an edge, and never for gateways that redirect. Its gain was not measured.
+    // journal/listener.md describes the listener, and no entry is about this switch itself.
     /// Share the port with this user's other processes that have this flag (SO_REUSEPORT).
     #[arg(long, env = "ZONEDB_REUSE_PORT")]
     pub(super) reuse_port: bool,
