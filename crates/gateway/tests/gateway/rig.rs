@@ -21,6 +21,10 @@ pub struct Rig {
     pub now: Moment,
     /// How long the node takes to reply.
     pub latency: Duration,
+    /// What it says that calls have sent.
+    pub sent: request::RowsSent,
+    /// The last logical timestamp that the gateway has told the node.
+    pub latest_stamp: Stamp,
     replies: VecDeque<(Moment, Reply)>,
     /// But for renewals, which the rig answers.
     pub feed_requests: Vec<FeedRequest>,
@@ -38,6 +42,7 @@ pub struct Rig {
     /// The history in which clients say that they met the game.
     pub known_history: HistoryId,
     pub floors: Frontier,
+    pub answered: Frontier,
     pub reports: Vec<GatewayReport>,
     /// What clients say that their connection's number is.
     pub connection: u64,
@@ -75,6 +80,8 @@ impl Rig {
             gateway,
             now: Moment(0),
             latency,
+            sent: request::RowsSent::Any,
+            latest_stamp: Stamp(0),
             replies: VecDeque::new(),
             feed_requests: Vec::new(),
             map_version: 0,
@@ -85,6 +92,7 @@ impl Rig {
             token: None,
             known_history: HISTORY,
             floors: Frontier::default(),
+            answered: Frontier::default(),
             reports: Vec::new(),
             connection: 1,
             is_listed: false,
@@ -154,7 +162,7 @@ impl Rig {
             redirected: self.are_redirected,
             known: game_version.map(|game_version| Known { history: self.known_history, game_version }),
             floors: std::mem::take(&mut self.floors),
-            answered: Frontier::default(),
+            answered: std::mem::take(&mut self.answered),
             token: self.token.take(),
         };
         self.gateway.on_connect(self.now, Timestamp(self.now.0), id, admitted, hello);
@@ -172,7 +180,11 @@ impl Rig {
             for effect in self.gateway.effects().collect::<Vec<_>>() {
                 match effect {
                     Effect::Send(_, Message::Request(request)) => {
-                        let reply = Reply { ticket: request.ticket, result: serve(&request.ask) };
+                        let reply = Reply {
+                            ticket: request.ticket,
+                            result: serve(&request.ask),
+                            sent: self.sent.clone(),
+                        };
                         self.replies.push_back((self.now + self.latency, reply));
                     }
                     Effect::Send(_, Message::FeedRequest(FeedRequest::Renew(feeds))) => {
@@ -180,6 +192,7 @@ impl Rig {
                         self.hear(Message::FeedEvent(FeedEvent::Sent(sent)));
                     }
                     Effect::Send(_, Message::FeedRequest(request)) => self.feed_requests.push(request),
+                    Effect::Send(_, Message::LatestStamp(stamp)) => self.latest_stamp = stamp,
                     Effect::Send(_, Message::GatewayReport(report)) => self.reports.push(report),
                     Effect::Send(_, Message::PresenceReport(report)) => {
                         let PresenceReport { gateway, sent_at, made_after, unconfirmed, .. } = report;
