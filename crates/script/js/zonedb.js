@@ -48,7 +48,16 @@ function struct(types) {
   return nesting({ struct: { fields } }, fields);
 }
 
+/** Every object inherits such a member, so the game's logic could not tell whether it had been given. */
+function refuseConstructor(types) {
+  need(
+    !Object.hasOwn(Object(types), "constructor"),
+    "`constructor` cannot be the name of a column, parameter, field or variant with fields",
+  );
+}
+
 function enumeration(...given) {
+  refuseConstructor(given[0]);
   const isPlain = !(given.length === 1 && given[0]?.constructor === Object);
   const variants = isPlain
     ? given.map((name) => [name, []])
@@ -111,6 +120,7 @@ export const t = {
 };
 
 function fieldsOf(types) {
+  refuseConstructor(types);
   need(types?.constructor === Object, "expected an object of types, such as { name: t.string() }");
   return Object.entries(types).map(([name, type]) => {
     need(type instanceof Type, `\`${name}\` needs a type, such as t.string()`);

@@ -214,6 +214,24 @@ fn a_guest_whose_next_gateway_renews_its_credential_is_asked_to_connect_again_bu
     }
 }
 
+/// The bug clients-811. Only a `Welcome` tells a client the time.
+#[test]
+fn a_client_whose_clock_has_run_ahead_is_closed_once_its_calls_are_answered() {
+    let mut rig = Rig::new(1);
+    rig.welcome();
+    let refuse = |rig: &mut Rig, number| {
+        let (answer, (_, id, _)) = (Answer::Refused(Error::new(ErrorCode::Clock, "ahead")), rig.hellos[0]);
+        rig.links[0].tell(id, ServerMessage::Answer { number, answer });
+        rig.run(Duration::from_millis(5));
+        (rig.answers.len(), rig.closed.is_some())
+    };
+    rig.call(1, Cells::default());
+    assert_eq!(refuse(&mut rig, 1), (1, false), "it has only just been told the time");
+    rig.run(Duration::from_secs(40));
+    (2..=3).for_each(|number| rig.call(number, Cells::default()));
+    assert_eq!([refuse(&mut rig, 2), refuse(&mut rig, 3)], [(2, false), (3, true)]);
+}
+
 #[test]
 fn a_guest_of_version_1_is_refused_with_a_code_that_it_knows() {
     let mut rig = Rig::new(1);

@@ -509,8 +509,10 @@ impl Session {
                     return Ok(());
                 };
                 *out.unanswered_bytes -= before - self.calls.bytes();
+                let is_clock_wrong = matches!(&told, Answer::Refused(why) if why.code == ErrorCode::Clock);
                 *answer = told;
-                return self.reply(message, out);
+                self.reply(message, out)?;
+                return if is_clock_wrong { self.check_drift(out.now) } else { Ok(()) };
             }
             ServerMessage::Game { version, schema } => {
                 self.client.version.admit(schema)?;
@@ -545,6 +547,15 @@ impl Session {
         }
         self.tell(message, out);
         Ok(())
+    }
+
+    /// A call was born too far ahead. The client's clock may have run fast since its `Welcome`, and only another sets it.
+    /// It is closed only with no call unanswered, because one that is sent again and refused ends as unknown.
+    fn check_drift(&self, now: Moment) -> Result<(), Error> {
+        match self.welcomed.is_some_and(|(at, _)| now - at > CLOCKS_DIFFER_BY) && self.calls.bytes() == 0 {
+            true => Err(Error::new(ErrorCode::Unavailable, "this client's clock is ahead: connect again")),
+            false => Ok(()),
+        }
     }
 
     /// A gateway with this schema has accepted the client. On `Err` the connection is to be closed.

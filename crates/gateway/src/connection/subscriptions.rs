@@ -114,8 +114,13 @@ impl Connection {
                 "the token has too many subscriptions, or one of them twice",
             ));
         }
+        let paid_for = subscriptions
+            .iter()
+            .filter(|it| self.take_interrupted(cx, it))
+            .map(|it| it.id)
+            .collect::<Vec<_>>();
         if !self.sealer(cx, &frontier, &seal).is_authentic(&frontier, &seal) {
-            self.drop_beyond_rate(cx, &mut subscriptions);
+            self.drop_beyond_rate(cx, &mut subscriptions, &paid_for);
         }
         // The seal is for all the token's queries, so one whose role is gone is dropped only once that has been opened.
         let (mut queries, mut failed) = (Vec::new(), Vec::new());
@@ -132,7 +137,11 @@ impl Connection {
         let sealer = self.sealer(cx, &frontier, &seal);
         let resumed = stream.resume(&sealer, frontier, &seal, queries, |subscription, plan| {
             !forbidden.contains(&subscription.id)
-                && self.take_rates(cx, plan).map_err(|error| failed.push((subscription.id, error))).is_ok()
+                && (paid_for.contains(&subscription.id)
+                    || self
+                        .take_rates(cx, plan)
+                        .map_err(|error| failed.push((subscription.id, error)))
+                        .is_ok())
         });
         self.stream = stream;
         self.stream.remove_all(&forbidden);
@@ -155,9 +164,14 @@ impl Connection {
     }
 
     /// Fails the subscriptions of a made-up token that its identity may not make just now, before any is planned.
-    fn drop_beyond_rate(&self, cx: &mut Context, subscriptions: &mut Vec<Subscription>) {
+    fn drop_beyond_rate(
+        &self,
+        cx: &mut Context,
+        subscriptions: &mut Vec<Subscription>,
+        paid_for: &[SubscriptionId],
+    ) {
         subscriptions.retain(|subscription| {
-            let is_allowed = self.take_interrupted(cx, subscription)
+            let is_allowed = paid_for.contains(&subscription.id)
                 || self.with_rates(cx, |rates| rates.subscriptions.take(cx.now));
             if !is_allowed {
                 self.fail(cx, subscription.id, Error::new(ErrorCode::Limit, TOO_MANY));

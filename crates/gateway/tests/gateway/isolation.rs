@@ -461,6 +461,26 @@ fn a_subscription_that_is_repeated_after_a_move_counts_against_the_rates_once() 
     assert_eq!(failures(|moves| 100 * moves), 64, "new subscriptions are still counted");
 }
 
+/// The bug clients-810.
+#[test]
+fn the_zones_of_a_bad_token_that_is_repeated_after_a_move_count_against_the_rates_once() {
+    let failures = |first_id_of_move: fn(u32) -> u32| {
+        let mut world = World::new(2, |config| config.limits.zones = 8);
+        for moves in 1..=6 {
+            world.rig.connection = 1 << 20 | u64::from(moves);
+            let subscriptions = (0..4).map(|id| city(first_id_of_move(moves) + id, 1)).collect();
+            world.rig.token =
+                Some(Token { subscriptions, frontier: Frontier::default(), seal: Default::default() });
+            let client = world.rig.connect(10, None);
+            world.rig.gateway.on_disconnect(world.rig.now, client);
+        }
+        world.play(1);
+        world.told.iter().filter(|it| matches!(it, ServerMessage::SubscriptionFailed { .. })).count()
+    };
+    assert_eq!(failures(|_| 1), 0);
+    assert!(failures(|moves| 100 * moves) > 0, "new subscriptions are still counted");
+}
+
 #[test]
 fn each_of_a_players_sessions_may_repeat_its_subscriptions_after_a_move() {
     let mut world = World::new(2, |_| {});

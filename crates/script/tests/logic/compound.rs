@@ -75,6 +75,8 @@ fn bad_declarations_name_the_remedy() {
         ("t.struct({ a: t.u8() }).indexed()", "cannot be indexed"),
         ("t.struct({ a: t.u8() }).default({ b: 1 })", "the default of `x` must be an object { a }"),
         ("t.enum('a', 'a')", "each name once"),
+        ("t.struct({ constructor: t.u8() })", "`constructor` cannot be the name"),
+        ("t.enum({ constructor: {} })", "`constructor` cannot be the name"),
         ("t.enum(['a'])", "an enum takes names"),
         ("t.enum({ a: {} })", "list the names"),
         ("t.enum({ a: { kind: t.u8() } })", "another name"),
