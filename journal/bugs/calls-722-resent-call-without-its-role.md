@@ -20,4 +20,4 @@ It looks for the first answer of a call that lacks its role in any game.
 
 ## Cost
 
-In a world's first game too, a call that lacks its role costs a small transaction, and is refused only after its row has been asked. A call on its session's first connection is still refused at once.
+In a world's first game too, a call that lacks its role costs a small transaction, and is refused only after its row has been asked.
