@@ -38,6 +38,7 @@ struct NodeNews {
     well_from: Moment,
     disk: Disk,
     is_joining: bool,
+    has_wrong_clock: bool,
     /// The groups of which it has a replica that has never taken part.
     blank: Vec<Group>,
 }
@@ -84,6 +85,7 @@ impl News {
             well_from: now + STEADY_AFTER,
             disk: report.disk,
             is_joining: report.is_joining,
+            has_wrong_clock: false,
             blank: Vec::new(),
         };
         let node = self.nodes.entry(report.id).or_insert(first);
@@ -97,6 +99,7 @@ impl News {
             node.useful = now;
         }
         (node.heard, node.disk, node.is_joining) = (now, report.disk, report.is_joining);
+        node.has_wrong_clock = report.has_wrong_clock;
         node.blank =
             report.replicas.iter().filter(|replica| replica.term == 0).map(|replica| replica.group).collect();
         for replica in report.replicas.into_iter().filter(|replica| replica.role == Role::Writer) {
@@ -136,6 +139,10 @@ impl News {
             Some(news) if now - news.heard <= SILENT_AFTER && now >= news.well_from => Health::Well,
             _ => Health::Unsure,
         }
+    }
+
+    pub fn has_wrong_clock(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|news| news.has_wrong_clock)
     }
 
     /// `None` unless a writer has spoken lately.

@@ -29,6 +29,16 @@ fn agree(reading: Reading, (now, wall): Reading) -> bool {
     (wall - expected).max(expected - wall) <= TOLERANCE
 }
 
+/// Whether most clocks, counting `own`, agree on a time that `own` does not. A clock that is in doubt is `None`.
+pub fn is_outvoted(own: Reading, others: &[Option<Reading>]) -> bool {
+    let mut sure: Vec<_> = others.iter().flatten().copied().collect();
+    sure.sort_unstable_by_key(|reading| carry_forward(*reading, own.0));
+    let Some(&middle) = sure.get(sure.len() / 2) else { return false };
+    let middle = (own.0, carry_forward(middle, own.0));
+    let votes = sure.iter().filter(|other| agree(**other, middle) && !agree(**other, own)).count();
+    2 * votes > others.len() + 1
+}
+
 impl JumpWatch {
     /// The first reading is believed.
     pub fn new(now: Moment, wall: Timestamp) -> Self {
@@ -74,6 +84,23 @@ impl JumpWatch {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_clock_is_outvoted_only_by_a_majority_that_agrees() {
+        let at = |seconds: u64| Some((Moment(0), Timestamp(0) + Duration::from_secs(seconds)));
+        let is_wrong = |others: &[Option<Reading>]| is_outvoted(at(100).unwrap(), others);
+        assert!(is_wrong(&[at(0), at(5)]) && is_wrong(&[at(200), at(200), at(200), at(100)]));
+        for others in [
+            &[][..],
+            &[at(0)],
+            &[at(0), at(200)],
+            &[at(0), None],
+            &[at(85), at(95)],
+            &[at(0), at(0), at(100)],
+        ] {
+            assert!(!is_wrong(others), "{others:?}");
+        }
+    }
 
     #[test]
     fn a_jump_is_doubted_until_it_is_undone_or_has_lasted_for_a_day() {

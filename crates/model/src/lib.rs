@@ -43,7 +43,7 @@ pub use frontier::Frontier;
 pub use geometry::{Grid, Point, Rect};
 pub use hashing::{FastMap, FastSet, seed_tables};
 pub use ids::*;
-pub use jumps::JumpWatch;
+pub use jumps::{JumpWatch, is_outvoted};
 pub use message::{Message, Peer};
 pub use prefetch::prefetch;
 pub use row::{Place, Row};

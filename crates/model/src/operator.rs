@@ -105,6 +105,8 @@ pub struct NodeReport {
     pub is_damaged: bool,
     /// The map does not yet show the address, machine or `--hosts` that it was started with.
     pub is_joining: bool,
+    /// Most of the nodes that it hears agree on a time that is far from its own.
+    pub has_wrong_clock: bool,
     /// It has been told to stop, and is handing its writers over.
     pub stopping: bool,
     /// Every replica that it has.

@@ -171,6 +171,12 @@ impl Peers {
         self.links.values().filter(|link| link.lag.is_some()).map(|link| link.reading)
     }
 
+    /// Whether most clocks, counting this node's and those of the nodes that are up, agree on another time than `wall`.
+    pub fn is_clock_outvoted(&self, now: Moment, wall: zonedb_model::Timestamp) -> bool {
+        let heard = self.links.values().filter(|link| link.lag.is_some() && !link.down);
+        zonedb_model::is_outvoted((now, wall), &heard.map(|link| link.reading).collect::<Vec<_>>())
+    }
+
     /// A node that is not watched counts as up.
     pub fn is_up(&self, node: NodeId) -> bool {
         self.links.get(&node).is_none_or(|link| !link.down)

@@ -42,6 +42,7 @@ impl Placer {
                 resting: self.resting_until.contains_key(&group),
             })
         });
+        layout.sites.iter_mut().for_each(|(node, site)| site.has_wrong_clock = news.has_wrong_clock(*node));
         layout.repair();
         layout.spread_replicas(settings.hot_load);
         layout.spread_heat(settings.hot_load);
@@ -83,6 +84,8 @@ struct Layout<'a> {
 struct Site<'a> {
     member: &'a Member,
     health: Health,
+    /// It takes replicas, but writers only as a last resort. Ticks would wait out the periods that they had run there.
+    has_wrong_clock: bool,
     replicas: usize,
     /// The replicas that it is being sent, or is sending as their writer.
     copying: usize,
@@ -119,7 +122,17 @@ impl<'a> Layout<'a> {
         activity: impl Fn(Group, &Placement) -> Option<Activity>,
     ) -> Self {
         let site = |(id, member): (&NodeId, &'a Member)| {
-            (*id, Site { member, health: health(*id), replicas: 0, copying: 0, peers: FastMap::default() })
+            (
+                *id,
+                Site {
+                    member,
+                    health: health(*id),
+                    has_wrong_clock: false,
+                    replicas: 0,
+                    copying: 0,
+                    peers: FastMap::default(),
+                },
+            )
         };
         let mut layout = Self { sites: map.nodes.iter().map(site).collect(), slots: Vec::new() };
         for (group, placement) in map.groups() {

@@ -64,9 +64,7 @@ impl Layout<'_> {
         let mut burdens = self.burdens();
         for index in 0..self.slots.len() {
             let slot = &self.slots[index];
-            let site = &self.sites[&slot.placement.writer];
-            let is_wanted = !site.member.draining && site.member.holds.admits(slot.group);
-            if is_wanted && matches!(site.health, Health::Well | Health::Unsure) {
+            if self.may_keep_writer(slot) && !self.sites[&slot.placement.writer].has_wrong_clock {
                 continue;
             }
             let actual = slot.activity.map(|activity| activity.writer);
@@ -76,6 +74,12 @@ impl Layout<'_> {
                 burdens.hand_over(&mut self.slots[index], heir);
             }
         }
+    }
+
+    fn may_keep_writer(&self, slot: &Slot) -> bool {
+        let site = &self.sites[&slot.placement.writer];
+        let is_wanted = !site.member.draining && site.member.holds.admits(slot.group);
+        is_wanted && matches!(site.health, Health::Well | Health::Unsure)
     }
 
     /// Returns the groups whose writers it moved.
@@ -115,7 +119,10 @@ impl Layout<'_> {
 
     fn heirs(&self, slot: &Slot) -> impl Iterator<Item = NodeId> {
         let nodes = slot.placement.replicas.iter().map(|(_, node)| *node);
-        nodes.filter(|node| *node != slot.placement.writer && self.sites[node].takes(slot.group))
+        let able = nodes.filter(|node| *node != slot.placement.writer && self.sites[node].takes(slot.group));
+        let is_right = |node: &NodeId| !self.sites[node].has_wrong_clock;
+        let takes_any = !self.may_keep_writer(slot) && !able.clone().any(|node| is_right(&node));
+        able.filter(move |node| takes_any || is_right(node))
     }
 
     fn lightest_heir(&self, slot: &Slot, burdens: &Burdens) -> Option<NodeId> {

@@ -251,3 +251,19 @@ fn a_few_busy_shards_come_to_rest_whatever_their_loads() {
         stage.settle();
     }
 }
+
+#[test]
+fn a_node_with_a_wrong_clock_keeps_its_replicas_and_writes_only_what_no_other_can() {
+    let (mut stage, wrong) = (Stage::new(3, 3, 3), NodeId(1));
+    let written = |stage: &Stage| stage.map().groups().filter(|(_, it)| it.writer == wrong).count();
+    stage.wrong_clocks.insert(wrong);
+    stage.settle();
+    assert_eq!((written(&stage), replicas(stage.map())[&wrong]), (0, 9));
+    stage.wrong_clocks.clear();
+    stage.settle();
+    assert!(written(&stage) >= 3);
+    stage.wrong_clocks.insert(wrong);
+    stage.disks.extend([2, 3].map(|node| (NodeId(node), Disk::Slow)));
+    stage.settle();
+    assert_eq!(written(&stage), 10);
+}

@@ -14,6 +14,7 @@ pub struct Stage {
     pub directory: Directory,
     pub planner: Planner,
     pub silent: BTreeSet<NodeId>,
+    pub wrong_clocks: BTreeSet<NodeId>,
     pub disks: BTreeMap<NodeId, Disk>,
     /// Transactions a second.
     pub loads: BTreeMap<ShardId, u64>,
@@ -50,6 +51,7 @@ impl Stage {
             directory: Directory::new(map),
             planner: Planner::new(Settings::default(), Moment(0)),
             silent: BTreeSet::new(),
+            wrong_clocks: BTreeSet::new(),
             disks: BTreeMap::new(),
             loads: BTreeMap::new(),
             gateways: BTreeSet::new(),
@@ -134,6 +136,7 @@ impl Stage {
         let blank = |id| NodeReport {
             id,
             map_version: map.version,
+            has_wrong_clock: self.wrong_clocks.contains(&id),
             disk: self.disks.get(&id).copied().unwrap_or_default(),
             ..Default::default()
         };

@@ -146,6 +146,19 @@ fn a_tick_carries_on_while_its_writer_s_clock_alone_is_set_back() {
     assert_eq!(beats(&mut rig), 20, "the tick waits");
 }
 
+/// The zone's writer starts with a clock that is a minute fast, which is corrected only after the others have caught up.
+#[test]
+fn a_tick_carries_on_after_one_node_has_started_with_a_fast_clock_and_kept_it_for_long() {
+    let mut rig = ticking();
+    let [wrong, ..] = rig.cast();
+    rig.hosts[wrong].clock_error = ms(60_000);
+    rig.hosts[wrong].crash();
+    rig.restart(wrong);
+    rig.run(ms(90_000));
+    rig.hosts[wrong].clock_error = Duration::ZERO;
+    assert_eq!(beats(&mut rig), 20, "the tick waits");
+}
+
 /// Puts the clocks of the zone's writer and followers so many milliseconds ahead. Returns how far ahead the writer then
 /// takes the time to be, in seconds.
 fn set_clocks(rig: &mut Rig, errors: [u64; 3]) -> u64 {
