@@ -15,7 +15,7 @@ A move between gateways ran `onAdmit` again and waited for its verdict. And a ga
 A gateway that welcomes a client gives its edge an authenticated record of the admission. The next gateway asks for a new verdict as before. If that has not come after 50 ms, it welcomes the client on that record, and a later rejection ends the connection.
 It does so only if it has been sent no later kick of that player, and for that it remembers kicks for 95 s. The record lasts for 60 s, and is renewed (edges-540). The simulator holds games with `onAdmit` to L4 only at gateways that have been known for 55 s, which happens in the two-minute runs of `--focus long-kicks` (checks-630).
 
-A gateway that has been known to every node for less than 35 s plus the record's age (usually under 10 s) still needs the player's shard. It may have missed a kick that the record does not reflect (edges-540), and A3 comes first. Nodes could send such a gateway their recent kicks, which has not been tried.
+A gateway that has been known to every node for less than 35 s plus the record's age (usually under 10 s) still needs the player's shard. It may have missed a kick that the record does not reflect (edges-540), and A3 comes first. Nodes could send such a gateway their recent kicks, which has not been built. It would need shards to store each kick for 95 s, and would not help if the player's zone has had no writer since the gateway started: only that zone knows of a kick whose gateway has died.
 For those gateways the simulator's `reaches_shard_of` still excuses more than the guarantees do: it asks for all of a shard's replicas, and not for a majority. The other exceptions to L4 also remain: clocks that differ by 20 s, and a client that every gateway turns away.
 
 ## Test

@@ -15,22 +15,27 @@ The fix of [hooks-4](hooks-4-clock-jump-repeats-a-period.md) skips every period 
 A node ignores a jump of its wall clock by over 10 s, forward or back, while most of the other nodes that it hears have kept its old time. It carries that time forward by its steady clock.
 So one wrong machine no longer makes ticks wait, and no longer moves `ctx.now` or fires timers early.
 
-**What is left** is a jump that no majority contradicts, as in a cluster on one machine, a node that starts with a wrong clock or keeps it for over a day, and a jump of up to 10 s.
+A node that *starts* with a wrong clock, or keeps one for over a day, has no old time to go by. It reports that most nodes agree on a time over 10 s from its own, and the directory then moves its writers to other replicas.
+It keeps its replicas, and writes only what no other node can. So ticks wait only for the few seconds in which it may have led them.
+
+**What is left** is a wrong time that no majority contradicts, as in a cluster on one machine, a zone with no other replica, and a jump of up to 10 s.
 Once a zone has run ticks under such a clock, no fix is possible that keeps T1. Every period that the corrected clock shows has had its run. A further run must therefore repeat a period, or come before its period begins, or be given a `ctx.now` from the past, by which its timers would fire early.
 A zone also cannot tell a corrected clock from one that has just gone wrong. A wait is the least harm, since a repeated period pays out twice, so the fix of hooks-4 stays.
 
 The wait covers only the periods that have run, and `zonedb status` lists it. Publishing the tick under a new name ends it at once.
-Handing the zone to another replica would help a node that starts with a wrong clock. That has not been built.
 
 ## Test
 
 In the node's tests: `a_tick_carries_on_after_its_writer_s_clock_alone_has_been_fast_for_long`, `a_tick_carries_on_while_its_writer_s_clock_alone_is_set_back` and `a_node_follows_a_jump_of_its_clock_unless_most_others_have_kept_its_old_time`.
+
+For a wrong start: `a_tick_carries_on_after_one_node_has_started_with_a_fast_clock_and_kept_it_for_long` (node), in which no tick ran before the fix, and `a_node_with_a_wrong_clock_keeps_its_replicas_and_writes_only_what_no_other_can` (directory).
 
 In `crates/shard/tests/shard/ticks.rs`: `a_tick_carries_on_after_a_clock_that_was_fast_for_long_has_been_corrected`, which is expected to fail, and `a_tick_waits_only_for_the_periods_that_it_has_run_and_not_at_all_under_a_new_name`.
 
 ## Cost
 
 If every node's clock is wrong by over 10 s, a correction takes effect only once half of the other nodes have had it too. Protocol between servers: one more flag in each packet between nodes.
+While a node's clock is contradicted, the other nodes carry its writers' load. Each node's report has one more flag.
 A fault test that makes one node's clock jump now reaches a zone's logic only if other nodes' clocks are wrong too.
 C9 has an exception that release 0.2 lacked, and its row states it. For up to a day, a timer does not go by a jump that only its own node's clock has made. By that one clock it may then fire early or late.
 The fix stays because the old bug was worse: one wrong machine fired timers early by every other clock, and stopped its zones' ticks after its correction.
