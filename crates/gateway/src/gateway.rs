@@ -450,6 +450,9 @@ impl Gateway {
     /// Gives turns to the connections in the queue, for one slice.
     fn serve_queue(&mut self, sweep_is_behind: bool) {
         let (now, slice, mut spent) = (self.cx.now, self.cx.config.slice, Duration::ZERO);
+        // A connection gets its next turn only once the socket has been offered this one's frames. The slice goes to
+        // others meanwhile, or a crowd that is behind would get one turn for each whole lane of those that are not.
+        let mut unfinished = Vec::new();
         while spent < slice
             && let Some((payer, client)) = self.fairness().begin_turn(now, sweep_is_behind)
         {
@@ -471,11 +474,10 @@ impl Gateway {
                 self.clients.strain.add_spare_time_work(cost.total());
             }
             spent += cost.total().max(Step::Lookup.times(1));
-            if let Some(goes_on) = again {
-                self.fairness().enqueue(now, payer, client, goes_on);
-                // A frame that was cut short is followed by the next only if the socket has taken this one.
-                break;
-            }
+            unfinished.extend(again.map(|goes_on| (payer, client, goes_on)));
+        }
+        for (payer, client, goes_on) in unfinished {
+            self.fairness().enqueue(now, payer, client, goes_on);
         }
     }
 

@@ -27,6 +27,8 @@ const WHOLE_TABLES_WEIGHT: usize = 16;
 const OPENING_TAKES: Duration = Duration::from_millis(200);
 /// A frame that has grown to this size is a long one. A shorter one counts against its edge's window.
 const LONG_FRAME_BYTES: usize = 128 << 10;
+/// A turn makes no further frame after this much, since the socket may not take it.
+const BYTES_A_TURN: u64 = 16 << 10;
 
 pub struct Pace {
     /// When the client last got a frame or a heartbeat.
@@ -152,11 +154,18 @@ impl Connection {
             return Ok(());
         }
         let is_beat_due = |pace: &Pace, now: Moment| now - pace.beat >= HEARTBEAT_EVERY - HEARTBEAT_MARGIN;
-        let even_if_empty = is_beat_due(&self.pace, cx.now);
         // Only a turn finds out that a wait is over, and the mirror that ends it may have nothing new.
-        let is_owed = even_if_empty && self.pace.is_ahead_of_client || self.pace.waiting.is_some();
+        let is_owed =
+            is_beat_due(&self.pace, cx.now) && self.pace.is_ahead_of_client || self.pace.waiting.is_some();
         if is_owed || !self.stream.is_current(&services.feeds) {
-            self.advance(cx, services, slice, even_if_empty)?;
+            // The frames that follow one that was cut short find its rows in the cache, and share its packet.
+            let full_at = cx.metrics.frame_bytes + BYTES_A_TURN;
+            while self.advance(cx, services, slice, is_beat_due(&self.pace, cx.now))?
+                && services.feeds.work.spent() < slice / 2
+                && cx.metrics.frame_bytes < full_at
+            {
+                self.is_urgent = false;
+            }
         }
         if is_beat_due(&self.pace, cx.now) {
             self.pace.beat = cx.now;
@@ -165,24 +174,25 @@ impl Connection {
         if self.pace.beat == cx.now { self.hand_over(cx, services) } else { Ok(()) }
     }
 
+    /// Returns whether it has made a frame that was cut short, which the next can follow at once.
     fn advance(
         &mut self,
         cx: &mut Context,
         services: &mut Services,
         slice: Duration,
         even_if_empty: bool,
-    ) -> Result<(), Farewell> {
+    ) -> Result<bool, Farewell> {
         if self.stream.is_starting() {
             self.search(cx, services);
         }
         if self.bounce(cx, &services.router, false)? {
-            return Ok(());
+            return Ok(false);
         }
         // The player may have been expelled meanwhile (R7). The client is told of the stall at the next upkeep.
         if self.stream.granting_shards().any(|shard| services.feeds.is_stalled(cx.now, shard, STALLED_AFTER))
         {
             rare!("gateway: a stream waits for the shard of a column that aims it");
-            return Ok(());
+            return Ok(false);
         }
         let oldest = self.oldest_unsent(&services.feeds);
         let (mut waiting_for, mut has_lacked, was_surveying) = (None, false, self.stream.is_surveying());
@@ -191,6 +201,7 @@ impl Connection {
         }
         let reset_waits = self.stream.reset_waits_for_shared(&services.feeds)
             && !Bug::ResetWithoutWaitingForSharedShard.is_planted();
+        let mut goes_on = false;
         // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs.
         for with_snapshots in [true, false] {
             let is_possible = match with_snapshots {
@@ -222,6 +233,7 @@ impl Connection {
                 }
                 Ok(Some(progress)) => {
                     waiting_for = waiting_for.or(progress.held_by);
+                    goes_on = progress.is_cut_short && waiting_for.is_none() && !self.stream.is_starting();
                     self.deliver(cx, services, progress, oldest);
                     break;
                 }
@@ -238,7 +250,7 @@ impl Connection {
         }
         // A turn that only goes on with a survey has not looked whether the mirrors that it was waiting for have come.
         if !has_lacked && (self.stream.is_surveying() || was_surveying && self.stream.is_starting()) {
-            return Ok(());
+            return Ok(false);
         }
         if !has_lacked {
             self.pace.asked.clear();
@@ -246,7 +258,7 @@ impl Connection {
         let head = |shard| services.feeds.mirror(shard).map(|mirror| mirror.head());
         let waiting = self.pace.waiting.filter(|(shard, _, _)| Some(*shard) == waiting_for);
         self.pace.waiting = waiting.or_else(|| waiting_for.map(|shard| (shard, cx.now, head(shard))));
-        Ok(())
+        Ok(goes_on)
     }
 
     /// Asks where the next few of the rows are that the stream is about to follow.

@@ -154,6 +154,8 @@ impl Mirror {
         let number = self.trimmed_releases + self.released.len();
         self.release_numbers.insert(key_of(&transit), number);
         self.released_by_owner.insert((owner_of(&transit), number));
+        while self.last_released.pop_back_if(|(other, _)| *other >= since).is_some() {}
+        self.last_released.push_back((since, number));
         self.released.push_back((transit, since, position));
     }
 

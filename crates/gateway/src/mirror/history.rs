@@ -5,6 +5,7 @@
 
 use super::Litter;
 use super::index::{BLOCK, Block, Clue, Stripes};
+use super::lifetimes::{Lifetimes, Loss, Whose};
 use super::losses::Losses;
 use super::reel::Reel;
 use crate::work::{Step, Work};
@@ -15,6 +16,10 @@ use zonedb_model::{
     Cells, ColumnSet, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp, TableId,
 };
 use zonedb_protocol::At;
+
+/// A read at an old position looks through this many of the changes that follow. For the values that were lost later it
+/// has an index, which therefore need not have those that lasted for fewer changes: nearly all, in a quiet zone.
+const READ_IN_ORDER: usize = 1024;
 
 #[derive(Clone)]
 pub struct Version {
@@ -124,6 +129,10 @@ impl Spot {
         Point { x: self.0 as i32, y: (self.0 >> 32) as i32 }
     }
 
+    pub(super) fn hash(self) -> u64 {
+        self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
     /// `area` must lie within the world.
     #[inline]
     pub fn is_in(self, area: Rect) -> bool {
@@ -151,6 +160,7 @@ pub struct History {
     /// The first is that of the first mark, and may begin with some that are trimmed.
     blocks: Reel<Block, 16>,
     losses: Losses,
+    lifetimes: Lifetimes,
     stripes: Stripes,
     /// By table.
     last_changes: SmallVec<[Position; 8]>,
@@ -168,6 +178,7 @@ impl History {
             trimmed_events: 0,
             blocks: Reel::new(),
             losses: Losses::default(),
+            lifetimes: Lifetimes::new(zone),
             stripes: Stripes::for_blocks(zone),
             last_changes: SmallVec::new(),
         }
@@ -198,6 +209,14 @@ impl History {
         self.blocks.back_mut().expect("a block is open").add(index, &mark, &self.stripes);
         let block = (self.trimmed_events + self.events.len()) / BLOCK;
         self.losses.add(block, event.old.as_ref().map(|old| old.since));
+        if let Some(Version { since, .. }) = event.old
+            && let Some(earlier) = self.events.len().checked_sub(READ_IN_ORDER)
+            && since < self.events[earlier].at.position
+        {
+            let number = self.trimmed_events + self.events.len();
+            let loss = Loss { id: event.id, spot: mark.from, since, event: number };
+            self.lifetimes.add(loss, event.at.position.0 - since.max(self.oldest).0);
+        }
         self.marks.push_back(mark);
         self.events.push_back(event);
     }
@@ -226,6 +245,7 @@ impl History {
         self.blocks.drop_front((self.trimmed_events % BLOCK + events) / BLOCK);
         self.trimmed_events += events;
         self.losses.trim(self.trimmed_events / BLOCK);
+        self.lifetimes.trim(self.trimmed_events);
         self.boundaries.drop_front((position.0 - self.oldest.0) as usize);
         self.oldest = position;
     }
@@ -243,6 +263,68 @@ impl History {
         clue: Clue,
     ) -> impl Iterator<Item = (&Mark, &Event)> {
         self.marks_in_blocks(self.span(after, upto), clue, Some)
+    }
+
+    /// Whether `marks` may give more than `count` of them.
+    pub fn may_have_more_than(
+        &self,
+        count: usize,
+        after: Position,
+        upto: Position,
+        clue: Clue,
+        work: &Work,
+    ) -> bool {
+        let (Range { start, end }, skipped) = (self.span(after, upto), self.trimmed_events % BLOCK);
+        let mut blocks = (skipped + start) / BLOCK..(skipped + end).div_ceil(BLOCK);
+        let room = blocks.try_fold(count, |room, block| {
+            work.add(Step::Change, 1);
+            room.checked_sub(self.blocks[block].candidates(&clue, &self.stripes).count_ones() as usize)
+        });
+        room.is_none()
+    }
+
+    /// The values that rows of `tables` had at `position` and have since lost, if they were in such a place and their
+    /// spots are wanted. Its cost does not grow with the distance from the head.
+    #[inline]
+    pub fn lost_at<'a>(
+        &'a self,
+        position: Position,
+        tables: &[TableId],
+        whose: Whose,
+        wanted: impl Fn(Spot) -> bool,
+        work: &Work,
+        mut visit: impl FnMut(RowId, Spot, &'a Event),
+    ) {
+        let Range { start, end } = self.span(position, self.head());
+        if start == end {
+            return;
+        }
+        let middle = end.min(start + READ_IN_ORDER);
+        let clue = if let Whose::In(area) = whose { Clue::Area(tables, area) } else { Clue::Tables(tables) };
+        let mut tested = (middle - start) / 4;
+        for (mark, event) in self.marks_in_blocks(start..middle, clue, Some) {
+            if wanted(mark.from) && tables.contains(&mark.id.table()) && event.lost_from(position).is_some() {
+                visit(mark.id, mark.from, event);
+            }
+        }
+        let events = |longest: u64| {
+            work.add(Step::Change, 2);
+            let last = self.head().min(Position(position.0.saturating_add(longest)));
+            self.trimmed_events + middle..self.boundary(last).events
+        };
+        for &table in tables.iter().filter(|_| middle < end) {
+            for run in self.lifetimes.candidates(table, whose, events) {
+                tested += run.len();
+                let is_hit = |loss: &Loss| (loss.since <= position) & wanted(loss.spot);
+                let mut hits = run.iter().rev().fold(0, |hits, loss| hits << 1 | u64::from(is_hit(loss)));
+                while hits != 0 {
+                    let Loss { id, spot, event, .. } = run[hits.trailing_zeros() as usize];
+                    visit(id, spot, &self.events[event - self.trimmed_events]);
+                    hits &= hits - 1;
+                }
+            }
+        }
+        work.add(Step::Point, tested);
     }
 
     /// Those of the marks after `position` that may fit the clue, and may have overwritten what a row had there.

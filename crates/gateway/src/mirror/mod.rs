@@ -9,6 +9,7 @@ mod apply;
 mod buckets;
 mod history;
 mod index;
+mod lifetimes;
 mod losses;
 mod picture;
 mod reel;
@@ -20,8 +21,9 @@ pub use index::Clue;
 pub use picture::{Development, Picture};
 pub use sorted::{Extent, SortedBy};
 
-use crate::work::Work;
+use crate::work::{Step, Work};
 use buckets::Buckets;
+use lifetimes::Whose;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -57,9 +59,11 @@ pub struct Mirror {
     released: VecDeque<(Transit, Position, Position)>,
     /// The large owners whose rows follow them here, each with the positions at which some have yet to arrive.
     expected: Vec<(Expected, Range<Position>)>,
-    /// For each of those, how many had been released before it. `trimmed_releases` of them are gone.
+    /// For each of `released`, how many had been released before it. `trimmed_releases` of them are gone.
     release_numbers: BTreeMap<TransitKey, usize>,
     trimmed_releases: usize,
+    /// The departure and the number of each of those that departed before all that were released after it.
+    last_released: VecDeque<(Position, usize)>,
     /// The keys of `departed` and the numbers of `released`, each after its row's owner. One owner may have very many.
     departed_by_owner: BTreeSet<(Option<RowId>, TransitKey)>,
     released_by_owner: BTreeSet<(Option<RowId>, usize)>,
@@ -90,16 +94,27 @@ pub type Litter = Vec<Vec<Event>>;
 pub struct Found<'a> {
     pub id: RowId,
     pub point: Point,
-    cells: Result<&'a Cells, &'a Mirror>,
+    source: Source<'a>,
+}
+
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Cells(&'a Cells),
+    Current(&'a Mirror),
+    OverwrittenBy(&'a Event),
 }
 
 impl<'a> Found<'a> {
     pub fn new(id: RowId, point: Point, cells: &'a Cells) -> Self {
-        Self { id, point, cells: Ok(cells) }
+        Self { id, point, source: Source::Cells(cells) }
     }
 
     pub fn cells(&self) -> &'a Cells {
-        self.cells.unwrap_or_else(|mirror| &mirror.rows[&self.id].cells)
+        match self.source {
+            Source::Cells(cells) => cells,
+            Source::Current(mirror) => &mirror.rows[&self.id].cells,
+            Source::OverwrittenBy(event) => event.old().expect("it has overwritten a value"),
+        }
     }
 }
 
@@ -120,6 +135,7 @@ impl Mirror {
             expected: Vec::new(),
             release_numbers: BTreeMap::new(),
             trimmed_releases: 0,
+            last_released: VecDeque::new(),
             departed_by_owner: BTreeSet::new(),
             released_by_owner: BTreeSet::new(),
             obituaries: VecDeque::new(),
@@ -154,6 +170,7 @@ impl Mirror {
         while let Some((transit, ..)) = self.released.pop_front_if(|(_, _, release)| *release <= position) {
             self.release_numbers.remove(&key_of(&transit));
             self.released_by_owner.remove(&(owner_of(&transit), self.trimmed_releases));
+            self.last_released.pop_front_if(|(_, number)| *number == self.trimmed_releases);
             self.trimmed_releases += 1;
         }
         while self.obituaries.pop_front_if(|(heard, ..)| *heard <= position).is_some() {}
@@ -213,15 +230,28 @@ impl Mirror {
         table: TableId,
         first: RowId,
         end: Option<RowId>,
+        work: &Work,
     ) -> impl Iterator<Item = (RowId, &Cells)> {
         let is_wanted = move |id: &RowId| *id >= first && end.is_none_or(|end| *id < end);
         let current = self.owned_now(owner, table, first).take_while(is_wanted);
         let unchanged = current.map(|id| (id, &self.rows[&id])).filter(move |(_, row)| row.since <= position);
-        let spot = Spot::with(owner);
-        let was_owned =
-            move |mark: &Mark| mark.from == spot && mark.id.table() == table && is_wanted(&mark.id);
-        let changed = self.overwritten(position, Clue::Table(table), was_owned);
-        unchanged.map(|(id, version)| (id, &version.cells)).chain(changed)
+        let changed = std::iter::once_with(move || {
+            let (mut lost, was_owned) = (Vec::new(), |spot| spot == Spot::with(owner));
+            self.history.lost_at(
+                position,
+                &[table],
+                Whose::OwnedBy(owner),
+                was_owned,
+                work,
+                |id, _, event| {
+                    lost.extend(
+                        is_wanted(&id).then(|| (id, event.old().expect("it has overwritten a value"))),
+                    )
+                },
+            );
+            lost
+        });
+        unchanged.map(|(id, version)| (id, &version.cells)).chain(changed.flatten())
     }
 
     /// In the shared shard: the rows of one table now, in order, beginning with `first`.
@@ -246,8 +276,7 @@ impl Mirror {
         tables.iter().filter_map(|table| self.placed.get(usize::from(table.0)))
     }
 
-    /// Visits the rows of `tables` whose points at `position` were in `area` and are wanted. Returns how many
-    /// points it tested.
+    /// Visits the rows of `tables` whose points at `position` were in `area` and are wanted.
     #[inline]
     pub fn search_at<'a>(
         &'a self,
@@ -255,30 +284,40 @@ impl Mirror {
         tables: &[TableId],
         area: Rect,
         wanted: impl Fn(Point) -> bool,
+        work: &Work,
         mut visit: impl FnMut(Found<'a>),
-    ) -> usize {
+    ) {
         let (is_head, mut tested) = (position == self.head(), 0);
         for buckets in self.placed_in(tables) {
             tested += buckets.search(area, &wanted, |id, point| {
                 if is_head || self.rows[&id].since <= position {
-                    visit(Found { id, point, cells: Err(self) });
+                    visit(Found { id, point, source: Source::Current(self) });
                 }
             });
         }
         if !is_head {
-            let wanted = |mark: &Mark| {
-                mark.from.is_in(area) && wanted(mark.from.point()) && tables.contains(&mark.id.table())
-            };
-            for (id, cells) in self.overwritten(position, Clue::Area(tables, area), wanted) {
-                visit(Found::new(id, Spot::of(Some(cells)).point(), cells));
-            }
+            let wanted = |spot: Spot| spot.is_in(area) & wanted(spot.point());
+            self.history.lost_at(position, tables, Whose::In(area), wanted, work, |id, spot, event| {
+                visit(Found { id, point: spot.point(), source: Source::OverwrittenBy(event) })
+            });
         }
-        tested
+        work.add(Step::Point, tested);
+    }
+
+    /// The part of `released` with those that had departed by `departed` and were not yet released at `position`.
+    #[inline]
+    fn released_later(&self, position: Position, departed: Position) -> Range<usize> {
+        if self.released.back().is_none_or(|(_, _, release)| *release <= position) {
+            return 0..0;
+        }
+        let first = self.released.partition_point(|(_, _, release)| *release <= position);
+        let last = self.last_released.partition_point(|(since, _)| *since <= departed).checked_sub(1);
+        first..last.map_or(0, |last| self.last_released[last].1 + 1 - self.trimmed_releases).max(first)
     }
 
     /// The rows that had departed and were not yet released at `position`.
     pub fn transits_at(&self, position: Position) -> impl Iterator<Item = &Transit> {
-        let released = self.released.iter().rev().take_while(move |(_, _, release)| *release > position);
+        let released = self.released.range(self.released_later(position, position)).rev();
         let all = self.departed.values().map(|(transit, since)| (transit, since));
         let all = all.chain(released.map(|(transit, since, _)| (transit, since)));
         all.filter(move |(_, since)| **since <= position).map(|(transit, _)| transit)
@@ -289,14 +328,14 @@ impl Mirror {
         let first = (RowId::default(), ShardId(0), Seq(0));
         let keys = self.departed_by_owner.range((owner, first)..).take_while(move |(it, _)| *it == owner);
         let all = keys.map(|(_, key)| &self.departed[key]).map(|(transit, since)| (transit, since));
-        let is_any_later = self.released.back().is_some_and(|(_, _, release)| *release > position);
-        let numbers = is_any_later.then(|| self.released_by_owner.range((owner, 0)..=(owner, usize::MAX)));
+        let Range { start, end } = self.released_later(position, position);
+        let key = |index| (owner, self.trimmed_releases + index);
+        let numbers = (start < end).then(|| self.released_by_owner.range(key(start)..key(end)));
         let released = numbers
             .into_iter()
             .flatten()
             .rev()
             .map(|(_, number)| &self.released[number - self.trimmed_releases]);
-        let released = released.take_while(move |(_, _, release)| *release > position);
         let all = all.chain(released.map(|(transit, since, _)| (transit, since)));
         all.filter(move |(_, since)| **since <= position).map(|(transit, _)| transit)
     }
@@ -314,7 +353,7 @@ impl Mirror {
 
     /// Whether some row that had departed by `departed` was not yet released at `position`.
     pub fn has_transit_at(&self, position: Position, departed: Position) -> bool {
-        let released = self.released.iter().rev().take_while(|(_, _, release)| *release > position);
+        let released = self.released.range(self.released_later(position, departed)).rev();
         let mut all =
             self.departed.values().map(|(_, since)| since).chain(released.map(|(_, since, _)| since));
         all.any(|since| *since <= departed)

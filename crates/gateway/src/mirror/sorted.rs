@@ -190,7 +190,14 @@ impl Mirror {
             Extent::OwnedBy(owner) => ids.extend(self.owned_now(owner, table, RowId::default())),
             Extent::Unplaced => ids.extend(self.listed_now(table, RowId::default())),
             Extent::Positioned => {
-                self.search_at(self.head(), &[table], self.area, |_| true, |found| ids.push(found.id));
+                self.search_at(
+                    self.head(),
+                    &[table],
+                    self.area,
+                    |_| true,
+                    &Work::default(),
+                    |found| ids.push(found.id),
+                );
             }
         }
         ids

@@ -212,8 +212,7 @@ pub fn search<'a>(
     }
     for (mirror, position) in zones() {
         let visit = |found| filter(found, mirror.shard);
-        let tested = mirror.search_at(position, &selection.tables, bounds, &wanted, visit);
-        cut.work.add(Step::Point, tested + mirror.cost_of_past(position) / 4);
+        mirror.search_at(position, &selection.tables, bounds, &wanted, cut.work, visit);
     }
     cut.work.add(Step::Change, cut.frontier.len());
     for source in cut.frontier.shards() {

@@ -75,28 +75,47 @@ impl<'s> Bound<'s> {
     fn first_pivot(&self, start: &Frontier, end: &Cut, until: Option<Stamp>) -> Option<Stamp> {
         let goes_beyond = |stamp| end.iter().any(|(mirror, upto)| mirror.history.stamp_at(upto) > stamp);
         // A frame that is crowded from its first change to its end has no pivot that would count.
-        let mut changes = self.changes(start, end, until);
+        let (near, whole) = self.lenses.unzip();
+        let mut changes = self.changes(whole, start, end, (None, until));
         let first = changes.next()?.stamp;
         if !goes_beyond(end_of_crowd(first, changes)) {
             return None;
         }
-        let (mut surplus, mut last, mut short_since) = (0, Stamp(0), None);
-        let mut changes = self.changes(start, end, until);
+        // Until the result is short, only the changes within the bound matter. In a crowd those are a small part.
+        let (mut last, mut surplus) = self.first_shortage(self.changes(near, start, end, (None, until)))?;
+        let (mut changes, mut short_since) = (self.changes(whole, start, end, (Some(last), until)), None);
         while let Some(event) = changes.next() {
             if event.stamp > last {
                 short_since = short_since.or(Some(last)).filter(|_| surplus < 0);
                 last = event.stamp;
             }
-            let [was, is] = [event.old(), event.new.as_ref()].map(|it| self.has_within(event.id, it?));
-            if let Some(pivot) = short_since.filter(|_| [was, is].contains(&Some(false))) {
+            let (gain, is_beyond) = self.weigh(event);
+            if let Some(pivot) = short_since.filter(|_| is_beyond) {
                 let later = end_of_crowd(pivot, changes);
                 return (later == pivot || goes_beyond(later)).then_some(later);
             }
-            if event.kind != Kind::Emit {
-                surplus += i64::from(is == Some(true)) - i64::from(was == Some(true));
-            }
+            surplus += gain;
         }
         None
+    }
+
+    /// The first stamp after which fewer rows are within the bound than at the start, and the difference.
+    fn first_shortage<'a>(&self, changes: impl Iterator<Item = &'a Event>) -> Option<(Stamp, i64)> {
+        let (mut last, mut surplus) = (Stamp(0), 0);
+        for event in changes {
+            if event.stamp > last && surplus < 0 {
+                break;
+            }
+            (last, surplus) = (last.max(event.stamp), surplus + self.weigh(event).0);
+        }
+        (surplus < 0).then_some((last, surplus))
+    }
+
+    /// How many rows a change adds within the bound, and whether it has a value that only the bound keeps out.
+    fn weigh(&self, event: &Event) -> (i64, bool) {
+        let [was, is] = [event.old(), event.new.as_ref()].map(|it| self.has_within(event.id, it?));
+        let gain = i64::from(is == Some(true)) - i64::from(was == Some(true));
+        (if event.kind == Kind::Emit { 0 } else { gain }, [was, is].contains(&Some(false)))
     }
 
     /// `None` for a value that would not match even with no bound.
@@ -111,33 +130,36 @@ impl<'s> Bound<'s> {
         self.selection.passes_filters(id, cells).then(|| is_near && self.selection.passes(id, cells))
     }
 
-    fn may_see(&self, mark: &Mark) -> bool {
+    fn may_see(&self, lens: Option<Lens>, mark: &Mark) -> bool {
         self.selection.reads(mark.id)
             && match &self.selection.scope {
                 Scope::Keys(rows) => rows.binary_search(&mark.id).is_ok(),
                 Scope::Shared(_) => self.selection.names(mark.id),
                 Scope::OwnedBy(owner) => [mark.from, mark.to].contains(&Spot::with(*owner)),
-                _ => self.lenses.is_none_or(|(_, whole)| whole.may_see(mark)),
+                _ => lens.is_none_or(|lens| lens.may_see(mark)),
             }
     }
 
-    /// The frame's changes that may concern it, in the order of their stamps.
+    /// The frame's changes that may concern it, in the order of their stamps. They are stamped after the first
+    /// stamp and no later than the second.
     fn changes<'a>(
         &self,
+        lens: Option<Lens<'s>>,
         start: &Frontier,
         end: &Cut<'a>,
-        until: Option<Stamp>,
+        (since, until): (Option<Stamp>, Option<Stamp>),
     ) -> impl Iterator<Item = &'a Event> {
         let tables = &self.selection.tables;
-        let clue = self.lenses.map_or(Clue::Tables(tables), |(_, whole)| whole.clue());
+        let clue = lens.map_or(Clue::Tables(tables), |lens| lens.clue());
         let is_change = |event: &&Event| !matches!(event.kind, Kind::Arrive { from } if start.contains(from));
         let mut shards = SmallVec::<[_; 4]>::new();
         for (shard, after) in start.iter() {
             let (mirror, upto) = end.at(shard);
             if mirror.history.has_changed(tables, after) {
+                let after = since.map_or(after, |since| after.max(mirror.history.position_by_stamp(since)));
                 let upto = until.map_or(upto, |until| upto.min(mirror.history.position_by_stamp(until)));
                 let marks = counted_marks(&mirror.history, after, upto, clue, end.work);
-                let events = marks.filter(|(mark, _)| self.may_see(mark)).map(|(_, event)| event);
+                let events = marks.filter(move |(mark, _)| self.may_see(lens, mark)).map(|(_, event)| event);
                 shards.push(events.filter(is_change).peekable());
             }
         }

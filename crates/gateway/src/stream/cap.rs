@@ -43,6 +43,10 @@ struct Span<'a> {
 impl Span<'_> {
     /// The stamp of the first wanted change beyond the limit.
     fn beyond_limit(self, clue: Clue, is_wanted: impl Fn(&Mark) -> bool) -> Option<Stamp> {
+        // The index alone usually shows that there are too few, and the frame then reads its changes only once.
+        if !self.mirror.history.may_have_more_than(self.limit, self.after, self.upto, clue, self.work) {
+            return None;
+        }
         let marks = counted_marks(&self.mirror.history, self.after, self.upto, clue, self.work);
         marks.filter(|(mark, _)| is_wanted(mark)).nth(self.limit).map(|(_, event)| event.stamp)
     }

@@ -11,7 +11,7 @@ use super::cut::{Cut, counted_marks};
 use super::follow::{Trace, Whereabouts};
 use crate::mirror::{Clue, Event, Kind, Mark, Mirror, Spot};
 use crate::plan::Selection;
-use crate::work::Step;
+use crate::work::{Step, Work};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
@@ -74,8 +74,7 @@ impl Owner<'_> {
         let ids = (Included(first), next.map_or(Unbounded, Excluded));
         let held = cut.iter().flat_map(|(mirror, position)| {
             cut.work.add(Step::Lookup, 1);
-            cut.work.add(Step::Point, mirror.cost_of_past(position));
-            mirror.owned_at(position, self.row, table, first, next)
+            mirror.owned_at(position, self.row, table, first, next, cut.work)
         });
         let moving = self.transits(cut).map(|(_, transit)| (transit.row.id, &transit.row.cells));
         for (id, cells) in held.chain(moving.filter(|(id, _)| id.table() == table && ids.contains(id))) {
@@ -100,7 +99,7 @@ impl Owner<'_> {
         belongings: Option<&Belongings>,
     ) -> Vec<(RowId, &'a Cells)> {
         let joined = after.iter().filter(|(mirror, _)| !before.frontier.contains(mirror.shard));
-        let held = joined.flat_map(|(mirror, position)| self.held_in(mirror, position));
+        let held = joined.flat_map(|(mirror, position)| self.held_in(mirror, position, after.work));
         let moving = self.transits(after).map(|(_, transit)| (transit.row.id, &transit.row.cells));
         let were_moving: FastSet<_> = self.transits(before).map(|(_, transit)| transit.row.id).collect();
         let is_shown = |id| belongings.map_or(were_moving.contains(&id), |it| it.followed.contains_key(&id));
@@ -114,11 +113,12 @@ impl Owner<'_> {
         &self,
         mirror: &'a Mirror,
         position: Position,
+        work: &Work,
     ) -> impl Iterator<Item = (RowId, &'a Cells)> {
         self.selection
             .tables
             .iter()
-            .flat_map(move |table| mirror.owned_at(position, self.row, *table, RowId::default(), None))
+            .flat_map(move |table| mirror.owned_at(position, self.row, *table, RowId::default(), None, work))
     }
 
     /// Follows the rows to which something happens from `start` to `end`. `path` is the owner's own changes meanwhile,
@@ -151,7 +151,7 @@ impl Owner<'_> {
                 }
             }
             end.work.add(Step::Lookup, 1);
-            if self.held_in(mirror, after).any(|(id, _)| !stirring.contains_key(&id)) {
+            if self.held_in(mirror, after, end.work).any(|(id, _)| !stirring.contains_key(&id)) {
                 belongings.at_rest_in.push(mirror.shard);
             }
         }

@@ -148,7 +148,7 @@ fn a_client_that_is_catching_up_is_sent_more_as_soon_as_its_socket_has_room() {
         game_version: 1,
     }));
     pass(&mut rig, 1);
-    for at in 1..=40 {
+    for at in 1..=400 {
         let cells = Cells::numbered([Value::Point(Point { x: 1000, y: 1000 })]);
         let changes = [Change::Insert(Row { id: RowId::new(TableId(0), Key(at)), cells })].into();
         let txns = codec::encode(&Txn { stamp: Stamp(at), changes, ..Txn::default() }).into();
